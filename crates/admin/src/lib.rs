@@ -1,0 +1,1 @@
+//! The health and metrics server of a node.

@@ -1,0 +1,1 @@
+//! Completion client and pool client.

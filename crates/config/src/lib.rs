@@ -1,0 +1,67 @@
+//! The TOML configuration. `docs/configuration.md` documents every key.
+
+mod gateway;
+mod node;
+mod policy;
+mod pool;
+mod requests;
+mod scheduler;
+mod security;
+mod transport;
+mod worker;
+
+use kvfleet_model::{HardwareProfile, ModelConfig};
+use serde::{Deserialize, Serialize};
+
+pub use gateway::*;
+pub use node::*;
+pub use policy::*;
+pub use pool::*;
+pub use requests::*;
+pub use scheduler::*;
+pub use security::*;
+pub use transport::*;
+pub use worker::*;
+
+/// The settings that the nodes of one cluster share.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    pub model: ModelConfig,
+    pub hardware: HardwareProfile,
+    pub gateway: GatewayConfig,
+    pub requests: RequestsConfig,
+    pub scheduler: SchedulerConfig,
+    pub policy: PolicyConfig,
+    pub pool: PoolConfig,
+    pub worker: WorkerConfig,
+    pub transport: TransportConfig,
+    pub security: SecurityConfig,
+}
+
+/// Returns an error that names `key`, its `value` and the `requirement` unless `is_valid`.
+pub(crate) fn require(
+    is_valid: bool,
+    key: &str,
+    value: impl std::fmt::Debug,
+    requirement: &str,
+) -> Result<(), String> {
+    if is_valid {
+        Ok(())
+    } else {
+        Err(format!("{key} is {value:?}, but must be {requirement}"))
+    }
+}
+
+impl Config {
+    pub fn validate(&self) -> Result<(), String> {
+        self.gateway.validate()?;
+        self.requests.validate()?;
+        self.scheduler.validate()?;
+        self.policy.validate()?;
+        self.pool.validate()?;
+        self.worker.validate()?;
+        self.transport.validate()?;
+        self.security.validate()
+    }
+}

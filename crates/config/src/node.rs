@@ -1,0 +1,29 @@
+//! The settings that differ from node to node, which come from the command line.
+
+use std::net::SocketAddr;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeOptions {
+    /// Name in logs and status [default: the role and the advertised address]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// Address for connections between nodes. Outgoing connections bind its IP address too,
+    /// unless that is unspecified [default: 127.0.0.1 with port 7000 for a scheduler, any free
+    /// port otherwise]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// Address at which other nodes reach this one [default: the listen address]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// Address for /health, /metrics and /state
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    pub admin_listen: SocketAddr,
+    /// Scheduler addresses in rank order
+    #[arg(
+        long,
+        value_name = "HOST:PORT,...",
+        value_delimiter = ',',
+        default_value = "127.0.0.1:7000"
+    )]
+    pub schedulers: Vec<String>,
+}

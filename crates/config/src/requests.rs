@@ -1,0 +1,54 @@
+//! The `[requests]` section: latency targets, admission and failover.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::require;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RequestsConfig {
+    /// The time-to-first-token target.
+    #[serde(with = "humantime_serde")]
+    pub first_token_target: Duration,
+    /// The target for the mean time between tokens.
+    #[serde(with = "humantime_serde")]
+    pub token_interval_target: Duration,
+    /// The silence after which a gateway moves a worker's requests.
+    #[serde(with = "humantime_serde")]
+    pub worker_timeout: Duration,
+}
+
+impl Default for RequestsConfig {
+    fn default() -> Self {
+        Self {
+            first_token_target: Duration::from_millis(2000),
+            token_interval_target: Duration::from_millis(50),
+            worker_timeout: Duration::from_millis(350),
+        }
+    }
+}
+
+impl RequestsConfig {
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        require(
+            !self.first_token_target.is_zero(),
+            "requests.first_token_target",
+            self.first_token_target,
+            "positive",
+        )?;
+        require(
+            !self.token_interval_target.is_zero(),
+            "requests.token_interval_target",
+            self.token_interval_target,
+            "positive",
+        )?;
+        require(
+            !self.worker_timeout.is_zero(),
+            "requests.worker_timeout",
+            self.worker_timeout,
+            "positive",
+        )
+    }
+}

@@ -1,0 +1,31 @@
+//! The `[transport]` section: connections between nodes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::require;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TransportConfig {
+    /// The size of a worker's pool of idle fetch connections.
+    pub max_idle_connections: usize,
+}
+
+impl Default for TransportConfig {
+    fn default() -> Self {
+        Self {
+            max_idle_connections: 64,
+        }
+    }
+}
+
+impl TransportConfig {
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        require(
+            self.max_idle_connections > 0,
+            "transport.max_idle_connections",
+            self.max_idle_connections,
+            "positive",
+        )
+    }
+}

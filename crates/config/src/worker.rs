@@ -1,0 +1,66 @@
+//! The `[worker]` section: batching, reports and transfers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::require;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WorkerConfig {
+    /// Coalesces the tokens after the first; zero sends each decode step.
+    #[serde(with = "humantime_serde")]
+    pub stream_interval: Duration,
+    /// The time between reports to a scheduler.
+    #[serde(with = "humantime_serde")]
+    pub report_interval: Duration,
+    /// The longest silence towards a gateway that has attempts on the worker.
+    #[serde(with = "humantime_serde")]
+    pub heartbeat_interval: Duration,
+    /// The most tokens that prefill computes without a queue decision.
+    pub prefill_chunk_tokens: u32,
+    /// For tests: each compute delay varies uniformly by up to this fraction.
+    pub jitter: f64,
+}
+
+impl Default for WorkerConfig {
+    fn default() -> Self {
+        Self {
+            stream_interval: Duration::ZERO,
+            report_interval: Duration::from_millis(50),
+            heartbeat_interval: Duration::from_millis(100),
+            prefill_chunk_tokens: 2048,
+            jitter: 0.0,
+        }
+    }
+}
+
+impl WorkerConfig {
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        require(
+            !self.report_interval.is_zero(),
+            "worker.report_interval",
+            self.report_interval,
+            "positive",
+        )?;
+        require(
+            !self.heartbeat_interval.is_zero(),
+            "worker.heartbeat_interval",
+            self.heartbeat_interval,
+            "positive",
+        )?;
+        require(
+            self.prefill_chunk_tokens > 0,
+            "worker.prefill_chunk_tokens",
+            self.prefill_chunk_tokens,
+            "positive",
+        )?;
+        require(
+            (0.0..1.0).contains(&self.jitter),
+            "worker.jitter",
+            self.jitter,
+            "at least 0 and below 1",
+        )
+    }
+}

@@ -1,0 +1,1 @@
+//! HTTP API, tokenizer and request state machine.

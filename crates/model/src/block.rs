@@ -1,0 +1,35 @@
+//! Block bytes. Only engines and checkers may derive them.
+
+use twox_hash::XxHash3_64;
+
+const GAMMA: u64 = 0x9E37_79B9_7F4A_7C15;
+
+/// Returns one SplitMix64 output for the state `value`.
+#[inline]
+pub fn mix(value: u64) -> u64 {
+    let value = value.wrapping_add(GAMMA);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+    value ^ (value >> 31)
+}
+
+/// Fills `buffer`, whose length is a multiple of 8, with the SplitMix64 stream of `seed`.
+pub fn fill_block(seed: u64, buffer: &mut [u8]) {
+    let mut state = seed;
+    for word in buffer.as_chunks_mut::<8>().0 {
+        *word = mix(state).to_le_bytes();
+        state = state.wrapping_add(GAMMA);
+    }
+}
+
+/// Returns what the model state folds in for a block with these bytes.
+pub fn compute_digest(bytes: &[u8]) -> u64 {
+    XxHash3_64::oneshot(bytes)
+}
+
+/// Derives the block of `seed` and returns its digest, without keeping the bytes.
+pub fn derive_digest(seed: u64, block_bytes: u64) -> u64 {
+    let mut buffer = vec![0; block_bytes as usize];
+    fill_block(seed, &mut buffer);
+    compute_digest(&buffer)
+}

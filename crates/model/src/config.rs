@@ -1,0 +1,37 @@
+//! The model's name and geometry.
+
+use serde::{Deserialize, Serialize};
+
+/// The `[model]` section. Every node of a cluster must have the same one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ModelConfig {
+    pub name: String,
+    pub block_tokens: u32,
+    /// Real bytes stored for each token. Capacities and rates scale with it.
+    pub bytes_per_token: u32,
+    /// Bounds generated tokens only.
+    pub vocab_size: u32,
+    pub mean_output_tokens: u32,
+    /// The most prompt and output tokens of one request.
+    pub context_limit: u32,
+}
+
+impl Default for ModelConfig {
+    fn default() -> Self {
+        Self {
+            name: "kvfleet-sim".to_owned(),
+            block_tokens: 512,
+            bytes_per_token: 4,
+            vocab_size: 50_000,
+            mean_output_tokens: 400,
+            context_limit: 1_048_576,
+        }
+    }
+}
+
+impl ModelConfig {
+    pub fn get_block_bytes(&self) -> u64 {
+        u64::from(self.block_tokens) * u64::from(self.bytes_per_token)
+    }
+}

@@ -1,0 +1,72 @@
+//! The cost model of one server.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use kvfleet_protocol::WorkerProfile;
+use serde::{Deserialize, Serialize};
+
+use crate::ModelConfig;
+
+/// The cost of a token of a split prompt, relative to an unsplit one.
+pub const SPLIT_OVERHEAD: f64 = 1.1;
+
+/// The `[hardware]` section, in full-size figures. Rates are per second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HardwareProfile {
+    pub prefill_tokens_per_second: f64,
+    #[serde(with = "humantime_serde")]
+    pub decode_step_base: Duration,
+    /// Added to a decode step for each context token in the batch.
+    pub decode_step_nanoseconds_per_token: f64,
+    pub decode_memory_tokens: u64,
+    /// The KV size of a token at which the capacities and rates below apply unscaled.
+    pub full_bytes_per_token: u32,
+    pub dram_capacity: ByteSize,
+    pub ssd_capacity: ByteSize,
+    pub link_rate: ByteSize,
+    pub ssd_read_rate: ByteSize,
+    pub ssd_write_rate: ByteSize,
+    /// Off where the real link and disk are the limit.
+    pub rate_limiters: bool,
+}
+
+impl Default for HardwareProfile {
+    fn default() -> Self {
+        Self {
+            prefill_tokens_per_second: 160_000.0,
+            decode_step_base: Duration::from_millis(12),
+            decode_step_nanoseconds_per_token: 4.0,
+            decode_memory_tokens: 4_000_000,
+            full_bytes_per_token: 35_840,
+            dram_capacity: ByteSize::gb(512),
+            ssd_capacity: ByteSize::tb(4),
+            link_rate: ByteSize::gb(50),
+            ssd_read_rate: ByteSize::gb(7),
+            ssd_write_rate: ByteSize::gb(3),
+            rate_limiters: true,
+        }
+    }
+}
+
+impl HardwareProfile {
+    /// Returns the profile in real bytes at `model.bytes_per_token`, which keeps every transfer
+    /// time and retention time as at full size.
+    pub fn scale_to(&self, model: &ModelConfig) -> WorkerProfile {
+        let scale = f64::from(model.bytes_per_token) / f64::from(self.full_bytes_per_token);
+        let scale_size = |size: ByteSize| size.as_u64() as f64 * scale;
+        let scale_rate = |rate: ByteSize| self.rate_limiters.then(|| scale_size(rate));
+        WorkerProfile {
+            dram_bytes: scale_size(self.dram_capacity) as u64,
+            ssd_bytes: scale_size(self.ssd_capacity) as u64,
+            decode_memory_tokens: self.decode_memory_tokens,
+            prefill_tokens_per_second: self.prefill_tokens_per_second,
+            decode_step_base: self.decode_step_base,
+            decode_step_seconds_per_token: self.decode_step_nanoseconds_per_token * 1e-9,
+            link_bytes_per_second: scale_rate(self.link_rate),
+            ssd_read_bytes_per_second: scale_rate(self.ssd_read_rate),
+            ssd_write_bytes_per_second: scale_rate(self.ssd_write_rate),
+        }
+    }
+}

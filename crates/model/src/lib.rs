@@ -1,0 +1,14 @@
+//! The simulated model: prefix hashes, block derivation, generation and the cost model.
+//! `docs/model.md` is the definition.
+
+mod block;
+mod config;
+mod hardware;
+mod prompt;
+mod sequence;
+
+pub use block::{compute_digest, derive_digest, fill_block, mix};
+pub use config::ModelConfig;
+pub use hardware::{HardwareProfile, SPLIT_OVERHEAD};
+pub use prompt::{build_prompt, derive_namespace, extend_prompt};
+pub use sequence::{Sequence, generate_answer, generate_reference};

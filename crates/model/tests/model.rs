@@ -1,0 +1,96 @@
+use kvfleet_model::*;
+use kvfleet_protocol::{FinishReason, Namespace, OutputLimits};
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+struct Vector {
+    block_tokens: u32,
+    bytes_per_token: u32,
+    vocab_size: u32,
+    mean_output_tokens: u32,
+    prompt_length: u32,
+    max_tokens: u32,
+    ignore_eos: bool,
+    output: Vec<u32>,
+    finish_reason: FinishReason,
+}
+
+fn build_tokens(token_count: u32, vocab_size: u32) -> Vec<u32> {
+    (0..token_count)
+        .map(|index| (index * 7919 + 13) % vocab_size)
+        .collect()
+}
+
+#[test]
+fn generation_matches_the_vectors() {
+    let vectors: Vec<Vector> = serde_json::from_str(include_str!("vectors.json")).unwrap();
+    assert_eq!(vectors.len(), 8);
+    for vector in vectors {
+        let model = ModelConfig {
+            block_tokens: vector.block_tokens,
+            bytes_per_token: vector.bytes_per_token,
+            vocab_size: vector.vocab_size,
+            mean_output_tokens: vector.mean_output_tokens,
+            ..ModelConfig::default()
+        };
+        let limits = OutputLimits {
+            max_tokens: vector.max_tokens,
+            min_tokens: 0,
+            ignore_eos: vector.ignore_eos,
+        };
+        let tokens = build_tokens(vector.prompt_length, vector.vocab_size);
+        let answer = generate_reference(&tokens, limits, &model);
+        assert_eq!(answer, (vector.output, vector.finish_reason));
+    }
+}
+
+#[test]
+fn an_answer_continues_from_every_output_index() {
+    let model = ModelConfig {
+        block_tokens: 16,
+        mean_output_tokens: 10,
+        ..ModelConfig::default()
+    };
+    let limits = OutputLimits {
+        max_tokens: 200,
+        min_tokens: 50,
+        ignore_eos: false,
+    };
+    let tokens = build_tokens(40, model.vocab_size);
+    let (expected, finish_reason) = generate_reference(&tokens, limits, &model);
+    assert!(expected.len() >= 50);
+    let prompt = build_prompt(Namespace::default(), &tokens, 16);
+    for index in 0..expected.len() {
+        let resumed = extend_prompt(&prompt, &expected[..index], 16);
+        let limits = limits.subtract_tokens(index as u32);
+        let answer = generate_answer(&resumed, limits, &model, |seed| derive_digest(seed, 64));
+        assert_eq!(answer, (expected[index..].to_vec(), finish_reason));
+    }
+}
+
+#[test]
+fn keys_differ_by_model_geometry_tenant_and_salt() {
+    let model = ModelConfig::default();
+    let renamed = ModelConfig {
+        name: "other".to_owned(),
+        ..model.clone()
+    };
+    let resized = ModelConfig {
+        bytes_per_token: 8,
+        ..model.clone()
+    };
+    let namespaces = [
+        derive_namespace(&model, "ab", None),
+        derive_namespace(&model, "ab", Some("")),
+        derive_namespace(&model, "a", Some("b")),
+        derive_namespace(&model, "", Some("ab")),
+        derive_namespace(&renamed, "ab", None),
+        derive_namespace(&resized, "ab", None),
+    ];
+    let tokens = build_tokens(512, model.vocab_size);
+    let keys: std::collections::BTreeSet<_> = namespaces
+        .iter()
+        .map(|&namespace| build_prompt(namespace, &tokens, 512).chain[0])
+        .collect();
+    assert_eq!(keys.len(), namespaces.len());
+}

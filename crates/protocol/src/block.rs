@@ -1,0 +1,57 @@
+//! Block payloads and their checksums.
+
+use bytes::Bytes;
+use twox_hash::XxHash3_64;
+
+use crate::BlockKey;
+
+/// What a store holds for one key. Clones share the bytes.
+pub trait Payload: Clone + Send + 'static {
+    /// Returns the bytes that count against capacities and rates. `block_bytes` is the size of
+    /// a model block, for payloads that do not carry their own size.
+    fn get_byte_count(&self, block_bytes: u64) -> u64;
+}
+
+/// Immutable bytes with the checksum that their producer computed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    pub bytes: Bytes,
+    pub checksum: u64,
+}
+
+impl Block {
+    pub fn seal(key: BlockKey, bytes: Bytes) -> Self {
+        Self {
+            checksum: compute_checksum(key, &bytes),
+            bytes,
+        }
+    }
+
+    /// Returns whether these are the whole, unchanged bytes that were sealed for `key`.
+    pub fn verify_checksum(&self, key: BlockKey) -> bool {
+        self.checksum == compute_checksum(key, &self.bytes)
+    }
+}
+
+impl Payload for Block {
+    #[inline]
+    fn get_byte_count(&self, _block_bytes: u64) -> u64 {
+        self.bytes.len() as u64
+    }
+}
+
+/// A zero-sized payload for simulations of large fleets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PlaceholderBlock;
+
+impl Payload for PlaceholderBlock {
+    #[inline]
+    fn get_byte_count(&self, block_bytes: u64) -> u64 {
+        block_bytes
+    }
+}
+
+/// Returns a checksum of `bytes` that is bound to `key`.
+pub fn compute_checksum(key: BlockKey, bytes: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(bytes), &key.0)
+}

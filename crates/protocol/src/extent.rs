@@ -1,0 +1,51 @@
+//! Changes to a worker's store, as the scheduler's index receives them.
+//!
+//! An extent is a run of consecutive blocks of one chain in one tier of one worker, named by the
+//! head fingerprint of its first block. A block is in at most one extent of a tier.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Tier {
+    Dram,
+    Ssd,
+}
+
+/// How long a worker keeps blocks that no request pins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retention {
+    /// LRU order, and demoted to SSD ahead of eviction.
+    Home,
+    /// Never written to SSD, and evicted before any home copy once `keep_for` has passed since
+    /// its last use. It does not downgrade a block that is already a home copy.
+    Surplus { keep_for: Duration },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExtentEvent {
+    /// The extent keeps its first `offset` blocks (0 creates it), followed by `fingerprints`.
+    /// With no fingerprints, only `is_home` changes. SSD extents are always home copies.
+    Stored {
+        tier: Tier,
+        head: u64,
+        offset: u32,
+        fingerprints: Vec<u32>,
+        is_home: bool,
+    },
+    /// The extent keeps its first `block_count` blocks; 0 removes it.
+    Truncated {
+        tier: Tier,
+        head: u64,
+        block_count: u32,
+    },
+}
+
+/// An order-independent summary of a set of blocks, to compare an index with a store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TierDigest {
+    pub block_count: u64,
+    /// The sum of the blocks' 32-bit fingerprints.
+    pub fingerprint_sum: u64,
+}

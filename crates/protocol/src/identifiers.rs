@@ -1,0 +1,118 @@
+//! Names of nodes, requests and tenants.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+
+/// A node's advertised address. It survives a restart; the incarnation does not.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    ip_high: u64,
+    ip_low: u64,
+    port: u16,
+}
+
+impl NodeId {
+    pub fn to_address(self) -> SocketAddr {
+        let ip = Ipv6Addr::from_bits(u128::from(self.ip_high) << 64 | u128::from(self.ip_low));
+        SocketAddr::new(ip.to_canonical(), self.port)
+    }
+}
+
+impl From<SocketAddr> for NodeId {
+    fn from(address: SocketAddr) -> Self {
+        let bits = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped().to_bits(),
+            IpAddr::V6(ip) => ip.to_bits(),
+        };
+        Self {
+            ip_high: (bits >> 64) as u64,
+            ip_low: bits as u64,
+            port: address.port(),
+        }
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.to_address().fmt(formatter)
+    }
+}
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Scheduler,
+    Gateway,
+    Prefill,
+    Decode,
+}
+
+impl Role {
+    pub fn is_worker(self) -> bool {
+        matches!(self, Self::Prefill | Self::Decode)
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Scheduler => "scheduler",
+            Self::Gateway => "gateway",
+            Self::Prefill => "prefill",
+            Self::Decode => "decode",
+        }
+    }
+}
+
+/// What a node says about itself when a connection opens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    pub role: Role,
+    pub name: String,
+    /// Random for each process start.
+    pub incarnation: u64,
+}
+
+/// Unique across gateways: a random start for each gateway incarnation, then a counter.
+/// Its `Display` form is the `x-request-id` header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl std::str::FromStr for RequestId {
+    type Err = std::num::ParseIntError;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// One plan for one request. Every replan takes the next `number`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    pub request: RequestId,
+    pub number: u32,
+}
+
+/// A hash of the tenant's name, for fair sharing. Isolation comes from [`crate::Namespace`].
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct TenantId(pub u64);
+
+impl TenantId {
+    pub fn from_name(name: &str) -> Self {
+        Self(twox_hash::XxHash3_64::oneshot(name.as_bytes()))
+    }
+}

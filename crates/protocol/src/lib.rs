@@ -1,0 +1,32 @@
+//! Identifiers, messages and versioned framing.
+//!
+//! Nodes exchange [`Message`]s over control connections ([`network`]) and blocks over fetch
+//! streams ([`transfer`]). Times in messages are durations from receipt, never timestamps.
+
+pub mod block;
+pub mod chain;
+pub mod extent;
+pub mod identifiers;
+pub mod message;
+pub mod network;
+pub mod plan;
+pub mod prompt;
+pub mod report;
+pub mod status;
+pub mod task;
+pub mod time;
+pub mod transfer;
+
+pub use block::*;
+pub use chain::*;
+pub use extent::*;
+pub use identifiers::*;
+pub use message::*;
+pub use network::*;
+pub use plan::*;
+pub use prompt::*;
+pub use report::*;
+pub use status::*;
+pub use task::*;
+pub use time::*;
+pub use transfer::*;

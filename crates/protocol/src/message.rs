@@ -1,0 +1,63 @@
+//! Everything that travels on a control connection.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AbortReason, AttemptId, MembershipUpdate, Plan, PlanReply, PlanRequest, PoolOrder,
+    RejectionReason, Reservation, SchedulerHeartbeat, TokenBatch, WorkerReport,
+};
+
+/// A node ignores a message that its sender's role does not send.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    // Gateway to scheduler.
+    PlanRequest(Arc<PlanRequest>),
+    /// To the scheduler that made the plan: every worker accepted it.
+    PlanAdmitted(AttemptId),
+    /// To the other schedulers, which book the plan in place of any of their own for the attempt.
+    PlanShared(Arc<PlanRequest>, Arc<Plan>),
+    /// The attempt lost a hedge, was rejected or was abandoned before its first token.
+    PlanCancelled(AttemptId),
+
+    // Scheduler to gateway.
+    PlanReply(PlanReply),
+    SchedulerHeartbeat(SchedulerHeartbeat),
+    Membership(MembershipUpdate),
+
+    // Gateway to worker.
+    Reserve(Box<Reservation>),
+    /// The request is admitted: fetch and compute.
+    Start(AttemptId),
+    /// To the decode worker: every prefill segment has finished, so the sequence may run as soon
+    /// as the worker holds every block.
+    Activate(AttemptId),
+    /// Frees all that the attempt holds. A prefill worker gets it at the first token, and keeps
+    /// its blocks pinned for the handoff until then.
+    Release(AttemptId),
+
+    // Worker to gateway.
+    ReserveReply(AttemptId, Result<(), RejectionReason>),
+    /// `computed_tokens` excludes the split overhead.
+    PrefillFinished {
+        attempt: AttemptId,
+        computed_tokens: u32,
+    },
+    Tokens(TokenBatch),
+    /// The worker has dropped the attempt. Tokens that it sent earlier remain valid.
+    Aborted(AttemptId, AbortReason),
+
+    /// Between a gateway and a worker that share attempts, when nothing else was sent.
+    Heartbeat,
+
+    // Worker to scheduler.
+    Report(Box<WorkerReport>),
+
+    // Scheduler to worker.
+    /// A clock value for the worker to echo.
+    Ping(u64),
+    /// Asks for a new stream of reports.
+    Resync,
+    PoolOrder(Box<PoolOrder>),
+}

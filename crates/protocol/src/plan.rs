@@ -1,0 +1,125 @@
+//! What gateways and schedulers exchange.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{AttemptId, BlockRange, Chain, NodeId, OutputLimits, Retention, TenantId};
+
+/// The most prefill workers that compute one prompt.
+pub const MAX_PREFILL_SEGMENTS: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlanRequest {
+    pub attempt: AttemptId,
+    pub tenant: TenantId,
+    /// Lower goes first.
+    pub priority: i64,
+    pub chain: Chain,
+    pub prompt_tokens: u32,
+    pub limits: OutputLimits,
+    /// What is left of the time-to-first-token target.
+    pub first_token_budget: Duration,
+    /// What is left of the request's deadline.
+    pub deadline_after: Duration,
+    /// The request was admitted earlier, so load shedding does not apply to it.
+    pub is_resumed: bool,
+    /// Workers that this attempt must not use, as participants or as sources.
+    pub excluded_workers: Vec<NodeId>,
+}
+
+/// Where the blocks of one range come from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FetchStep {
+    pub blocks: BlockRange,
+    /// Tried in order. The worker's own id means its own SSD. When all fail, or with none, a
+    /// prefill worker computes the blocks and a decode worker aborts the attempt.
+    pub sources: SmallVec<[NodeId; 2]>,
+}
+
+/// How one worker obtains blocks `0..block_count` of a chain, and how it keeps them.
+///
+/// Blocks in its DRAM, or on their way there for another request, are used first. The rest
+/// follow `fetches`. A block in no step comes from the local SSD, or else is computed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub worker: NodeId,
+    pub block_count: u32,
+    /// Sorted and disjoint.
+    pub fetches: Vec<FetchStep>,
+    pub retention: Retention,
+    /// Ranges kept as home copies whatever `retention` says.
+    pub home_ranges: Vec<BlockRange>,
+    /// Compute, link and SSD queues serve the earliest due time first. Zero gives FIFO order.
+    pub due_after: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// One assignment for each segment, on distinct workers, with growing `block_count`. The last
+    /// covers every full block and also computes the tail. With more than one, the prompt is
+    /// split and each computed token costs the split overhead.
+    pub prefill: Vec<Assignment>,
+    pub decode: Assignment,
+    /// Whether a worker rejects a reservation that would be late or make accepted work late.
+    pub is_admission_checked: bool,
+    pub predicted_first_token_after: Duration,
+    /// Workers stop an attempt that cannot produce its first token in this time.
+    pub first_token_limit: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RefusalReason {
+    /// The scheduler does not know the load yet, or reaches no worker of one role. The gateway
+    /// tries the next scheduler.
+    Unavailable,
+    PrefillOverload,
+    DecodeOverload,
+    /// The tenant, priority or prompt length is over its share of an overloaded fleet.
+    OverFairShare,
+    /// The answer cannot end before the deadline.
+    DeadlineTooShort,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlanReply {
+    pub attempt: AttemptId,
+    pub result: Result<Arc<Plan>, RefusalReason>,
+}
+
+/// A scheduler's heartbeat to a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchedulerHeartbeat {
+    /// It knows the workers' load and can decide.
+    pub is_ready: bool,
+    /// It has finished the first resync of its workers. Gateways prefer such a scheduler.
+    pub is_index_complete: bool,
+}
+
+/// Changes to the set of workers that a gateway keeps connections to. The first one on a
+/// connection lists every worker.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MembershipUpdate {
+    pub added: Vec<NodeId>,
+    pub removed: Vec<NodeId>,
+}
+
+/// A scheduler's order to a worker, outside any request. Orders are hints and get no reply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PoolOrder {
+    /// Fetch the blocks that are not held, at background priority, and keep all of them as
+    /// `retention` says. With no sources, this only promotes or refreshes held blocks.
+    Copy {
+        chain: Chain,
+        step: FetchStep,
+        retention: Retention,
+    },
+    /// Remove unpinned copies: surplus ones, and with `includes_home` those of every tier.
+    Drop {
+        chain: Chain,
+        blocks: BlockRange,
+        includes_home: bool,
+    },
+}

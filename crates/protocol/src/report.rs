@@ -1,0 +1,131 @@
+//! What workers tell schedulers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptId, ExtentEvent, OutputLimits};
+
+/// A worker's capacities and nominal speeds, in scaled bytes. Speeds are only the scheduler's
+/// prior until reports measure them. A rate of `None` is unlimited.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerProfile {
+    pub dram_bytes: u64,
+    pub ssd_bytes: u64,
+    pub decode_memory_tokens: u64,
+    pub prefill_tokens_per_second: f64,
+    pub decode_step_base: Duration,
+    pub decode_step_seconds_per_token: f64,
+    pub link_bytes_per_second: Option<f64>,
+    pub ssd_read_bytes_per_second: Option<f64>,
+    pub ssd_write_bytes_per_second: Option<f64>,
+}
+
+/// Totals since the worker started. Bytes count block payload only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerCounters {
+    /// Without the split overhead.
+    pub prefill_tokens: u64,
+    /// With the split overhead: over `busy_time`, this is the prefill speed.
+    pub prefill_charged_tokens: u64,
+    /// Time spent in prefill chunks or decode steps.
+    pub busy_time: Duration,
+    pub decode_steps: u64,
+    /// The sum, over decode steps, of the context tokens in the batch.
+    pub decode_context_token_steps: u64,
+    pub output_tokens: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub ssd_read_bytes: u64,
+    pub ssd_written_bytes: u64,
+    pub evicted_dram_blocks: u64,
+    pub evicted_ssd_blocks: u64,
+    /// Prompt blocks of requests, by where this worker found them.
+    pub dram_hit_blocks: u64,
+    pub ssd_hit_blocks: u64,
+    pub remote_dram_hit_blocks: u64,
+    pub remote_ssd_hit_blocks: u64,
+    pub checksum_failures: u64,
+    pub failed_fetches: u64,
+}
+
+/// Unfinished compute of one attempt on a prefill worker.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QueuedPrefill {
+    pub attempt: AttemptId,
+    /// With the split overhead.
+    pub remaining_tokens: u32,
+    /// Zero when overdue.
+    pub due_after: Duration,
+}
+
+/// A worker's load when it wrote the report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerLoad {
+    pub is_draining: bool,
+    /// Reserved and started attempts, in service order.
+    pub prefill_queue: Vec<QueuedPrefill>,
+    pub running_sequences: u32,
+    pub running_context_tokens: u64,
+    /// Prompt tokens of reserved sequences that do not run yet.
+    pub reserved_context_tokens: u64,
+    pub egress_backlog_bytes: u64,
+    pub ingress_backlog_bytes: u64,
+    pub ssd_read_backlog_bytes: u64,
+    /// Home bytes in DRAM that have no SSD copy.
+    pub dram_dirty_bytes: u64,
+    pub dram_used_bytes: u64,
+    pub dram_home_bytes: u64,
+    pub dram_pinned_bytes: u64,
+    pub ssd_used_bytes: u64,
+    /// What the SSD tier can hold now: less than the profile's after disk errors.
+    pub ssd_usable_bytes: u64,
+    /// The time since the last use of the home copy that the worker would lose next.
+    pub oldest_home_age: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AttemptUpdate {
+    Reserved {
+        attempt: AttemptId,
+        prompt_tokens: u32,
+        limits: OutputLimits,
+    },
+    /// The sequence joined the batch when the worker's `decode_steps` was `at_step`.
+    DecodeStarted { attempt: AttemptId, at_step: u64 },
+    /// The prefill worker holds every block of its assignment and has computed its part.
+    PrefillFinished { attempt: AttemptId },
+    /// The attempt holds nothing on this worker any more. Without `is_end_of_sequence`,
+    /// `output_tokens` is only a lower bound of the natural length.
+    Ended {
+        attempt: AttemptId,
+        output_tokens: u32,
+        is_end_of_sequence: bool,
+    },
+}
+
+/// A scheduler's own clock value, returned to it so that it can compute a report's age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PingEcho {
+    pub value: u64,
+    pub held_for: Duration,
+}
+
+/// Sent to each scheduler at a fixed interval, so it is also the worker's heartbeat.
+///
+/// A stream of reports starts on each new connection and after each `Resync`. Its first report has
+/// sequence number 0 and a `profile`, and replaces all that the scheduler knew of the worker:
+/// `updates` replays the live attempts. Stored extents follow in bounded slices, mixed with live
+/// events, so the scheduler ignores an event that continues an extent that it does not have.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerReport {
+    pub sequence_number: u64,
+    pub profile: Option<WorkerProfile>,
+    /// Every extent has been sent on this stream.
+    pub is_snapshot_complete: bool,
+    pub echo: Option<PingEcho>,
+    pub load: WorkerLoad,
+    pub counters: WorkerCounters,
+    pub updates: Vec<AttemptUpdate>,
+    pub events: Vec<ExtentEvent>,
+}

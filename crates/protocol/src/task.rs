@@ -1,0 +1,60 @@
+//! What gateways and workers exchange.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptId, FinishReason, OutputLimits, Plan, Prompt};
+
+/// Asks a worker to hold capacity for its assignment in `plan`. No work starts before `Start`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reservation {
+    pub attempt: AttemptId,
+    pub prompt: Arc<Prompt>,
+    pub plan: Arc<Plan>,
+    pub limits: OutputLimits,
+    /// Everything that the attempt holds on the worker expires after this time.
+    pub deadline_after: Duration,
+    /// The request was admitted earlier, so the worker takes it if it fits at all.
+    pub is_resumed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RejectionReason {
+    WouldBeLate,
+    OutOfMemory,
+    Draining,
+    /// The plan has no valid assignment for this worker.
+    InvalidPlan,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AbortReason {
+    /// No source delivered some blocks to the decode worker.
+    BlocksUnavailable,
+    OutOfMemory,
+    Draining,
+    /// The first token would come after the plan's `first_token_limit`.
+    TooLate,
+    /// The reservation was not started, the gateway went silent, or the deadline passed.
+    Expired,
+}
+
+/// New tokens of one sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenRun {
+    pub attempt: AttemptId,
+    /// The number of tokens that this attempt sent earlier.
+    pub offset: u32,
+    /// At least 1: the finish reason travels with the last token.
+    pub token_count: u32,
+    pub finish_reason: Option<FinishReason>,
+}
+
+/// One decode worker's new tokens for one gateway. `tokens` holds the runs' tokens in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenBatch {
+    pub runs: Vec<TokenRun>,
+    pub tokens: Vec<u32>,
+}

@@ -1,0 +1,36 @@
+//! Fetch streams: how one worker pulls blocks from another.
+//!
+//! A stream carries one [`FetchRequest`] and its replies, in order. Either side may close it at
+//! any time; the holder closes it after it has answered for every block.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockRange, Chain, Tier};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchRequest {
+    /// At least `blocks.end` keys.
+    pub chain: Chain,
+    pub blocks: BlockRange,
+    /// `None` is background priority, which yields the link to requests.
+    pub due_after: Option<Duration>,
+}
+
+/// Each requested block appears in exactly one `Blocks` or `Missing`, in any order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FetchReply<P> {
+    /// Consecutive blocks from `first_index`. The reader's driver has checked each one's length
+    /// and checksum before its state machine sees it.
+    Blocks {
+        first_index: u32,
+        blocks: Vec<P>,
+        tier: Tier,
+    },
+    /// The holder does not have these blocks and does not expect them.
+    Missing(BlockRange),
+    /// More blocks are queued, being computed, or `hop_count` fetches away from a worker where
+    /// that is so. Waits that form a cycle originate no such reply, so they time out.
+    Pending { hop_count: u32 },
+}

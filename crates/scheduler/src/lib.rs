@@ -1,0 +1,1 @@
+//! Block index, bookings, forecast and policies.

@@ -1,0 +1,1 @@
+//! Virtual time, network and faults around the node state machines.

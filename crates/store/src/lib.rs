@@ -1,0 +1,1 @@
+//! DRAM and SSD tiers, pins and eviction.

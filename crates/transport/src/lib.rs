@@ -1,0 +1,1 @@
+//! Connections, authentication and block transfer.

@@ -1,0 +1,1 @@
+//! Prefill queue, decode batch and fetch plans.
