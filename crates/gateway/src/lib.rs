@@ -1,1 +1,3 @@
 //! HTTP API, tokenizer and request state machine.
+
+pub mod requests;
