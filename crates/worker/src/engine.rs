@@ -1,0 +1,95 @@
+//! The boundary between the worker and the accelerator.
+
+use bytes::Bytes;
+use kvfleet_model::{ModelConfig, compute_digest, derive_digest, fill_block, mix};
+use kvfleet_protocol::{Block, BlockKey, Payload, PlaceholderBlock};
+
+/// Produces and consumes block payloads. Only [`crate::EngineJob`]s call it, and the worker issues
+/// those after it has charged their compute time.
+pub trait Engine: Send + Sync + 'static {
+    type Payload: Payload;
+
+    fn get_model(&self) -> &ModelConfig;
+
+    /// Computes the prompt block of `seed`, sealed for `key`.
+    fn compute_block(&self, key: BlockKey, seed: u64) -> Self::Payload;
+
+    /// Returns what the model state folds in for `block`, which was received for `seed`.
+    fn digest_block(&self, block: &Self::Payload, seed: u64) -> u64;
+
+    /// Returns the digest of a block that generation has completed.
+    fn digest_generated_block(&self, seed: u64) -> u64;
+}
+
+/// The simulated model on real bytes.
+#[derive(Clone, Debug)]
+pub struct SimulatedEngine {
+    model: ModelConfig,
+}
+
+impl SimulatedEngine {
+    pub fn new(model: &ModelConfig) -> Self {
+        Self {
+            model: model.clone(),
+        }
+    }
+}
+
+impl Engine for SimulatedEngine {
+    type Payload = Block;
+
+    fn get_model(&self) -> &ModelConfig {
+        &self.model
+    }
+
+    fn compute_block(&self, key: BlockKey, seed: u64) -> Block {
+        let mut buffer = vec![0; self.model.get_block_bytes() as usize];
+        fill_block(seed, &mut buffer);
+        Block::seal(key, Bytes::from(buffer))
+    }
+
+    fn digest_block(&self, block: &Block, _seed: u64) -> u64 {
+        compute_digest(&block.bytes)
+    }
+
+    fn digest_generated_block(&self, seed: u64) -> u64 {
+        derive_digest(seed, self.model.get_block_bytes())
+    }
+}
+
+/// The simulated model without bytes, for large simulations. A block's digest is `mix(seed)`.
+#[derive(Clone, Debug)]
+pub struct PlaceholderEngine {
+    model: ModelConfig,
+}
+
+impl PlaceholderEngine {
+    pub fn new(model: &ModelConfig) -> Self {
+        Self {
+            model: model.clone(),
+        }
+    }
+}
+
+impl Engine for PlaceholderEngine {
+    type Payload = PlaceholderBlock;
+
+    fn get_model(&self) -> &ModelConfig {
+        &self.model
+    }
+
+    #[inline]
+    fn compute_block(&self, _key: BlockKey, _seed: u64) -> PlaceholderBlock {
+        PlaceholderBlock
+    }
+
+    #[inline]
+    fn digest_block(&self, _block: &PlaceholderBlock, seed: u64) -> u64 {
+        mix(seed)
+    }
+
+    #[inline]
+    fn digest_generated_block(&self, seed: u64) -> u64 {
+        mix(seed)
+    }
+}
