@@ -30,6 +30,10 @@ pub enum ExtentEvent {
     Stored {
         tier: Tier,
         head: u64,
+        /// The fingerprint of block 0 of the chain.
+        root: u32,
+        /// The index in the chain of the extent's first block.
+        first_index: u32,
         offset: u32,
         fingerprints: Vec<u32>,
         is_home: bool,
