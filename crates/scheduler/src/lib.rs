@@ -1,1 +1,6 @@
 //! Block index, bookings, forecast and policies.
+
+pub mod index;
+
+/// A worker's position in the scheduler's tables. Indices are dense, and reused after removal.
+pub type WorkerIndex = u32;

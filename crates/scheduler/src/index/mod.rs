@@ -1,0 +1,170 @@
+//! The block index: a mirror of every worker's extents.
+//!
+//! Extents with the same head share a [`run::Run`] of fingerprints. Where an extent's blocks
+//! differ from the run's, it continues in a branch, which is another run. An extent is therefore
+//! a path of runs, with one holder entry in each.
+//!
+//! Entries name an owner, not a worker. Removing a worker retires its owner, which hides the
+//! entries at once; [`BlockIndex::collect_garbage`] frees them later.
+
+mod lookup;
+mod run;
+mod table;
+mod update;
+
+use kvfleet_protocol::StoreDigest;
+use serde::Serialize;
+use slab::Slab;
+
+use crate::WorkerIndex;
+pub use lookup::{ChainLookup, Holding, SAMPLED_HOLDERS_PER_CLASS};
+use run::{MAX_OWNERS, OwnerId, RunId, RunTable};
+
+#[derive(Default)]
+struct Owner {
+    digest: StoreDigest,
+    holder_count: u64,
+}
+
+/// What lookups and the garbage collector read of an owner.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OwnerState {
+    Active(WorkerIndex),
+    Suspended,
+    Retired,
+}
+
+/// Sizes of the index's structures. All are zero once no worker holds a block and the garbage
+/// is collected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct IndexSize {
+    /// Each copy of a block counts.
+    pub block_count: u64,
+    pub run_count: u64,
+    pub root_count: u64,
+    /// Entries of removed workers that are not freed yet.
+    pub garbage_count: u64,
+}
+
+#[derive(Default)]
+pub struct BlockIndex {
+    table: RunTable,
+    owners: Slab<Owner>,
+    owner_states: Vec<OwnerState>,
+    worker_owners: Vec<Option<OwnerId>>,
+    garbage_count: u64,
+    sweep_cursor: RunId,
+}
+
+impl BlockIndex {
+    /// Starts `worker` with no extents, and discards any that it had.
+    pub fn add_worker(&mut self, worker: WorkerIndex) {
+        self.remove_worker(worker);
+        // Holder entries have room for MAX_OWNERS owners, including the retired ones.
+        if self.owners.len() == MAX_OWNERS {
+            self.collect_garbage(u32::MAX);
+        }
+        let owner = self.owners.insert(Owner::default());
+        if owner == self.owner_states.len() {
+            self.owner_states.push(OwnerState::Retired);
+        }
+        self.owner_states[owner] = OwnerState::Active(worker);
+        if self.worker_owners.len() <= worker as usize {
+            self.worker_owners.resize(worker as usize + 1, None);
+        }
+        self.worker_owners[worker as usize] = Some(owner as OwnerId);
+    }
+
+    /// Takes constant time.
+    pub fn remove_worker(&mut self, worker: WorkerIndex) {
+        let Some(owner) = self.get_owner(worker) else {
+            return;
+        };
+        self.worker_owners[worker as usize] = None;
+        self.owner_states[owner as usize] = OwnerState::Retired;
+        match self.owners[owner as usize].holder_count {
+            0 => drop(self.owners.remove(owner as usize)),
+            holder_count => self.garbage_count += holder_count,
+        }
+    }
+
+    /// Lookups omit a suspended worker, but its extents are kept and its events apply.
+    pub fn set_suspended(&mut self, worker: WorkerIndex, is_suspended: bool) {
+        if let Some(owner) = self.get_owner(worker) {
+            self.owner_states[owner as usize] = match is_suspended {
+                true => OwnerState::Suspended,
+                false => OwnerState::Active(worker),
+            };
+        }
+    }
+
+    pub fn has_garbage(&self) -> bool {
+        self.garbage_count > 0
+    }
+
+    /// Continues a circular sweep over the runs. Reading a holder entry costs 1 of `work_limit`.
+    pub fn collect_garbage(&mut self, work_limit: u32) {
+        /// Freeing a run misses the cache several times, while the sweep itself is sequential.
+        const REMOVAL_WORK: usize = 64;
+        let mut work = 0;
+        while self.has_garbage() && work < work_limit as usize {
+            if self.sweep_cursor >= self.table.runs.get_slot_count() {
+                self.sweep_cursor = 0;
+            }
+            let id = self.sweep_cursor;
+            self.sweep_cursor += 1;
+            let holders = &mut self.table.runs[id].holders;
+            work += holders.len().max(1);
+            let is_retired = |owner| self.owner_states[owner as usize] == OwnerState::Retired;
+            if !holders.iter().any(|holder| is_retired(holder.get_owner())) {
+                continue;
+            }
+            holders.retain(|holder| {
+                let owner = holder.get_owner();
+                if !is_retired(owner) {
+                    return true;
+                }
+                self.garbage_count -= 1;
+                self.owners[owner as usize].holder_count -= 1;
+                if self.owners[owner as usize].holder_count == 0 {
+                    self.owners.remove(owner as usize);
+                }
+                false
+            });
+            self.table.trim_run(id);
+            work += REMOVAL_WORK;
+        }
+    }
+
+    pub fn get_digest(&self, worker: WorkerIndex) -> StoreDigest {
+        self.get_owner(worker)
+            .map(|owner| self.owners[owner as usize].digest)
+            .unwrap_or_default()
+    }
+
+    /// Takes time in proportion to the number of workers.
+    pub fn get_size(&self) -> IndexSize {
+        let digests = (0..self.worker_owners.len()).map(|worker| self.get_digest(worker as u32));
+        IndexSize {
+            block_count: digests
+                .map(|digest| digest.dram.block_count + digest.ssd.block_count)
+                .sum(),
+            run_count: self.table.runs.get_occupied_count() as u64,
+            root_count: self.table.count_roots() as u64,
+            garbage_count: self.garbage_count,
+        }
+    }
+
+    #[inline]
+    fn get_owner(&self, worker: WorkerIndex) -> Option<OwnerId> {
+        self.worker_owners.get(worker as usize).copied().flatten()
+    }
+
+    #[inline]
+    fn get_active_worker(&self, owner: OwnerId) -> Option<WorkerIndex> {
+        match self.owner_states[owner as usize] {
+            OwnerState::Active(worker) => Some(worker),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! Runs: fingerprints that are stored once, with the set of extents that hold a prefix of them.
+
+use std::ops::Range;
+
+use kvfleet_protocol::{BlockKey, Tier};
+use smallvec::SmallVec;
+
+use super::table::{ChunkedSlab, ShardedTable, mix_bits};
+
+pub(super) type RunId = u32;
+/// One stream of reports of one worker. A worker gets a new one when its entries are discarded.
+pub(super) type OwnerId = u32;
+
+pub(super) const NO_RUN: RunId = RunId::MAX;
+
+const LENGTH_BITS: u32 = 10;
+const CLASS_SHIFT: u32 = 30;
+/// A longer extent continues in a branch.
+pub(super) const MAX_RUN_BLOCKS: usize = (1 << LENGTH_BITS) - 1;
+pub(super) const MAX_OWNERS: usize = 1 << (CLASS_SHIFT - LENGTH_BITS);
+
+/// A copy's tier and retention. A run's holders are sorted by class first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum CopyClass {
+    SurplusDram,
+    HomeDram,
+    Ssd,
+}
+
+impl CopyClass {
+    pub const ALL: [Self; 3] = [Self::SurplusDram, Self::HomeDram, Self::Ssd];
+
+    pub fn new(tier: Tier, is_home: bool) -> Self {
+        match (tier, is_home) {
+            (Tier::Ssd, _) => Self::Ssd,
+            (Tier::Dram, true) => Self::HomeDram,
+            (Tier::Dram, false) => Self::SurplusDram,
+        }
+    }
+
+    pub fn get_tier(self) -> Tier {
+        match self {
+            Self::Ssd => Tier::Ssd,
+            _ => Tier::Dram,
+        }
+    }
+
+    pub fn is_home(self) -> bool {
+        self != Self::SurplusDram
+    }
+}
+
+/// One extent's part of one run.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Holder {
+    /// From the high bits down: class, owner, and the number of the run's blocks that are held.
+    bits: u32,
+    /// The branch in which the extent continues, or `NO_RUN`.
+    pub next_run: RunId,
+}
+
+impl Holder {
+    #[inline]
+    pub fn new(class: CopyClass, owner: OwnerId, block_count: usize, next_run: RunId) -> Self {
+        Self {
+            bits: (class as u32) << CLASS_SHIFT | owner << LENGTH_BITS | block_count as u32,
+            next_run,
+        }
+    }
+
+    #[inline]
+    pub fn get_class(self) -> CopyClass {
+        match self.bits >> CLASS_SHIFT {
+            0 => CopyClass::SurplusDram,
+            1 => CopyClass::HomeDram,
+            _ => CopyClass::Ssd,
+        }
+    }
+
+    #[inline]
+    pub fn get_owner(self) -> OwnerId {
+        (self.bits >> LENGTH_BITS) % MAX_OWNERS as u32
+    }
+
+    #[inline]
+    pub fn get_block_count(self) -> usize {
+        self.bits as usize & MAX_RUN_BLOCKS
+    }
+
+    #[inline]
+    fn get_sort_key(self) -> u32 {
+        self.bits >> LENGTH_BITS
+    }
+}
+
+/// Consecutive blocks of one chain, in one cache line while it is short and has few holders.
+///
+/// Invariant: between events, a run has a holder and is as long as its longest holder.
+#[derive(Default)]
+#[repr(align(64))]
+pub(super) struct Run {
+    /// The head fingerprint of the extents that start here, or a branch key.
+    pub key: u64,
+    /// The fingerprint of the chain's block 0.
+    pub root: u32,
+    /// Saves reading `fingerprints` when a chain matches the whole run.
+    last_fingerprint: u32,
+    fingerprints: SmallVec<[u32; 4]>,
+    pub holders: SmallVec<[Holder; 2]>,
+}
+
+impl Run {
+    pub fn get_fingerprints(&self) -> &[u32] {
+        &self.fingerprints
+    }
+
+    /// Returns the key of the branch that leaves this run after `offset` blocks.
+    #[inline]
+    pub fn get_branch_key(&self, offset: usize, fingerprint: u32) -> u64 {
+        mix_bits(self.key) ^ ((offset as u64) << 32 | u64::from(fingerprint))
+    }
+
+    /// A false result is exact, and saves probing the table for a branch.
+    #[inline]
+    pub fn may_have_branch(&self) -> bool {
+        self.holders.spilled() || self.holders.iter().any(|holder| holder.next_run != NO_RUN)
+    }
+
+    /// Returns how many leading `keys` match. A key commits to its predecessors, so the matching
+    /// keys form a prefix and a binary search finds its end.
+    #[inline]
+    pub fn count_matching_blocks(&self, keys: &[BlockKey]) -> usize {
+        let length = self.fingerprints.len();
+        if keys.get(length - 1).map(|key| key.to_fingerprint()) == Some(self.last_fingerprint) {
+            return length;
+        }
+        let fingerprints = self.get_fingerprints();
+        let (mut low, mut high) = (0, length.min(keys.len()));
+        // The usual difference is in the last block, so the first probe goes there.
+        let mut middle = high.saturating_sub(1);
+        while low < high {
+            if fingerprints[middle] == keys[middle].to_fingerprint() {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+            middle = (low + high) / 2;
+        }
+        low
+    }
+
+    pub fn append_fingerprints(&mut self, fingerprints: &[u32]) {
+        self.fingerprints.reserve_exact(fingerprints.len());
+        self.fingerprints.extend_from_slice(fingerprints);
+        self.last_fingerprint = self.fingerprints.last().copied().unwrap_or_default();
+    }
+
+    /// Returns the holder's position, or the position at which it belongs.
+    #[inline]
+    pub fn search_holder(&self, class: CopyClass, owner: OwnerId) -> Result<usize, usize> {
+        let sort_key = Holder::new(class, owner, 0, NO_RUN).get_sort_key();
+        self.holders
+            .binary_search_by_key(&sort_key, |holder| holder.get_sort_key())
+    }
+
+    #[inline]
+    pub fn find_holder(&self, tier: Tier, owner: OwnerId) -> Option<usize> {
+        match tier {
+            Tier::Ssd => self.search_holder(CopyClass::Ssd, owner).ok(),
+            Tier::Dram => self
+                .search_holder(CopyClass::SurplusDram, owner)
+                .or_else(|_| self.search_holder(CopyClass::HomeDram, owner))
+                .ok(),
+        }
+    }
+
+    /// Inserts or replaces `holder`, and returns whether it is new.
+    pub fn set_holder(&mut self, holder: Holder) -> bool {
+        let position = self.search_holder(holder.get_class(), holder.get_owner());
+        match position {
+            Ok(position) => self.holders[position] = holder,
+            Err(position) => self.holders.insert(position, holder),
+        }
+        position.is_err()
+    }
+
+    pub fn get_class_range(&self, class: CopyClass) -> Range<usize> {
+        let count_below = |limit: u32| {
+            self.holders
+                .partition_point(|holder| (holder.get_class() as u32) < limit)
+        };
+        count_below(class as u32)..count_below(class as u32 + 1)
+    }
+
+    /// Drops the fingerprints that no holder covers, and returns unused memory.
+    fn trim(&mut self) {
+        if self.holders.spilled() && self.holders.len() * 2 <= self.holders.capacity() / 2 + 2 {
+            self.holders.shrink_to_fit();
+        }
+        let mut longest = 0;
+        for holder in &self.holders {
+            longest = longest.max(holder.get_block_count());
+            if longest == self.fingerprints.len() {
+                return;
+            }
+        }
+        self.fingerprints.truncate(longest);
+        self.last_fingerprint = self.fingerprints[longest - 1];
+        if self.fingerprints.capacity() > longest + longest / 4 {
+            self.fingerprints.shrink_to_fit();
+        }
+    }
+}
+
+/// The runs of all chains that share block 0.
+#[repr(C, packed(4))]
+struct RootEntry {
+    run_count: u32,
+    /// Bit `i % 64` is set if an extent may start at block `i`. Bits are never cleared: a stale
+    /// one costs a probe.
+    head_mask: u64,
+}
+
+/// All runs, by identifier and by key.
+#[derive(Default)]
+pub(super) struct RunTable {
+    pub runs: ChunkedSlab<Run>,
+    run_ids: ShardedTable<RunId>,
+    /// Keyed by hash alone: roots that collide share an entry, which costs probes only.
+    roots: ShardedTable<RootEntry>,
+}
+
+impl RunTable {
+    #[inline]
+    pub fn find_run(&self, key: u64) -> Option<RunId> {
+        self.run_ids
+            .find(key, |&id| self.runs[id].key == key)
+            .copied()
+    }
+
+    #[inline]
+    pub fn get_head_mask(&self, root: u32) -> u64 {
+        self.roots
+            .find(root.into(), |_| true)
+            .map_or(0, |entry| entry.head_mask)
+    }
+
+    /// Creates an empty run, to which the caller adds fingerprints and a holder. `head_mask` is
+    /// zero for a branch.
+    pub fn create_run(&mut self, key: u64, root: u32, head_mask: u64) -> RunId {
+        if let Some(entry) = self.roots.find_mut(root.into(), |_| true) {
+            entry.run_count += 1;
+            entry.head_mask |= head_mask;
+        } else {
+            let entry = RootEntry {
+                run_count: 1,
+                head_mask,
+            };
+            self.roots.insert(root.into(), entry);
+        }
+        let id = self.runs.insert(Run {
+            key,
+            root,
+            ..Run::default()
+        });
+        self.run_ids.insert(key, id);
+        id
+    }
+
+    /// Restores the run's invariant after a holder was shortened or removed.
+    pub fn trim_run(&mut self, id: RunId) {
+        if !self.runs[id].holders.is_empty() {
+            return self.runs[id].trim();
+        }
+        let run = self.runs.remove(id);
+        self.run_ids.remove(run.key, |&other| other == id);
+        if let Some(entry) = self.roots.find_mut(run.root.into(), |_| true) {
+            entry.run_count -= 1;
+            if entry.run_count == 0 {
+                self.roots.remove(run.root.into(), |_| true);
+            }
+        }
+    }
+
+    pub fn count_roots(&self) -> usize {
+        self.roots.count_entries()
+    }
+}

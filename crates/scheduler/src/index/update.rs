@@ -1,0 +1,195 @@
+//! Applies workers' extent events.
+
+use kvfleet_protocol::{ExtentEvent, Tier, TierDigest};
+
+use super::run::{CopyClass, Holder, MAX_RUN_BLOCKS, NO_RUN, OwnerId, RunId};
+use super::{BlockIndex, Owner};
+use crate::WorkerIndex;
+
+/// The position after an extent's last block.
+#[derive(Clone, Copy)]
+struct ExtentEnd {
+    run: RunId,
+    /// Blocks held in `run`.
+    offset: usize,
+}
+
+impl Owner {
+    fn get_digest_mut(&mut self, tier: Tier) -> &mut TierDigest {
+        match tier {
+            Tier::Dram => &mut self.digest.dram,
+            Tier::Ssd => &mut self.digest.ssd,
+        }
+    }
+}
+
+fn sum_fingerprints(fingerprints: &[u32]) -> u64 {
+    fingerprints.iter().copied().map(u64::from).sum()
+}
+
+impl BlockIndex {
+    /// Ignores an event of an unknown worker, and one that continues blocks that the index lacks.
+    pub fn apply_event(&mut self, worker: WorkerIndex, event: &ExtentEvent) {
+        let Some(owner) = self.get_owner(worker) else {
+            return;
+        };
+        match *event {
+            ExtentEvent::Truncated {
+                tier,
+                head,
+                block_count,
+            } => {
+                self.truncate_extent(owner, tier, head, block_count as usize, None);
+            }
+            ExtentEvent::Stored {
+                tier,
+                head,
+                root,
+                first_index,
+                offset,
+                ref fingerprints,
+                is_home,
+            } => {
+                let class = CopyClass::new(tier, is_home);
+                if fingerprints.is_empty() {
+                    self.truncate_extent(owner, tier, head, usize::MAX, Some(class));
+                    return;
+                }
+                let mut end = self.truncate_extent(owner, tier, head, offset as usize, Some(class));
+                if offset == 0 {
+                    let run = self.table.find_run(head).unwrap_or_else(|| {
+                        self.table.create_run(head, root, 1 << (first_index % 64))
+                    });
+                    end = Some(ExtentEnd { run, offset: 0 });
+                }
+                if let Some(end) = end {
+                    self.extend_extent(owner, class, end, fingerprints);
+                }
+            }
+        }
+    }
+
+    /// Keeps the first `block_count` blocks, as `new_class` if given. Returns the extent's end if
+    /// exactly `block_count` blocks remain, and at least one.
+    fn truncate_extent(
+        &mut self,
+        owner: OwnerId,
+        tier: Tier,
+        head: u64,
+        block_count: usize,
+        new_class: Option<CopyClass>,
+    ) -> Option<ExtentEnd> {
+        let mut id = self.table.find_run(head)?;
+        let mut remaining_count = block_count;
+        let mut end = None;
+        while id != NO_RUN {
+            let run = &mut self.table.runs[id];
+            let position = run.find_holder(tier, owner)?;
+            let holder = run.holders[position];
+            let kept_count = holder.get_block_count().min(remaining_count);
+            remaining_count -= kept_count;
+
+            let dropped = &run.get_fingerprints()[kept_count..holder.get_block_count()];
+            let is_shortened = !dropped.is_empty();
+            let digest = self.owners[owner as usize].get_digest_mut(tier);
+            digest.block_count -= dropped.len() as u64;
+            digest.fingerprint_sum -= sum_fingerprints(dropped);
+
+            let class = new_class.unwrap_or(holder.get_class());
+            if kept_count == 0 || class != holder.get_class() {
+                run.holders.remove(position);
+            }
+            if kept_count == 0 {
+                self.owners[owner as usize].holder_count -= 1;
+            } else if remaining_count > 0 {
+                run.set_holder(Holder::new(class, owner, kept_count, holder.next_run));
+            } else {
+                run.set_holder(Holder::new(class, owner, kept_count, NO_RUN));
+                end = Some(ExtentEnd {
+                    run: id,
+                    offset: kept_count,
+                });
+            }
+            if is_shortened {
+                self.table.trim_run(id);
+            }
+            id = holder.next_run;
+        }
+        end
+    }
+
+    /// Appends `fingerprints` at `end`. It follows the runs that already have them, then extends
+    /// the last run or starts a branch.
+    fn extend_extent(
+        &mut self,
+        owner: OwnerId,
+        class: CopyClass,
+        mut end: ExtentEnd,
+        fingerprints: &[u32],
+    ) {
+        let mut remaining = fingerprints;
+        // Only a collision of 64-bit keys finds a run that starts with another block.
+        if !self.can_enter_run(end, owner, class, remaining[0]) {
+            return;
+        }
+        loop {
+            let run = &self.table.runs[end.run];
+            let existing = &run.get_fingerprints()[end.offset..];
+            let shared_count = std::iter::zip(existing, remaining)
+                .take_while(|(left, right)| left == right)
+                .count();
+            end.offset += shared_count;
+            remaining = &remaining[shared_count..];
+
+            let mut next_run = NO_RUN;
+            if let Some(&fingerprint) = remaining.first() {
+                let branch_key = run.get_branch_key(end.offset, fingerprint);
+                let branch = (run.may_have_branch())
+                    .then(|| self.table.find_run(branch_key))
+                    .flatten();
+                if branch.is_none() && shared_count == existing.len() && end.offset < MAX_RUN_BLOCKS
+                {
+                    let count = remaining.len().min(MAX_RUN_BLOCKS - end.offset);
+                    self.table.runs[end.run].append_fingerprints(&remaining[..count]);
+                    end.offset += count;
+                    remaining = &remaining[count..];
+                    continue;
+                }
+                // The sweep can leave a branch that no holder of this run points to.
+                let root = run.root;
+                next_run = branch
+                    .or_else(|| self.table.find_run(branch_key))
+                    .unwrap_or_else(|| self.table.create_run(branch_key, root, 0));
+                let start = ExtentEnd {
+                    run: next_run,
+                    offset: 0,
+                };
+                if !self.can_enter_run(start, owner, class, fingerprint) {
+                    next_run = NO_RUN;
+                }
+            }
+
+            let holder = Holder::new(class, owner, end.offset, next_run);
+            let is_new = self.table.runs[end.run].set_holder(holder);
+            self.owners[owner as usize].holder_count += u64::from(is_new);
+            if next_run == NO_RUN {
+                break;
+            }
+            end = ExtentEnd {
+                run: next_run,
+                offset: 0,
+            };
+        }
+        let added = &fingerprints[..fingerprints.len() - remaining.len()];
+        let digest = self.owners[owner as usize].get_digest_mut(class.get_tier());
+        digest.block_count += added.len() as u64;
+        digest.fingerprint_sum += sum_fingerprints(added);
+    }
+
+    fn can_enter_run(&self, at: ExtentEnd, owner: OwnerId, class: CopyClass, first: u32) -> bool {
+        let run = &self.table.runs[at.run];
+        at.offset > 0
+            || (run.get_fingerprints().first()).is_none_or(|&existing| existing == first)
+                && run.find_holder(class.get_tier(), owner).is_none()
+    }
+}
