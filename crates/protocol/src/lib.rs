@@ -6,6 +6,7 @@
 pub mod block;
 pub mod chain;
 pub mod extent;
+pub mod framing;
 pub mod identifiers;
 pub mod message;
 pub mod network;
@@ -20,6 +21,7 @@ pub mod transfer;
 pub use block::*;
 pub use chain::*;
 pub use extent::*;
+pub use framing::*;
 pub use identifiers::*;
 pub use message::*;
 pub use network::*;

@@ -1,0 +1,181 @@
+//! The task behind one control connection. It encodes, writes, reads and decodes, so the
+//! endpoint's owner only moves messages through channels.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use kvfleet_protocol::{MAX_FRAME_BYTES, Message, NodeId, NodeInfo};
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::PollSender;
+use tokio_util::task::TaskTracker;
+
+use crate::connection::Connection;
+use crate::metrics::ControlMetrics;
+use crate::socket::enable_failure_detection;
+
+/// Messages that the task has not encoded yet.
+const MAX_QUEUED_MESSAGES: usize = 1 << 17;
+/// Encoded bytes that the socket has not accepted when another message is sent.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// The time that a connection closed by this node has to deliver what is queued.
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Distinguishes successive connections to one peer.
+pub(crate) type ConnectionId = u64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Accepted,
+    Dialed,
+    Scheduler { rank: u32 },
+}
+
+pub(crate) struct OpenedConnection {
+    pub id: ConnectionId,
+    pub peer: NodeInfo,
+    pub origin: Origin,
+    /// Dropping it closes the connection.
+    pub outgoing: mpsc::Sender<Message>,
+}
+
+pub(crate) enum ControlEvent {
+    Opened(Box<OpenedConnection>),
+    Received(NodeId, ConnectionId, Vec<Message>),
+    Closed(NodeId, ConnectionId),
+}
+
+/// What the tasks of one endpoint share.
+pub(crate) struct ControlContext {
+    pub events: mpsc::Sender<ControlEvent>,
+    pub next_connection_id: AtomicU64,
+    pub tasks: TaskTracker,
+    pub metrics: ControlMetrics,
+}
+
+/// Runs a connection whose handshake is complete. The result resolves when it is no longer in use.
+pub(crate) fn spawn_control_task(
+    shared: &Arc<ControlContext>,
+    connection: Connection,
+    peer: NodeInfo,
+    origin: Origin,
+) -> io::Result<oneshot::Receiver<()>> {
+    enable_failure_detection(connection.get_socket())?;
+    let (outgoing, messages) = mpsc::channel(MAX_QUEUED_MESSAGES);
+    let (end_sender, end_receiver) = oneshot::channel();
+    let id = shared.next_connection_id.fetch_add(1, Ordering::Relaxed);
+    let peer_id = peer.id;
+    let opened = Box::new(OpenedConnection {
+        id,
+        peer,
+        origin,
+        outgoing,
+    });
+    let mut task = ControlTask {
+        connection,
+        peer: peer_id,
+        id,
+        messages,
+        events: PollSender::new(shared.events.clone()),
+        undelivered: Some(ControlEvent::Opened(opened)),
+        shared: shared.clone(),
+    };
+    shared.tasks.spawn(async move {
+        let result = poll_fn(|context| task.poll_exchange(context)).await;
+        // A reservation in the fair channel that is never polled again would hold a slot.
+        drop(task.events);
+        match result {
+            Ok(()) => {
+                drop(end_sender);
+                let _ =
+                    Box::pin(tokio::time::timeout(CLOSE_TIMEOUT, task.connection.close())).await;
+            }
+            Err(error) => {
+                match error.kind() {
+                    io::ErrorKind::InvalidData | io::ErrorKind::QuotaExceeded => {
+                        tracing::warn!(peer = %peer_id, %error, "closing a control connection");
+                    }
+                    _ => tracing::debug!(peer = %peer_id, %error, "a control connection ended"),
+                }
+                drop((task.connection, end_sender));
+                let _ = task
+                    .shared
+                    .events
+                    .send(ControlEvent::Closed(peer_id, id))
+                    .await;
+            }
+        }
+    });
+    Ok(end_receiver)
+}
+
+struct ControlTask {
+    connection: Connection,
+    peer: NodeId,
+    id: ConnectionId,
+    messages: mpsc::Receiver<Message>,
+    events: PollSender<ControlEvent>,
+    /// Reading pauses until the endpoint has room for this.
+    undelivered: Option<ControlEvent>,
+    shared: Arc<ControlContext>,
+}
+
+impl ControlTask {
+    /// Returns `Ok` when this node closes the connection.
+    fn poll_exchange(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.poll_encode(context)?.is_ready() {
+            return Poll::Ready(Ok(()));
+        }
+        if let Poll::Ready(Err(error)) = self.connection.poll_flush(context) {
+            return Poll::Ready(Err(error));
+        }
+        self.poll_receive(context)
+    }
+
+    /// Encodes every waiting message, so that one write carries them all.
+    fn poll_encode(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let backlog_bytes = self.connection.get_queued_byte_count();
+        let mut batch = Vec::new();
+        while ready!(
+            self.messages
+                .poll_recv_many(context, &mut batch, MAX_QUEUED_MESSAGES)
+        ) > 0
+        {
+            if backlog_bytes > MAX_QUEUED_BYTES {
+                self.shared.metrics.send_overflows.inc();
+                return Poll::Ready(Err(io::Error::new(
+                    io::ErrorKind::QuotaExceeded,
+                    format!("the peer left more than {MAX_QUEUED_BYTES} bytes unread"),
+                )));
+            }
+            for message in batch.drain(..) {
+                self.connection.queue_frame(&message)?;
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Returns `Ok` when the endpoint is gone.
+    fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        loop {
+            if self.undelivered.is_some() && ready!(self.events.poll_reserve(context)).is_err() {
+                return Poll::Ready(Ok(()));
+            }
+            if let Some(event) = self.undelivered.take() {
+                let _ = self.events.send_item(event);
+            }
+            let mut batch = Vec::new();
+            while let Some(message) = self.connection.take_frame(MAX_FRAME_BYTES)? {
+                batch.push(message);
+            }
+            if batch.is_empty() {
+                ready!(self.connection.poll_fill(context))?;
+            } else {
+                self.undelivered = Some(ControlEvent::Received(self.peer, self.id, batch));
+            }
+        }
+    }
+}

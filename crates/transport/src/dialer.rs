@@ -1,0 +1,110 @@
+//! Outgoing control connections, and reconnection.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_protocol::{NodeId, NodeInfo, Role};
+use tokio::net::lookup_host;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::control::{ControlContext, Origin, spawn_control_task};
+use crate::handshake::{Connector, Purpose};
+
+/// Bounds the connect and the handshake. A fresh attempt replaces the kernel's SYN backoff.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) enum Target {
+    Node(NodeId),
+    /// `address` is resolved again for each attempt.
+    Scheduler {
+        rank: u32,
+        address: String,
+    },
+}
+
+pub(crate) struct DialerContext {
+    pub connector: Connector,
+    pub purpose: Purpose,
+    pub control: Arc<ControlContext>,
+}
+
+/// Keeps one connection to `target` open until the task is aborted.
+pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
+    let mut retry_interval = MIN_RETRY_INTERVAL;
+    let mut logged_error_kind = None;
+    for attempt_index in 0.. {
+        let start_time = Instant::now();
+        match Box::pin(open_connection(&target, attempt_index, &shared)).await {
+            Ok(end) => {
+                logged_error_kind = None;
+                let _ = end.await;
+                if start_time.elapsed() > MAX_RETRY_INTERVAL {
+                    retry_interval = MIN_RETRY_INTERVAL;
+                }
+            }
+            Err(error) => {
+                use io::ErrorKind::{InvalidData, PermissionDenied};
+                let is_mismatch = matches!(error.kind(), InvalidData | PermissionDenied);
+                // Nodes start in any order, so the first failures to connect are normal.
+                let is_notable = is_mismatch || retry_interval == MAX_RETRY_INTERVAL;
+                if is_notable && logged_error_kind.replace(error.kind()) != Some(error.kind()) {
+                    match &target {
+                        Target::Scheduler { address, .. } => {
+                            tracing::warn!(%address, %error, "cannot connect to a scheduler");
+                        }
+                        Target::Node(address) => {
+                            tracing::warn!(%address, %error, "cannot connect to a node");
+                        }
+                    }
+                }
+            }
+        }
+        sleep_until(start_time + retry_interval.mul_f64(rand::random_range(0.5..1.0))).await;
+        retry_interval = (retry_interval * 2).min(MAX_RETRY_INTERVAL);
+    }
+}
+
+async fn open_connection(
+    target: &Target,
+    attempt_index: usize,
+    shared: &DialerContext,
+) -> io::Result<oneshot::Receiver<()>> {
+    let (address, origin) = match target {
+        Target::Node(node) => (node.to_address(), Origin::Dialed),
+        Target::Scheduler { rank, address } => {
+            // Sorted, so that attempts visit every address even if the resolver rotates them.
+            let mut addresses: Vec<SocketAddr> = lookup_host(address).await?.collect();
+            addresses.sort_unstable();
+            let index = attempt_index.checked_rem(addresses.len());
+            let index = index.ok_or_else(|| io::Error::other("the host name has no address"))?;
+            (addresses[index], Origin::Scheduler { rank: *rank })
+        }
+    };
+    let handshake = async {
+        let mut connection = shared.connector.connect(address, &shared.purpose).await?;
+        let peer = connection.read_welcome().await?;
+        io::Result::Ok((connection, peer))
+    };
+    let (mut connection, peer) = timeout(ATTEMPT_TIMEOUT, handshake).await??;
+    check_identity(target, &peer)?;
+    connection.queue_frame(&())?;
+    spawn_control_task(&shared.control, connection, peer, origin)
+}
+
+fn check_identity(target: &Target, peer: &NodeInfo) -> io::Result<()> {
+    let message = match target {
+        Target::Node(node) if *node != peer.id => {
+            format!("the peer advertises {}, not {node}", peer.id)
+        }
+        Target::Scheduler { .. } if peer.role != Role::Scheduler => {
+            format!("the peer's role is {}, not scheduler", peer.role.as_str())
+        }
+        _ => return Ok(()),
+    };
+    Err(io::Error::new(io::ErrorKind::InvalidData, message))
+}

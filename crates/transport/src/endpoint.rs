@@ -1,0 +1,321 @@
+//! A node's side of the control network.
+
+use std::collections::hash_map::Entry;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use kvfleet_config::{Config, NodeOptions};
+use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Role};
+use prometheus_client::registry::Registry;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::control::{ConnectionId, ControlContext, ControlEvent, OpenedConnection, Origin};
+use crate::dialer::{DialerContext, Target, run_dialer};
+use crate::handshake::{Acceptor, Connector, Purpose};
+use crate::listener::{DataConnection, ListenerContext, run_listener};
+use crate::socket::bind_listener;
+
+const DEFAULT_SCHEDULER_PORT: u16 = 7000;
+/// Each entry holds the messages of one socket read. When it is full, connections stop reading.
+const EVENT_QUEUE_CAPACITY: usize = 2048;
+const MAX_NAME_BYTES: usize = 255;
+
+struct PeerConnection {
+    id: ConnectionId,
+    outgoing: mpsc::Sender<Message>,
+}
+
+/// Turns [`NetworkCommand`]s into socket operations and yields [`NetworkEvent`]s.
+///
+/// Its tasks run on the runtime that called [`Endpoint::bind`]; the endpoint may move to any thread.
+pub struct Endpoint {
+    info: NodeInfo,
+    listen_address: SocketAddr,
+    runtime: Handle,
+    listener_context: Arc<ListenerContext>,
+    dialer_context: Arc<DialerContext>,
+    /// The listener and the schedulers' dialers.
+    background_tasks: Vec<AbortOnDropHandle<()>>,
+    dialers: FxHashMap<NodeId, AbortOnDropHandle<()>>,
+    connections: FxHashMap<NodeId, PeerConnection>,
+    events: mpsc::Receiver<ControlEvent>,
+    // What to yield before the next entry of `events`, in this order.
+    received: Option<(NodeId, std::vec::IntoIter<Message>)>,
+    closed_peers: Vec<NodeId>,
+    replacement: Option<Box<OpenedConnection>>,
+}
+
+impl Endpoint {
+    /// Starts listening and, unless `role` is `Scheduler`, dials `options.schedulers`.
+    pub async fn bind(config: &Config, options: &NodeOptions, role: Role) -> Result<Self> {
+        let default_port = match role {
+            Role::Scheduler => DEFAULT_SCHEDULER_PORT,
+            _ => 0,
+        };
+        let address = (options.listen).unwrap_or((Ipv4Addr::LOCALHOST, default_port).into());
+        let certificate_directory = config.security.certificate_directory.as_deref();
+        let is_loopback = address.ip().to_canonical().is_loopback();
+        ensure!(
+            is_loopback || certificate_directory.is_some(),
+            "--listen {address} is beyond loopback, which requires security.certificate_directory \
+             (create it with `kvfleet certs`)"
+        );
+        let schedulers = match role {
+            Role::Scheduler => &[][..],
+            _ => &options.schedulers,
+        };
+        validate_scheduler_addresses(schedulers)?;
+        let connector = Connector::for_node(certificate_directory, address.ip())?;
+        let listener =
+            bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
+        let listen_address = listener.local_addr()?;
+        let info = build_node_info(options, role, listen_address).await?;
+
+        let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+        let control = Arc::new(ControlContext {
+            events: event_sender,
+            next_connection_id: Default::default(),
+            tasks: Default::default(),
+            metrics: Default::default(),
+        });
+        let listener_context = Arc::new(ListenerContext {
+            acceptor: Acceptor::new(config, info.clone(), is_loopback)?,
+            control: control.clone(),
+            data_handler: Default::default(),
+        });
+        let dialer_context = Arc::new(DialerContext {
+            connector,
+            purpose: Purpose::Control {
+                node: info.clone(),
+                model: config.model.clone(),
+            },
+            control,
+        });
+        let mut tasks = vec![tokio::spawn(run_listener(
+            listener,
+            listener_context.clone(),
+        ))];
+        for (rank, address) in (0..).zip(schedulers.iter().cloned()) {
+            let target = Target::Scheduler { rank, address };
+            tasks.push(tokio::spawn(run_dialer(target, dialer_context.clone())));
+        }
+        Ok(Self {
+            info,
+            listen_address,
+            runtime: Handle::current(),
+            listener_context,
+            dialer_context,
+            background_tasks: tasks.into_iter().map(AbortOnDropHandle::new).collect(),
+            dialers: FxHashMap::default(),
+            connections: FxHashMap::default(),
+            events,
+            received: None,
+            closed_peers: Vec::new(),
+            replacement: None,
+        })
+    }
+
+    pub fn info(&self) -> &NodeInfo {
+        &self.info
+    }
+
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen_address
+    }
+
+    /// Returns a connector with this node's certificate and source address.
+    pub fn get_connector(&self) -> &Connector {
+        &self.dialer_context.connector
+    }
+
+    /// Passes fetch and pool connections to `handler`, which must not block. Until the first call,
+    /// they are closed; later calls have no effect.
+    pub fn set_data_handler(&self, handler: impl Fn(DataConnection) + Send + Sync + 'static) {
+        let _ = self.listener_context.data_handler.set(Box::new(handler));
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.dialer_context.control.metrics.register(registry);
+    }
+
+    /// Never blocks.
+    pub fn execute(&mut self, command: NetworkCommand) {
+        match command {
+            NetworkCommand::Send(peer, message) => {
+                if let Some(connection) = self.connections.get(&peer)
+                    && let Err(TrySendError::Full(_)) = connection.outgoing.try_send(message)
+                {
+                    tracing::warn!(%peer, "closing a control connection whose send queue is full");
+                    self.dialer_context.control.metrics.send_overflows.inc();
+                    self.close_connection(peer);
+                }
+            }
+            NetworkCommand::Dial(peer) => {
+                if let Entry::Vacant(entry) = self.dialers.entry(peer) {
+                    let dialer = run_dialer(Target::Node(peer), self.dialer_context.clone());
+                    entry.insert(AbortOnDropHandle::new(self.runtime.spawn(dialer)));
+                }
+            }
+            NetworkCommand::Forget(peer) => {
+                self.dialers.remove(&peer);
+                self.close_connection(peer);
+            }
+            NetworkCommand::Reset(peer) => self.close_connection(peer),
+        }
+    }
+
+    /// Returns the next event. Cancel safe.
+    pub async fn receive(&mut self) -> NetworkEvent {
+        loop {
+            if let Some(event) = self.take_prepared_event() {
+                return event;
+            }
+            let event = self
+                .events
+                .recv()
+                .await
+                .expect("the endpoint holds a sender");
+            if let Some(event) = self.handle_control_event(event) {
+                return event;
+            }
+        }
+    }
+
+    /// Returns the next event if one is ready.
+    pub fn try_receive(&mut self) -> Option<NetworkEvent> {
+        loop {
+            if let Some(event) = self.take_prepared_event() {
+                return Some(event);
+            }
+            let event = self.events.try_recv().ok()?;
+            if let Some(event) = self.handle_control_event(event) {
+                return Some(event);
+            }
+        }
+    }
+
+    /// Closes every connection, and waits a short time for queued messages to be delivered.
+    pub async fn close(mut self) {
+        let tasks = self.dialer_context.control.tasks.clone();
+        let background_tasks = std::mem::take(&mut self.background_tasks);
+        drop(self);
+        for task in background_tasks {
+            task.abort();
+            let _ = task.await;
+        }
+        tasks.close();
+        tasks.wait().await;
+    }
+
+    fn take_prepared_event(&mut self) -> Option<NetworkEvent> {
+        if let Some((peer, messages)) = &mut self.received
+            && let Some(message) = messages.next()
+        {
+            return Some(NetworkEvent::Received(*peer, message));
+        }
+        if let Some(peer) = self.closed_peers.pop() {
+            return Some(NetworkEvent::Disconnected(peer));
+        }
+        let opened = self.replacement.take()?;
+        self.handle_control_event(ControlEvent::Opened(opened))
+    }
+
+    fn handle_control_event(&mut self, event: ControlEvent) -> Option<NetworkEvent> {
+        match event {
+            ControlEvent::Opened(opened) => return self.add_connection(opened),
+            ControlEvent::Received(peer, id, messages) if self.is_current(peer, id) => {
+                self.received = Some((peer, messages.into_iter()));
+            }
+            ControlEvent::Closed(peer, id) if self.is_current(peer, id) => {
+                self.close_connection(peer);
+            }
+            ControlEvent::Received(..) | ControlEvent::Closed(..) => {}
+        }
+        None
+    }
+
+    fn is_current(&self, peer: NodeId, id: ConnectionId) -> bool {
+        (self.connections.get(&peer)).is_some_and(|connection| connection.id == id)
+    }
+
+    fn add_connection(&mut self, opened: Box<OpenedConnection>) -> Option<NetworkEvent> {
+        let peer = opened.peer.id;
+        if opened.origin == Origin::Dialed && !self.dialers.contains_key(&peer) {
+            return None;
+        }
+        if self.connections.contains_key(&peer) {
+            // The new connection carries nothing until the owner has seen the old one end.
+            self.close_connection(peer);
+            self.replacement = Some(opened);
+            return None;
+        }
+        let OpenedConnection { id, outgoing, .. } = *opened;
+        self.connections
+            .insert(peer, PeerConnection { id, outgoing });
+        self.dialer_context.control.metrics.connections.inc();
+        Some(NetworkEvent::Connected {
+            peer: Box::new(opened.peer),
+            scheduler_rank: match opened.origin {
+                Origin::Scheduler { rank } => Some(rank),
+                Origin::Accepted | Origin::Dialed => None,
+            },
+        })
+    }
+
+    fn close_connection(&mut self, peer: NodeId) {
+        if self.connections.remove(&peer).is_some() {
+            self.closed_peers.push(peer);
+            let metrics = &self.dialer_context.control.metrics;
+            metrics.connections.dec();
+            metrics.disconnects.inc();
+        }
+    }
+}
+
+fn validate_scheduler_addresses(addresses: &[String]) -> Result<()> {
+    for (index, address) in addresses.iter().enumerate() {
+        let is_valid = (address.rsplit_once(':'))
+            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+        ensure!(is_valid, "--schedulers entry {address:?} is not HOST:PORT");
+        ensure!(
+            !addresses[..index].contains(address),
+            "--schedulers lists {address} twice"
+        );
+    }
+    Ok(())
+}
+
+async fn build_node_info(
+    options: &NodeOptions,
+    role: Role,
+    listen_address: SocketAddr,
+) -> Result<NodeInfo> {
+    let address = match &options.advertise {
+        None => listen_address,
+        Some(text) => tokio::net::lookup_host(text)
+            .await
+            .with_context(|| format!("cannot resolve --advertise {text}"))?
+            .min_by_key(|address| address.is_ipv4() != listen_address.is_ipv4())
+            .with_context(|| format!("--advertise {text} has no address"))?,
+    };
+    ensure!(
+        !address.ip().is_unspecified() && address.port() != 0,
+        "other nodes cannot connect to {address}: set --advertise to this node's HOST:PORT"
+    );
+    let name = (options.name.clone()).unwrap_or_else(|| format!("{}-{address}", role.as_str()));
+    ensure!(
+        name.len() <= MAX_NAME_BYTES,
+        "--name has {} bytes, but the limit is {MAX_NAME_BYTES}",
+        name.len()
+    );
+    Ok(NodeInfo {
+        id: address.into(),
+        role,
+        name,
+        incarnation: rand::random(),
+    })
+}

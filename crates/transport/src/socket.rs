@@ -1,0 +1,79 @@
+//! TCP sockets and their options.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+/// The kernel caps it at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 65_535;
+/// The kernel drops a control connection that stays unacknowledged for this long. Retransmissions
+/// back off to 0.2, 0.6, 1.4 and 3.0 s, so this bounds the wait after a partition heals to 1.1 s.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(2500);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+/// Listens with `SO_REUSEADDR`, so that a restarted node gets its address back. Accepted sockets
+/// inherit `TCP_NODELAY`.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Connects from `source_ip` if it has the family of `address`.
+pub(crate) async fn connect_socket(
+    source_ip: Option<IpAddr>,
+    address: SocketAddr,
+) -> io::Result<TcpStream> {
+    let socket = create_socket(address)?;
+    if let Some(ip) = source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
+        // Without it, bind would reserve a port for all destinations, and ports would run out.
+        #[cfg(target_os = "linux")]
+        set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
+        socket.bind(SocketAddr::new(ip, 0))?;
+    }
+    socket.connect(address).await
+}
+
+/// Makes the kernel end the connection when the peer's machine is unreachable or has rebooted.
+pub(crate) fn enable_failure_detection(stream: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    let keepalive = TcpKeepalive::new()
+        .with_time(KEEPALIVE_INTERVAL)
+        .with_interval(KEEPALIVE_INTERVAL);
+    socket.set_tcp_keepalive(&keepalive)
+}
+
+/// Sets an integer option that `socket2` does not expose.
+#[cfg(target_os = "linux")]
+fn set_option(socket: &impl AsFd, level: i32, name: i32, value: i32) -> io::Result<()> {
+    // SAFETY: the descriptor is open, and the pointer and the length describe `value`.
+    let result = unsafe {
+        libc::setsockopt(
+            socket.as_fd().as_raw_fd(),
+            level,
+            name,
+            (&raw const value).cast(),
+            size_of_val(&value) as libc::socklen_t,
+        )
+    };
+    match result {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}

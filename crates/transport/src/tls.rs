@@ -1,0 +1,115 @@
+//! TLS configurations from the files that [`crate::write_certificates`] creates.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rustls::client::WantsClientCert;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{CipherSuite, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+
+/// The name in the certificate that all nodes present. Membership is the identity, so nodes can
+/// change addresses.
+pub(crate) const NODE_SERVER_NAME: &str = "node.kvfleet.invalid";
+pub(crate) const AUTHORITY_FILE_STEM: &str = "ca";
+pub(crate) const NODE_FILE_STEM: &str = "node";
+pub(crate) const GATEWAY_FILE_STEM: &str = "gateway";
+
+/// Prefers AES-128-GCM, the fastest suite on processors with AES instructions.
+fn create_provider() -> Arc<CryptoProvider> {
+    let mut provider = rustls::crypto::ring::default_provider();
+    (provider.cipher_suites)
+        .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+fn load_certificates(directory: &Path, stem: &str) -> Result<Vec<CertificateDer<'static>>> {
+    let path = directory.join(format!("{stem}.pem"));
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(&path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read the certificate {}", path.display()))?;
+    anyhow::ensure!(
+        !certificates.is_empty(),
+        "{} contains no PEM certificate",
+        path.display()
+    );
+    Ok(certificates)
+}
+
+fn load_private_key(directory: &Path, stem: &str) -> Result<PrivateKeyDer<'static>> {
+    let path = directory.join(format!("{stem}.key"));
+    PrivateKeyDer::from_pem_file(&path)
+        .with_context(|| format!("cannot read the private key {}", path.display()))
+}
+
+fn load_roots(directory: &Path) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in load_certificates(directory, AUTHORITY_FILE_STEM)? {
+        roots.add(certificate).with_context(|| {
+            format!(
+                "invalid {AUTHORITY_FILE_STEM}.pem in {}",
+                directory.display()
+            )
+        })?;
+    }
+    Ok(roots)
+}
+
+fn describe_invalid_pair(directory: &Path, stem: &str) -> String {
+    format!(
+        "invalid {stem}.pem or {stem}.key in {}",
+        directory.display()
+    )
+}
+
+/// Returns the configuration for a gateway's HTTPS port, from `gateway.pem` and `gateway.key`.
+pub fn load_https_config(certificate_directory: &Path) -> Result<ServerConfig> {
+    ServerConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(
+            load_certificates(certificate_directory, GATEWAY_FILE_STEM)?,
+            load_private_key(certificate_directory, GATEWAY_FILE_STEM)?,
+        )
+        .with_context(|| describe_invalid_pair(certificate_directory, GATEWAY_FILE_STEM))
+}
+
+/// A client may omit its certificate, because pool clients have API keys instead. The handshake
+/// then refuses every other purpose.
+pub(crate) fn load_node_server_config(directory: &Path) -> Result<ServerConfig> {
+    let roots = Arc::new(load_roots(directory)?);
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, create_provider())
+        .allow_unauthenticated()
+        .build()?;
+    ServerConfig::builder_with_provider(create_provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(
+            load_certificates(directory, NODE_FILE_STEM)?,
+            load_private_key(directory, NODE_FILE_STEM)?,
+        )
+        .with_context(|| describe_invalid_pair(directory, NODE_FILE_STEM))
+}
+
+fn create_client_builder(directory: &Path) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+    Ok(ClientConfig::builder_with_provider(create_provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(load_roots(directory)?))
+}
+
+pub(crate) fn load_node_client_config(directory: &Path) -> Result<ClientConfig> {
+    create_client_builder(directory)?
+        .with_client_auth_cert(
+            load_certificates(directory, NODE_FILE_STEM)?,
+            load_private_key(directory, NODE_FILE_STEM)?,
+        )
+        .with_context(|| describe_invalid_pair(directory, NODE_FILE_STEM))
+}
+
+/// Reads only `ca.pem`.
+pub(crate) fn load_pool_client_config(directory: &Path) -> Result<ClientConfig> {
+    Ok(create_client_builder(directory)?.with_no_client_auth())
+}
