@@ -1,0 +1,370 @@
+//! From a plan request to a started attempt: hedging, reservations, admission and retries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_model::extend_prompt;
+use kvfleet_protocol::{
+    AttemptId, Message, NetworkCommand, NodeId, Plan, PlanReply, PlanRequest, RefusalReason,
+    RejectionReason, Reservation, Timestamp,
+};
+use rand::Rng;
+use smallvec::SmallVec;
+
+use super::request::{Participant, Phase, Placement};
+use super::{Failure, QueuedEvent, Refusal, RequestManager};
+
+/// The wait for a scheduler's reply before the next scheduler is asked too.
+const HEDGE_DELAY: Duration = Duration::from_millis(15);
+/// The wait for the workers' replies before a new plan is requested.
+const RESERVATION_TIMEOUT: Duration = Duration::from_millis(15);
+/// The least part of the admission window in which a new attempt is worth starting.
+pub(super) const MIN_PLACEMENT_TIME: Duration = Duration::from_millis(3);
+/// The wait when only excluded workers could serve: one that is merely slow may answer meanwhile.
+const EXCLUSION_RETRY_DELAY: Duration = Duration::from_millis(6);
+/// The wait for the last scheduler or for the workers, for a request that is already admitted.
+const RESUMED_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
+/// Attempts that follow each other without a backoff, which is also the limit before admission.
+const MAX_IMMEDIATE_ATTEMPTS: u32 = 4;
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+/// How long an admitted request may stay without workers.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least time-to-first-token budget of an admitted request that is planned again.
+const RESUMED_FIRST_TOKEN_BUDGET: Duration = Duration::from_millis(500);
+/// Added to the plan's `first_token_limit`, so that a live worker's own abort comes first.
+const FIRST_TOKEN_SLACK: Duration = Duration::from_millis(250);
+
+impl<C> RequestManager<C> {
+    /// Starts the next attempt of a request that has no live one.
+    pub(super) fn request_plan(&mut self, now: Timestamp, slot: usize) {
+        let request = &mut self.requests[slot];
+        let submission = &request.submission;
+        let prompt = if request.output.is_empty() {
+            submission.prompt.clone()
+        } else {
+            let prompt = extend_prompt(&submission.prompt, &request.output, self.block_tokens);
+            Arc::new(prompt)
+        };
+        request.attempt.number += 1;
+        request.attempt_offset = request.output.len() as u32;
+        request.unplaced_attempt_count += 1;
+        request.plan_requested_at = now;
+        let mut first_token_budget = (submission.arrived_at + self.config.first_token_target) - now;
+        if request.is_admitted {
+            first_token_budget = first_token_budget.max(RESUMED_FIRST_TOKEN_BUDGET);
+        }
+        let plan_request = PlanRequest {
+            attempt: request.attempt,
+            tenant: submission.tenant,
+            priority: submission.priority,
+            chain: prompt.chain.clone(),
+            prompt_tokens: prompt.get_token_count(self.block_tokens),
+            limits: submission.limits.subtract_tokens(request.attempt_offset),
+            first_token_budget,
+            deadline_after: request.get_failure_time() - now,
+            is_resumed: request.is_admitted,
+            excluded_workers: [&self.excluded_workers[..], &request.busy_workers].concat(),
+        };
+        request.placement = Some(Box::new(Placement {
+            prompt,
+            is_estimate: request.is_estimate,
+            plan_request: Arc::new(plan_request),
+            asked_schedulers: SmallVec::new(),
+            booking_schedulers: SmallVec::new(),
+            plan: None,
+        }));
+        if !self.ask_next_scheduler(now, slot) {
+            self.handle_refusal(now, slot, Refusal::Unavailable);
+        }
+    }
+
+    /// Returns whether a scheduler was left to ask.
+    fn ask_next_scheduler(&mut self, now: Timestamp, slot: usize) -> bool {
+        let Some(placement) = &mut self.requests[slot].placement else {
+            return false;
+        };
+        let Some(scheduler) = self.schedulers.select(now, &placement.asked_schedulers) else {
+            return false;
+        };
+        placement.asked_schedulers.push(scheduler);
+        placement.booking_schedulers.push(scheduler);
+        let message = Message::PlanRequest(placement.plan_request.clone());
+        self.push_command(NetworkCommand::Send(scheduler, message));
+        self.enter_phase(now, slot, Phase::Planning, now + HEDGE_DELAY);
+        true
+    }
+
+    pub(super) fn handle_planning_timeout(&mut self, now: Timestamp, slot: usize) {
+        let request = &self.requests[slot];
+        let (is_admitted, plan_requested_at) = (request.is_admitted, request.plan_requested_at);
+        if let Some(placement) = &request.placement {
+            for &scheduler in &placement.booking_schedulers {
+                if let Some(link) = self.schedulers.get_mut(scheduler) {
+                    link.is_reply_overdue = true;
+                }
+            }
+        }
+        let reply_due_at = plan_requested_at + RESUMED_REPLY_TIMEOUT;
+        if self.ask_next_scheduler(now, slot) {
+            self.counters.hedge_count += 1;
+        } else if !is_admitted {
+            self.enter_phase(now, slot, Phase::Planning, Timestamp::MAX);
+        } else if now < reply_due_at {
+            self.enter_phase(now, slot, Phase::Planning, reply_due_at);
+        } else {
+            self.handle_refusal(now, slot, Refusal::Unavailable);
+        }
+    }
+
+    pub(super) fn handle_plan_reply(
+        &mut self,
+        now: Timestamp,
+        scheduler: NodeId,
+        reply: PlanReply,
+    ) {
+        // The booking behind a reply that comes too late has already been cancelled.
+        let Some(slot) = self.find_attempt(reply.attempt, Phase::Planning) else {
+            return;
+        };
+        let Some(placement) = &mut self.requests[slot].placement else {
+            return;
+        };
+        placement.booking_schedulers.retain(|id| *id != scheduler);
+        match reply.result {
+            Ok(plan) => {
+                self.cancel_bookings(slot);
+                self.reserve_workers(now, slot, scheduler, plan);
+            }
+            Err(RefusalReason::Unavailable) => {
+                let is_reply_expected = !placement.booking_schedulers.is_empty();
+                if !self.ask_next_scheduler(now, slot) && !is_reply_expected {
+                    self.handle_refusal(now, slot, Refusal::Unavailable);
+                }
+            }
+            Err(reason) => self.handle_refusal(now, slot, Refusal::Scheduler(reason)),
+        }
+    }
+
+    fn reserve_workers(&mut self, now: Timestamp, slot: usize, scheduler: NodeId, plan: Arc<Plan>) {
+        let assignments = std::iter::once(&plan.decode).chain(&plan.prefill);
+        let workers = assignments.map(|assignment| assignment.worker);
+        let is_usable = workers.clone().all(|worker| self.is_worker_usable(worker));
+        let request = &mut self.requests[slot];
+        let deadline_after = request.get_failure_time() - now;
+        let Some(placement) = &mut request.placement else {
+            return;
+        };
+        placement.booking_schedulers.push(scheduler);
+        if !is_usable {
+            return self.retry_placement(now, slot);
+        }
+        placement.plan = Some(plan.clone());
+        let reservation = Reservation {
+            attempt: request.attempt,
+            prompt: placement.prompt.clone(),
+            plan: plan.clone(),
+            limits: placement.plan_request.limits,
+            deadline_after,
+            is_resumed: request.is_admitted,
+        };
+        let timeout_at = if request.is_admitted {
+            now + RESUMED_REPLY_TIMEOUT
+        } else {
+            now + RESERVATION_TIMEOUT
+        };
+        for worker in workers {
+            self.requests[slot].participants.push(Participant {
+                worker,
+                is_pending: true,
+            });
+            self.attach_worker(now, worker, slot);
+            self.send_to_worker(now, worker, Message::Reserve(Box::new(reservation.clone())));
+        }
+        self.enter_phase(now, slot, Phase::Reserving, timeout_at);
+    }
+
+    pub(super) fn handle_reservation_timeout(&mut self, now: Timestamp, slot: usize) {
+        let request = &self.requests[slot];
+        let is_too_late_to_retry = now + MIN_PLACEMENT_TIME > request.get_expiry_time();
+        let pending = request.participants.iter().filter(|entry| entry.is_pending);
+        for worker in pending.map(|entry| entry.worker).collect::<Vec<_>>() {
+            self.counters.failed_reservation_count += 1;
+            self.set_excluded(worker, true);
+        }
+        if is_too_late_to_retry {
+            self.enter_phase(now, slot, Phase::Reserving, Timestamp::MAX);
+        } else {
+            self.retry_placement(now, slot);
+        }
+    }
+
+    pub(super) fn handle_reserve_reply(
+        &mut self,
+        now: Timestamp,
+        worker: NodeId,
+        attempt: AttemptId,
+        result: Result<(), RejectionReason>,
+    ) {
+        self.record_reservation_reply(now, worker);
+        let Some(slot) = self.find_attempt(attempt, Phase::Reserving) else {
+            return;
+        };
+        let request = &mut self.requests[slot];
+        let Some(index) = request.find_participant(worker) else {
+            return;
+        };
+        request.participants[index].is_pending = false;
+        if let Err(reason) = result {
+            tracing::debug!(request_id = %attempt.request, %worker, ?reason, "reservation rejected");
+            self.counters.failed_reservation_count += 1;
+            request.busy_workers.push(worker);
+            request.refusal = Refusal::WorkersBusy;
+            self.retry_placement(now, slot);
+        } else if now >= request.get_expiry_time() {
+            self.expire_request(now, slot);
+        } else if !request.has_pending_participant() {
+            self.handle_reservations_accepted(now, slot);
+        }
+    }
+
+    fn handle_reservations_accepted(&mut self, now: Timestamp, slot: usize) {
+        let request = &mut self.requests[slot];
+        request.unplaced_attempt_count = 0;
+        let is_estimate = request.placement.as_ref().is_some_and(|p| p.is_estimate);
+        if !std::mem::replace(&mut request.is_admitted, true) {
+            let after = now - request.submission.arrived_at;
+            self.push_event(slot, QueuedEvent::Admitted(after));
+        }
+        if !is_estimate {
+            return self.start_attempt(now, slot);
+        }
+        self.abandon_attempt(now, slot);
+        self.resume_with_prompt(now, slot);
+    }
+
+    /// Plans a request that was admitted on an estimate, or waits for its prompt.
+    pub(super) fn resume_with_prompt(&mut self, now: Timestamp, slot: usize) {
+        if self.requests[slot].is_estimate {
+            self.enter_phase(now, slot, Phase::Waiting, Timestamp::MAX);
+        } else {
+            self.requests[slot].unplaced_since = now;
+            self.request_plan(now, slot);
+        }
+    }
+
+    fn start_attempt(&mut self, now: Timestamp, slot: usize) {
+        let request = &mut self.requests[slot];
+        let attempt = request.attempt;
+        let Some(placement) = &mut request.placement else {
+            return;
+        };
+        let Some(plan) = placement.plan.clone() else {
+            return;
+        };
+        request.started_attempt_count += 1;
+        request.starts_without_token += 1;
+        for index in 0..request.participants.len() {
+            let participant = &mut self.requests[slot].participants[index];
+            participant.is_pending = index > 0;
+            let worker = participant.worker;
+            self.send_to_worker(now, worker, Message::Start(attempt));
+        }
+        self.announce_plan(now, slot, &plan);
+        let timeout_at = now + plan.first_token_limit + FIRST_TOKEN_SLACK;
+        self.enter_phase(now, slot, Phase::Prefilling, timeout_at);
+    }
+
+    /// Confirms the booking and shares it with the standbys. A silent standby is skipped: it
+    /// would only read a backlog of old plans, and the workers' reports restore its state.
+    fn announce_plan(&mut self, now: Timestamp, slot: usize, plan: &Arc<Plan>) {
+        let Some(placement) = &mut self.requests[slot].placement else {
+            return;
+        };
+        for link in self.schedulers.iter() {
+            let message = if placement.booking_schedulers.contains(&link.id) {
+                Message::PlanAdmitted(placement.plan_request.attempt)
+            } else if link.is_silent(now) {
+                continue;
+            } else {
+                placement.booking_schedulers.push(link.id);
+                Message::PlanShared(placement.plan_request.clone(), plan.clone())
+            };
+            let command = NetworkCommand::Send(link.id, message);
+            self.outputs.push_back(command.into());
+        }
+    }
+
+    fn cancel_bookings(&mut self, slot: usize) {
+        let request = &mut self.requests[slot];
+        if let Some(placement) = &mut request.placement {
+            for scheduler in placement.booking_schedulers.drain(..) {
+                let message = Message::PlanCancelled(request.attempt);
+                let command = NetworkCommand::Send(scheduler, message);
+                self.outputs.push_back(command.into());
+            }
+        }
+    }
+
+    /// Frees all that the live attempt holds on schedulers and workers.
+    pub(super) fn abandon_attempt(&mut self, now: Timestamp, slot: usize) {
+        self.cancel_bookings(slot);
+        self.release_participants(now, slot, 0);
+        self.requests[slot].placement = None;
+        self.requests[slot].phase = Phase::Waiting;
+    }
+
+    pub(super) fn release_participants(&mut self, now: Timestamp, slot: usize, kept_count: usize) {
+        let attempt = self.requests[slot].attempt;
+        while self.requests[slot].participants.len() > kept_count
+            && let Some(Participant { worker, .. }) = self.requests[slot].participants.pop()
+        {
+            self.send_to_worker(now, worker, Message::Release(attempt));
+            self.detach_worker(worker, slot);
+        }
+    }
+
+    /// Replaces an attempt whose workers did not all accept.
+    pub(super) fn retry_placement(&mut self, now: Timestamp, slot: usize) {
+        let request = &self.requests[slot];
+        if request.unplaced_attempt_count < MAX_IMMEDIATE_ATTEMPTS
+            && now + MIN_PLACEMENT_TIME <= request.get_expiry_time()
+        {
+            self.abandon_attempt(now, slot);
+            self.request_plan(now, slot);
+        } else {
+            self.handle_refusal(now, slot, request.refusal);
+        }
+    }
+
+    /// Refuses a new request. An admitted one retries after a backoff, for a bounded time.
+    fn handle_refusal(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
+        let request = &mut self.requests[slot];
+        if !request.is_admitted {
+            let retry_at = now + EXCLUSION_RETRY_DELAY;
+            let refusal = if refusal != Refusal::Unavailable {
+                refusal
+            } else if request.busy_workers.is_empty()
+                && !self.excluded_workers.is_empty()
+                && retry_at + MIN_PLACEMENT_TIME <= request.get_expiry_time()
+            {
+                self.abandon_attempt(now, slot);
+                return self.enter_phase(now, slot, Phase::Waiting, retry_at);
+            } else {
+                // A scheduler also finds no worker once every candidate has rejected the request.
+                request.refusal
+            };
+            self.finish_request(now, slot, QueuedEvent::Refused(refusal));
+        } else if refusal == Refusal::Scheduler(RefusalReason::DeadlineTooShort) {
+            self.finish_request(now, slot, QueuedEvent::Failed(Failure::DeadlineExceeded));
+        } else if now - request.unplaced_since >= RECOVERY_TIMEOUT {
+            self.finish_request(now, slot, QueuedEvent::Failed(Failure::RetriesExhausted));
+        } else {
+            request.busy_workers.clear();
+            let backoff = (now - request.unplaced_since).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            let retry_at = now + backoff.mul_f64(self.random.random_range(0.5..1.0));
+            self.abandon_attempt(now, slot);
+            self.enter_phase(now, slot, Phase::Waiting, retry_at);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The state of one open request.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_protocol::{AttemptId, NodeId, Plan, PlanRequest, Prompt, Timestamp};
+use smallvec::SmallVec;
+
+use super::{ADMISSION_TIMEOUT, Refusal, Submission};
+
+/// The time left for the final error to reach the client, at most a tenth of the timeout.
+const DELIVERY_MARGIN: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// No attempt is live. The next one starts at `phase_ends_at`.
+    Waiting,
+    Planning,
+    Reserving,
+    /// Started, with no token from this attempt yet.
+    Prefilling,
+    Streaming,
+    /// The terminal event is queued.
+    Finished,
+    /// Its queued events are discarded.
+    Cancelled,
+}
+
+pub(super) struct Participant {
+    pub worker: NodeId,
+    /// It owes a `ReserveReply` while reserving, and `PrefillFinished` while prefilling.
+    pub is_pending: bool,
+}
+
+/// What an attempt needs until its first token.
+pub(super) struct Placement {
+    /// The request's prompt followed by the tokens of earlier attempts.
+    pub prompt: Arc<Prompt>,
+    pub is_estimate: bool,
+    pub plan_request: Arc<PlanRequest>,
+    pub asked_schedulers: SmallVec<[NodeId; 3]>,
+    /// The schedulers that hold a booking for the attempt, or may be about to make one.
+    pub booking_schedulers: SmallVec<[NodeId; 3]>,
+    pub plan: Option<Arc<Plan>>,
+}
+
+/// `repr(C)` keeps the fields that each token run touches together, at the start.
+#[repr(C)]
+pub(super) struct Request<C> {
+    pub attempt: AttemptId,
+    pub phase: Phase,
+    /// The length of `output` when the attempt began.
+    pub attempt_offset: u32,
+    pub phase_ends_at: Timestamp,
+    /// Every token passed to the driver.
+    pub output: Vec<u32>,
+    pub context: C,
+    pub submission: Submission,
+    /// `submission.prompt` is a stand-in of about the right length.
+    pub is_estimate: bool,
+    pub is_admitted: bool,
+    /// The time of the request's valid entry in the timer heap.
+    pub timer_at: Timestamp,
+    pub placement: Option<Box<Placement>>,
+    /// The decode worker, then the prefill workers that have not been released.
+    pub participants: SmallVec<[Participant; 2]>,
+    /// Workers that rejected or aborted an attempt since the last backoff or token.
+    pub busy_workers: Vec<NodeId>,
+    /// The reason given if the admission window ends.
+    pub refusal: Refusal,
+    /// Attempts that did not start, since the last one that did.
+    pub unplaced_attempt_count: u32,
+    /// When the last started attempt was abandoned.
+    pub unplaced_since: Timestamp,
+    pub plan_requested_at: Timestamp,
+    pub started_attempt_count: u32,
+    pub starts_without_token: u32,
+    pub computed_tokens: u32,
+}
+
+impl<C> Request<C> {
+    pub fn new(submission: Submission, is_estimate: bool, context: C) -> Self {
+        Self {
+            attempt: AttemptId {
+                request: submission.id,
+                number: 0,
+            },
+            phase: Phase::Waiting,
+            attempt_offset: 0,
+            phase_ends_at: Timestamp::MAX,
+            output: Vec::new(),
+            context,
+            is_estimate,
+            is_admitted: false,
+            timer_at: Timestamp::MAX,
+            placement: None,
+            participants: SmallVec::new(),
+            busy_workers: Vec::new(),
+            refusal: Refusal::Unavailable,
+            unplaced_attempt_count: 0,
+            unplaced_since: submission.arrived_at,
+            plan_requested_at: submission.arrived_at,
+            started_attempt_count: 0,
+            starts_without_token: 0,
+            computed_tokens: 0,
+            submission,
+        }
+    }
+
+    /// Returns when the request fails, which is early enough for the error to arrive.
+    pub fn get_failure_time(&self) -> Timestamp {
+        let timeout = self.submission.timeout;
+        self.submission.arrived_at + (timeout - DELIVERY_MARGIN.min(timeout / 10))
+    }
+
+    /// Returns when the request is refused or, once admitted, fails.
+    pub fn get_expiry_time(&self) -> Timestamp {
+        if self.is_admitted {
+            self.get_failure_time()
+        } else {
+            let window_end = self.submission.arrived_at + ADMISSION_TIMEOUT;
+            window_end.min(self.get_failure_time())
+        }
+    }
+
+    pub fn find_participant(&self, worker: NodeId) -> Option<usize> {
+        self.participants
+            .iter()
+            .position(|participant| participant.worker == worker)
+    }
+
+    pub fn has_pending_participant(&self) -> bool {
+        self.participants
+            .iter()
+            .any(|participant| participant.is_pending)
+    }
+}

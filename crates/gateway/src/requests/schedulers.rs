@@ -1,0 +1,84 @@
+//! The gateway's view of the scheduler replicas, and their order of preference.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{NodeId, SchedulerHeartbeat, Timestamp};
+use rustc_hash::FxHashSet;
+
+/// The time without any message after which a scheduler counts as silent.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(super) struct SchedulerLink {
+    pub id: NodeId,
+    rank: u32,
+    pub heartbeat: SchedulerHeartbeat,
+    pub last_received_at: Timestamp,
+    /// A plan request timed out and no reply has come since. Heartbeats do not clear this,
+    /// because they still arrive through a one-way partition.
+    pub is_reply_overdue: bool,
+    pub members: FxHashSet<NodeId>,
+}
+
+impl SchedulerLink {
+    pub fn is_silent(&self, now: Timestamp) -> bool {
+        self.is_reply_overdue || now - self.last_received_at > HEARTBEAT_TIMEOUT
+    }
+}
+
+/// The connected schedulers.
+#[derive(Default)]
+pub(super) struct SchedulerSet {
+    links: Vec<SchedulerLink>,
+}
+
+impl SchedulerSet {
+    pub fn insert(&mut self, now: Timestamp, id: NodeId, rank: u32) {
+        self.links.push(SchedulerLink {
+            id,
+            rank,
+            heartbeat: SchedulerHeartbeat {
+                is_ready: false,
+                is_index_complete: false,
+            },
+            last_received_at: now,
+            is_reply_overdue: false,
+            members: FxHashSet::default(),
+        });
+    }
+
+    pub fn remove(&mut self, id: NodeId) -> Option<SchedulerLink> {
+        let index = self.links.iter().position(|link| link.id == id)?;
+        Some(self.links.remove(index))
+    }
+
+    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut SchedulerLink> {
+        self.links.iter_mut().find(|link| link.id == id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &SchedulerLink> {
+        self.links.iter()
+    }
+
+    pub fn is_listed(&self, worker: NodeId) -> bool {
+        self.iter().any(|link| link.members.contains(&worker))
+    }
+
+    /// Returns the best ready scheduler outside `skipped`. Preference goes to one that answers,
+    /// then to one that reaches most of the fleet, then to a complete index, then to rank.
+    pub fn select(&self, now: Timestamp, skipped: &[NodeId]) -> Option<NodeId> {
+        let responsive = self.iter().filter(|link| !link.is_silent(now));
+        let fleet_size = responsive.map(|link| link.members.len()).max();
+        self.iter()
+            .filter(|link| link.heartbeat.is_ready && !skipped.contains(&link.id))
+            .min_by_key(|link| {
+                let is_partitioned = link.members.len() * 10 < fleet_size.unwrap_or(0) * 9;
+                (
+                    link.is_silent(now),
+                    is_partitioned,
+                    !link.heartbeat.is_index_complete,
+                    link.rank,
+                )
+            })
+            .map(|link| link.id)
+    }
+}
