@@ -9,6 +9,8 @@ mod interface;
 mod placement;
 mod request;
 mod schedulers;
+#[cfg(test)]
+mod tests;
 mod workers;
 
 use std::cmp::Reverse;

@@ -1,0 +1,193 @@
+//! Scheduler choice, reservations and refusals.
+
+use super::*;
+
+fn is_start(message: &Message) -> bool {
+    matches!(message, Message::Start(_))
+}
+
+#[test]
+fn starts_only_after_every_reservation_is_accepted() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.receive_plan(0, get_attempt(1), 0);
+    harness.receive(
+        get_prefill(0),
+        Message::ReserveReply(get_attempt(1), Ok(())),
+    );
+    assert_eq!(harness.find_recipients(is_start), []);
+    assert_eq!(harness.events, []);
+    harness.receive(get_decode(0), Message::ReserveReply(get_attempt(1), Ok(())));
+    assert_eq!(harness.events, [Observed::Admitted]);
+    assert_eq!(
+        harness.find_recipients(is_start),
+        [get_decode(0), get_prefill(0)]
+    );
+    let standbys = harness.find_recipients(|message| matches!(message, Message::PlanShared(..)));
+    assert_eq!(standbys, [get_scheduler(1), get_scheduler(2)]);
+}
+
+#[test]
+fn hedges_cancels_the_loser_and_demotes_it_until_it_replies() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.advance_milliseconds(14);
+    assert_eq!(harness.get_last_plan_request().0, get_scheduler(0));
+    harness.advance_milliseconds(1);
+    assert_eq!(harness.get_last_plan_request().0, get_scheduler(1));
+    harness.receive_plan(1, get_attempt(1), 0);
+    let losers = harness.find_recipients(|message| matches!(message, Message::PlanCancelled(_)));
+    assert_eq!(losers, [get_scheduler(0)]);
+
+    harness.receive_heartbeat(0, true);
+    harness.submit(RequestId(8));
+    assert_eq!(harness.get_last_plan_request().0, get_scheduler(1));
+
+    harness.receive_plan(0, get_attempt(1), 1);
+    let reserved = harness.find_recipients(|message| matches!(message, Message::Reserve(_)));
+    assert_eq!(reserved, [get_decode(0), get_prefill(0)]);
+    harness.submit(RequestId(9));
+    assert_eq!(harness.get_last_plan_request().0, get_scheduler(0));
+}
+
+#[test]
+fn prefers_a_complete_index_and_a_whole_fleet_to_rank() {
+    let mut harness = Harness::new();
+    harness.receive_heartbeat(0, false);
+    harness.submit(REQUEST);
+    assert_eq!(harness.get_last_plan_request().0, get_scheduler(1));
+    harness.receive_membership(1, Vec::new(), vec![get_decode(0)]);
+    harness.submit(RequestId(8));
+    assert_eq!(harness.get_last_plan_request().0, get_scheduler(2));
+}
+
+#[test]
+fn refuses_in_time_when_every_scheduler_is_silent() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.advance_milliseconds(100);
+    assert_eq!(harness.events, [Observed::Refused(Refusal::Unavailable)]);
+    assert!(harness.last_event_at.as_secs_f64() <= 0.045);
+    harness.assert_idle();
+}
+
+#[test]
+fn unavailable_moves_on_but_any_other_refusal_is_final() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.receive_refusal(0, get_attempt(1), RefusalReason::Unavailable);
+    assert_eq!(harness.get_last_plan_request().0, get_scheduler(1));
+    harness.receive_refusal(1, get_attempt(1), RefusalReason::DecodeOverload);
+    let expected = Refusal::Scheduler(RefusalReason::DecodeOverload);
+    assert_eq!(harness.events, [Observed::Refused(expected)]);
+}
+
+#[test]
+fn replans_around_a_silent_worker_inside_the_window() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.receive_plan(0, get_attempt(1), 0);
+    harness.receive(get_decode(0), Message::ReserveReply(get_attempt(1), Ok(())));
+    harness.advance_milliseconds(15);
+    assert_eq!(
+        harness.get_last_plan_request().1.excluded_workers,
+        [get_prefill(0)]
+    );
+    let released = harness.find_recipients(|message| *message == Message::Release(get_attempt(1)));
+    assert_eq!(released, [get_prefill(0), get_decode(0)]);
+    harness.accept_attempt(get_attempt(2), 1);
+    assert_eq!(harness.events, [Observed::Admitted]);
+
+    // Its heartbeats still arrive, so only the missing reply shows the one-way partition.
+    harness.advance_milliseconds(400);
+    let is_reset =
+        |command: &_| matches!(command, NetworkCommand::Reset(id) if *id == get_prefill(0));
+    assert!(harness.commands.iter().any(is_reset));
+}
+
+#[test]
+fn refuses_after_repeated_rejections_without_starting() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    for number in 1..10 {
+        let rejection = Err(RejectionReason::WouldBeLate);
+        harness.receive_plan(0, get_attempt(number), 0);
+        harness.receive(
+            get_prefill(0),
+            Message::ReserveReply(get_attempt(number), rejection),
+        );
+    }
+    assert_eq!(harness.events, [Observed::Refused(Refusal::WorkersBusy)]);
+    assert_eq!(harness.find_recipients(is_start), []);
+}
+
+#[test]
+fn acceptance_after_the_window_is_a_refusal_even_before_the_timer_runs() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.now += Duration::from_millis(46);
+    harness.accept_attempt(get_attempt(1), 0);
+    assert!(matches!(harness.events[..], [Observed::Refused(_)]));
+    assert_eq!(harness.find_recipients(is_start), []);
+}
+
+#[test]
+fn drain_refuses_new_requests_and_finishes_open_ones() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.prefill_attempt(get_attempt(1), 0);
+    assert!(harness.manager.is_ready());
+    harness.manager.start_drain();
+    assert!(!harness.manager.is_ready());
+    harness.submit(RequestId(8));
+    harness.receive_tokens(0, get_attempt(1), 0, &[1], true);
+    assert_eq!(harness.events[1], Observed::Refused(Refusal::Draining));
+    assert!(matches!(harness.events[2], Observed::Completed { .. }));
+    harness.assert_idle();
+}
+
+#[test]
+fn an_estimate_is_admitted_but_only_the_real_prompt_starts() {
+    let mut harness = Harness::new();
+    let submission = harness.create_submission(REQUEST);
+    harness
+        .manager
+        .submit_estimate(harness.now, submission.clone(), 900_000, ());
+    harness.collect_outputs();
+    assert_eq!(harness.get_last_plan_request().1.prompt_tokens, 900_000);
+    harness.accept_attempt(get_attempt(1), 0);
+    harness.advance_milliseconds(300);
+    assert_eq!(harness.events, [Observed::Admitted]);
+    assert_eq!(harness.find_recipients(is_start), []);
+
+    harness
+        .manager
+        .provide_prompt(harness.now, REQUEST, submission.prompt, submission.limits);
+    harness.collect_outputs();
+    let request = harness.get_last_plan_request().1;
+    assert_eq!(
+        (request.prompt_tokens, request.is_resumed),
+        (PROMPT_TOKENS, true)
+    );
+    harness.accept_attempt(get_attempt(2), 0);
+    assert_eq!(harness.find_recipients(is_start).len(), 2);
+    assert_eq!(harness.events, [Observed::Admitted]);
+}
+
+#[test]
+fn forgets_a_worker_only_when_it_is_unlisted_and_has_no_attempts() {
+    let mut harness = Harness::new();
+    let is_forgotten = |harness: &Harness| {
+        let is_match =
+            |command: &_| matches!(command, NetworkCommand::Forget(id) if *id == get_decode(0));
+        harness.commands.iter().any(is_match)
+    };
+    harness.submit(REQUEST);
+    harness.prefill_attempt(get_attempt(1), 0);
+    for rank in 0..3 {
+        harness.receive_membership(rank, Vec::new(), vec![get_decode(0)]);
+    }
+    assert!(!is_forgotten(&harness));
+    harness.receive_tokens(0, get_attempt(1), 0, &[1], true);
+    assert!(is_forgotten(&harness));
+}
