@@ -1,1 +1,21 @@
-//! DRAM and SSD tiers, pins and eviction.
+//! A worker's DRAM and SSD tiers.
+//!
+//! [`Store`] does the bookkeeping of both tiers and no I/O. It hands out [`SsdRead`] and
+//! [`SsdWrite`] jobs, which a driver executes on a [`FileDisk`] and the simulator on a
+//! [`MemoryDisk`].
+
+mod disk;
+mod events;
+mod eviction;
+mod extent;
+mod jobs;
+mod ledger;
+mod slots;
+mod store;
+mod table;
+
+pub use disk::{DiskError, FileDisk, MemoryDisk, RecoveredExtent};
+pub use events::SnapshotCursor;
+pub use jobs::{SsdRead, SsdWrite};
+pub use ledger::StoreCounters;
+pub use store::{Location, Locations, Pin, ReservedBytes, Store, StoreFull, StoreOptions};

@@ -1,0 +1,212 @@
+//! The SSD tier on real files.
+//!
+//! Nothing is synced: after a power loss a record may describe other bytes, which fails the
+//! payload's checksum and costs a recomputation.
+
+use std::fs::{File, OpenOptions, TryLockError};
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use kvfleet_protocol::Block;
+
+use super::format::{DATA_FILE_NAME, RECORD_BYTES, RECORD_FILE_NAME, decode_record, encode_record};
+use super::recovery::{RecoveredExtent, SlotRecord, link_records, rebuild_extents};
+use crate::{SsdRead, SsdWrite, StoreOptions};
+
+/// Blocks of at least this size are transferred one by one and bypass the page cache. Smaller
+/// ones share one buffer and one system call for each job.
+const LARGE_BLOCK_BYTES: usize = 64 << 10;
+const DIRECT_ALIGNMENT: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error("data directory {} is in use by another worker", .0.display())]
+    Locked(PathBuf),
+    #[error("cannot use {}: {source}", path.display())]
+    Io { path: PathBuf, source: io::Error },
+}
+
+/// Executes SSD jobs with blocking I/O, from any number of threads. It touches only its own two
+/// files in its directory.
+pub struct FileDisk {
+    _directory_lock: File,
+    record_file: File,
+    data_file: File,
+    /// `data_file` with `O_DIRECT`, where the block size and the file system allow it.
+    direct_file: Option<File>,
+    block_bytes: usize,
+    next_sequence_number: AtomicU64,
+}
+
+impl FileDisk {
+    /// Creates and locks `directory`, and returns the extents that its files hold.
+    pub fn open(
+        directory: &Path,
+        options: StoreOptions,
+    ) -> Result<(Self, Vec<RecoveredExtent>), DiskError> {
+        let name_path = |path: &Path| {
+            let path = path.to_owned();
+            |source| DiskError::Io { path, source }
+        };
+        let directory_lock = std::fs::create_dir_all(directory)
+            .and_then(|()| File::open(directory))
+            .map_err(name_path(directory))?;
+        directory_lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => DiskError::Locked(directory.to_owned()),
+            TryLockError::Error(source) => name_path(directory)(source),
+        })?;
+        let slot_count = options.get_slot_count();
+        let open_slots = |name: &str, slot_bytes: u64| {
+            let path = directory.join(name);
+            open_bounded_file(&path, u64::from(slot_count) * slot_bytes).map_err(name_path(&path))
+        };
+        let (record_file, _) = open_slots(RECORD_FILE_NAME, RECORD_BYTES as u64)?;
+        let (data_file, data_bytes) = open_slots(DATA_FILE_NAME, options.block_bytes)?;
+        let block_bytes = options.block_bytes as usize;
+        let is_direct =
+            block_bytes >= LARGE_BLOCK_BYTES && block_bytes.is_multiple_of(DIRECT_ALIGNMENT);
+        let direct_file = is_direct
+            .then(|| open_direct_file(&directory.join(DATA_FILE_NAME)))
+            .flatten();
+        let written_slot_count = (data_bytes / options.block_bytes) as u32;
+        let records = read_records(&record_file, options.block_bytes, written_slot_count);
+        let sequence_numbers = records.iter().map(|(_, record)| record.sequence_number);
+        let disk = Self {
+            _directory_lock: directory_lock,
+            record_file,
+            data_file,
+            direct_file,
+            block_bytes,
+            next_sequence_number: sequence_numbers.max().unwrap_or(0).wrapping_add(1).into(),
+        };
+        Ok((disk, rebuild_extents(records)))
+    }
+
+    /// Returns the job's blocks up to the first that cannot be read or fails its checksum.
+    ///
+    /// `allocate` returns a buffer of exactly the given length. A large block bypasses the page
+    /// cache if its buffer is aligned to 4,096 bytes.
+    pub fn read<B>(&self, job: &SsdRead, mut allocate: impl FnMut(usize) -> B) -> Vec<Block>
+    where
+        B: AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
+    {
+        let mut blocks = Vec::with_capacity(job.keys.len());
+        let mut records = vec![[0; RECORD_BYTES]; job.keys.len()];
+        let record_offset = u64::from(job.first_slot) * RECORD_BYTES as u64;
+        let record_buffer = records.as_flattened_mut();
+        if (self.record_file.read_exact_at(record_buffer, record_offset)).is_err() {
+            return blocks;
+        }
+        let mut unchecked_bytes = Bytes::new();
+        for ((&key, record), slot) in job.keys.iter().zip(&records).zip(job.first_slot..) {
+            let Some((_, checksum)) = decode_record(record, self.block_bytes as u64, slot) else {
+                break;
+            };
+            if unchecked_bytes.is_empty() {
+                let block_count = if self.has_large_blocks() {
+                    1
+                } else {
+                    job.keys.len()
+                };
+                let mut buffer = allocate(block_count * self.block_bytes);
+                let file = self.select_data_file(buffer.as_ref());
+                if (file.read_exact_at(buffer.as_mut(), self.to_data_offset(slot))).is_err() {
+                    break;
+                }
+                unchecked_bytes = Bytes::from_owner(buffer);
+            }
+            let bytes = unchecked_bytes.split_to(self.block_bytes);
+            let block = Block { bytes, checksum };
+            if !block.verify_checksum(key) {
+                break;
+            }
+            blocks.push(block);
+        }
+        blocks
+    }
+
+    pub fn write(&self, job: &SsdWrite<Block>) -> io::Result<()> {
+        if self.has_large_blocks() {
+            for (block, slot) in job.payloads.iter().zip(job.first_slot..) {
+                let file = self.select_data_file(&block.bytes);
+                file.write_all_at(&block.bytes, self.to_data_offset(slot))?;
+            }
+        } else {
+            let slices: Vec<&[u8]> = job.payloads.iter().map(|block| &*block.bytes).collect();
+            self.data_file
+                .write_all_at(&slices.concat(), self.to_data_offset(job.first_slot))?;
+        }
+        let sequence_number = self.next_sequence_number.fetch_add(1, Ordering::Relaxed);
+        let mut records = Vec::with_capacity(job.keys.len() * RECORD_BYTES);
+        let blocks = job.payloads.iter().zip(job.first_slot..);
+        let first_record = job.build_first_record(sequence_number);
+        for (record, (block, slot)) in link_records(first_record, &job.keys).zip(blocks) {
+            let block_bytes = self.block_bytes as u64;
+            encode_record(&record, block.checksum, block_bytes, slot, &mut records);
+        }
+        let record_offset = u64::from(job.first_slot) * RECORD_BYTES as u64;
+        self.record_file.write_all_at(&records, record_offset)
+    }
+
+    fn has_large_blocks(&self) -> bool {
+        self.block_bytes >= LARGE_BLOCK_BYTES
+    }
+
+    fn to_data_offset(&self, slot: u32) -> u64 {
+        u64::from(slot) * self.block_bytes as u64
+    }
+
+    fn select_data_file(&self, buffer: &[u8]) -> &File {
+        let is_aligned = buffer.as_ptr().addr().is_multiple_of(DIRECT_ALIGNMENT);
+        let direct_file = self.direct_file.as_ref().filter(|_| is_aligned);
+        direct_file.unwrap_or(&self.data_file)
+    }
+}
+
+/// Never follows a symbolic link, whose target is not ours to overwrite.
+fn build_open_options(extra_flags: i32) -> OpenOptions {
+    let mut options = File::options();
+    options.read(true).write(true).mode(0o600);
+    options.custom_flags(libc::O_NOFOLLOW | extra_flags);
+    options
+}
+
+/// Opens or creates a regular file, shortens it to `max_bytes`, and returns it with its length.
+fn open_bounded_file(path: &Path, max_bytes: u64) -> io::Result<(File, u64)> {
+    let file = build_open_options(0).create(true).open(path)?;
+    let metadata = file.metadata()?;
+    if !metadata.is_file() {
+        return Err(io::Error::other("it is not a regular file"));
+    }
+    if metadata.len() > max_bytes {
+        file.set_len(max_bytes)?;
+    }
+    Ok((file, metadata.len().min(max_bytes)))
+}
+
+#[cfg(target_os = "linux")]
+fn open_direct_file(path: &Path) -> Option<File> {
+    build_open_options(libc::O_DIRECT).open(path).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct_file(_path: &Path) -> Option<File> {
+    None
+}
+
+/// Returns the valid records of the first `slot_count` slots, up to the first read error.
+fn read_records(file: &File, block_bytes: u64, slot_count: u32) -> Vec<(u32, SlotRecord)> {
+    let mut reader = BufReader::with_capacity(64 << 10, file);
+    let mut records = Vec::new();
+    let mut bytes = [0; RECORD_BYTES];
+    for slot in 0..slot_count {
+        if reader.read_exact(&mut bytes).is_err() {
+            break;
+        }
+        records.extend(decode_record(&bytes, block_bytes, slot).map(|(record, _)| (slot, record)));
+    }
+    records
+}

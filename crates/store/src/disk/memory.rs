@@ -1,0 +1,148 @@
+//! A disk in memory, with the job semantics and the faults of a real one.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use kvfleet_protocol::{BlockKey, Payload};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rustc_hash::FxHashSet;
+
+use super::recovery::{RecoveredExtent, SlotRecord, link_records, rebuild_extents};
+use crate::{SsdRead, SsdWrite};
+
+/// What one job wrote.
+struct WrittenRun<P> {
+    first_slot: u32,
+    first_record: SlotRecord,
+    keys: Box<[BlockKey]>,
+    payloads: Box<[P]>,
+}
+
+/// The slots of a run that no later write has replaced.
+#[derive(Clone)]
+struct LiveRange<P> {
+    end_slot: u32,
+    run: Arc<WrittenRun<P>>,
+}
+
+/// A clone is a snapshot: restarting from an earlier one simulates an old disk.
+#[derive(Clone)]
+pub struct MemoryDisk<P> {
+    /// By first slot.
+    ranges: BTreeMap<u32, LiveRange<P>>,
+    /// Slots whose payload fails its checksum.
+    damaged_slots: FxHashSet<u32>,
+    next_sequence_number: u64,
+    is_full: bool,
+}
+
+impl<P> Default for MemoryDisk<P> {
+    fn default() -> Self {
+        Self {
+            ranges: BTreeMap::new(),
+            damaged_slots: FxHashSet::default(),
+            next_sequence_number: 0,
+            is_full: false,
+        }
+    }
+}
+
+impl<P: Payload> MemoryDisk<P> {
+    /// Returns the extents for a new store with the options of the one that wrote them.
+    pub fn recover(&self) -> Vec<RecoveredExtent> {
+        let mut records = Vec::new();
+        for (&start_slot, LiveRange { end_slot, run }) in &self.ranges {
+            let slots = (run.first_slot..*end_slot).zip(link_records(run.first_record, &run.keys));
+            records.extend(slots.skip((start_slot - run.first_slot) as usize));
+        }
+        rebuild_extents(records)
+    }
+
+    /// Returns the job's blocks up to the first whose slot is damaged or holds another key.
+    pub fn read(&self, job: &SsdRead) -> Vec<P> {
+        let mut payloads = Vec::with_capacity(job.keys.len());
+        let mut current_range = None;
+        for (key, slot) in job.keys.iter().zip(job.first_slot..) {
+            current_range = current_range
+                .filter(|range: &&LiveRange<P>| slot < range.end_slot)
+                .or_else(|| self.find_range(slot));
+            let Some(LiveRange { run, .. }) = current_range else {
+                break;
+            };
+            let offset = (slot - run.first_slot) as usize;
+            if run.keys[offset] != *key || self.damaged_slots.contains(&slot) {
+                break;
+            }
+            payloads.push(run.payloads[offset].clone());
+        }
+        payloads
+    }
+
+    pub fn write(&mut self, job: &SsdWrite<P>) -> io::Result<()> {
+        let slots = job.first_slot..job.first_slot + job.keys.len() as u32;
+        if self.is_full && slots.clone().any(|slot| self.find_range(slot).is_none()) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.erase_slots(slots.clone());
+        self.next_sequence_number += 1;
+        let run = Arc::new(WrittenRun {
+            first_slot: slots.start,
+            first_record: job.build_first_record(self.next_sequence_number),
+            keys: job.keys.as_slice().into(),
+            payloads: job.payloads.as_slice().into(),
+        });
+        let end_slot = slots.end;
+        self.ranges.insert(slots.start, LiveRange { end_slot, run });
+        Ok(())
+    }
+
+    /// Damages about `fraction` of the written slots: half lose their record, and half keep it but
+    /// fail their checksum when read.
+    pub fn damage(&mut self, seed: u64, fraction: f64) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let ranges = self.ranges.iter();
+        let slots: Vec<u32> = ranges
+            .flat_map(|(&start_slot, range)| start_slot..range.end_slot)
+            .filter(|_| random.random_bool(fraction))
+            .collect();
+        for slot in slots {
+            if random.random() {
+                self.erase_slots(slot..slot + 1);
+            } else {
+                self.damaged_slots.insert(slot);
+            }
+        }
+    }
+
+    /// While the file system is full, only slots that already hold data can be written.
+    pub fn set_full(&mut self, is_full: bool) {
+        self.is_full = is_full;
+    }
+
+    fn find_range(&self, slot: u32) -> Option<&LiveRange<P>> {
+        let (_, range) = self.ranges.range(..=slot).next_back()?;
+        (slot < range.end_slot).then_some(range)
+    }
+
+    fn erase_slots(&mut self, slots: std::ops::Range<u32>) {
+        while let Some((&start_slot, range)) = self.ranges.range_mut(..slots.end).next_back()
+            && range.end_slot > slots.start
+        {
+            let remainder = (range.end_slot > slots.end).then(|| range.clone());
+            if start_slot < slots.start {
+                range.end_slot = slots.start;
+            } else {
+                self.ranges.remove(&start_slot);
+            }
+            self.ranges
+                .extend(remainder.map(|range| (slots.end, range)));
+        }
+        if !self.damaged_slots.is_empty() {
+            for slot in slots {
+                self.damaged_slots.remove(&slot);
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! A run of consecutive keys of one chain, and the state of its blocks in both tiers.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{BlockKey, BlockRange, Retention, Tier, Timestamp};
+use smallvec::SmallVec;
+
+use crate::events::ReportedRun;
+use crate::eviction::QueuePositions;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum DramState {
+    #[default]
+    Absent,
+    Surplus,
+    Home,
+}
+
+/// Every state but `Absent` owns slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum SsdState {
+    #[default]
+    Absent,
+    Writing,
+    Stored,
+    /// A read failed. The slots are freed with the last pin.
+    Damaged,
+}
+
+/// The state that consecutive blocks share. A span starts where the previous one ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Span {
+    pub end: u32,
+    pub block_bytes: u32,
+    pub pin_count: u32,
+    pub keep_for_milliseconds: u32,
+    /// A block's slot minus its index, wrapping, so that consecutive slots share a span.
+    pub slot_offset: u32,
+    pub last_use: Timestamp,
+    pub dram: DramState,
+    pub ssd: SsdState,
+}
+
+impl Span {
+    /// Returns the fastest tier that holds the blocks.
+    pub fn get_tier(&self) -> Option<Tier> {
+        if self.is_in_dram() {
+            Some(Tier::Dram)
+        } else {
+            self.is_on_ssd().then_some(Tier::Ssd)
+        }
+    }
+
+    pub fn is_in_dram(&self) -> bool {
+        self.dram != DramState::Absent
+    }
+
+    pub fn is_on_ssd(&self) -> bool {
+        self.ssd == SsdState::Stored
+    }
+
+    /// Returns whether only the keys are left.
+    pub fn is_vacant(&self) -> bool {
+        !self.is_in_dram() && self.ssd == SsdState::Absent && self.pin_count == 0
+    }
+
+    pub fn get_slot(&self, block_index: u32) -> u32 {
+        block_index.wrapping_add(self.slot_offset)
+    }
+
+    pub fn get_expiry(&self) -> Timestamp {
+        self.last_use + Duration::from_millis(self.keep_for_milliseconds.into())
+    }
+
+    /// Keeps the blocks in DRAM at least as long as `retention` says.
+    pub fn apply_retention(&mut self, retention: Retention) {
+        match retention {
+            Retention::Home => self.dram = DramState::Home,
+            Retention::Surplus { .. } if self.dram == DramState::Home => {}
+            Retention::Surplus { keep_for } => {
+                let milliseconds = u32::try_from(keep_for.as_millis()).unwrap_or(u32::MAX);
+                self.dram = DramState::Surplus;
+                self.keep_for_milliseconds = self.keep_for_milliseconds.max(milliseconds);
+            }
+        }
+    }
+
+    /// Resets the fields that the state does not use, so that equal states compare equal.
+    pub fn normalize(&mut self) {
+        if self.ssd == SsdState::Damaged && self.pin_count == 0 {
+            self.ssd = SsdState::Absent;
+        }
+        if self.dram != DramState::Surplus {
+            self.keep_for_milliseconds = 0;
+        }
+        if self.ssd == SsdState::Absent {
+            self.slot_offset = 0;
+        }
+        if self.is_vacant() {
+            self.block_bytes = 0;
+            self.last_use = Timestamp::ZERO;
+        }
+    }
+}
+
+/// Invariants: `spans` cover `keys` exactly, and the first and last span are not vacant. An extent
+/// is never split or merged, so its id and a block range identify pinned blocks.
+pub(crate) struct Extent<P> {
+    /// The fingerprint of block 0 of the chain.
+    pub root: u32,
+    pub start: u32,
+    pub keys: Vec<BlockKey>,
+    /// Parallel to a prefix of `keys`, and empty when no block is in DRAM.
+    pub payloads: Vec<Option<P>>,
+    pub spans: SmallVec<[Span; 2]>,
+    pub queue_positions: QueuePositions,
+    /// What schedulers have been told.
+    pub reported_runs: SmallVec<[ReportedRun; 1]>,
+    /// Keys from this index on may differ from the reported ones.
+    pub reported_keys_end: u32,
+    pub has_unreported_changes: bool,
+}
+
+impl<P> Extent<P> {
+    pub fn new(root: u32, start: u32) -> Self {
+        Self {
+            root,
+            start,
+            keys: Vec::new(),
+            payloads: Vec::new(),
+            spans: SmallVec::new(),
+            queue_positions: QueuePositions::new(start),
+            reported_runs: SmallVec::new(),
+            reported_keys_end: start,
+            has_unreported_changes: false,
+        }
+    }
+
+    pub fn get_end(&self) -> u32 {
+        self.start + self.keys.len() as u32
+    }
+
+    /// Converts block indices to indices into `keys` and `payloads`.
+    pub fn to_offsets(&self, blocks: &BlockRange) -> std::ops::Range<usize> {
+        (blocks.start - self.start) as usize..(blocks.end - self.start) as usize
+    }
+
+    pub fn get_keys(&self, blocks: &BlockRange) -> &[BlockKey] {
+        &self.keys[self.to_offsets(blocks)]
+    }
+
+    /// Appends vacant blocks, which the caller must fill.
+    pub fn append_keys(&mut self, keys: &[BlockKey]) {
+        // Exact growth: keys are most of a large store's memory.
+        self.keys.reserve_exact(keys.len());
+        self.keys.extend_from_slice(keys);
+        self.spans.push(Span {
+            end: self.get_end(),
+            ..Span::default()
+        });
+    }
+
+    pub fn iter_spans(&self) -> impl Iterator<Item = (BlockRange, &Span)> {
+        let mut start = self.start;
+        self.spans
+            .iter()
+            .map(move |span| (std::mem::replace(&mut start, span.end)..span.end, span))
+    }
+
+    /// Returns the spans that overlap `blocks`, clipped to it.
+    pub fn iter_spans_in(&self, blocks: BlockRange) -> impl Iterator<Item = (BlockRange, &Span)> {
+        self.iter_spans()
+            .map(move |(range, span)| (intersect_ranges(&range, &blocks), span))
+            .filter(|(range, _)| !range.is_empty())
+    }
+
+    /// Makes `block_index` a span boundary and returns the number of spans before it.
+    pub fn split_spans_at(&mut self, block_index: u32) -> usize {
+        if block_index == self.start {
+            return 0;
+        }
+        let position = self.spans.partition_point(|span| span.end < block_index);
+        if self.spans[position].end > block_index {
+            let mut head = self.spans[position];
+            head.end = block_index;
+            self.spans.insert(position, head);
+        }
+        position + 1
+    }
+
+    pub fn coalesce_spans(&mut self) {
+        self.spans.dedup_by(|next, previous| {
+            let merged = Span {
+                end: next.end,
+                ..*previous
+            };
+            let is_equal = merged == *next;
+            if is_equal {
+                *previous = merged;
+            }
+            is_equal
+        });
+        if self.spans.spilled() && self.spans.len() <= self.spans.inline_size() {
+            self.spans.shrink_to_fit();
+        }
+    }
+
+    /// Records a use of the blocks before `end`.
+    pub fn refresh_prefix(&mut self, now: Timestamp, end: u32) {
+        let span_count = self.split_spans_at(end);
+        for span in &mut self.spans[..span_count] {
+            if !span.is_vacant() {
+                span.last_use = now;
+            }
+        }
+        self.coalesce_spans();
+    }
+
+    /// Removes the blocks outside `blocks`, which are vacant.
+    pub fn trim_to(&mut self, blocks: BlockRange) {
+        let offsets = self.to_offsets(&blocks);
+        self.keys.truncate(offsets.end);
+        self.keys.drain(..offsets.start);
+        self.keys.shrink_to_fit();
+        self.payloads.truncate(offsets.end);
+        self.payloads
+            .drain(..offsets.start.min(self.payloads.len()));
+        self.spans
+            .retain(|span| blocks.start < span.end && span.end <= blocks.end);
+        self.start = blocks.start;
+        self.reported_keys_end = self.reported_keys_end.min(blocks.end);
+    }
+}
+
+pub(crate) fn intersect_ranges(left: &BlockRange, right: &BlockRange) -> BlockRange {
+    left.start.max(right.start)..left.end.min(right.end)
+}
+
+pub(crate) fn count_blocks(blocks: &BlockRange) -> u32 {
+    blocks.end - blocks.start
+}

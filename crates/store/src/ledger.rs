@@ -1,0 +1,74 @@
+//! Totals that follow every change to a span.
+
+use kvfleet_protocol::{BlockKey, StoreDigest, TierDigest};
+
+use crate::extent::{DramState, Span, SsdState};
+
+/// Totals since the store was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreCounters {
+    pub evicted_dram_blocks: u64,
+    pub evicted_ssd_blocks: u64,
+    /// Blocks that left a tier while pinned, other than by a failed read. Must stay zero.
+    pub pin_violation_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    pub dram_bytes: u64,
+    pub home_bytes: u64,
+    /// Home bytes in DRAM without an SSD copy.
+    pub dirty_bytes: u64,
+    pub pinned_bytes: u64,
+    pub reserved_bytes: u64,
+    pub pin_count: u64,
+    pub digest: StoreDigest,
+    pub counters: StoreCounters,
+}
+
+impl Ledger {
+    /// Accounts for the blocks of `keys` changing from `before` to `after`.
+    pub fn record_change(&mut self, keys: &[BlockKey], before: &Span, after: &Span) {
+        let block_count = keys.len() as u64;
+        let adjust_total = |total: &mut u64, is_counted: fn(&Span) -> bool| {
+            let count_bytes = |span: &Span| {
+                u64::from(is_counted(span)) * u64::from(span.block_bytes) * block_count
+            };
+            *total = *total + count_bytes(after) - count_bytes(before);
+        };
+        adjust_total(&mut self.dram_bytes, Span::is_in_dram);
+        adjust_total(&mut self.home_bytes, |span| span.dram == DramState::Home);
+        adjust_total(&mut self.dirty_bytes, |span| {
+            span.dram == DramState::Home && !span.is_on_ssd()
+        });
+        adjust_total(&mut self.pinned_bytes, |span| {
+            span.is_in_dram() && span.pin_count > 0
+        });
+        if before.is_in_dram() != after.is_in_dram() {
+            adjust_digest(&mut self.digest.dram, keys, after.is_in_dram());
+        }
+        if before.is_on_ssd() != after.is_on_ssd() {
+            adjust_digest(&mut self.digest.ssd, keys, after.is_on_ssd());
+        }
+        let has_left_tier = (before.is_in_dram() && !after.is_in_dram())
+            || (before.is_on_ssd() && after.ssd == SsdState::Absent);
+        if has_left_tier && after.pin_count > 0 {
+            self.counters.pin_violation_count += block_count;
+        }
+    }
+
+    pub fn get_surplus_bytes(&self) -> u64 {
+        self.dram_bytes - self.home_bytes
+    }
+}
+
+fn adjust_digest(digest: &mut TierDigest, keys: &[BlockKey], is_added: bool) {
+    let sum: u64 = keys.iter().map(|key| u64::from(key.to_fingerprint())).sum();
+    if is_added {
+        digest.block_count += keys.len() as u64;
+        digest.fingerprint_sum += sum;
+    } else {
+        digest.block_count -= keys.len() as u64;
+        digest.fingerprint_sum -= sum;
+    }
+}

@@ -1,0 +1,157 @@
+//! Finds the extents that hold a chain's keys.
+
+use kvfleet_protocol::{BlockKey, BlockRange};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use smallvec::SmallVec;
+
+use crate::extent::Extent;
+
+pub(crate) type ExtentId = u32;
+
+/// The blocks of one chain in one extent.
+#[derive(Clone, Debug)]
+pub(crate) struct Piece {
+    pub id: ExtentId,
+    pub blocks: BlockRange,
+}
+
+pub(crate) type Pieces = SmallVec<[Piece; 4]>;
+
+struct StartCount {
+    start: u32,
+    extent_count: u32,
+}
+
+/// Invariant: a key is in at most one extent.
+pub(crate) struct ExtentTable<P> {
+    pub extents: Slab<Extent<P>>,
+    /// By the head fingerprint of an extent's first key.
+    heads: FxHashMap<u64, ExtentId>,
+    /// For each root, the sorted block indices at which its extents start. A lookup probes `heads`
+    /// only there, however many chains branch at one index.
+    starts: FxHashMap<u32, SmallVec<[StartCount; 2]>>,
+}
+
+impl<P> ExtentTable<P> {
+    pub fn new() -> Self {
+        Self {
+            extents: Slab::new(),
+            heads: FxHashMap::default(),
+            starts: FxHashMap::default(),
+        }
+    }
+
+    pub fn get(&self, id: ExtentId) -> &Extent<P> {
+        &self.extents[id as usize]
+    }
+
+    pub fn get_mut(&mut self, id: ExtentId) -> &mut Extent<P> {
+        &mut self.extents[id as usize]
+    }
+
+    /// Returns the pieces of `chain[..end]`, in order. Each starts where its extent starts.
+    pub fn find_pieces(&self, chain: &[BlockKey], end: u32) -> Pieces {
+        let chain = &chain[..chain.len().min(end as usize)];
+        let mut pieces = Pieces::new();
+        let root = chain.first().map(|key| key.to_fingerprint());
+        let Some(starts) = root.and_then(|root| self.starts.get(&root)) else {
+            return pieces;
+        };
+        let mut matched_end = 0;
+        for &StartCount { start, .. } in starts {
+            if start < matched_end {
+                continue;
+            }
+            let Some(keys @ [head, ..]) = chain.get(start as usize..) else {
+                break;
+            };
+            let Some(&id) = self.heads.get(&head.to_head_fingerprint()) else {
+                continue;
+            };
+            let extent = self.get(id);
+            let matched_count = count_common_keys(&extent.keys, keys);
+            if extent.start == start && matched_count > 0 {
+                matched_end = start + matched_count;
+                let blocks = start..matched_end;
+                pieces.push(Piece { id, blocks });
+            }
+        }
+        pieces
+    }
+
+    /// Creates an extent of vacant blocks, which the caller must fill.
+    pub fn create_extent(&mut self, root: u32, start: u32, keys: &[BlockKey]) -> ExtentId {
+        let mut extent = Extent::new(root, start);
+        extent.append_keys(keys);
+        let id = self.extents.insert(extent) as ExtentId;
+        self.register_head(id);
+        id
+    }
+
+    pub fn remove_extent(&mut self, id: ExtentId) -> Extent<P> {
+        self.unregister_head(id);
+        self.extents.remove(id as usize)
+    }
+
+    pub fn trim_extent(&mut self, id: ExtentId, blocks: BlockRange) {
+        let has_new_head = blocks.start != self.get(id).start;
+        if has_new_head {
+            self.unregister_head(id);
+        }
+        self.get_mut(id).trim_to(blocks);
+        if has_new_head {
+            self.register_head(id);
+        }
+    }
+
+    /// After a fingerprint collision the older extent is unreachable until it is evicted.
+    fn register_head(&mut self, id: ExtentId) {
+        let extent = &self.extents[id as usize];
+        self.heads.insert(extent.keys[0].to_head_fingerprint(), id);
+        let starts = self.starts.entry(extent.root).or_default();
+        match starts.binary_search_by_key(&extent.start, |entry| entry.start) {
+            Ok(position) => starts[position].extent_count += 1,
+            Err(position) => starts.insert(
+                position,
+                StartCount {
+                    start: extent.start,
+                    extent_count: 1,
+                },
+            ),
+        }
+    }
+
+    fn unregister_head(&mut self, id: ExtentId) {
+        let extent = &self.extents[id as usize];
+        let head = extent.keys[0].to_head_fingerprint();
+        if self.heads.get(&head) == Some(&id) {
+            self.heads.remove(&head);
+        }
+        let starts = self.starts.entry(extent.root).or_default();
+        let position = starts.partition_point(|entry| entry.start < extent.start);
+        starts[position].extent_count -= 1;
+        if starts[position].extent_count == 0 {
+            starts.remove(position);
+        }
+        if starts.is_empty() {
+            self.starts.remove(&extent.root);
+        }
+    }
+}
+
+/// Returns the length of the common prefix. Equal keys imply equal earlier keys, so one comparison
+/// confirms a full match and a binary search finds a branch.
+fn count_common_keys(left: &[BlockKey], right: &[BlockKey]) -> u32 {
+    let (mut low, mut high) = (0, left.len().min(right.len()));
+    let mut probe = high - 1;
+    while low < high {
+        if left[probe] == right[probe] {
+            low = probe + 1;
+        } else {
+            high = probe;
+        }
+        probe = low.midpoint(high);
+    }
+    low as u32
+}
