@@ -53,5 +53,23 @@ impl Payload for PlaceholderBlock {
 
 /// Returns a checksum of `bytes` that is bound to `key`.
 pub fn compute_checksum(key: BlockKey, bytes: &[u8]) -> u64 {
-    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(bytes), &key.0)
+    bind_hash(key, XxHash3_64::oneshot(bytes))
+}
+
+fn bind_hash(key: BlockKey, content_hash: u64) -> u64 {
+    XxHash3_64::oneshot_with_seed(content_hash, &key.0)
+}
+
+/// [`compute_checksum`] in pieces, so that each piece is hashed while it is in the CPU's cache.
+#[derive(Default)]
+pub struct ChecksumHasher(XxHash3_64);
+
+impl ChecksumHasher {
+    pub fn update(&mut self, bytes: &[u8]) {
+        std::hash::Hasher::write(&mut self.0, bytes);
+    }
+
+    pub fn finish(&self, key: BlockKey) -> u64 {
+        bind_hash(key, std::hash::Hasher::finish(&self.0))
+    }
 }

@@ -34,3 +34,18 @@ pub enum FetchReply<P> {
     /// that is so. Waits that form a cycle originate no such reply, so they time out.
     Pending { hop_count: u32 },
 }
+
+/// A [`FetchReply`] on the wire.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplyFrame {
+    /// Followed by a run: the bytes of all its blocks, then a little-endian checksum for each.
+    Blocks {
+        first_index: u32,
+        lengths: Vec<u32>,
+        tier: Tier,
+    },
+    Missing(BlockRange),
+    Pending {
+        hop_count: u32,
+    },
+}

@@ -1,9 +1,10 @@
 //! A buffered TCP or TLS connection that holds no buffer while it is idle.
 
 use std::future::poll_fn;
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use kvfleet_protocol::{
@@ -11,12 +12,18 @@ use kvfleet_protocol::{
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::io::poll_read_buf;
 
+/// The unit of hashing and of socket calls for large blocks: it stays in the L2 cache.
+pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+/// Smaller slices are copied through the connection's buffers, which saves system calls.
+const MIN_DIRECT_BYTES: usize = 16 << 10;
+/// The time for which a node keeps a data connection that sends no request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// An empty write buffer keeps at most this capacity.
 const RETAINED_WRITE_BYTES: usize = 1 << 10;
@@ -29,6 +36,13 @@ pub struct Connection {
     write_buffer: Vec<u8>,
     /// The bytes of `write_buffer` that the stream has accepted.
     write_offset: usize,
+}
+
+fn create_closed_error() -> io::Error {
+    io::Error::new(
+        io::ErrorKind::UnexpectedEof,
+        "the peer closed the connection",
+    )
 }
 
 impl Connection {
@@ -51,22 +65,78 @@ impl Connection {
         }
     }
 
+    /// Makes the current runtime poll the socket, in place of the one that accepted it.
+    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        let socket = match &mut self.stream {
+            Either::Left(socket) => socket,
+            Either::Right(tls) => tls.get_mut().0,
+        };
+        *socket = TcpStream::from_std(socket2::SockRef::from(&*socket).try_clone()?.into())?;
+        Ok(())
+    }
+
+    /// Drops the connection together with the bytes that the kernel has not sent.
+    pub fn abort(self) {
+        let _ = self.get_socket().set_zero_linger();
+    }
+
     /// Reads at least one more byte into the buffer. The end of the stream is an error.
     pub(crate) fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.read_buffer.reserve(READ_BUFFER_BYTES);
         match poll_read_buf(Pin::new(&mut self.stream), context, &mut self.read_buffer)? {
-            Poll::Ready(0) => Poll::Ready(Err(io::Error::new(
-                io::ErrorKind::UnexpectedEof,
-                "the peer closed the connection",
-            ))),
+            Poll::Ready(0) => Poll::Ready(Err(create_closed_error())),
             Poll::Ready(_) => Poll::Ready(Ok(())),
             Poll::Pending => {
-                if self.read_buffer.is_empty() {
-                    self.read_buffer = BytesMut::new();
-                }
+                self.release_read_buffer();
                 Poll::Pending
             }
         }
+    }
+
+    pub(crate) fn release_read_buffer(&mut self) {
+        if self.read_buffer.is_empty() {
+            self.read_buffer = BytesMut::new();
+        }
+    }
+
+    /// Fills `destination`. Large reads go from the socket straight into it.
+    pub(crate) async fn read_exact(&mut self, mut destination: &mut [u8]) -> io::Result<()> {
+        loop {
+            let buffered_bytes = self.read_buffer.len().min(destination.len());
+            let (head, rest) = destination.split_at_mut(buffered_bytes);
+            self.read_buffer.copy_to_slice(head);
+            destination = rest;
+            match destination.len() {
+                0 => return Ok(()),
+                1..MIN_DIRECT_BYTES => poll_fn(|context| self.poll_fill(context)).await?,
+                _ => return self.stream.read_exact(destination).await.map(drop),
+            }
+        }
+    }
+
+    /// Reads and drops `byte_count` bytes.
+    pub async fn discard(&mut self, mut byte_count: usize) -> io::Result<()> {
+        while byte_count > self.read_buffer.len() {
+            byte_count -= self.read_buffer.len();
+            self.read_buffer.clear();
+            poll_fn(|context| self.poll_fill(context)).await?;
+        }
+        self.read_buffer.advance(byte_count);
+        Ok(())
+    }
+
+    /// Returns when the peer closes the connection or sends anything. Cancel safe.
+    pub async fn wait_for_input(&mut self) {
+        let _ = poll_fn(|context| self.poll_fill(context)).await;
+    }
+
+    /// Flushes the last answer and reads the next request of a data connection, with a timeout.
+    pub async fn read_request<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<T> {
+        let request = async {
+            self.flush().await?;
+            self.read_frame(max_bytes).await
+        };
+        tokio::time::timeout(REQUEST_TIMEOUT, request).await?
     }
 
     pub(crate) async fn read_preamble(&mut self) -> io::Result<()> {
@@ -102,6 +172,37 @@ impl Connection {
     /// Appends a frame to the write buffer, for the next flush.
     pub fn queue_frame<T: Serialize>(&mut self, value: &T) -> io::Result<()> {
         Ok(encode_frame(value, &mut self.write_buffer)?)
+    }
+
+    pub(crate) fn queue_bytes(&mut self, bytes: &[u8]) {
+        self.write_buffer.extend_from_slice(bytes);
+    }
+
+    /// Writes what is queued and then `slices`. Small slices are only queued.
+    pub(crate) async fn write_slices(&mut self, slices: &[&[u8]]) -> io::Result<()> {
+        if slices.iter().all(|slice| slice.len() < MIN_DIRECT_BYTES) {
+            self.write_buffer
+                .reserve(slices.iter().map(|slice| slice.len() + 8).sum());
+            slices.iter().for_each(|slice| self.queue_bytes(slice));
+            if self.get_queued_byte_count() > CHUNK_BYTES {
+                self.flush().await?;
+            }
+            return Ok(());
+        }
+        let queued = &self.write_buffer[self.write_offset..];
+        let parts = [&queued].into_iter().chain(slices);
+        let mut parts: Vec<_> = parts.map(|slice| IoSlice::new(slice)).collect();
+        let mut remaining = &mut parts[..];
+        while !remaining.is_empty() {
+            let byte_count = match &mut self.stream {
+                Either::Left(socket) => socket.write_vectored(remaining).await?,
+                Either::Right(tls) => tls.write_vectored(remaining).await?,
+            };
+            IoSlice::advance_slices(&mut remaining, byte_count);
+        }
+        self.write_buffer.clear();
+        self.write_offset = 0;
+        Ok(())
     }
 
     pub(crate) fn get_queued_byte_count(&self) -> usize {

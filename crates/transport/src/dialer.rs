@@ -87,7 +87,7 @@ async fn open_connection(
     };
     let handshake = async {
         let mut connection = shared.connector.connect(address, &shared.purpose).await?;
-        let peer = connection.read_welcome().await?;
+        let peer = connection.read_welcome().await?.node;
         io::Result::Ok((connection, peer))
     };
     let (mut connection, peer) = timeout(ATTEMPT_TIMEOUT, handshake).await??;

@@ -3,6 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::task::{self, Poll, ready};
 
 use anyhow::{Context, Result, ensure};
 use kvfleet_config::{Config, NodeOptions};
@@ -170,17 +171,18 @@ impl Endpoint {
 
     /// Returns the next event. Cancel safe.
     pub async fn receive(&mut self) -> NetworkEvent {
+        std::future::poll_fn(|context| self.poll_receive(context)).await
+    }
+
+    pub fn poll_receive(&mut self, context: &mut task::Context<'_>) -> Poll<NetworkEvent> {
         loop {
             if let Some(event) = self.take_prepared_event() {
-                return event;
+                return Poll::Ready(event);
             }
-            let event = self
-                .events
-                .recv()
-                .await
-                .expect("the endpoint holds a sender");
+            let event =
+                ready!(self.events.poll_recv(context)).expect("the endpoint holds a sender");
             if let Some(event) = self.handle_control_event(event) {
-                return event;
+                return Poll::Ready(event);
             }
         }
     }
@@ -267,8 +269,14 @@ impl Endpoint {
     }
 
     fn close_connection(&mut self, peer: NodeId) {
-        if self.connections.remove(&peer).is_some() {
+        if let Some(connection) = self.connections.remove(&peer) {
             self.closed_peers.push(peer);
+            // Wakes a task that waits in `poll_receive`. If the queue is full, it is awake.
+            let _ = self
+                .dialer_context
+                .control
+                .events
+                .try_send(ControlEvent::Closed(peer, connection.id));
             let metrics = &self.dialer_context.control.metrics;
             metrics.connections.dec();
             metrics.disconnects.inc();

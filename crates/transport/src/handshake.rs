@@ -32,8 +32,13 @@ pub enum Purpose {
     Pool { api_key: Option<String> },
 }
 
-/// The listener's identity, or its reason to refuse.
-type Welcome = Result<NodeInfo, String>;
+/// The listener's answer, unless it sends its reason to refuse.
+#[derive(Serialize, Deserialize)]
+pub struct Welcome {
+    pub node: NodeInfo,
+    /// The tenant of a pool client.
+    pub tenant: Option<String>,
+}
 
 /// Opens connections to nodes.
 #[derive(Clone)]
@@ -67,6 +72,10 @@ impl Connector {
     /// must be [`Connection::read_welcome`].
     pub async fn connect(&self, address: SocketAddr, purpose: &Purpose) -> io::Result<Connection> {
         let socket = connect_socket(self.source_ip, address).await?;
+        if !matches!(purpose, Purpose::Control { .. }) {
+            // Data connections are short-lived, and a reset leaves no socket in TIME_WAIT.
+            socket.set_zero_linger()?;
+        }
         let mut connection = Connection::new(match &self.tls {
             None => Either::Left(socket),
             Some(tls) => {
@@ -87,11 +96,11 @@ impl Connector {
 }
 
 impl Connection {
-    /// Flushes, and returns the listener's identity. A refusal is `PermissionDenied`.
-    pub async fn read_welcome(&mut self) -> io::Result<NodeInfo> {
+    /// Flushes, and returns the listener's answer. A refusal is `PermissionDenied`.
+    pub async fn read_welcome(&mut self) -> io::Result<Welcome> {
         self.flush().await?;
         self.read_preamble().await?;
-        let welcome: Welcome = self.read_frame(MAX_HANDSHAKE_BYTES).await?;
+        let welcome: Result<Welcome, String> = self.read_frame(MAX_HANDSHAKE_BYTES).await?;
         welcome.map_err(|reason| {
             let message = format!("the peer refused the connection: {reason}");
             io::Error::new(io::ErrorKind::PermissionDenied, message)
@@ -147,11 +156,16 @@ impl Acceptor {
         let purpose = connection.read_frame(MAX_HANDSHAKE_BYTES).await?;
         match self.authorize(purpose, is_member) {
             Ok(peer) => {
-                connection.queue_frame(&Ok::<_, String>(&self.info))?;
+                let tenant = match &peer {
+                    Peer::Pool { tenant } => Some(tenant.clone()),
+                    Peer::Control(_) | Peer::Fetch => None,
+                };
+                let node = self.info.clone();
+                connection.queue_frame(&Ok::<_, String>(Welcome { node, tenant }))?;
                 Ok((connection, peer))
             }
             Err(reason) => {
-                connection.queue_frame(&Welcome::Err(reason.clone()))?;
+                connection.queue_frame(&Err::<Welcome, _>(&reason))?;
                 connection.close().await?;
                 Err(io::Error::new(io::ErrorKind::PermissionDenied, reason))
             }
@@ -160,8 +174,14 @@ impl Acceptor {
 
     fn authorize(&self, purpose: Purpose, is_member: bool) -> Result<Peer, String> {
         let (peer, model) = match purpose {
+            Purpose::Pool { .. } if self.api_keys.is_empty() && !self.is_loopback => {
+                return Err("pool access beyond loopback requires security.api_keys".to_owned());
+            }
             Purpose::Pool { api_key } => {
-                let tenant = self.find_tenant(api_key.as_deref())?.to_owned();
+                let tenant = find_tenant(&self.api_keys, api_key.as_deref());
+                let tenant = tenant
+                    .ok_or("the API key is missing or not valid")?
+                    .to_owned();
                 return Ok(Peer::Pool { tenant });
             }
             _ if !is_member => return Err("a node must present the node certificate".to_owned()),
@@ -176,16 +196,16 @@ impl Acceptor {
         }
         Ok(peer)
     }
+}
 
-    fn find_tenant(&self, api_key: Option<&str>) -> Result<&str, &'static str> {
-        if self.api_keys.is_empty() {
-            return (self.is_loopback.then_some(DEFAULT_TENANT))
-                .ok_or("pool access beyond loopback requires security.api_keys");
-        }
-        let api_key = api_key.ok_or("an API key is required")?;
-        (self.api_keys.iter())
-            .find(|entry| entry.key.as_bytes().ct_eq(api_key.as_bytes()).into())
-            .map(|entry| entry.tenant.as_str())
-            .ok_or("the API key is not valid")
+/// Returns the tenant of the `presented` key, compared in constant time. With no `api_keys`, every
+/// client belongs to the tenant `default`.
+pub fn find_tenant<'a>(api_keys: &'a [ApiKey], presented: Option<&str>) -> Option<&'a str> {
+    if api_keys.is_empty() {
+        return Some(DEFAULT_TENANT);
     }
+    let presented = presented?.as_bytes();
+    (api_keys.iter())
+        .find(|entry| entry.key.as_bytes().ct_eq(presented).into())
+        .map(|entry| entry.tenant.as_str())
 }

@@ -3,21 +3,31 @@
 //! A node has one [`Endpoint`] and one listen port. The handshake of each connection states its
 //! purpose: control messages, fetch streams between workers, or a pool client's requests.
 
+mod buffer;
 mod certificates;
 mod connection;
 mod control;
+mod data_client;
 mod dialer;
 mod endpoint;
+mod fetch;
 mod handshake;
 mod listener;
 mod metrics;
+mod pool_query;
+mod run;
 mod socket;
 mod tls;
 
+pub use buffer::{Buffer, BufferPool};
 pub use certificates::write_certificates;
 pub use connection::Connection;
+pub use data_client::DataClient;
 pub use endpoint::Endpoint;
-pub use handshake::{Connector, Purpose};
+pub use fetch::FetchStream;
+pub use handshake::{Connector, Purpose, Welcome, find_tenant};
 pub use listener::DataConnection;
+pub use pool_query::{PendingPoolQuery, derive_requested_chain};
+pub use run::{ReceivedChecksum, count_leading};
 pub use socket::bind_listener;
 pub use tls::load_https_config;

@@ -1,0 +1,278 @@
+//! Reusable memory for blocks.
+//!
+//! A fresh page costs a fault and zeroing, which together exceed the cost of receiving into it.
+//! Large buffers therefore are slots of huge-page slabs that return to the pool when dropped.
+
+use std::collections::BTreeSet;
+use std::ptr::NonNull;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use memmap2::{MmapMut, MmapRaw};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+const PAGE_BYTES: usize = 4 << 10;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Smaller buffers come from the heap.
+const MIN_SLOT_BYTES: usize = 64 << 10;
+/// Slot sizes and slab sizes each waste at most one part in this many.
+const WASTE_DIVISOR: usize = 32;
+
+/// Clones share the pool.
+#[derive(Clone, Default)]
+pub struct BufferPool(Arc<Mutex<PoolState>>);
+
+#[derive(Default)]
+struct PoolState {
+    slabs: Slab<MappedSlab>,
+    /// By slot size, the slabs with a free slot. The lowest index is used first, so that the
+    /// others drain.
+    available: FxHashMap<usize, BTreeSet<usize>>,
+    empty: BTreeSet<usize>,
+    mapped_bytes: usize,
+    retained_bytes: usize,
+}
+
+struct MappedSlab {
+    memory: MmapRaw,
+    slot_bytes: usize,
+    free_offsets: Vec<usize>,
+}
+
+/// Private, writable bytes with unspecified contents. From 64 KiB, they are page-aligned.
+pub struct Buffer(Storage);
+
+enum Storage {
+    Heap(BytesMut),
+    Slot(Slot),
+}
+
+struct Slot {
+    pool: BufferPool,
+    slab_index: usize,
+    offset: usize,
+    bytes: NonNull<[u8]>,
+}
+
+// SAFETY: a slot has exclusive access to its bytes, like a `Box<[u8]>`.
+unsafe impl Send for Slot {}
+
+impl BufferPool {
+    /// Returns a pool that keeps unused memory for as long as its total is within `retained_bytes`.
+    pub fn new(retained_bytes: usize) -> Self {
+        Self(Arc::new(Mutex::new(PoolState {
+            retained_bytes,
+            ..Default::default()
+        })))
+    }
+
+    /// Returns the bytes of all slabs, in use or not.
+    pub fn get_mapped_bytes(&self) -> usize {
+        self.0.lock().mapped_bytes
+    }
+
+    pub fn allocate(&self, length: usize) -> Buffer {
+        if length < MIN_SLOT_BYTES {
+            return Buffer(Storage::Heap(BytesMut::zeroed(length)));
+        }
+        let granularity = ((1 << length.ilog2()) / WASTE_DIVISOR).max(PAGE_BYTES);
+        let mut state = self.0.lock();
+        let (slab_index, offset) = state.take_slot(length.next_multiple_of(granularity));
+        let start = state.slabs[slab_index]
+            .memory
+            .as_mut_ptr()
+            .wrapping_add(offset);
+        let start = NonNull::new(start).expect("a mapping is not null");
+        Self::unmap_excess(state);
+        Buffer(Storage::Slot(Slot {
+            pool: self.clone(),
+            slab_index,
+            offset,
+            bytes: NonNull::slice_from_raw_parts(start, length),
+        }))
+    }
+
+    /// Returns a buffer for each length. Small ones share allocations of at most 64 KiB.
+    pub fn allocate_run(&self, lengths: &[u32]) -> Vec<Buffer> {
+        let mut shared = BytesMut::new();
+        let allocate_next = |index: usize| {
+            let length = lengths[index] as usize;
+            if length >= MIN_SLOT_BYTES {
+                return self.allocate(length);
+            }
+            if shared.len() < length {
+                let totals = lengths[index..].iter().scan(0, |total, &length| {
+                    *total += length as usize;
+                    Some(*total).filter(|&total| total <= MIN_SLOT_BYTES)
+                });
+                shared = BytesMut::zeroed(totals.last().unwrap_or(length));
+            }
+            Buffer(Storage::Heap(shared.split_to(length)))
+        };
+        (0..lengths.len()).map(allocate_next).collect()
+    }
+
+    fn unmap_excess(mut state: parking_lot::MutexGuard<'_, PoolState>) {
+        let mut excess = Vec::new();
+        while state.mapped_bytes > state.retained_bytes
+            && let Some(slab_index) = state.empty.pop_last()
+        {
+            let slab = state.slabs.remove(slab_index);
+            state
+                .available
+                .entry(slab.slot_bytes)
+                .or_default()
+                .remove(&slab_index);
+            state.mapped_bytes -= slab.memory.len();
+            excess.push(slab);
+        }
+        // Unmapping is slow, so it happens after the unlock.
+        drop(state);
+    }
+}
+
+impl PoolState {
+    /// Returns a slab's index and an offset in it.
+    fn take_slot(&mut self, slot_bytes: usize) -> (usize, usize) {
+        let available = self.available.entry(slot_bytes).or_default();
+        let slab_index = available.first().copied().unwrap_or_else(|| {
+            let slab = MappedSlab::map(slot_bytes);
+            self.mapped_bytes += slab.memory.len();
+            let slab_index = self.slabs.insert(slab);
+            available.insert(slab_index);
+            slab_index
+        });
+        let free_offsets = &mut self.slabs[slab_index].free_offsets;
+        let offset = free_offsets
+            .pop()
+            .expect("an available slab has a free slot");
+        if free_offsets.is_empty() {
+            available.remove(&slab_index);
+        }
+        self.empty.remove(&slab_index);
+        (slab_index, offset)
+    }
+}
+
+impl MappedSlab {
+    fn map(slot_bytes: usize) -> Self {
+        // Linux aligns a mapping to huge pages if its length is a multiple of their size.
+        let length = (1..)
+            .map(|slot_count| (slot_count * slot_bytes).next_multiple_of(HUGE_PAGE_BYTES))
+            .find(|length| length % slot_bytes <= length / WASTE_DIVISOR)
+            .expect("the waste is below one slot, so a long enough slab exists");
+        let memory = MmapMut::map_anon(length)
+            .unwrap_or_else(|error| panic!("cannot map {length} bytes for blocks: {error}"));
+        // Fails only on kernels without transparent huge pages.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise(memmap2::Advice::HugePage);
+        Self {
+            memory: memory.into(),
+            slot_bytes,
+            free_offsets: (0..length / slot_bytes)
+                .rev()
+                .map(|index| index * slot_bytes)
+                .collect(),
+        }
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        let mut state = self.pool.0.lock();
+        let slab = &mut state.slabs[self.slab_index];
+        slab.free_offsets.push(self.offset);
+        let slot_bytes = slab.slot_bytes;
+        if slab.free_offsets.len() == slab.memory.len() / slot_bytes {
+            state.empty.insert(self.slab_index);
+        }
+        state
+            .available
+            .entry(slot_bytes)
+            .or_default()
+            .insert(self.slab_index);
+        BufferPool::unmap_excess(state);
+    }
+}
+
+impl Buffer {
+    pub fn freeze(self) -> Bytes {
+        match self.0 {
+            Storage::Heap(bytes) => bytes.freeze(),
+            Storage::Slot(_) => Bytes::from_owner(self),
+        }
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        match &self.0 {
+            Storage::Heap(bytes) => bytes,
+            // SAFETY: the slab stays mapped while a slot is out, its pages are initialized, and
+            // no other slot overlaps this one.
+            Storage::Slot(slot) => unsafe { slot.bytes.as_ref() },
+        }
+    }
+}
+
+impl AsMut<[u8]> for Buffer {
+    fn as_mut(&mut self) -> &mut [u8] {
+        match &mut self.0 {
+            Storage::Heap(bytes) => bytes,
+            // SAFETY: as in `as_ref`, and `self` is borrowed exclusively.
+            Storage::Slot(slot) => unsafe { slot.bytes.as_mut() },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn reuses_memory_within_the_limit_and_unmaps_the_rest() {
+        let block_bytes = 512 * 35_840;
+        let slab_bytes = 18 << 20;
+        let pool = BufferPool::new(2 * slab_bytes);
+        let buffers: Vec<_> = (0..4).map(|_| pool.allocate(block_bytes)).collect();
+        assert_eq!(pool.get_mapped_bytes(), 4 * slab_bytes);
+        drop(buffers);
+        assert_eq!(pool.get_mapped_bytes(), 2 * slab_bytes);
+        let _reused = [pool.allocate(block_bytes), pool.allocate(block_bytes)];
+        assert_eq!(pool.get_mapped_bytes(), 2 * slab_bytes);
+    }
+
+    #[test]
+    fn a_new_size_displaces_unused_slabs() {
+        let pool = BufferPool::new(4 << 20);
+        drop(pool.allocate(4 << 20));
+        let _buffer = pool.allocate(1 << 20);
+        assert_eq!(pool.get_mapped_bytes(), 2 << 20);
+    }
+
+    #[test]
+    fn live_buffers_never_overlap() {
+        let mut random = StdRng::seed_from_u64(1);
+        let pool = BufferPool::new(0);
+        let mut live: Vec<(u8, Bytes)> = Vec::new();
+        for value in (0..=255).cycle().take(600) {
+            let lengths =
+                [(); 3].map(|()| [0, 9, 40_000, 65_536, 300_001][random.random_range(0..5)]);
+            for (mut buffer, length) in pool.allocate_run(&lengths).into_iter().zip(lengths) {
+                assert_eq!(buffer.as_ref().len(), length as usize);
+                buffer.as_mut().fill(value);
+                live.push((value, buffer.freeze()));
+            }
+            while live.len() > 60 {
+                let (expected, bytes) = live.swap_remove(random.random_range(0..live.len()));
+                assert!(bytes.iter().all(|&byte| byte == expected));
+            }
+        }
+        drop(live);
+        assert_eq!(pool.get_mapped_bytes(), 0);
+    }
+}

@@ -1,0 +1,111 @@
+//! The dialing side of fetch and pool connections, with a bounded pool of idle ones.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::{Duration, Instant};
+
+use kvfleet_protocol::{BlockKey, MAX_FRAME_BYTES, NodeId};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::connection::Connection;
+use crate::handshake::{Connector, Purpose};
+
+/// Well below the listening side's timeout, so that reuse does not race with the close.
+const MAX_IDLE_AGE: Duration = Duration::from_secs(30);
+
+struct IdleConnection {
+    peer: NodeId,
+    since: Instant,
+    connection: Connection,
+}
+
+pub struct DataClient {
+    connector: Connector,
+    purpose: Purpose,
+    max_idle_connections: usize,
+    /// Oldest first.
+    idle: Mutex<VecDeque<IdleConnection>>,
+}
+
+impl DataClient {
+    pub fn new(connector: Connector, purpose: Purpose, max_idle_connections: usize) -> Self {
+        Self {
+            connector,
+            purpose,
+            max_idle_connections,
+            idle: Mutex::default(),
+        }
+    }
+
+    /// Sends `request`, and returns the connection and the first frame of the answer.
+    pub async fn exchange<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        request: &(impl Serialize + Sync),
+    ) -> io::Result<(Connection, T)> {
+        self.exchange_with(peer, request, &[], &[]).await
+    }
+
+    /// Like [`Self::exchange`], with a run of `values` after `request`. The request must be
+    /// idempotent: if an idle connection turns out to be dead, it is repeated on a new one.
+    pub async fn exchange_with<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        request: &(impl Serialize + Sync),
+        keys: &[BlockKey],
+        values: &[&[u8]],
+    ) -> io::Result<(Connection, T)> {
+        let mut idle_connection = self.take_idle(peer);
+        loop {
+            let is_new = idle_connection.is_none();
+            let mut connection = match idle_connection.take() {
+                Some(connection) => connection,
+                None => {
+                    self.connector
+                        .connect(peer.to_address(), &self.purpose)
+                        .await?
+                }
+            };
+            let exchange = async {
+                connection.queue_frame(request)?;
+                connection.write_values(keys, values).await?;
+                connection.flush().await?;
+                if is_new {
+                    connection.read_welcome().await?;
+                }
+                connection.read_frame(MAX_FRAME_BYTES).await
+            };
+            match exchange.await {
+                Ok(frame) => return Ok((connection, frame)),
+                Err(error) if is_new => return Err(error),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Keeps a connection whose request was answered in full.
+    pub fn release(&self, peer: NodeId, mut connection: Connection) {
+        connection.release_read_buffer();
+        let mut idle = self.idle.lock();
+        let evicted = (idle.len() >= self.max_idle_connections).then(|| idle.pop_front());
+        idle.push_back(IdleConnection {
+            peer,
+            since: Instant::now(),
+            connection,
+        });
+        drop((idle, evicted));
+    }
+
+    fn take_idle(&self, peer: NodeId) -> Option<Connection> {
+        let mut idle = self.idle.lock();
+        let now = Instant::now();
+        while idle
+            .pop_front_if(|entry| now - entry.since > MAX_IDLE_AGE)
+            .is_some()
+        {}
+        let index = idle.iter().rposition(|entry| entry.peer == peer)?;
+        idle.remove(index).map(|entry| entry.connection)
+    }
+}

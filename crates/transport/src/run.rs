@@ -1,0 +1,132 @@
+//! Runs of blocks on a connection: the bytes of all blocks, then a checksum for each.
+//!
+//! The checksums come last so that both sides can hash each chunk while it is in the CPU's cache.
+
+use std::io;
+
+use kvfleet_protocol::{Block, BlockKey, ChecksumHasher, FetchReply, ReplyFrame, compute_checksum};
+
+use crate::connection::{CHUNK_BYTES, Connection};
+
+/// A holder splits a reply into runs of about this size, which the reader publishes one by one.
+const RUN_BYTES: usize = 2 << 20;
+
+/// The checksum of a received block.
+#[derive(Clone, Copy)]
+pub struct ReceivedChecksum {
+    /// What the sender stated.
+    pub value: u64,
+    /// Whether the received bytes and the expected key have that checksum.
+    pub is_valid: bool,
+}
+
+impl Connection {
+    /// Writes one reply of a fetch stream. Its last bytes may stay queued until the next flush.
+    pub async fn write_reply(&mut self, reply: &FetchReply<Block>) -> io::Result<()> {
+        let (mut first_index, mut remaining, tier) = match reply {
+            FetchReply::Blocks {
+                first_index,
+                blocks,
+                tier,
+            } => (*first_index, &blocks[..], *tier),
+            FetchReply::Missing(blocks) => {
+                return self.queue_frame(&ReplyFrame::Missing(blocks.clone()));
+            }
+            &FetchReply::Pending { hop_count } => {
+                return self.queue_frame(&ReplyFrame::Pending { hop_count });
+            }
+        };
+        while !remaining.is_empty() {
+            let block_count =
+                count_leading(remaining.iter().map(|block| block.bytes.len()), RUN_BYTES);
+            let run;
+            (run, remaining) = remaining.split_at(block_count);
+            let lengths = run.iter().map(|block| block.bytes.len() as u32).collect();
+            self.queue_frame(&ReplyFrame::Blocks {
+                first_index,
+                lengths,
+                tier,
+            })?;
+            let slices: Vec<&[u8]> = run.iter().map(|block| &block.bytes[..]).collect();
+            self.write_slices(&slices).await?;
+            for block in run {
+                self.queue_bytes(&block.checksum.to_le_bytes());
+            }
+            first_index += block_count as u32;
+        }
+        Ok(())
+    }
+
+    /// Writes a run of `values` and seals each for its key. The checksums stay queued until the
+    /// next flush.
+    pub async fn write_values(&mut self, keys: &[BlockKey], values: &[&[u8]]) -> io::Result<()> {
+        let mut checksums = Vec::with_capacity(values.len());
+        while let remaining @ [first, ..] = &values[checksums.len()..] {
+            let keys = &keys[checksums.len()..];
+            if first.len() > CHUNK_BYTES {
+                let mut hasher = ChecksumHasher::default();
+                for chunk in first.chunks(CHUNK_BYTES) {
+                    hasher.update(chunk);
+                    self.write_slices(&[chunk]).await?;
+                }
+                checksums.push(hasher.finish(keys[0]).to_le_bytes());
+            } else {
+                let count = count_leading(remaining.iter().map(|value| value.len()), CHUNK_BYTES);
+                for (&key, value) in keys.iter().zip(&remaining[..count]) {
+                    checksums.push(compute_checksum(key, value).to_le_bytes());
+                }
+                self.write_slices(&remaining[..count]).await?;
+            }
+        }
+        self.queue_bytes(checksums.as_flattened());
+        Ok(())
+    }
+
+    /// Reads a run into `destinations`, which have the blocks' exact lengths, and checks each
+    /// block against its key. Calls `on_progress` after each chunk of a large block.
+    pub async fn read_run(
+        &mut self,
+        keys: &[BlockKey],
+        destinations: &mut [impl AsMut<[u8]>],
+        mut on_progress: impl FnMut(),
+    ) -> io::Result<Vec<ReceivedChecksum>> {
+        let mut computed = Vec::with_capacity(destinations.len());
+        for (index, destination) in destinations.iter_mut().enumerate() {
+            let destination = destination.as_mut();
+            if destination.len() > CHUNK_BYTES {
+                let mut hasher = ChecksumHasher::default();
+                for chunk in destination.chunks_mut(CHUNK_BYTES) {
+                    self.read_exact(chunk).await?;
+                    hasher.update(chunk);
+                    on_progress();
+                }
+                computed.push(hasher.finish(keys[index]));
+            } else {
+                self.read_exact(destination).await?;
+                computed.push(compute_checksum(keys[index], destination));
+            }
+        }
+        let mut stated = vec![[0; 8]; computed.len()];
+        self.read_exact(stated.as_flattened_mut()).await?;
+        let compare = |(value, computed)| ReceivedChecksum {
+            value,
+            is_valid: value == computed,
+        };
+        Ok(stated
+            .into_iter()
+            .map(u64::from_le_bytes)
+            .zip(computed)
+            .map(compare)
+            .collect())
+    }
+}
+
+/// Returns how many leading `lengths` fit in `max_bytes`, and at least 1.
+pub fn count_leading(lengths: impl Iterator<Item = usize>, max_bytes: usize) -> usize {
+    let mut total = 0;
+    let fitting = lengths.take_while(|length| {
+        total += length;
+        total <= max_bytes
+    });
+    fitting.count().max(1)
+}
