@@ -1,1 +1,5 @@
 //! Completion client and pool client.
+
+mod completion;
+
+pub use completion::*;

@@ -1,0 +1,197 @@
+//! Faults, and what clients observed around each.
+
+use kvfleet_protocol::RequestId;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+use crate::report::{LatencyHistogram, Tally};
+use crate::{GroupReport, LatencySummary, RequestRecord};
+
+/// The length of the windows before and after a fault, and the time allowed for recovery.
+const RECOVERY_SECONDS: f64 = 10.0;
+const MIN_COMPLETED_SHARE: f64 = 0.95;
+const MIN_HEALED_GOOD_SHARE: f64 = 0.99;
+
+/// Times are seconds from the start of the run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// For example `pause decode-3`.
+    pub description: String,
+    /// Taken before the injection.
+    pub start: f64,
+    /// When the fault was undone and the node could serve again.
+    pub end: f64,
+    /// The position of the faulty gateway in the client's list. Attempts on it that overlap the
+    /// fault are judged at the client.
+    #[serde(default)]
+    pub gateway_index: Option<u16>,
+    /// The requests that a faulty worker ever had. With it, or with `gateway_index`, only the
+    /// node's own open requests count as affected; otherwise every open request does.
+    #[serde(default)]
+    pub request_ids: Option<FxHashSet<RequestId>>,
+    /// The node is a prefill worker, so a request leaves it at the first token.
+    #[serde(default)]
+    pub is_prefill_worker: bool,
+}
+
+impl Fault {
+    /// `record` was open at `self.start`.
+    fn is_affected(&self, record: &RequestRecord) -> bool {
+        let mut earlier_attempts = record
+            .attempts
+            .iter()
+            .filter(|attempt| attempt.started_at <= self.start);
+        let Some(attempt) = earlier_attempts
+            .next_back()
+            .filter(|attempt| !attempt.is_refused)
+        else {
+            return false;
+        };
+        let has_left =
+            self.is_prefill_worker && record.first_token_at.is_some_and(|time| time < self.start);
+        !has_left
+            && self
+                .gateway_index
+                .is_none_or(|index| index == attempt.gateway_index)
+            && (self.request_ids.as_ref())
+                .is_none_or(|ids| attempt.request_id.is_some_and(|id| ids.contains(&id)))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultReport {
+    pub description: String,
+    pub start: f64,
+    pub end: f64,
+    /// Arrivals in the 10 s before the start.
+    pub before: GroupReport,
+    pub during: GroupReport,
+    /// Arrivals in the 10 s after the end.
+    pub after: GroupReport,
+    /// The requests that were open on the node at the start.
+    pub affected: GroupReport,
+    /// For each affected request that completed: its longest gap between chunks, or the time
+    /// from the fault to its first token if that is longer.
+    pub stall: LatencySummary,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecoveryReport {
+    pub faults: Vec<FaultReport>,
+    /// Over all scored arrivals.
+    pub completed_share: f64,
+    /// Arrivals from 10 s after the last fault's end.
+    pub healed: GroupReport,
+    /// Over all faults.
+    pub affected: GroupReport,
+    pub stall: LatencySummary,
+}
+
+impl RecoveryReport {
+    /// Returns whether 95% of the offered requests completed and 99% were good after healing.
+    /// A run with no arrival after healing shows no recovery.
+    pub fn meets_targets(&self) -> bool {
+        self.completed_share >= MIN_COMPLETED_SHARE
+            && self.healed.good_share >= MIN_HEALED_GOOD_SHARE
+    }
+}
+
+#[derive(Default)]
+struct AffectedTally {
+    requests: Tally,
+    stall: LatencyHistogram,
+}
+
+#[derive(Default)]
+struct FaultTally {
+    before: Tally,
+    during: Tally,
+    after: Tally,
+    affected: AffectedTally,
+}
+
+pub(crate) struct FaultTracker {
+    /// In order of start.
+    faults: Vec<(Fault, FaultTally)>,
+    max_fault_seconds: f64,
+    healed_at: f64,
+    healed: Tally,
+    affected: AffectedTally,
+}
+
+impl FaultTracker {
+    pub fn new(mut faults: Vec<Fault>) -> Self {
+        faults.sort_by(|first, second| first.start.total_cmp(&second.start));
+        Self {
+            max_fault_seconds: faults
+                .iter()
+                .map(|fault| fault.end - fault.start)
+                .fold(0.0, f64::max),
+            healed_at: faults.iter().map(|fault| fault.end).fold(0.0, f64::max) + RECOVERY_SECONDS,
+            faults: faults
+                .into_iter()
+                .map(|fault| (fault, FaultTally::default()))
+                .collect(),
+            healed: Tally::default(),
+            affected: AffectedTally::default(),
+        }
+    }
+
+    pub fn add_record(&mut self, record: &RequestRecord, is_good: bool) {
+        let arrival = record.scheduled_at;
+        if arrival >= self.healed_at {
+            self.healed.add_record(record, is_good);
+        }
+        let ended_at = record.outcome.map_or(f64::INFINITY, |_| record.ended_at);
+        let earliest_start = arrival - self.max_fault_seconds - RECOVERY_SECONDS;
+        let latest_start = ended_at.max(arrival + RECOVERY_SECONDS);
+        let first_index = self
+            .faults
+            .partition_point(|(fault, _)| fault.start < earliest_start);
+        for (fault, tally) in self.faults[first_index..]
+            .iter_mut()
+            .take_while(|(fault, _)| fault.start <= latest_start)
+        {
+            if (fault.start - RECOVERY_SECONDS..fault.start).contains(&arrival) {
+                tally.before.add_record(record, is_good);
+            } else if (fault.start..fault.end).contains(&arrival) {
+                tally.during.add_record(record, is_good);
+            } else if (fault.end..fault.end + RECOVERY_SECONDS).contains(&arrival) {
+                tally.after.add_record(record, is_good);
+            }
+            if (arrival..ended_at).contains(&fault.start) && fault.is_affected(record) {
+                for affected in [&mut tally.affected, &mut self.affected] {
+                    affected.requests.add_record(record, is_good);
+                    if let Some(first_token_at) =
+                        record.first_token_at.filter(|_| record.is_completed())
+                    {
+                        affected
+                            .stall
+                            .add_seconds(record.max_gap.max(first_token_at - fault.start));
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn create_report(self, completed_share: f64) -> RecoveryReport {
+        let faults = self.faults.into_iter().map(|(fault, tally)| FaultReport {
+            description: fault.description,
+            start: fault.start,
+            end: fault.end,
+            before: tally.before.create_report(),
+            during: tally.during.create_report(),
+            after: tally.after.create_report(),
+            affected: tally.affected.requests.create_report(),
+            stall: tally.affected.stall.create_summary(),
+        });
+        RecoveryReport {
+            faults: faults.collect(),
+            completed_share,
+            healed: self.healed.create_report(),
+            affected: self.affected.requests.create_report(),
+            stall: self.affected.stall.create_summary(),
+        }
+    }
+}

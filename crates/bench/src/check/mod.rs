@@ -1,0 +1,280 @@
+//! The history checker: holds client records and the nodes' final state to promises P1 to P4.
+
+mod fault;
+mod state;
+
+use std::collections::BTreeMap;
+
+use kvfleet_protocol::RequestId;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{AttemptRecord, Outcome, RequestRecord, Verdict};
+pub(crate) use fault::FaultTracker;
+pub use fault::{Fault, FaultReport, RecoveryReport};
+pub use state::FleetState;
+
+const MAX_ADMISSION_SECONDS: f64 = 0.045;
+const MAX_REFUSAL_SECONDS: f64 = 0.05;
+const MAX_EXAMPLE_COUNT: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKind {
+    WrongToken,
+    LostToken,
+    RepeatedToken,
+    WrongFinishReason,
+    UncheckedAnswer,
+    MissingOutcome,
+    DuplicateOutcome,
+    LateOutcome,
+    /// A gateway rejected a valid request as invalid.
+    InvalidRequest,
+    LateAdmission,
+    LateRefusal,
+    PrefillForRefusedRequest,
+    PinViolation,
+    Leak,
+    IndexMismatch,
+}
+
+impl ViolationKind {
+    /// Returns the promise that this breaks, or `cleanup` for state left after the run.
+    pub fn get_promise(self) -> &'static str {
+        use ViolationKind::*;
+        match self {
+            WrongToken | LostToken | RepeatedToken | WrongFinishReason | UncheckedAnswer => "P1",
+            MissingOutcome | DuplicateOutcome | LateOutcome | InvalidRequest => "P2",
+            LateAdmission | LateRefusal | PrefillForRefusedRequest => "P3",
+            PinViolation => "P4",
+            Leak | IndexMismatch => "cleanup",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ViolationSummary {
+    pub count: u64,
+    /// The first few.
+    pub examples: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Violations(pub BTreeMap<ViolationKind, ViolationSummary>);
+
+impl Violations {
+    pub fn add_violation(&mut self, kind: ViolationKind, describe: impl FnOnce() -> String) {
+        let summary = self.0.entry(kind).or_default();
+        summary.count += 1;
+        if summary.examples.len() < MAX_EXAMPLE_COUNT {
+            summary.examples.push(describe());
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+/// The checks cover the warm-up too.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CheckReport {
+    pub violations: Violations,
+    pub request_count: u64,
+    /// Answers, whole or partial, that were compared with one computed from scratch.
+    pub verified_answer_count: u64,
+    /// Requests that overlap a fault of their own gateway, whose outcome is the client's.
+    pub client_judged_count: u64,
+    /// Workers' audit logs were searched for refused requests.
+    pub is_prefill_audited: bool,
+    /// Pins, leaks and the index were checked after the run.
+    pub is_state_checked: bool,
+}
+
+pub(crate) struct Checker {
+    gateway_faults: Vec<Fault>,
+    /// `None` unless the run keeps audit logs.
+    refused_requests: Option<Vec<RequestId>>,
+    report: CheckReport,
+}
+
+impl Checker {
+    pub fn new(faults: &[Fault], is_audited: bool) -> Self {
+        Self {
+            gateway_faults: faults
+                .iter()
+                .filter(|fault| fault.gateway_index.is_some())
+                .cloned()
+                .collect(),
+            refused_requests: is_audited.then(Vec::new),
+            report: CheckReport::default(),
+        }
+    }
+
+    fn add_violation(
+        &mut self,
+        kind: ViolationKind,
+        record: &RequestRecord,
+        detail: impl FnOnce() -> String,
+    ) {
+        self.report.violations.add_violation(kind, || {
+            let request_id = record
+                .attempts
+                .iter()
+                .rev()
+                .find_map(|attempt| attempt.request_id);
+            let request_id = request_id.map_or("no id".to_owned(), |id| id.to_string());
+            format!(
+                "request {} ({request_id}) at {:.3} s: {}",
+                record.index,
+                record.scheduled_at,
+                detail()
+            )
+        });
+    }
+
+    pub fn check_record(&mut self, record: &RequestRecord) {
+        self.report.request_count += 1;
+        self.check_answer(record);
+        self.check_outcome(record);
+        let mut is_client_judged = false;
+        for (index, attempt) in record.attempts.iter().enumerate() {
+            let next_attempt = record.attempts.get(index + 1);
+            let ended_at = next_attempt.map_or(record.ended_at, |next| next.started_at);
+            if let (true, Some(id), Some(refused)) = (
+                attempt.is_refused,
+                attempt.request_id,
+                &mut self.refused_requests,
+            ) {
+                refused.push(id);
+            }
+            if self.gateway_faults.iter().any(|fault| {
+                fault.gateway_index == Some(attempt.gateway_index)
+                    && fault.start <= ended_at
+                    && attempt.started_at <= fault.end
+            }) {
+                is_client_judged = true;
+            } else {
+                self.check_attempt(record, attempt, next_attempt.is_none(), is_client_judged);
+            }
+        }
+        self.report.client_judged_count += u64::from(is_client_judged);
+    }
+
+    fn check_answer(&mut self, record: &RequestRecord) {
+        self.report.verified_answer_count += u64::from(record.verdict != Verdict::Unchecked);
+        let (kind, index) = match record.verdict {
+            Verdict::Correct => return,
+            Verdict::Unchecked if record.output_tokens == 0 && !record.is_completed() => return,
+            Verdict::Unchecked => (ViolationKind::UncheckedAnswer, 0),
+            Verdict::WrongToken { index } => (ViolationKind::WrongToken, index),
+            Verdict::LostToken { index } => (ViolationKind::LostToken, index),
+            Verdict::RepeatedToken { index } => (ViolationKind::RepeatedToken, index),
+            Verdict::WrongFinishReason => (ViolationKind::WrongFinishReason, record.output_tokens),
+        };
+        self.add_violation(kind, record, || {
+            format!("output token {index} of {}", record.output_tokens)
+        });
+    }
+
+    /// The checks that hold at the client, whatever happened to the gateways.
+    fn check_outcome(&mut self, record: &RequestRecord) {
+        let lateness = record.ended_at - record.get_deadline();
+        if record.outcome.is_none() {
+            self.add_violation(ViolationKind::MissingOutcome, record, || {
+                "no outcome".to_owned()
+            });
+        } else if lateness > 0.0 {
+            self.add_violation(ViolationKind::LateOutcome, record, || {
+                format!("{lateness:.3} s after the deadline")
+            });
+        }
+        if record.outcome == Some(Outcome::Invalid) {
+            self.add_violation(ViolationKind::InvalidRequest, record, || {
+                record.message.clone().unwrap_or_default()
+            });
+        }
+        if record.extra_event_count > 0 {
+            self.add_violation(ViolationKind::DuplicateOutcome, record, || {
+                format!("{} events after the outcome", record.extra_event_count)
+            });
+        }
+        if record.outcome == Some(Outcome::Refused)
+            && (record.is_admitted() || record.output_tokens > 0)
+        {
+            self.add_violation(ViolationKind::LateRefusal, record, || {
+                "refused after admission".to_owned()
+            });
+        }
+    }
+
+    /// The checks of a gateway that had no fault during `attempt`. After a fault of an earlier
+    /// attempt's gateway (`is_client_judged`), the client's own timeout is a valid outcome.
+    fn check_attempt(
+        &mut self,
+        record: &RequestRecord,
+        attempt: &AttemptRecord,
+        is_last: bool,
+        is_client_judged: bool,
+    ) {
+        let outcome = record.outcome.filter(|_| is_last);
+        if attempt.is_interrupted || (outcome == Some(Outcome::Abandoned) && !is_client_judged) {
+            self.add_violation(ViolationKind::MissingOutcome, record, || {
+                let message = record.message.as_deref().unwrap_or("interrupted");
+                format!(
+                    "gateway {} had no fault, but gave no outcome: {message}",
+                    attempt.gateway_index
+                )
+            });
+        }
+        let refusal_latency = record.get_refusal_latency().filter(|_| is_last);
+        match (attempt.admitted_after, refusal_latency, outcome) {
+            (Some(latency), ..) if latency > MAX_ADMISSION_SECONDS => {
+                self.add_violation(ViolationKind::LateAdmission, record, || {
+                    format!("admitted after {:.1} ms", latency * 1e3)
+                });
+            }
+            (_, Some(latency), _) if latency > MAX_REFUSAL_SECONDS => {
+                self.add_violation(ViolationKind::LateRefusal, record, || {
+                    format!("refused after {:.1} ms", latency * 1e3)
+                });
+            }
+            (None, None, Some(Outcome::Failed)) => {
+                self.add_violation(ViolationKind::LateRefusal, record, || {
+                    "failed without admission".to_owned()
+                });
+            }
+            (None, _, Some(Outcome::Completed)) => {
+                self.add_violation(ViolationKind::LateAdmission, record, || {
+                    "completed without an admission time".to_owned()
+                });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn finish_check(
+        mut self,
+        prefilled_requests: &FxHashSet<RequestId>,
+        state: Option<&FleetState>,
+    ) -> CheckReport {
+        let violations = &mut self.report.violations;
+        for id in self
+            .refused_requests
+            .iter()
+            .flatten()
+            .filter(|id| prefilled_requests.contains(id))
+        {
+            violations.add_violation(ViolationKind::PrefillForRefusedRequest, || {
+                format!("request {id}")
+            });
+        }
+        if let Some(state) = state {
+            state.check_state(violations);
+        }
+        self.report.is_prefill_audited = self.refused_requests.is_some();
+        self.report.is_state_checked = state.is_some();
+        self.report
+    }
+}

@@ -1,0 +1,229 @@
+//! Self-contained HTML pages, without scripts.
+
+use itertools::Itertools;
+use maud::{DOCTYPE, PreEscaped, html};
+
+use super::plot::{Plot, Series, format_number};
+use super::tables::{Table, create_sweep_table, create_tables, format_title};
+use super::{Report, SecondReport, UsageWindow};
+
+const STYLE: &str = "
+body { font: 14px/1.4 system-ui, sans-serif; color: #1a1a1a; background: #fff; max-width: 1160px; margin: 24px auto; padding: 0 16px }
+h1 { font-size: 20px }
+main { display: flex; flex-wrap: wrap; gap: 20px 36px; align-items: flex-start; margin-bottom: 24px }
+figure { margin: 0; width: 560px }
+figcaption b { display: block }
+figcaption span { margin-right: 14px; white-space: nowrap }
+table { border-collapse: collapse; font-variant-numeric: tabular-nums }
+th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #e4e4e4; text-align: left }
+.numeric :is(th, td):not(:first-child) { text-align: right }
+.violated { color: #b00020; font-weight: bold }
+";
+
+fn render_page(
+    title: &str,
+    error: Option<anyhow::Error>,
+    plots: &[Plot],
+    tables: &[Table],
+) -> anyhow::Result<String> {
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                title { "kvfleet: " (title) }
+                style { (PreEscaped(STYLE)) }
+            }
+            body {
+                h1 { (title) }
+                @if let Some(error) = error { p.violated { (error) } }
+                main {
+                    @for table in tables {
+                        table.numeric[table.is_numeric] {
+                            tr { @for name in &table.header { th { (name) } } }
+                            @for row in &table.rows { tr { @for cell in row { td { (cell) } } } }
+                        }
+                    }
+                }
+                main {
+                    @for plot in plots {
+                        figure {
+                            figcaption {
+                                b { (plot.title) }
+                                @for (name, color) in plot.get_legend() {
+                                    span { i style={ "font-style: normal; color: " (color) } { "\u{25a0} " } (name) }
+                                }
+                            }
+                            (PreEscaped(plot.render_svg()?))
+                        }
+                    }
+                }
+            }
+        }
+    };
+    Ok(page.into_string())
+}
+
+fn create_series(name: &str, points: impl Iterator<Item = (f64, f64)>) -> Series {
+    Series {
+        name: name.to_owned(),
+        points: points.collect(),
+    }
+}
+
+fn create_timeline_plots(report: &Report) -> Vec<Plot> {
+    let faults = report.recovery.iter().flat_map(|recovery| &recovery.faults);
+    let mut bands = faults.map(|fault| fault.start..fault.end).collect_vec();
+    bands.push(0.0..report.plan.scored_time.start.as_secs_f64());
+    let create_plot = |title, series| Plot {
+        title,
+        x_label: "seconds (warm-up and faults are shaded)",
+        format_x: format_number,
+        series,
+        bands: bands.clone(),
+    };
+    let by_second = |name, get_value: fn(&SecondReport) -> f64| {
+        let seconds = report
+            .by_second
+            .iter()
+            .zip(0u32..)
+            .filter(|(second, _)| second.counts.offered > 0);
+        create_series(
+            name,
+            seconds.map(|(second, index)| (index.into(), get_value(second))),
+        )
+    };
+    let mut plots = vec![
+        create_plot(
+            "Requests/s, by arrival",
+            vec![
+                by_second("offered", |second| second.counts.offered as f64),
+                by_second("good", |second| second.counts.good as f64),
+                by_second("refused", |second| second.counts.refused as f64),
+                by_second("failed", |second| second.counts.get_failed_count() as f64),
+            ],
+        ),
+        create_plot(
+            "Good share, %",
+            vec![by_second("all requests", |second| {
+                second.counts.get_good_share() * 100.0
+            })],
+        ),
+        create_plot(
+            "Longest TTFT, s",
+            vec![by_second("completed requests", |second| second.max_ttft)],
+        ),
+        create_plot(
+            "Token hit ratio, %",
+            vec![
+                by_second("one perfect LRU cache", |second| {
+                    second.counts.get_reference_hit_ratio() * 100.0
+                }),
+                by_second("fleet", |second| second.counts.get_hit_ratio() * 100.0),
+            ],
+        ),
+    ];
+    if let Some(usage) = &report.usage {
+        let by_window = |name, get_share: fn(&UsageWindow) -> f64| {
+            create_series(
+                name,
+                usage
+                    .windows
+                    .iter()
+                    .map(|window| (window.at, get_share(window) * 100.0)),
+            )
+        };
+        plots.push(create_plot(
+            "Utilization, %",
+            vec![
+                by_window("prefill", |window| window.prefill_busy_share),
+                by_window("decode", |window| window.decode_busy_share),
+                by_window("busiest link", |window| window.max_link_utilization),
+            ],
+        ));
+    }
+    plots
+}
+
+pub(super) fn render_report_html(report: &Report) -> anyhow::Result<String> {
+    let mut plots = create_timeline_plots(report);
+    let curve = report
+        .ttft_curve
+        .iter()
+        .map(|&(quantile, seconds)| (-(1.0 - quantile).log10(), seconds));
+    plots.push(Plot {
+        title: "TTFT, s",
+        x_label: "percentile",
+        format_x: |nine_count| format!("{:.2}", 100.0 - 10f64.powf(2.0 - nine_count)),
+        series: vec![create_series(
+            "all offered requests, up to the first that did not complete",
+            curve,
+        )],
+        bands: Vec::new(),
+    });
+    let mut tables = create_tables(report);
+    // The terminal shows the summary and the checks last; a page shows them first.
+    tables.rotate_right(2);
+    render_page(
+        &format_title(report),
+        report.require_no_violations().err(),
+        &plots,
+        &tables,
+    )
+}
+
+pub(super) fn render_sweep_html(reports: &[Report]) -> anyhow::Result<String> {
+    let has_loads = reports.iter().all(|report| report.plan.load.is_some());
+    let get_x = |report: &Report| {
+        report
+            .plan
+            .load
+            .filter(|_| has_loads)
+            .unwrap_or(report.offered_requests_per_second)
+    };
+    let get_name = |report: &Report| format!("{}, {}", report.plan.workload, report.plan.policy);
+    let create_plot = |title, get_y: fn(&Report) -> Option<f64>| {
+        let series = reports.iter().map(get_name).unique().map(|name| {
+            let runs = reports.iter().filter(|report| get_name(report) == name);
+            let points = runs.filter_map(|report| Some((get_x(report), get_y(report)?)));
+            create_series(
+                &name,
+                points.sorted_by(|first, second| first.0.total_cmp(&second.0)),
+            )
+        });
+        Plot {
+            title,
+            x_label: if has_loads {
+                "offered load"
+            } else {
+                "offered requests/s"
+            },
+            format_x: format_number,
+            series: series.collect(),
+            bands: Vec::new(),
+        }
+    };
+    let plots = [
+        create_plot("Good input tokens, % of the ceiling", |report| {
+            Some(report.ceiling_share * 100.0)
+        }),
+        create_plot("Good requests/s", |report| {
+            Some(report.good_requests_per_second)
+        }),
+        create_plot("Good share of admitted requests, %", |report| {
+            Some(report.admitted_good_share * 100.0)
+        }),
+        create_plot("p99 TTFT of completed requests, s", |report| {
+            report.total.completed_ttft.p99
+        }),
+    ];
+    let error = reports
+        .iter()
+        .find_map(|report| report.require_no_violations().err());
+    render_page(
+        "Goodput against load",
+        error,
+        &plots,
+        &[create_sweep_table(reports)],
+    )
+}

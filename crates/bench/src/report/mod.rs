@@ -1,0 +1,164 @@
+//! The report of one run, and its text, JSON and HTML forms.
+
+mod ceiling;
+mod html;
+mod plot;
+mod recorder;
+mod tables;
+mod tally;
+mod usage;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::{CheckReport, MissedTarget, RecoveryReport, RunPlan};
+pub use ceiling::Ceiling;
+pub use recorder::{FleetObservations, Recorder};
+pub use tally::{GroupReport, LatencySummary, RequestCounts};
+pub(crate) use tally::{LatencyHistogram, Tally};
+pub use usage::{FleetUsage, LinkUsage, ProcessUsage, UsageMeter, UsageWindow};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NamedGroup {
+    pub name: String,
+    #[serde(flatten)]
+    pub report: GroupReport,
+}
+
+/// The requests that were scheduled in one second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SecondReport {
+    #[serde(flatten)]
+    pub counts: RequestCounts,
+    /// Over completed requests.
+    pub max_ttft: f64,
+}
+
+/// Figures cover the scored arrivals unless they say otherwise. Times are in seconds and shares
+/// run from 0 to 1. `Display` gives the text form.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub plan: RunPlan,
+    pub total: GroupReport,
+    pub offered_requests_per_second: f64,
+    pub good_requests_per_second: f64,
+    pub good_input_tokens_per_second: f64,
+    pub ceiling: Ceiling,
+    /// Good input tokens over the ceiling's.
+    pub ceiling_share: f64,
+    pub admitted_good_share: f64,
+    /// One LRU cache with the fleet's total bytes, on the requests that `total.hit_ratio` covers.
+    pub reference_hit_ratio: f64,
+    pub unlimited_hit_ratio: f64,
+    /// Over the whole run: tokens computed for requests that did not complete, over all.
+    pub wasted_prefill_share: Option<f64>,
+    pub missed_targets: BTreeMap<MissedTarget, u64>,
+    pub refusal_latency: LatencySummary,
+    pub admission_latency: LatencySummary,
+    /// Each completed request's longest gap between chunks.
+    pub chunk_gap: LatencySummary,
+    /// From the scheduled arrival to the start of the request.
+    pub generator_lag: LatencySummary,
+    /// From the start of the request to its last byte.
+    pub upload_time: LatencySummary,
+    /// Pairs of a quantile and its TTFT.
+    pub ttft_curve: Vec<(f64, f64)>,
+    pub by_class: Vec<NamedGroup>,
+    pub by_length: Vec<NamedGroup>,
+    pub by_tenant: Vec<NamedGroup>,
+    /// From the start of the run, warm-up included.
+    pub by_second: Vec<SecondReport>,
+    pub usage: Option<FleetUsage>,
+    pub processes: Vec<ProcessUsage>,
+    pub check: CheckReport,
+    /// Present if the run had faults.
+    pub recovery: Option<RecoveryReport>,
+}
+
+impl Report {
+    /// Returns an error if an answer was wrong or a promise was broken.
+    pub fn require_no_violations(&self) -> anyhow::Result<()> {
+        let violations = self.check.violations.0.iter();
+        let descriptions: Vec<String> = violations
+            .map(|(kind, summary)| {
+                format!(
+                    "{} {} ({})",
+                    summary.count,
+                    get_variant_name(kind),
+                    kind.get_promise()
+                )
+            })
+            .collect();
+        anyhow::ensure!(
+            descriptions.is_empty(),
+            "the run has violations: {}",
+            descriptions.join(", ")
+        );
+        Ok(())
+    }
+
+    /// Returns the scored second with the lowest good share, and that share.
+    pub fn find_worst_second(&self) -> Option<(usize, f64)> {
+        (self.by_second.iter().enumerate())
+            .skip(self.plan.scored_time.start.as_secs() as usize)
+            .filter(|(_, second)| second.counts.offered > 0)
+            .map(|(index, second)| (index, second.counts.get_good_share()))
+            .min_by(|first, second| first.1.total_cmp(&second.1))
+    }
+}
+
+/// Returns a unit variant's name in JSON, with spaces for underscores.
+fn get_variant_name(variant: &impl Serialize) -> String {
+    let value = serde_json::to_value(variant).unwrap_or_default();
+    value.as_str().unwrap_or_default().replace('_', " ")
+}
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Report")]
+pub struct ReportOptions {
+    /// Also write the report as JSON
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+    /// Also write the report as one HTML page with plots
+    #[arg(long, value_name = "FILE")]
+    pub html: Option<PathBuf>,
+}
+
+impl ReportOptions {
+    /// Prints the text form and writes the requested files.
+    pub fn write_report(&self, report: &Report) -> anyhow::Result<()> {
+        self.write_forms(&report.to_string(), report, || {
+            html::render_report_html(report)
+        })
+    }
+
+    /// The same for several runs, with goodput plotted against load. The JSON is an array.
+    pub fn write_sweep(&self, reports: &[Report]) -> anyhow::Result<()> {
+        self.write_forms(&tables::render_sweep_text(reports), &reports, || {
+            html::render_sweep_html(reports)
+        })
+    }
+
+    fn write_forms(
+        &self,
+        text: &str,
+        value: &impl Serialize,
+        render_html: impl FnOnce() -> anyhow::Result<String>,
+    ) -> anyhow::Result<()> {
+        let write_file = |path: &Path, content: String| {
+            std::fs::write(path, content)
+                .with_context(|| format!("cannot write {}", path.display()))
+        };
+        println!("{text}");
+        if let Some(path) = &self.json {
+            write_file(path, serde_json::to_string_pretty(value)? + "\n")?;
+        }
+        if let Some(path) = &self.html {
+            write_file(path, render_html()?)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+//! Line charts as SVG.
+
+use std::ops::Range;
+
+use plotters::prelude::*;
+
+/// The Okabe-Ito palette, which color-blind readers can tell apart.
+const COLORS: [RGBColor; 7] = [
+    RGBColor(0, 114, 178),
+    RGBColor(0, 158, 115),
+    RGBColor(230, 159, 0),
+    RGBColor(213, 94, 0),
+    RGBColor(204, 121, 167),
+    RGBColor(86, 180, 233),
+    RGBColor(0, 0, 0),
+];
+/// A series with at most this many points gets a marker on each.
+const MAX_MARKER_COUNT: usize = 20;
+
+pub(super) struct Series {
+    pub name: String,
+    pub points: Vec<(f64, f64)>,
+}
+
+pub(super) struct Plot {
+    pub title: &'static str,
+    pub x_label: &'static str,
+    pub format_x: fn(f64) -> String,
+    pub series: Vec<Series>,
+    /// Ranges of x to shade.
+    pub bands: Vec<Range<f64>>,
+}
+
+impl Plot {
+    /// Returns each series' name and CSS color.
+    pub fn get_legend(&self) -> impl Iterator<Item = (&str, String)> {
+        (self.series.iter().zip(COLORS.iter().cycle())).map(
+            |(series, RGBColor(red, green, blue))| {
+                (&*series.name, format!("rgb({red},{green},{blue})"))
+            },
+        )
+    }
+
+    pub fn render_svg(&self) -> anyhow::Result<String> {
+        let points = || self.series.iter().flat_map(|series| &series.points);
+        let max_x = points().map(|point| point.0).fold(1e-3, f64::max);
+        let max_y = points().map(|point| point.1).fold(1e-3, f64::max) * 1.05;
+        let mut svg = String::new();
+        {
+            let area = SVGBackend::with_string(&mut svg, (560, 260)).into_drawing_area();
+            let mut chart = ChartBuilder::on(&area)
+                .margin(8)
+                .margin_right(24)
+                .x_label_area_size(40)
+                .y_label_area_size(48)
+                .build_cartesian_2d(0.0..max_x, 0.0..max_y)?;
+            (chart.configure_mesh())
+                .max_light_lines(0)
+                .bold_line_style(RGBColor(230, 230, 230))
+                .label_style(("sans-serif", 15))
+                .x_labels(8)
+                .y_labels(8)
+                .x_desc(self.x_label)
+                .x_label_formatter(&|&x| (self.format_x)(x))
+                .y_label_formatter(&|&y| format_number(y))
+                .draw()?;
+            chart.draw_series(self.bands.iter().map(|band| {
+                Rectangle::new(
+                    [(band.start, 0.0), (band.end, max_y)],
+                    BLACK.mix(0.08).filled(),
+                )
+            }))?;
+            for (series, color) in self.series.iter().zip(COLORS.iter().cycle()) {
+                let marker_size = if series.points.len() <= MAX_MARKER_COUNT {
+                    3
+                } else {
+                    0
+                };
+                let line = LineSeries::new(
+                    series.points.iter().copied(),
+                    color.filled().stroke_width(2),
+                );
+                chart.draw_series(line.point_size(marker_size))?;
+            }
+            area.present()?;
+        }
+        Ok(svg)
+    }
+}
+
+pub(super) fn format_number(value: f64) -> String {
+    ((value * 1e4).round() / 1e4).to_string()
+}

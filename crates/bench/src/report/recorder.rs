@@ -1,0 +1,211 @@
+//! Turns a stream of request records into a report, in memory that does not grow with them.
+
+use std::collections::BTreeMap;
+
+use kvfleet_protocol::RequestId;
+use rustc_hash::FxHashSet;
+
+use super::ceiling::Demand;
+use super::tally::{LatencyHistogram, Tally, compute_share};
+use super::{FleetUsage, NamedGroup, ProcessUsage, Report, SecondReport};
+use crate::check::{Checker, FaultTracker};
+use crate::{Fault, FleetState, MissedTarget, RequestClass, RequestRecord, RunPlan};
+
+/// Each bucket's name and exclusive upper bound in prompt tokens.
+const LENGTH_BUCKETS: [(&str, u32); 4] = [
+    ("under 20k", 20_000),
+    ("20k to 60k", 60_000),
+    ("60k to 150k", 150_000),
+    ("over 150k", u32::MAX),
+];
+
+/// What the cluster knows and its clients do not. A report leaves out what is absent here.
+#[derive(Clone, Debug, Default)]
+pub struct FleetObservations {
+    pub usage: Option<FleetUsage>,
+    pub processes: Vec<ProcessUsage>,
+    /// The requests for which any worker did prefill work; see [`Recorder::new`].
+    pub prefilled_requests: FxHashSet<RequestId>,
+    pub state: Option<FleetState>,
+}
+
+pub struct Recorder {
+    plan: RunPlan,
+    scored_seconds: std::ops::Range<f64>,
+    checker: Checker,
+    fault_tracker: Option<FaultTracker>,
+    total: Tally,
+    by_class: BTreeMap<RequestClass, Tally>,
+    by_length: [Tally; LENGTH_BUCKETS.len()],
+    by_tenant: Vec<Tally>,
+    by_second: Vec<SecondReport>,
+    missed_targets: BTreeMap<MissedTarget, u64>,
+    demand: Demand,
+    reusable_tokens: u64,
+    /// Over the whole run, like the workers' total that it is compared with.
+    useful_prefill_tokens: u64,
+    refusal_latency: LatencyHistogram,
+    admission_latency: LatencyHistogram,
+    chunk_gap: LatencyHistogram,
+    generator_lag: LatencyHistogram,
+    upload_time: LatencyHistogram,
+}
+
+impl Recorder {
+    /// With `is_audited`, the recorder keeps the id of each refused request, and the caller must
+    /// fill in [`FleetObservations::prefilled_requests`].
+    pub fn new(plan: RunPlan, faults: Vec<Fault>, is_audited: bool) -> Self {
+        Self {
+            scored_seconds: plan.scored_time.start.as_secs_f64()
+                ..plan.scored_time.end.as_secs_f64(),
+            checker: Checker::new(&faults, is_audited),
+            fault_tracker: (!faults.is_empty()).then(|| FaultTracker::new(faults)),
+            total: Tally::default(),
+            by_class: BTreeMap::new(),
+            by_length: Default::default(),
+            by_tenant: plan.tenants.iter().map(|_| Tally::default()).collect(),
+            by_second: Vec::new(),
+            missed_targets: BTreeMap::new(),
+            demand: Demand::default(),
+            reusable_tokens: 0,
+            useful_prefill_tokens: 0,
+            refusal_latency: LatencyHistogram::default(),
+            admission_latency: LatencyHistogram::default(),
+            chunk_gap: LatencyHistogram::default(),
+            generator_lag: LatencyHistogram::default(),
+            upload_time: LatencyHistogram::default(),
+            plan,
+        }
+    }
+
+    /// Adds each request once, in any order: when it has ended, or at the end of the run if it
+    /// never did.
+    pub fn add_record(&mut self, record: &RequestRecord) {
+        self.checker.check_record(record);
+        let missed_target = record.find_missed_target();
+        let is_good = missed_target.is_none();
+        if let Some(tracker) = &mut self.fault_tracker {
+            tracker.add_record(record, is_good);
+        }
+        let second = record.scheduled_at as usize;
+        if self.by_second.len() <= second {
+            self.by_second.resize(second + 1, SecondReport::default());
+        }
+        let timeline = &mut self.by_second[second];
+        timeline.counts.add_record(record, is_good);
+        if record.is_completed() {
+            timeline.max_ttft = timeline.max_ttft.max(record.get_first_token_latency());
+            self.useful_prefill_tokens +=
+                u64::from(record.prompt_tokens.saturating_sub(record.cached_tokens));
+        }
+        if self.scored_seconds.contains(&record.scheduled_at) {
+            self.add_scored_record(record, missed_target);
+        }
+    }
+
+    fn add_scored_record(&mut self, record: &RequestRecord, missed_target: Option<MissedTarget>) {
+        let length_index =
+            LENGTH_BUCKETS.partition_point(|&(_, bound)| bound <= record.prompt_tokens);
+        let tallies = [
+            Some(&mut self.total),
+            Some(self.by_class.entry(record.class).or_default()),
+            self.by_length.get_mut(length_index),
+            self.by_tenant.get_mut(usize::from(record.tenant_index)),
+        ];
+        for tally in tallies.into_iter().flatten() {
+            tally.add_record(record, missed_target.is_none());
+        }
+        if let Some(target) = missed_target {
+            *self.missed_targets.entry(target).or_default() += 1;
+        }
+        self.demand
+            .add_record(record, self.plan.model.mean_output_tokens);
+        if record.is_completed() {
+            self.reusable_tokens += u64::from(record.reusable_tokens);
+            self.chunk_gap.add_seconds(record.max_gap);
+        }
+        if let Some(latency) = record.get_refusal_latency() {
+            self.refusal_latency.add_seconds(latency);
+        }
+        if let Some(attempt) = record.attempts.first() {
+            self.generator_lag
+                .add_seconds(attempt.started_at - record.scheduled_at);
+            if let Some(sent_at) = attempt.sent_at {
+                self.upload_time.add_seconds(sent_at - attempt.started_at);
+            }
+            if let Some(latency) = attempt.admitted_after {
+                self.admission_latency.add_seconds(latency);
+            }
+        }
+    }
+
+    pub fn create_report(self, observations: FleetObservations) -> Report {
+        let counts = self.total.counts;
+        let seconds = self.scored_seconds.end - self.scored_seconds.start;
+        let ceiling = self.demand.compute_ceiling(&self.plan);
+        let good_input_tokens_per_second = counts.good_input_tokens as f64 / seconds;
+        let class_names = self.by_class.keys().map(super::get_variant_name);
+        let length_names = LENGTH_BUCKETS.iter().map(|(name, _)| (*name).to_owned());
+        let tenant_names = self
+            .plan
+            .tenants
+            .iter()
+            .map(|tenant| match tenant.priority {
+                0 => tenant.name.clone(),
+                priority => format!("{}, priority {priority}", tenant.name),
+            });
+        Report {
+            total: self.total.create_report(),
+            offered_requests_per_second: counts.offered as f64 / seconds,
+            good_requests_per_second: counts.good as f64 / seconds,
+            good_input_tokens_per_second,
+            ceiling,
+            ceiling_share: good_input_tokens_per_second / ceiling.input_tokens_per_second.max(1.0),
+            admitted_good_share: compute_share(counts.good, counts.admitted),
+            reference_hit_ratio: counts.get_reference_hit_ratio(),
+            unlimited_hit_ratio: compute_share(self.reusable_tokens, counts.completed_input_tokens),
+            wasted_prefill_share: observations.usage.as_ref().map(|usage| {
+                compute_share(
+                    usage
+                        .prefill_tokens
+                        .saturating_sub(self.useful_prefill_tokens),
+                    usage.prefill_tokens,
+                )
+            }),
+            missed_targets: self.missed_targets,
+            refusal_latency: self.refusal_latency.create_summary(),
+            admission_latency: self.admission_latency.create_summary(),
+            chunk_gap: self.chunk_gap.create_summary(),
+            generator_lag: self.generator_lag.create_summary(),
+            upload_time: self.upload_time.create_summary(),
+            ttft_curve: self.total.ttft.create_curve(),
+            by_class: create_group_reports(class_names, self.by_class.values()),
+            by_length: create_group_reports(length_names, self.by_length.iter()),
+            by_tenant: create_group_reports(tenant_names, self.by_tenant.iter()),
+            by_second: self.by_second,
+            check: self.checker.finish_check(
+                &observations.prefilled_requests,
+                observations.state.as_ref(),
+            ),
+            recovery: (self.fault_tracker).map(|tracker| {
+                tracker.create_report(compute_share(counts.completed, counts.offered))
+            }),
+            usage: observations.usage,
+            processes: observations.processes,
+            plan: self.plan,
+        }
+    }
+}
+
+fn create_group_reports<'a>(
+    names: impl Iterator<Item = String>,
+    tallies: impl Iterator<Item = &'a Tally>,
+) -> Vec<NamedGroup> {
+    (names.zip(tallies))
+        .filter(|(_, tally)| tally.counts.offered > 0)
+        .map(|(name, tally)| NamedGroup {
+            name,
+            report: tally.create_report(),
+        })
+        .collect()
+}

@@ -1,0 +1,429 @@
+//! A report as tables of text, which the terminal and the HTML page share.
+
+use std::fmt;
+
+use bytesize::ByteSize;
+use comfy_table::{CellAlignment, presets};
+use itertools::Itertools;
+
+use super::{GroupReport, LatencySummary, NamedGroup, Report, get_variant_name};
+use crate::RecoveryReport;
+
+pub(super) struct Table {
+    pub header: Vec<String>,
+    pub rows: Vec<Vec<String>>,
+    /// The columns after the first hold numbers.
+    pub is_numeric: bool,
+}
+
+impl Table {
+    /// `header` holds the column names, separated by `|`.
+    fn new(header: &str, is_numeric: bool, rows: impl IntoIterator<Item = Vec<String>>) -> Self {
+        Self {
+            header: header.split('|').map(str::to_owned).collect(),
+            rows: rows.into_iter().collect(),
+            is_numeric,
+        }
+    }
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut table = comfy_table::Table::new();
+        table
+            .load_style(presets::NOTHING)
+            .set_header(&self.header)
+            .add_rows(&self.rows);
+        for (index, column) in table.column_iter_mut().enumerate() {
+            column.set_padding((0, 2));
+            if self.is_numeric && index > 0 {
+                column.set_cell_alignment(CellAlignment::Right);
+            }
+        }
+        formatter.write_str(&table.trim_fmt())
+    }
+}
+
+/// Rounds down, so that 100% means all.
+fn format_share(share: f64) -> String {
+    format!("{:.2}%", (share * 1e4 + 1e-9).floor() / 100.0)
+}
+
+fn format_latency(summary: &LatencySummary, seconds: Option<f64>) -> String {
+    match seconds {
+        _ if summary.count == 0 => "-".to_owned(),
+        None => "infinite".to_owned(),
+        Some(seconds) if seconds < 0.1 => format!("{:.1} ms", seconds * 1e3),
+        Some(seconds) => format!("{:.0} ms", seconds * 1e3),
+    }
+}
+
+fn format_p99(summary: &LatencySummary) -> String {
+    format_latency(summary, summary.p99)
+}
+
+pub(super) fn format_title(report: &Report) -> String {
+    let plan = &report.plan;
+    format!(
+        "{}{} on {}+{} workers, policy {}, seed {}, {:.0} s scored after {:.0} s of warm-up{}",
+        plan.workload,
+        plan.load
+            .map(|load| format!(" at load {load:.2}"))
+            .unwrap_or_default(),
+        plan.fleet.prefill_workers,
+        plan.fleet.decode_workers,
+        plan.policy,
+        plan.seed,
+        plan.scored_time
+            .end
+            .saturating_sub(plan.scored_time.start)
+            .as_secs_f64(),
+        plan.scored_time.start.as_secs_f64(),
+        if plan.is_short_run { ", short run" } else { "" },
+    )
+}
+
+fn create_summary_table(report: &Report) -> Table {
+    let counts = &report.total.counts;
+    let mut rows = Vec::new();
+    let mut add_row = |name: &str, value: String| rows.push(vec![name.to_owned(), value]);
+    add_row(
+        "offered",
+        format!(
+            "{} requests, {:.1}/s",
+            counts.offered, report.offered_requests_per_second
+        ),
+    );
+    add_row(
+        "good",
+        format!(
+            "{} of offered, {} of admitted, {:.1}/s",
+            format_share(report.total.good_share),
+            format_share(report.admitted_good_share),
+            report.good_requests_per_second
+        ),
+    );
+    if !report.missed_targets.is_empty() {
+        let misses = report.missed_targets.iter();
+        add_row(
+            "not good",
+            misses
+                .map(|(target, count)| format!("{count} {}", get_variant_name(target)))
+                .join(", "),
+        );
+    }
+    if let Some((second, share)) = report.find_worst_second() {
+        add_row(
+            "worst second",
+            format!("{} good, at {second} s", format_share(share)),
+        );
+    }
+    add_row(
+        "good input",
+        format!(
+            "{:.2} million tokens/s, {} of the ceiling",
+            report.good_input_tokens_per_second / 1e6,
+            format_share(report.ceiling_share)
+        ),
+    );
+    add_row(
+        "ceiling",
+        format!(
+            "{:.2} million tokens/s; requests/s: prefill {:.1}, decode {:.1}",
+            report.ceiling.input_tokens_per_second / 1e6,
+            report.ceiling.prefill_requests_per_second,
+            report.ceiling.decode_requests_per_second
+        ),
+    );
+    add_row(
+        "token hit ratio",
+        format!(
+            "{}; one perfect LRU cache {}, unlimited cache {}",
+            format_share(report.total.hit_ratio),
+            format_share(report.reference_hit_ratio),
+            format_share(report.unlimited_hit_ratio)
+        ),
+    );
+    if let Some(share) = report.wasted_prefill_share {
+        add_row("wasted prefill", format!("{:.2}%", share * 100.0));
+    }
+    if let Some(usage) = &report.usage {
+        add_row(
+            "blocks",
+            format!(
+                "{} evicted from DRAM, {} evicted from SSD, {} read from SSD",
+                usage.evicted_dram_blocks, usage.evicted_ssd_blocks, usage.ssd_read_blocks
+            ),
+        );
+        if let Some(link) = &usage.busiest_link {
+            add_row(
+                "busiest link",
+                format!(
+                    "{:.1}%, {} at {:.0} s",
+                    link.utilization * 100.0,
+                    link.worker,
+                    link.at
+                ),
+            );
+        }
+    }
+    Table::new("Summary|", false, rows)
+}
+
+fn create_latency_table(report: &Report) -> Table {
+    let summaries = [
+        ("TTFT, all offered", &report.total.ttft),
+        ("TTFT, completed", &report.total.completed_ttft),
+        ("longest chunk gap", &report.chunk_gap),
+        ("admission", &report.admission_latency),
+        ("refusal", &report.refusal_latency),
+        ("generator lag", &report.generator_lag),
+        ("upload", &report.upload_time),
+    ];
+    let rows = summaries.map(|(name, summary)| {
+        let latencies =
+            [summary.p50, summary.p99, summary.max].map(|value| format_latency(summary, value));
+        [name.to_owned(), summary.count.to_string()]
+            .into_iter()
+            .chain(latencies)
+            .collect()
+    });
+    Table::new("Latency|count|p50|p99|max", true, rows)
+}
+
+fn create_group_table<'a>(groups: impl Iterator<Item = &'a NamedGroup>) -> Table {
+    let rows = groups.map(|NamedGroup { name, report }| {
+        vec![
+            name.clone(),
+            report.counts.offered.to_string(),
+            format_share(report.good_share),
+            report.counts.refused.to_string(),
+            report.counts.get_failed_count().to_string(),
+            format_share(report.hit_ratio),
+            format_p99(&report.ttft),
+            format_p99(&report.completed_ttft),
+        ]
+    });
+    Table::new(
+        "Group|offered|good|refused|failed|hit ratio|p99 TTFT|of completed",
+        true,
+        rows,
+    )
+}
+
+fn create_process_table(report: &Report) -> Table {
+    let rows = report.processes.iter().map(|usage| {
+        vec![
+            usage.kind.clone(),
+            usage.process_count.to_string(),
+            format!("{:.2}", usage.total_cores),
+            format!("{:.3}", usage.max_cores),
+            ByteSize(usage.total_resident_bytes)
+                .display()
+                .si()
+                .to_string(),
+            ByteSize(usage.max_resident_bytes)
+                .display()
+                .si()
+                .to_string(),
+        ]
+    });
+    Table::new(
+        "Process|count|cores, all|cores, max|memory, all|memory, max",
+        true,
+        rows,
+    )
+}
+
+fn create_fault_table(recovery: &RecoveryReport) -> Table {
+    let format_window = |window: &GroupReport| match window.counts.offered {
+        0 => "-".to_owned(),
+        _ => format!(
+            "{} / {}",
+            format_share(window.good_share),
+            format_p99(&window.ttft)
+        ),
+    };
+    let rows = recovery.faults.iter().map(|fault| {
+        vec![
+            fault.description.clone(),
+            format!("{:.1}-{:.1} s", fault.start, fault.end),
+            format_window(&fault.before),
+            format_window(&fault.during),
+            format_window(&fault.after),
+            fault.during.counts.refused.to_string(),
+            format!(
+                "{} of {}",
+                fault.affected.counts.completed, fault.affected.counts.offered
+            ),
+            format_p99(&fault.stall),
+        ]
+    });
+    Table::new(
+        "Fault|time|good / p99 TTFT before|during|after|refused|affected completed|p99 stall",
+        true,
+        rows,
+    )
+}
+
+fn create_check_table(report: &Report) -> Table {
+    let check = &report.check;
+    let mut rows = Vec::new();
+    let mut add_row = |name: &str, value: String| rows.push(vec![name.to_owned(), value]);
+    if let Some(recovery) = &report.recovery {
+        add_row(
+            "completed",
+            format!("{} of offered", format_share(recovery.completed_share)),
+        );
+        let healed = &recovery.healed;
+        add_row(
+            "after healing",
+            format!(
+                "{} of {} good",
+                format_share(healed.good_share),
+                healed.counts.offered
+            ),
+        );
+        add_row(
+            "affected",
+            format!(
+                "{} of {} completed, p99 stall {}; {} judged at the client",
+                recovery.affected.counts.completed,
+                recovery.affected.counts.offered,
+                format_p99(&recovery.stall),
+                check.client_judged_count
+            ),
+        );
+    }
+    let audit_note = if check.is_prefill_audited {
+        ""
+    } else {
+        " (prefill work not audited)"
+    };
+    let results = [
+        (
+            "P1",
+            "answers",
+            format!("ok, {} verified", check.verified_answer_count),
+        ),
+        (
+            "P2",
+            "outcomes",
+            format!("ok, {} requests", check.request_count),
+        ),
+        ("P3", "refusals", format!("ok{audit_note}")),
+        (
+            "P4",
+            "pins",
+            if check.is_state_checked {
+                "ok"
+            } else {
+                "not checked"
+            }
+            .to_owned(),
+        ),
+        (
+            "cleanup",
+            "and index",
+            if check.is_state_checked {
+                "ok"
+            } else {
+                "not checked"
+            }
+            .to_owned(),
+        ),
+    ];
+    for (promise, subject, result) in results {
+        let name = format!("{promise} {subject}");
+        let violations = check
+            .violations
+            .0
+            .iter()
+            .filter(|(kind, _)| kind.get_promise() == promise)
+            .collect_vec();
+        if violations.is_empty() {
+            add_row(&name, result);
+        }
+        for (kind, summary) in violations {
+            add_row(
+                &name,
+                format!("VIOLATED: {} {}", summary.count, get_variant_name(kind)),
+            );
+            for example in &summary.examples {
+                add_row("", example.escape_debug().to_string());
+            }
+        }
+    }
+    Table::new("Checks|", false, rows)
+}
+
+pub(super) fn create_tables(report: &Report) -> Vec<Table> {
+    let tenants = report
+        .by_tenant
+        .iter()
+        .filter(|_| report.by_tenant.len() > 1);
+    let tables = [
+        Some(create_group_table(
+            report
+                .by_class
+                .iter()
+                .chain(&report.by_length)
+                .chain(tenants),
+        )),
+        Some(create_process_table(report)),
+        report.recovery.as_ref().map(create_fault_table),
+        Some(create_latency_table(report)),
+        Some(create_summary_table(report)),
+        Some(create_check_table(report)),
+    ];
+    tables
+        .into_iter()
+        .flatten()
+        .filter(|table| !table.rows.is_empty())
+        .collect()
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{}\n\n{}",
+            format_title(self),
+            create_tables(self).iter().join("\n\n")
+        )
+    }
+}
+
+pub(super) fn create_sweep_table(reports: &[Report]) -> Table {
+    let rows = reports.iter().map(|report| {
+        let length_shares = report.by_length.iter().map(|group| group.report.good_share);
+        vec![
+            format!("{}, {}", report.plan.workload, report.plan.policy),
+            report
+                .plan
+                .load
+                .map_or("-".to_owned(), |load| format!("{load:.2}")),
+            format!("{:.1}", report.offered_requests_per_second),
+            format_share(report.total.good_share),
+            format_share(length_shares.fold(1.0, f64::min)),
+            format_share(report.admitted_good_share),
+            format_share(report.ceiling_share),
+            format_p99(&report.total.completed_ttft),
+            format_share(report.total.hit_ratio),
+            report
+                .check
+                .violations
+                .0
+                .values()
+                .map(|summary| summary.count)
+                .sum::<u64>()
+                .to_string(),
+        ]
+    });
+    let header = "Run|load|offered/s|good|worst length|of admitted|of ceiling|p99 TTFT, completed|hit ratio|violations";
+    Table::new(header, true, rows)
+}
+
+pub(super) fn render_sweep_text(reports: &[Report]) -> String {
+    create_sweep_table(reports).to_string()
+}

@@ -1,0 +1,170 @@
+//! What the workers did, from samples of their counters.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kvfleet_protocol::{Role, WorkerCounters};
+use serde::{Deserialize, Serialize};
+
+use crate::RunPlan;
+
+/// One direction of one worker's link, between two samples.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkUsage {
+    pub worker: String,
+    /// The start of the window, in seconds.
+    pub at: f64,
+    pub utilization: f64,
+}
+
+/// The fleet between two rounds of samples.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UsageWindow {
+    /// The start of the window, in seconds.
+    pub at: f64,
+    pub prefill_busy_share: f64,
+    /// Decode throughput, as a share of that with full batches.
+    pub decode_busy_share: f64,
+    pub max_link_utilization: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FleetUsage {
+    /// Over the whole run, warm-up included. The other totals cover the scored time.
+    pub prefill_tokens: u64,
+    pub evicted_dram_blocks: u64,
+    pub evicted_ssd_blocks: u64,
+    pub ssd_read_blocks: u64,
+    /// Absent if the rate limiters are off.
+    pub busiest_link: Option<LinkUsage>,
+    pub windows: Vec<UsageWindow>,
+}
+
+/// CPU and memory of all processes of one kind, over the scored time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProcessUsage {
+    pub kind: String,
+    pub process_count: u32,
+    pub total_cores: f64,
+    pub max_cores: f64,
+    pub total_resident_bytes: u64,
+    pub max_resident_bytes: u64,
+}
+
+/// Builds a [`FleetUsage`] from rounds of samples, usually one each second from time 0 until the
+/// last request has ended.
+pub struct UsageMeter {
+    scored_time: Range<Duration>,
+    block_bytes: u64,
+    link_bytes_per_second: Option<f64>,
+    prefill_worker_count: f64,
+    /// The fleet's context token steps in a second with full batches.
+    decode_capacity: f64,
+    /// By worker index.
+    previous_samples: Vec<Option<(Duration, WorkerCounters)>>,
+    window_start: Duration,
+    window: UsageWindow,
+    ssd_read_bytes: u64,
+    usage: FleetUsage,
+}
+
+impl UsageMeter {
+    pub fn new(plan: &RunPlan) -> Self {
+        Self {
+            scored_time: plan.scored_time.clone(),
+            block_bytes: plan.model.get_block_bytes(),
+            link_bytes_per_second: plan.hardware.scale_to(&plan.model).link_bytes_per_second,
+            prefill_worker_count: plan.fleet.prefill_workers.into(),
+            decode_capacity: super::ceiling::compute_decode_capacity(plan),
+            previous_samples: Vec::new(),
+            window_start: Duration::ZERO,
+            window: UsageWindow::default(),
+            ssd_read_bytes: 0,
+            usage: FleetUsage::default(),
+        }
+    }
+
+    /// Adds one worker's counters to the current round. Its first sample is the baseline.
+    pub fn add_sample(
+        &mut self,
+        now: Duration,
+        worker_index: usize,
+        name: &str,
+        role: Role,
+        counters: &WorkerCounters,
+    ) {
+        if self.previous_samples.len() <= worker_index {
+            self.previous_samples.resize(worker_index + 1, None);
+        }
+        let Some((since, previous)) = self.previous_samples[worker_index].replace((now, *counters))
+        else {
+            return;
+        };
+        // A restart resets the counters.
+        let get_increase = |get: fn(&WorkerCounters) -> u64| {
+            get(counters)
+                .checked_sub(get(&previous))
+                .unwrap_or(get(counters))
+        };
+        self.usage.prefill_tokens += get_increase(|counters| counters.prefill_tokens);
+        let seconds = now.saturating_sub(since).as_secs_f64();
+        if seconds == 0.0 {
+            return;
+        }
+        if role == Role::Prefill {
+            let busy_seconds =
+                get_increase(|counters| counters.busy_time.as_micros() as u64) as f64 / 1e6;
+            self.window.prefill_busy_share += busy_seconds / seconds / self.prefill_worker_count;
+        } else {
+            let token_steps = get_increase(|counters| counters.decode_context_token_steps);
+            self.window.decode_busy_share += token_steps as f64 / seconds / self.decode_capacity;
+        }
+        let link_bytes = get_increase(|counters| counters.sent_bytes)
+            .max(get_increase(|counters| counters.received_bytes));
+        let utilization = self
+            .link_bytes_per_second
+            .map(|rate| link_bytes as f64 / seconds / rate);
+        self.window.max_link_utilization = self
+            .window
+            .max_link_utilization
+            .max(utilization.unwrap_or(0.0));
+        if !self.scored_time.contains(&since) {
+            return;
+        }
+        self.usage.evicted_dram_blocks += get_increase(|counters| counters.evicted_dram_blocks);
+        self.usage.evicted_ssd_blocks += get_increase(|counters| counters.evicted_ssd_blocks);
+        self.ssd_read_bytes += get_increase(|counters| counters.ssd_read_bytes);
+        let busiest = self
+            .usage
+            .busiest_link
+            .as_ref()
+            .map(|link| link.utilization);
+        if let Some(utilization) = utilization.filter(|_| utilization > busiest) {
+            let (worker, at) = (name.to_owned(), since.as_secs_f64());
+            self.usage.busiest_link = Some(LinkUsage {
+                worker,
+                at,
+                utilization,
+            });
+        }
+    }
+
+    /// Ends the round of samples that was taken at `now`.
+    pub fn finish_round(&mut self, now: Duration) {
+        let window = std::mem::take(&mut self.window);
+        let start = std::mem::replace(&mut self.window_start, now);
+        if start < now && start < self.scored_time.end {
+            self.usage.windows.push(UsageWindow {
+                at: start.as_secs_f64(),
+                ..window
+            });
+        }
+    }
+
+    pub fn into_usage(self) -> FleetUsage {
+        FleetUsage {
+            ssd_read_blocks: self.ssd_read_bytes / self.block_bytes,
+            ..self.usage
+        }
+    }
+}

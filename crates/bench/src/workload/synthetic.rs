@@ -1,0 +1,317 @@
+//! The built-in workloads.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kvfleet_protocol::OutputLimits;
+use rand::distr::weighted::WeightedIndex;
+use rand::{Rng, SeedableRng};
+use rand_distr::{Exp1, StandardNormal, Zipf};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rustc_hash::FxHashSet;
+
+use super::options::SHORT_RUN_DIVISOR;
+use super::sessions::{Session, SessionPool};
+use super::{
+    Arrival, ContentKind, FleetSize, RequestClass, RunPlan, WorkloadName, WorkloadOptions,
+    create_segment,
+};
+use crate::{PromptContent, Segment};
+
+const FOLLOW_UP_SHARE: f64 = 0.7;
+const MEDIAN_THINK_SECONDS: f64 = 120.0;
+/// The median that makes the mean 60,000 tokens after clipping.
+const MEDIAN_DOCUMENT_TOKENS: f64 = 45_594.8;
+const DOCUMENT_SIGMA: f64 = 0.8;
+const QUESTION_TOKENS: u32 = 500;
+const HOT_SHARE: f64 = 0.25;
+const HOT_PREFIX_TOKENS: u32 = 80_000;
+/// The seeding request precedes the hot traffic by this much, so that it has finished prefill
+/// and its blocks are still in DRAM.
+const HOT_SEED_LEAD: Duration = Duration::from_secs(5);
+const LIBRARY_SHARE: f64 = 0.5;
+const LIBRARY_DOCUMENT_COUNT: f64 = 100_000.0;
+const LIBRARY_ZIPF_EXPONENT: f64 = 1.1;
+
+pub(super) fn get_rate_at_full_load(workload: WorkloadName, fleet: FleetSize) -> f64 {
+    let worker_rate = if workload == WorkloadName::DecodeBound {
+        2.5
+    } else {
+        7.5
+    };
+    worker_rate * f64::from(fleet.prefill_workers)
+}
+
+pub(super) fn get_hot_segment(seed: u64) -> Segment {
+    create_segment(seed, ContentKind::HotPrefix, 0, HOT_PREFIX_TOKENS)
+}
+
+fn create_arrival(
+    workload: WorkloadName,
+    at: Duration,
+    class: RequestClass,
+    tenant_index: u16,
+    prompt: PromptContent,
+    shared_tokens: u32,
+) -> Arrival {
+    let max_tokens = match workload {
+        WorkloadName::DecodeBound => 6144,
+        WorkloadName::TightDeadlines => 1000,
+        _ => 2048,
+    };
+    let limits = OutputLimits {
+        max_tokens,
+        min_tokens: 0,
+        ignore_eos: false,
+    };
+    let mut arrival = Arrival::new(at, class, tenant_index, prompt, limits, shared_tokens);
+    if workload == WorkloadName::TightDeadlines {
+        arrival.timeout = Duration::from_secs(30);
+    }
+    arrival
+}
+
+/// Returns the arrivals with set times, in order: the hot prefix's seeding request and the burst.
+/// They belong to the first tenant.
+pub(super) fn create_fixed_arrivals(options: &WorkloadOptions, plan: &RunPlan) -> Vec<Arrival> {
+    let seed = options.seed;
+    let document = create_segment(seed, ContentKind::BurstDocument, 0, options.burst_tokens);
+    let burst_at = options.burst_at.unwrap_or(plan.scored_time.start);
+    let burst = (0..options.burst).map(|number| {
+        let question = (options.burst > 1).then(|| {
+            create_segment(
+                seed,
+                ContentKind::BurstQuestion,
+                number.into(),
+                QUESTION_TOKENS,
+            )
+        });
+        let prompt = [document].into_iter().chain(question).collect();
+        let shared_tokens = if number == 0 { 0 } else { document.token_count };
+        create_arrival(
+            options.workload,
+            burst_at,
+            RequestClass::Burst,
+            0,
+            prompt,
+            shared_tokens,
+        )
+    });
+    let hot_seed = plan.hot_time.as_ref().map(|hot_time| {
+        let at = hot_time.start.saturating_sub(HOT_SEED_LEAD);
+        let prompt = [get_hot_segment(seed)].into_iter().collect();
+        let mut arrival = create_arrival(
+            options.workload,
+            at,
+            RequestClass::HotPrefixSeed,
+            0,
+            prompt,
+            0,
+        );
+        arrival.limits.max_tokens = 1;
+        arrival
+    });
+    let mut arrivals: Vec<Arrival> = burst.chain(hot_seed).collect();
+    arrivals.sort_by_key(|arrival| arrival.at);
+    arrivals
+}
+
+fn sample_document_tokens(random: &mut impl Rng) -> u32 {
+    let deviation: f64 = random.sample(StandardNormal);
+    (MEDIAN_DOCUMENT_TOKENS * (DOCUMENT_SIGMA * deviation).exp()).clamp(2000.0, 200_000.0) as u32
+}
+
+/// Poisson arrivals. Times are in seconds.
+pub(super) struct SyntheticTraffic {
+    workload: WorkloadName,
+    seed: u64,
+    random: Xoshiro256PlusPlus,
+    now: f64,
+    rate: f64,
+    /// The time and the new rate of each later step, the next one last.
+    rate_steps: Vec<(f64, f64)>,
+    hot_time: Range<Duration>,
+    tenant_distribution: WeightedIndex<f64>,
+    namespace_indices: Vec<u16>,
+    /// One for each tenant entry.
+    session_pools: Vec<SessionPool>,
+    session_count: u32,
+    library_distribution: Zipf<f64>,
+    /// The namespace index and content id of each shared segment that has been sent.
+    sent_segments: FxHashSet<(u16, u64)>,
+}
+
+impl SyntheticTraffic {
+    pub fn new(
+        options: &WorkloadOptions,
+        plan: &RunPlan,
+        namespace_indices: Vec<u16>,
+    ) -> anyhow::Result<Self> {
+        let rate_at_full_load = get_rate_at_full_load(options.workload, plan.fleet);
+        let mut rate_steps: Vec<(f64, f64)> = (options.load_steps.iter())
+            .map(|step| (step.at.as_secs_f64(), step.load * rate_at_full_load))
+            .collect();
+        rate_steps.sort_by(|first, second| second.0.total_cmp(&first.0));
+        let divisor = if options.short_run {
+            SHORT_RUN_DIVISOR
+        } else {
+            1
+        };
+        let median_think_time = MEDIAN_THINK_SECONDS / f64::from(divisor);
+        Ok(Self {
+            workload: options.workload,
+            seed: options.seed,
+            random: Xoshiro256PlusPlus::seed_from_u64(options.seed),
+            now: 0.0,
+            rate: plan.load.unwrap_or_default() * rate_at_full_load,
+            rate_steps,
+            hot_time: plan.hot_time.clone().unwrap_or_default(),
+            tenant_distribution: WeightedIndex::new(
+                plan.tenants.iter().map(|tenant| tenant.share),
+            )?,
+            session_pools: plan
+                .tenants
+                .iter()
+                .map(|_| SessionPool::new(median_think_time))
+                .collect(),
+            namespace_indices,
+            session_count: 0,
+            library_distribution: Zipf::new(LIBRARY_DOCUMENT_COUNT, LIBRARY_ZIPF_EXPONENT)?,
+            sent_segments: [(0, get_hot_segment(options.seed).content_id)]
+                .into_iter()
+                .collect(),
+        })
+    }
+
+    /// Returns the next arrival's time, or `None` if the rate stays 0.
+    fn advance_time(&mut self) -> Option<Duration> {
+        loop {
+            let next = self.now + self.random.sample::<f64, _>(Exp1) / self.rate;
+            // Gaps are memoryless, so a gap that crosses a step is drawn again from the step.
+            match self.rate_steps.pop_if(|&mut (at, _)| at <= next) {
+                Some(step) => (self.now, self.rate) = step,
+                None => {
+                    self.now = next;
+                    return Duration::try_from_secs_f64(next).ok();
+                }
+            }
+        }
+    }
+
+    fn start_session(&mut self, own_tokens: u32, library_rank: u32) -> Session {
+        self.session_count += 1;
+        Session {
+            number: self.session_count,
+            own_tokens,
+            library_rank,
+        }
+    }
+
+    fn get_library_segment(&self, rank: u32) -> Segment {
+        let segment = create_segment(self.seed, ContentKind::LibraryDocument, rank.into(), 0);
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(segment.content_id);
+        Segment {
+            token_count: sample_document_tokens(&mut random),
+            ..segment
+        }
+    }
+
+    fn get_own_segment(&self, session: Session) -> Segment {
+        create_segment(
+            self.seed,
+            ContentKind::Session,
+            session.number.into(),
+            session.own_tokens,
+        )
+    }
+
+    fn get_session_prompt(&self, session: Session) -> PromptContent {
+        let document =
+            (session.library_rank > 0).then(|| self.get_library_segment(session.library_rank));
+        document
+            .into_iter()
+            .chain([self.get_own_segment(session)])
+            .collect()
+    }
+
+    /// Marks `segment` as sent, and returns its length if the tenant had sent it before.
+    fn mark_sent(&mut self, tenant_index: usize, segment: Segment) -> u32 {
+        let key = (self.namespace_indices[tenant_index], segment.content_id);
+        if self.sent_segments.insert(key) {
+            0
+        } else {
+            segment.token_count
+        }
+    }
+
+    /// Returns a request's class, its prompt and the length of its previously sent prefix.
+    fn draw_request(
+        &mut self,
+        at: Duration,
+        tenant_index: usize,
+    ) -> (RequestClass, PromptContent, u32) {
+        if self.hot_time.contains(&at) && self.random.random_bool(HOT_SHARE) {
+            let prefix = get_hot_segment(self.seed);
+            let question = self.start_session(QUESTION_TOKENS, 0);
+            let prompt = [prefix, self.get_own_segment(question)]
+                .into_iter()
+                .collect();
+            return (
+                RequestClass::HotPrefix,
+                prompt,
+                self.mark_sent(tenant_index, prefix),
+            );
+        }
+        let parent = (self.random.random_bool(FOLLOW_UP_SHARE))
+            .then(|| self.session_pools[tenant_index].take_session(self.now, &mut self.random));
+        let (class, session) = if let Some(parent) = parent.flatten() {
+            let own_tokens = parent.own_tokens + QUESTION_TOKENS;
+            (
+                RequestClass::FollowUp,
+                Session {
+                    own_tokens,
+                    ..parent
+                },
+            )
+        } else if self.workload == WorkloadName::SharedDocuments
+            && self.random.random_bool(LIBRARY_SHARE)
+        {
+            // Without its own question, every reader of a document would get the same answer,
+            // and the most popular document's answer length would set the decode load.
+            let rank = self.random.sample(self.library_distribution) as u32;
+            (
+                RequestClass::SharedDocument,
+                self.start_session(QUESTION_TOKENS, rank),
+            )
+        } else {
+            let token_count = sample_document_tokens(&mut self.random);
+            (RequestClass::Upload, self.start_session(token_count, 0))
+        };
+        self.session_pools[tenant_index].insert_session(self.now, session);
+        let prompt = self.get_session_prompt(session);
+        let shared_tokens = match class {
+            RequestClass::FollowUp => prompt.get_token_count() - QUESTION_TOKENS,
+            RequestClass::SharedDocument => self.mark_sent(tenant_index, prompt.segments[0]),
+            _ => 0,
+        };
+        (class, prompt, shared_tokens)
+    }
+}
+
+impl Iterator for SyntheticTraffic {
+    type Item = Arrival;
+
+    fn next(&mut self) -> Option<Arrival> {
+        let at = self.advance_time()?;
+        let tenant_index = self.random.sample(&self.tenant_distribution);
+        let (class, prompt, shared_tokens) = self.draw_request(at, tenant_index);
+        Some(create_arrival(
+            self.workload,
+            at,
+            class,
+            tenant_index as u16,
+            prompt,
+            shared_tokens,
+        ))
+    }
+}

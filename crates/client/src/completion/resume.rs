@@ -1,0 +1,179 @@
+//! The decisions of one completion across gateways, free of I/O and clocks.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{OutputLimits, Timestamp};
+
+/// The client reports a timeout this long before the deadline, so that it arrives in time.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(20);
+/// Passes over the gateway list without a new token, after which a completion fails.
+const MAX_ROUNDS: usize = 4;
+const ROUND_DELAY: Duration = Duration::from_millis(250);
+
+/// Returns the gateway's timeout for a request that sets none.
+pub fn get_default_timeout(max_tokens: u32) -> Duration {
+    Duration::from_secs(10) + Duration::from_millis(50) * max_tokens
+}
+
+/// Why a completion has no complete answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CompletionError {
+    /// No work was done.
+    #[error("request refused: {message}")]
+    Refused {
+        message: String,
+        retry_after: Option<Duration>,
+    },
+    /// A gateway reported a failure, or refused to resume.
+    #[error("request failed: {message}")]
+    Failed { message: String },
+    #[error("no gateway is reachable: {message}")]
+    Unreachable { message: String },
+    #[error("the deadline passed without an outcome from a gateway")]
+    TimedOut,
+    #[error("invalid request: {message}")]
+    Invalid { message: String },
+}
+
+impl CompletionError {
+    pub fn is_retryable(&self) -> bool {
+        !matches!(self, Self::Invalid { .. })
+    }
+}
+
+/// What to send next: the prompt followed by [`CompletionState::get_tokens`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GatewayAttempt {
+    pub gateway_index: usize,
+    pub limits: OutputLimits,
+    pub timeout: Duration,
+}
+
+/// One completion. The caller runs one attempt at a time and drops an attempt's connection before
+/// it starts the next. The outcome is the first of: a finish reason, an error that a method
+/// returns, and [`CompletionError::TimedOut`] at [`Self::get_expiry`].
+#[derive(Clone, Debug)]
+pub struct CompletionState {
+    limits: OutputLimits,
+    timeout: Duration,
+    /// The last byte of the first attempt that was sent, or the creation until then.
+    arrived_at: Timestamp,
+    tokens: Vec<u32>,
+    gateway_count: usize,
+    next_gateway_index: usize,
+    is_attempt_sent: bool,
+    /// An earlier attempt was sent, so it may have been admitted.
+    is_resuming: bool,
+    interruptions_since_token: usize,
+}
+
+impl CompletionState {
+    pub fn new(
+        now: Timestamp,
+        limits: OutputLimits,
+        timeout: Duration,
+        first_gateway_index: usize,
+        gateway_count: usize,
+    ) -> Self {
+        Self {
+            limits,
+            timeout,
+            arrived_at: now,
+            tokens: Vec::new(),
+            gateway_count,
+            next_gateway_index: first_gateway_index,
+            is_attempt_sent: false,
+            is_resuming: false,
+            interruptions_since_token: 0,
+        }
+    }
+
+    /// Returns the answer so far.
+    pub fn get_tokens(&self) -> &[u32] {
+        &self.tokens
+    }
+
+    pub fn into_tokens(self) -> Vec<u32> {
+        self.tokens
+    }
+
+    /// Returns when the client stops waiting for a gateway's outcome.
+    pub fn get_expiry(&self) -> Timestamp {
+        self.arrived_at + (self.timeout - DEADLINE_MARGIN.min(self.timeout / 10))
+    }
+
+    /// Picks the next gateway in rotation that `is_healthy`, or the next one if none is.
+    pub fn start_attempt(
+        &mut self,
+        now: Timestamp,
+        is_healthy: impl Fn(usize) -> bool,
+    ) -> GatewayAttempt {
+        let get_index = |offset| (self.next_gateway_index + offset) % self.gateway_count;
+        let healthy_index = (0..self.gateway_count)
+            .map(get_index)
+            .find(|&index| is_healthy(index));
+        let gateway_index = healthy_index.unwrap_or(get_index(0));
+        self.next_gateway_index = gateway_index + 1;
+        self.is_attempt_sent = false;
+        GatewayAttempt {
+            gateway_index,
+            limits: self.limits.subtract_tokens(self.tokens.len() as u32),
+            timeout: if self.is_resuming {
+                self.get_expiry() - now
+            } else {
+                self.timeout
+            },
+        }
+    }
+
+    /// The attempt's last byte was sent. The deadline runs from the first such time.
+    pub fn handle_sent(&mut self, now: Timestamp) {
+        if !self.is_resuming && !self.is_attempt_sent {
+            self.arrived_at = now;
+        }
+        self.is_attempt_sent = true;
+    }
+
+    /// Appends one whole chunk. If the chunk has a finish reason, the completion ends with it:
+    /// a resume after the last token would generate past the end.
+    pub fn handle_tokens(&mut self, tokens: &[u32]) {
+        self.tokens.extend_from_slice(tokens);
+        if !tokens.is_empty() {
+            self.interruptions_since_token = 0;
+        }
+    }
+
+    /// Returns the outcome for a gateway's explicit `error`.
+    pub fn handle_error(&self, error: CompletionError) -> CompletionError {
+        match error {
+            CompletionError::Refused { message, .. } | CompletionError::Invalid { message }
+                if self.is_resuming =>
+            {
+                CompletionError::Failed {
+                    message: format!("cannot resume: {message}"),
+                }
+            }
+            error => error,
+        }
+    }
+
+    /// The attempt ended without an outcome: its connection failed or its gateway went silent.
+    /// Returns the delay before the next attempt.
+    pub fn handle_interruption(&mut self, cause: &str) -> Result<Duration, CompletionError> {
+        self.is_resuming |= self.is_attempt_sent;
+        self.interruptions_since_token += 1;
+        if self.interruptions_since_token >= MAX_ROUNDS * self.gateway_count {
+            return Err(CompletionError::Unreachable {
+                message: cause.to_owned(),
+            });
+        }
+        let is_round_complete = self
+            .interruptions_since_token
+            .is_multiple_of(self.gateway_count);
+        Ok(if is_round_complete {
+            ROUND_DELAY
+        } else {
+            Duration::ZERO
+        })
+    }
+}
