@@ -28,6 +28,8 @@ pub struct PlanRequest {
     pub is_resumed: bool,
     /// Workers that this attempt must not use, as participants or as sources.
     pub excluded_workers: Vec<NodeId>,
+    /// Workers that rejected or aborted an earlier attempt: sources, but not participants.
+    pub busy_workers: Vec<NodeId>,
 }
 
 /// Where the blocks of one range come from.
@@ -90,12 +92,14 @@ pub struct PlanReply {
 }
 
 /// A scheduler's heartbeat to a gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchedulerHeartbeat {
     /// It knows the workers' load and can decide.
     pub is_ready: bool,
     /// It has finished the first resync of its workers. Gateways prefer such a scheduler.
     pub is_index_complete: bool,
+    /// Workers that it can plan with now.
+    pub active_worker_count: u32,
 }
 
 /// Changes to the set of workers that a gateway keeps connections to. The first one on a

@@ -64,7 +64,8 @@ impl<C> RequestManager<C> {
             first_token_budget,
             deadline_after: request.get_failure_time() - now,
             is_resumed: request.is_admitted,
-            excluded_workers: [&self.excluded_workers[..], &request.busy_workers].concat(),
+            excluded_workers: self.excluded_workers.clone(),
+            busy_workers: request.busy_workers.to_vec(),
         };
         request.placement = Some(Box::new(Placement {
             prompt,

@@ -39,6 +39,7 @@ impl SchedulerSet {
             heartbeat: SchedulerHeartbeat {
                 is_ready: false,
                 is_index_complete: false,
+                active_worker_count: 0,
             },
             last_received_at: now,
             is_reply_overdue: false,

@@ -149,6 +149,7 @@ impl Harness {
         let heartbeat = SchedulerHeartbeat {
             is_ready: true,
             is_index_complete,
+            active_worker_count: 0,
         };
         self.receive(get_scheduler(rank), Message::SchedulerHeartbeat(heartbeat));
     }

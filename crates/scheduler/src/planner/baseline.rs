@@ -1,0 +1,260 @@
+//! The baseline policies: `mooncake`, `local-cache` and `least-loaded`.
+//!
+//! All three have FIFO queues, keep every copy under LRU in both tiers, hand the whole prompt from
+//! the prefill worker to the least loaded decode worker, and reserve nothing.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    Assignment, BlockRange, FetchStep, Plan, RefusalReason, Retention, Role, Tier,
+};
+use rand::Rng;
+use smallvec::{SmallVec, smallvec};
+
+use super::context::{MESSAGE_DELAY_SECONDS, PlanContext};
+use super::{Explanation, Policy, Random, convert_to_duration};
+use crate::WorkerIndex;
+
+/// The first entries of the ranking that are compared, because their speeds may differ.
+const LEAST_LOADED_CANDIDATES: usize = 4;
+
+/// Mooncake's Algorithm 1: the least predicted sum of queue, transfer and compute time, with
+/// prediction-based early rejection. An infinite threshold never fetches, which is `local-cache`.
+pub struct CacheAwarePolicy {
+    pub balancing_threshold: f64,
+}
+
+/// The shortest prefill queue, with no cache awareness and no admission control.
+pub struct LeastLoadedPolicy;
+
+#[derive(Clone, Copy)]
+struct Prefix {
+    worker: WorkerIndex,
+    block_count: u32,
+    ssd_block_count: u32,
+}
+
+struct PrefillChoice {
+    worker: WorkerIndex,
+    fetch: Option<(WorkerIndex, BlockRange)>,
+    cached_blocks: u32,
+    seconds: f64,
+}
+
+fn find_prefix(context: &PlanContext, worker: WorkerIndex) -> Prefix {
+    let local = context.get_local_blocks(worker);
+    let block_count = local.get_prefix_length();
+    let ssd_block_count = block_count - local.count_blocks(&(0..block_count), Some(Tier::Dram));
+    Prefix {
+        worker,
+        block_count,
+        ssd_block_count,
+    }
+}
+
+fn predict_ssd_seconds(context: &PlanContext, prefix: Prefix) -> f64 {
+    if prefix.ssd_block_count == 0 {
+        return 0.0;
+    }
+    let ssd = &context.fleet[prefix.worker].ssd;
+    ssd.get_free_time(context.now) - context.now
+        + f64::from(prefix.ssd_block_count) * ssd.seconds_per_block
+}
+
+/// Includes the backlog of the holder's link.
+fn predict_fetch_seconds(context: &PlanContext, holder: Prefix, block_count: u32) -> f64 {
+    let egress = &context.fleet[holder.worker].egress;
+    let link_seconds = egress.get_free_time(context.now) - context.now
+        + f64::from(block_count) * egress.seconds_per_block;
+    let ssd_block_count = holder.ssd_block_count.min(block_count);
+    link_seconds.max(predict_ssd_seconds(
+        context,
+        Prefix {
+            ssd_block_count,
+            ..holder
+        },
+    ))
+}
+
+impl CacheAwarePolicy {
+    fn evaluate_prefill(
+        &self,
+        context: &PlanContext,
+        local: Prefix,
+        best: Option<Prefix>,
+    ) -> PrefillChoice {
+        let holder = best.filter(|best| {
+            self.balancing_threshold.is_finite()
+                && f64::from(best.block_count)
+                    > f64::from(local.block_count) * self.balancing_threshold
+        });
+        let cached_blocks = holder.unwrap_or(local).block_count;
+        let fetch_seconds = holder.map_or(0.0, |holder| {
+            predict_fetch_seconds(context, holder, cached_blocks - local.block_count)
+        });
+        let queue = &context.fleet[local.worker].prefill;
+        PrefillChoice {
+            worker: local.worker,
+            fetch: holder.map(|holder| (holder.worker, local.block_count..cached_blocks)),
+            cached_blocks,
+            seconds: queue.get_free_time(context.now) - context.now
+                + fetch_seconds.max(predict_ssd_seconds(context, local))
+                + context.count_uncached_tokens(cached_blocks) * queue.get_seconds_per_token(),
+        }
+    }
+
+    /// Workers that hold nothing differ only in their queues, so the holders and the first
+    /// entries of the ranking contain the optimum of a full scan.
+    fn select_prefill(&self, context: &PlanContext, rng: &mut Random) -> Option<PrefillChoice> {
+        let mut holders = SmallVec::<[Prefix; 16]>::new();
+        for source in context
+            .sources
+            .sources
+            .iter()
+            .take_while(|source| source.blocks.start == 0)
+        {
+            if holders.iter().all(|holder| holder.worker != source.worker) {
+                holders.push(find_prefix(context, source.worker));
+            }
+        }
+        let rotation = rng.random_range(0..holders.len().max(1));
+        holders.rotate_left(rotation);
+        let best = holders.iter().copied().max_by(|first, second| {
+            let predict =
+                |holder: &Prefix| predict_fetch_seconds(context, *holder, holder.block_count);
+            first
+                .block_count
+                .cmp(&second.block_count)
+                .then_with(|| predict(second).total_cmp(&predict(first)))
+        });
+        let least_loaded = context
+            .iter_least_loaded(Role::Prefill)
+            .take(LEAST_LOADED_CANDIDATES);
+        holders
+            .iter()
+            .copied()
+            .filter(|holder| context.is_candidate(holder.worker, Role::Prefill))
+            .chain(least_loaded.map(|worker| find_prefix(context, worker)))
+            .map(|local| self.evaluate_prefill(context, local, best))
+            .min_by(|first, second| first.seconds.total_cmp(&second.seconds))
+    }
+}
+
+impl Policy for CacheAwarePolicy {
+    fn plan(
+        &mut self,
+        context: &PlanContext,
+        rng: &mut Random,
+        explanation: &mut Explanation,
+    ) -> Result<Plan, RefusalReason> {
+        let prefill = self
+            .select_prefill(context, rng)
+            .ok_or(RefusalReason::PrefillOverload)?;
+        let plan = build_plan(context, &prefill, explanation)?;
+        let request = context.request;
+        if request.is_resumed {
+            return Ok(plan);
+        }
+
+        let view = &context.fleet[prefill.worker];
+        let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
+        let compute_seconds = context.count_uncached_tokens(prefill.cached_blocks)
+            * view.prefill.get_seconds_per_token();
+        let budget = context.get_first_token_budget(compute_seconds);
+        explanation.first_token_budget_seconds = budget as f32;
+        if predicted_seconds > budget {
+            return Err(RefusalReason::PrefillOverload);
+        }
+
+        // Early rejection assumes one duration for all sequences, and predicts the load of the
+        // pool for the time when this prefill ends.
+        let totals = &context.fleet.totals;
+        let decode = &context.fleet[select_decode(context)?].decode;
+        let mean_tokens = context
+            .fleet
+            .output_lengths
+            .predict_mean_tokens(request.limits);
+        let ended_share = (decode.predict_step_count(context.now) / mean_tokens).min(0.1);
+        let prompt_tokens = f64::from(request.prompt_tokens);
+        let load = (totals.decode_committed_tokens * (1.0 - ended_share) + prompt_tokens)
+            / totals.decode_capacity_tokens;
+        explanation.decode_pressure = load as f32;
+        let has_room =
+            decode.get_free_tokens() + decode.get_committed_tokens() * ended_share >= prompt_tokens;
+        if decode.get_sequence_count() > 0 && (load > 1.0 || !has_room) {
+            return Err(RefusalReason::DecodeOverload);
+        }
+        Ok(plan)
+    }
+}
+
+impl Policy for LeastLoadedPolicy {
+    fn plan(
+        &mut self,
+        context: &PlanContext,
+        _: &mut Random,
+        explanation: &mut Explanation,
+    ) -> Result<Plan, RefusalReason> {
+        let worker = context
+            .iter_least_loaded(Role::Prefill)
+            .next()
+            .ok_or(RefusalReason::PrefillOverload)?;
+        let queue = &context.fleet[worker].prefill;
+        let seconds = queue.get_free_time(context.now) - context.now
+            + context.count_uncached_tokens(0) * queue.get_seconds_per_token();
+        build_plan(
+            context,
+            &PrefillChoice {
+                worker,
+                fetch: None,
+                cached_blocks: 0,
+                seconds,
+            },
+            explanation,
+        )
+    }
+}
+
+fn select_decode(context: &PlanContext) -> Result<WorkerIndex, RefusalReason> {
+    context
+        .iter_least_loaded(Role::Decode)
+        .next()
+        .ok_or(RefusalReason::DecodeOverload)
+}
+
+fn build_plan(
+    context: &PlanContext,
+    prefill: &PrefillChoice,
+    explanation: &mut Explanation,
+) -> Result<Plan, RefusalReason> {
+    let fleet = context.fleet;
+    let block_count = context.get_block_count();
+    let create_assignment =
+        |worker: WorkerIndex, fetch: Option<(WorkerIndex, BlockRange)>| Assignment {
+            worker: fleet[worker].id,
+            block_count,
+            fetches: Vec::from_iter(fetch.map(|(source, blocks)| FetchStep {
+                blocks,
+                sources: smallvec![fleet[source].id],
+            })),
+            retention: Retention::Home,
+            home_ranges: Vec::new(),
+            due_after: Duration::ZERO,
+        };
+    let decode_worker = select_decode(context)?;
+    let decode = &fleet[decode_worker].decode;
+    let step_seconds = decode.predict_step_seconds(decode.get_committed_tokens());
+    let predicted_seconds = prefill.seconds + 2.0 * step_seconds + MESSAGE_DELAY_SECONDS;
+    explanation.cached_blocks = prefill.cached_blocks;
+    explanation.predicted_first_token_seconds = predicted_seconds as f32;
+    Ok(Plan {
+        prefill: vec![create_assignment(prefill.worker, prefill.fetch.clone())],
+        decode: create_assignment(
+            decode_worker,
+            (block_count > 0).then_some((prefill.worker, 0..block_count)),
+        ),
+        is_admission_checked: false,
+        predicted_first_token_after: convert_to_duration(predicted_seconds),
+        first_token_limit: context.request.deadline_after,
+    })
+}

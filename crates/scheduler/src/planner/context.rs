@@ -1,0 +1,214 @@
+//! What a policy sees of one request.
+
+use kvfleet_protocol::{AttemptId, BlockRange, PlanRequest, Role, Tier};
+use smallvec::SmallVec;
+
+use super::bookings::Bookings;
+use super::load::{Fleet, get_certain_tokens};
+use crate::WorkerIndex;
+use crate::index::{BlockIndex, ChainLookup};
+
+/// Covers the messages between gateway and workers, and the wait for a prefill chunk to end.
+pub const MESSAGE_DELAY_SECONDS: f64 = 0.01;
+/// A request whose unavoidable time exceeds this share of the target gets that time added.
+const UNAVOIDABLE_TARGET_SHARE: f64 = 0.85;
+
+/// A worker that holds blocks of the chain, or is booked to.
+#[derive(Clone, Debug)]
+pub struct Source {
+    pub worker: WorkerIndex,
+    pub blocks: BlockRange,
+    pub tier: Tier,
+    pub in_flight: Option<InFlight>,
+}
+
+/// How blocks that a worker does not hold yet will arrive there.
+#[derive(Clone, Copy, Debug)]
+pub struct InFlight {
+    pub attempt: AttemptId,
+    pub ready_time: f64,
+    pub reader_count: u32,
+}
+
+/// The holdings of one worker.
+#[derive(Clone, Debug, Default)]
+pub struct LocalBlocks {
+    /// Sorted by their first block.
+    ranges: SmallVec<[(BlockRange, Tier); 4]>,
+}
+
+impl LocalBlocks {
+    /// Counts the held blocks of `blocks`, in `tier` or with `None` in any tier.
+    pub fn count_blocks(&self, blocks: &BlockRange, tier: Option<Tier>) -> u32 {
+        let (mut position, mut count) = (blocks.start, 0);
+        for (range, range_tier) in &self.ranges {
+            let end = range.end.min(blocks.end);
+            if tier.is_none_or(|tier| tier == *range_tier) && end > position {
+                count += end.saturating_sub(range.start.max(position));
+                position = end;
+            }
+        }
+        count
+    }
+
+    /// Returns the number of blocks that are held from block 0 without a hole.
+    pub fn get_prefix_length(&self) -> u32 {
+        let extend = |end: u32, (range, _): &(BlockRange, Tier)| {
+            if range.start <= end {
+                end.max(range.end)
+            } else {
+                end
+            }
+        };
+        self.ranges.iter().fold(0, extend)
+    }
+}
+
+/// Where the blocks of one chain are. Reusing one avoids allocation.
+#[derive(Debug, Default)]
+pub struct ChainSources {
+    pub lookup: ChainLookup,
+    /// The usable holdings, then the blocks in flight.
+    pub sources: Vec<Source>,
+    first_in_flight: usize,
+}
+
+impl ChainSources {
+    /// With `bookings`, blocks in flight count as sources.
+    pub fn find_sources(
+        &mut self,
+        request: &PlanRequest,
+        fleet: &Fleet,
+        index: &BlockIndex,
+        bookings: Option<&Bookings>,
+        seed: u64,
+    ) {
+        let get_usable = |worker| {
+            let view = fleet.get_worker(worker)?;
+            (view.is_reachable() && !request.excluded_workers.contains(&view.id)).then_some(view)
+        };
+        index.find_holdings(&request.chain, seed, &mut self.lookup);
+        self.sources.clear();
+        let holdings = self.lookup.get_holdings().iter();
+        self.sources.extend(
+            holdings
+                .filter(|holding| get_usable(holding.worker).is_some())
+                .map(|holding| Source {
+                    worker: holding.worker,
+                    blocks: holding.blocks.clone(),
+                    tier: holding.tier,
+                    in_flight: None,
+                }),
+        );
+        self.first_in_flight = self.sources.len();
+        let Some(bookings) = bookings else {
+            return;
+        };
+        bookings.visit_overlapping(&request.chain, |attempt, booking, common_blocks| {
+            // An earlier attempt of this request is being released.
+            if attempt.request == request.attempt.request {
+                return;
+            }
+            // The last segment and the decode worker get the whole chain.
+            for participant in booking.participants.iter().rev().take(2) {
+                if get_usable(participant.worker)
+                    .is_some_and(|view| view.generation == participant.generation)
+                {
+                    self.sources.push(Source {
+                        worker: participant.worker,
+                        blocks: 0..common_blocks.min(participant.block_count),
+                        tier: Tier::Dram,
+                        in_flight: Some(InFlight {
+                            attempt,
+                            ready_time: participant.ready_time,
+                            reader_count: participant.reader_count,
+                        }),
+                    });
+                }
+            }
+        });
+    }
+
+    pub fn get_in_flight_sources(&self) -> &[Source] {
+        &self.sources[self.first_in_flight..]
+    }
+
+    /// Returns what `worker` holds or is booked to hold.
+    pub fn get_local_blocks(&self, index: &BlockIndex, worker: WorkerIndex) -> LocalBlocks {
+        let in_flight = self
+            .get_in_flight_sources()
+            .iter()
+            .filter(|source| source.worker == worker);
+        let mut ranges: SmallVec<_> = in_flight
+            .map(|source| (source.blocks.clone(), Tier::Dram))
+            .collect();
+        index.visit_worker_holdings(&self.lookup, worker, |holding| {
+            ranges.push((holding.blocks, holding.tier))
+        });
+        LocalBlocks { ranges }
+    }
+}
+
+pub struct PlanContext<'a> {
+    pub now: f64,
+    pub request: &'a PlanRequest,
+    pub block_tokens: u32,
+    pub first_token_target: f64,
+    pub fleet: &'a Fleet,
+    pub index: &'a BlockIndex,
+    pub sources: &'a ChainSources,
+}
+
+impl PlanContext<'_> {
+    pub fn get_block_count(&self) -> u32 {
+        self.request.chain.len() as u32
+    }
+
+    /// Returns the tokens to compute if `cached_blocks` blocks need not be.
+    pub fn count_uncached_tokens(&self, cached_blocks: u32) -> f64 {
+        let cached_tokens = f64::from(cached_blocks) * f64::from(self.block_tokens);
+        (f64::from(self.request.prompt_tokens) - cached_tokens).max(1.0)
+    }
+
+    pub fn get_local_blocks(&self, worker: WorkerIndex) -> LocalBlocks {
+        self.sources.get_local_blocks(self.index, worker)
+    }
+
+    /// Returns whether `worker` may take part in this attempt in `role`.
+    pub fn is_candidate(&self, worker: WorkerIndex, role: Role) -> bool {
+        let view = &self.fleet[worker];
+        view.role == role
+            && view.is_available()
+            && !self.request.excluded_workers.contains(&view.id)
+            && !self.request.busy_workers.contains(&view.id)
+    }
+
+    /// Returns the candidates of `role`, the least loaded first.
+    pub fn iter_least_loaded(&self, role: Role) -> impl Iterator<Item = WorkerIndex> {
+        let ranking = if role == Role::Prefill {
+            &self.fleet.prefill_ranking
+        } else {
+            &self.fleet.decode_ranking
+        };
+        ranking
+            .iter()
+            .filter(move |&worker| self.is_candidate(worker, role))
+    }
+
+    /// Returns the time allowed until the first token, given what an idle fleet would need.
+    pub fn get_first_token_budget(&self, unavoidable_seconds: f64) -> f64 {
+        let is_extended = unavoidable_seconds > self.first_token_target * UNAVOIDABLE_TARGET_SHARE;
+        self.request.first_token_budget.as_secs_f64()
+            + if is_extended {
+                unavoidable_seconds
+            } else {
+                0.0
+            }
+    }
+
+    /// Returns the latest first token after which the shortest allowed answer meets the deadline.
+    pub fn get_first_token_limit(&self, step_seconds: f64) -> f64 {
+        let further_tokens = get_certain_tokens(self.request.limits).saturating_sub(1);
+        self.request.deadline_after.as_secs_f64() - f64::from(further_tokens) * step_seconds
+    }
+}

@@ -1,0 +1,278 @@
+//! The load view: what every worker is doing now, as far as old reports and bookings tell.
+//!
+//! Times are seconds on the scheduler's clock.
+
+mod channel;
+mod decode;
+mod output_lengths;
+mod prefill;
+mod ranking;
+mod speed;
+
+use std::ops::Index;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::{NodeId, Role, WorkerCounters, WorkerProfile, WorkerReport};
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rustc_hash::FxHashMap;
+
+pub use channel::Channel;
+pub use decode::{DecodeLoad, predict_final_tokens};
+pub use output_lengths::{OutputLengths, get_certain_tokens};
+pub use prefill::{PrefillJob, PrefillQueue};
+use ranking::Ranking;
+
+use crate::WorkerIndex;
+
+/// A booking ends if a report written this long after it does not list its attempt.
+const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
+/// The rates assumed for workers without rate limiters, in bytes per second.
+const UNLIMITED_LINK_RATE: f64 = 50e9;
+const UNLIMITED_SSD_RATE: f64 = 7e9;
+/// The resolution of the rankings. Workers that are closer than this are in random order.
+const PREFILL_KEY_SECONDS: f64 = 0.004;
+const DECODE_KEY_TOKENS: f64 = 1024.0;
+
+/// Sums over the available workers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FleetTotals {
+    pub prefill_tokens_per_second: f64,
+    pub decode_capacity_tokens: f64,
+    pub decode_committed_tokens: f64,
+    /// Context tokens times steps per second, with every worker full.
+    pub decode_token_steps_per_second: f64,
+}
+
+impl FleetTotals {
+    fn add_scaled(&mut self, other: &Self, factor: f64) {
+        self.prefill_tokens_per_second += factor * other.prefill_tokens_per_second;
+        self.decode_capacity_tokens += factor * other.decode_capacity_tokens;
+        self.decode_committed_tokens += factor * other.decode_committed_tokens;
+        self.decode_token_steps_per_second += factor * other.decode_token_steps_per_second;
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct WorkerView {
+    pub id: NodeId,
+    pub role: Role,
+    /// Distinguishes the workers and report streams that have had one index.
+    pub generation: u64,
+    is_suspended: bool,
+    is_draining: bool,
+    counters: Option<WorkerCounters>,
+    /// This worker's part of the fleet's totals.
+    totals: FleetTotals,
+    pub prefill: PrefillQueue,
+    pub decode: DecodeLoad,
+    pub egress: Channel,
+    pub ingress: Channel,
+    pub ssd: Channel,
+}
+
+impl WorkerView {
+    /// Returns whether the worker can serve fetches.
+    pub fn is_reachable(&self) -> bool {
+        !self.is_suspended
+    }
+
+    /// Returns whether the worker can take new attempts.
+    pub fn is_available(&self) -> bool {
+        !self.is_suspended && !self.is_draining
+    }
+}
+
+pub struct Fleet {
+    block_bytes: u64,
+    token_interval_target: f64,
+    workers: Vec<Option<WorkerView>>,
+    indices: FxHashMap<NodeId, WorkerIndex>,
+    next_generation: u64,
+    rng: Xoshiro256PlusPlus,
+    /// Available prefill workers, the earliest free first.
+    pub prefill_ranking: Ranking,
+    /// Available decode workers, the one with the most free memory first.
+    pub decode_ranking: Ranking,
+    pub totals: FleetTotals,
+    pub output_lengths: OutputLengths,
+}
+
+impl Index<WorkerIndex> for Fleet {
+    type Output = WorkerView;
+
+    fn index(&self, worker: WorkerIndex) -> &WorkerView {
+        self.get_worker(worker)
+            .expect("candidates and sources are known workers")
+    }
+}
+
+impl Fleet {
+    pub fn new(config: &Config, seed: u64) -> Self {
+        Self {
+            block_bytes: config.model.get_block_bytes(),
+            token_interval_target: config.requests.token_interval_target.as_secs_f64(),
+            workers: Vec::new(),
+            indices: FxHashMap::default(),
+            next_generation: 0,
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            prefill_ranking: Ranking::default(),
+            decode_ranking: Ranking::default(),
+            totals: FleetTotals::default(),
+            output_lengths: OutputLengths::default(),
+        }
+    }
+
+    pub fn get_worker(&self, worker: WorkerIndex) -> Option<&WorkerView> {
+        self.workers.get(worker as usize)?.as_ref()
+    }
+
+    /// For changes to the channels, which do not affect the rankings.
+    pub fn get_worker_mut(&mut self, worker: WorkerIndex) -> Option<&mut WorkerView> {
+        self.workers.get_mut(worker as usize)?.as_mut()
+    }
+
+    pub fn find_worker(&self, id: NodeId) -> Option<WorkerIndex> {
+        self.indices.get(&id).copied()
+    }
+
+    /// Returns the decode workers with at least `tokens` free, the fullest first.
+    pub fn iter_decode_fits(&self, tokens: f64) -> impl Iterator<Item = WorkerIndex> {
+        self.decode_ranking
+            .iter_down_from(convert_to_decode_key(tokens) - 1)
+    }
+
+    pub fn add_worker(
+        &mut self,
+        now: f64,
+        worker: WorkerIndex,
+        id: NodeId,
+        role: Role,
+        profile: &WorkerProfile,
+    ) {
+        self.remove_worker(worker);
+        if self.workers.len() <= worker as usize {
+            self.workers.resize(worker as usize + 1, None);
+        }
+        let link = Channel::new(
+            profile.link_bytes_per_second.unwrap_or(UNLIMITED_LINK_RATE),
+            self.block_bytes,
+        );
+        let ssd_rate = profile
+            .ssd_read_bytes_per_second
+            .unwrap_or(UNLIMITED_SSD_RATE);
+        self.next_generation += 1;
+        self.indices.insert(id, worker);
+        self.workers[worker as usize] = Some(WorkerView {
+            id,
+            role,
+            generation: self.next_generation,
+            is_suspended: false,
+            is_draining: false,
+            counters: None,
+            totals: FleetTotals::default(),
+            prefill: PrefillQueue::new(profile.prefill_tokens_per_second),
+            decode: DecodeLoad::new(profile, self.token_interval_target),
+            egress: link.clone(),
+            ingress: link,
+            ssd: Channel::new(ssd_rate, self.block_bytes),
+        });
+        self.update_worker(now, worker, |_, _| {});
+    }
+
+    pub fn remove_worker(&mut self, worker: WorkerIndex) {
+        self.set_suspended(0.0, worker, true);
+        if let Some(view) = self.workers.get_mut(worker as usize).and_then(Option::take)
+            && self.find_worker(view.id) == Some(worker)
+        {
+            self.indices.remove(&view.id);
+        }
+    }
+
+    pub fn set_suspended(&mut self, now: f64, worker: WorkerIndex, is_suspended: bool) {
+        self.update_worker(now, worker, |view, _| view.is_suspended = is_suspended);
+    }
+
+    pub fn reconcile_report(
+        &mut self,
+        now: f64,
+        worker: WorkerIndex,
+        report_time: f64,
+        report: &WorkerReport,
+    ) {
+        self.update_worker(now, worker, |view, lengths| {
+            let (load, counters) = (&report.load, &report.counters);
+            // The first report's totals measure the speed since the worker started.
+            let previous = view.counters.replace(*counters).unwrap_or_default();
+            let busy_seconds = counters
+                .busy_time
+                .saturating_sub(previous.busy_time)
+                .as_secs_f64();
+            view.is_draining = load.is_draining;
+            view.egress
+                .reconcile_backlog(report_time, load.egress_backlog_bytes);
+            view.ssd
+                .reconcile_backlog(report_time, load.ssd_read_backlog_bytes);
+            if view.role == Role::Prefill {
+                let tokens = counters
+                    .prefill_charged_tokens
+                    .saturating_sub(previous.prefill_charged_tokens);
+                view.prefill.record_work(busy_seconds, tokens);
+                view.prefill.reconcile_report(report_time, report);
+            } else {
+                view.decode.record_work(
+                    busy_seconds,
+                    counters.decode_steps.saturating_sub(previous.decode_steps),
+                    counters
+                        .decode_context_token_steps
+                        .saturating_sub(previous.decode_context_token_steps),
+                );
+                view.decode.reconcile_report(report_time, report, lengths);
+            }
+        });
+    }
+
+    /// Applies `change` to a known worker, then updates the rankings and the totals.
+    pub fn update_worker(
+        &mut self,
+        now: f64,
+        worker: WorkerIndex,
+        change: impl FnOnce(&mut WorkerView, &mut OutputLengths),
+    ) {
+        let Some(Some(view)) = self.workers.get_mut(worker as usize) else {
+            return;
+        };
+        change(view, &mut self.output_lengths);
+        self.totals.add_scaled(&view.totals, -1.0);
+        view.totals = FleetTotals::default();
+        if !view.is_available() {
+            self.prefill_ranking.remove_worker(worker);
+            self.decode_ranking.remove_worker(worker);
+        } else if view.role == Role::Prefill {
+            view.totals.prefill_tokens_per_second = 1.0 / view.prefill.get_seconds_per_token();
+            let key = convert_to_prefill_key(view.prefill.get_free_time(now));
+            let old_key = self.prefill_ranking.get_key(worker);
+            // A worker that stays idle keeps its position, so the longest idle is first.
+            if old_key.is_none_or(|old_key| old_key.max(key) > convert_to_prefill_key(now)) {
+                self.prefill_ranking.set_key(worker, key, &mut self.rng);
+            }
+        } else {
+            let capacity_tokens = view.decode.get_capacity_tokens();
+            view.totals.decode_capacity_tokens = capacity_tokens;
+            view.totals.decode_committed_tokens = view.decode.get_committed_tokens();
+            view.totals.decode_token_steps_per_second =
+                capacity_tokens / view.decode.predict_step_seconds(capacity_tokens);
+            let key = convert_to_decode_key(capacity_tokens - view.totals.decode_committed_tokens);
+            self.decode_ranking.set_key(worker, key, &mut self.rng);
+        }
+        self.totals.add_scaled(&view.totals, 1.0);
+    }
+}
+
+fn convert_to_prefill_key(free_time: f64) -> i64 {
+    (free_time * (1.0 / PREFILL_KEY_SECONDS)) as i64
+}
+
+fn convert_to_decode_key(free_tokens: f64) -> i64 {
+    (-free_tokens * (1.0 / DECODE_KEY_TOKENS)) as i64
+}

@@ -1,0 +1,274 @@
+//! Placement and admission: turns a request into a plan or a refusal.
+//!
+//! The [`Planner`] keeps the load view and the bookings, which all policies share. A policy only
+//! reads them, and compares short lists of candidates.
+
+mod baseline;
+mod book;
+mod bookings;
+mod context;
+mod load;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_config::{Config, PolicyName};
+use kvfleet_protocol::{
+    AttemptId, AttemptUpdate, NodeId, Plan, PlanRequest, PoolOrder, RefusalReason, Role, Timestamp,
+    WorkerProfile, WorkerReport,
+};
+use rand::{Rng, SeedableRng};
+use serde::Serialize;
+
+use crate::WorkerIndex;
+use crate::index::BlockIndex;
+use baseline::{CacheAwarePolicy, LeastLoadedPolicy};
+use bookings::Bookings;
+use context::{ChainSources, PlanContext};
+use load::Fleet;
+
+type Random = rand_xoshiro::Xoshiro256PlusPlus;
+
+/// Expired bookings are collected in batches, at most this much later than they expire.
+const EXPIRY_BATCH_SECONDS: f64 = 0.02;
+
+trait Policy: Send {
+    fn plan(
+        &mut self,
+        context: &PlanContext,
+        rng: &mut Random,
+        explanation: &mut Explanation,
+    ) -> Result<Plan, RefusalReason>;
+}
+
+/// The figures behind one decision. Those that the policy did not compute are zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Explanation {
+    /// Blocks that the plan does not compute.
+    pub cached_blocks: u32,
+    /// Of `cached_blocks`, those that are read from an SSD.
+    pub ssd_blocks: u32,
+    /// Of `cached_blocks`, those that another request is still computing or fetching.
+    pub in_flight_blocks: u32,
+    pub predicted_first_token_seconds: f32,
+    pub first_token_budget_seconds: f32,
+    /// The backlog of each pool: shedding starts above 0 and refuses everything at 1.
+    pub prefill_pressure: f32,
+    pub decode_pressure: f32,
+    /// The demand that outranks this request, as a share of the capacity of the shedding pool.
+    pub demand_rank: f32,
+    /// The highest `demand_rank` that is admitted.
+    pub admitted_rank: f32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Decision {
+    pub result: Result<Arc<Plan>, RefusalReason>,
+    pub explanation: Explanation,
+}
+
+/// One worker's load as the planner sees it, bookings included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct WorkerSummary {
+    /// The learned speed, relative to the worker's profile.
+    pub relative_speed: f64,
+    pub prefill_backlog_seconds: f64,
+    /// The committed share of the decode memory.
+    pub decode_memory_share: f64,
+    /// The booked share of about one second around now.
+    pub egress_load: f64,
+    pub ingress_load: f64,
+    pub ssd_read_load: f64,
+}
+
+pub struct Planner {
+    policy: Box<dyn Policy>,
+    block_tokens: u32,
+    first_token_target: f64,
+    fleet: Fleet,
+    bookings: Bookings,
+    sources: ChainSources,
+    rng: Random,
+}
+
+fn convert_to_duration(seconds: f64) -> Duration {
+    Duration::from_nanos((seconds * 1e9) as u64)
+}
+
+impl Planner {
+    pub fn new(config: &Config, seed: u64) -> Self {
+        let mut rng = Random::seed_from_u64(seed);
+        let policy: Box<dyn Policy> = match config.policy.name {
+            PolicyName::Kvfleet | PolicyName::Mooncake => Box::new(CacheAwarePolicy {
+                balancing_threshold: config.policy.balancing_threshold,
+            }),
+            PolicyName::LocalCache => Box::new(CacheAwarePolicy {
+                balancing_threshold: f64::INFINITY,
+            }),
+            PolicyName::LeastLoaded => Box::new(LeastLoadedPolicy),
+        };
+        Self {
+            policy,
+            block_tokens: config.model.block_tokens,
+            first_token_target: config.requests.first_token_target.as_secs_f64(),
+            fleet: Fleet::new(config, rng.random()),
+            bookings: Bookings::default(),
+            sources: ChainSources::default(),
+            rng,
+        }
+    }
+
+    /// Starts a worker's report stream, and replaces all that was known under its index.
+    pub fn add_worker(
+        &mut self,
+        now: Timestamp,
+        worker: WorkerIndex,
+        id: NodeId,
+        role: Role,
+        profile: &WorkerProfile,
+    ) {
+        self.fleet
+            .add_worker(now.as_secs_f64(), worker, id, role, profile);
+    }
+
+    pub fn remove_worker(&mut self, worker: WorkerIndex) {
+        self.fleet.remove_worker(worker);
+    }
+
+    /// A suspended worker is neither a participant nor a source.
+    pub fn set_suspended(&mut self, now: Timestamp, worker: WorkerIndex, is_suspended: bool) {
+        self.fleet
+            .set_suspended(now.as_secs_f64(), worker, is_suspended);
+    }
+
+    /// Applies the load, counters and updates of a report that was written `age` ago.
+    pub fn handle_report(
+        &mut self,
+        now: Timestamp,
+        worker: WorkerIndex,
+        age: Duration,
+        report: &WorkerReport,
+    ) {
+        self.fleet
+            .reconcile_report(now.as_secs_f64(), worker, (now - age).as_secs_f64(), report);
+        for update in &report.updates {
+            if let AttemptUpdate::PrefillFinished { attempt }
+            | AttemptUpdate::DecodeStarted { attempt, .. }
+            | AttemptUpdate::Ended { attempt, .. } = *update
+            {
+                self.bookings.finish_participant(attempt, worker);
+            }
+        }
+    }
+
+    /// Decides on `request` and books the plan, in place of any earlier one for its attempt.
+    pub fn plan(&mut self, now: Timestamp, request: &PlanRequest, index: &BlockIndex) -> Decision {
+        let mut explanation = Explanation::default();
+        if self.fleet.prefill_ranking.get_worker_count() == 0
+            || self.fleet.decode_ranking.get_worker_count() == 0
+        {
+            return Decision {
+                result: Err(RefusalReason::Unavailable),
+                explanation,
+            };
+        }
+        self.prepare_attempt(now, request, index);
+        let context = PlanContext {
+            now: now.as_secs_f64(),
+            request,
+            block_tokens: self.block_tokens,
+            first_token_target: self.first_token_target,
+            fleet: &self.fleet,
+            index,
+            sources: &self.sources,
+        };
+        let result = self
+            .policy
+            .plan(&context, &mut self.rng, &mut explanation)
+            .map(|plan| {
+                self.book_plan(now.as_secs_f64(), request, &plan, index, false);
+                Arc::new(plan)
+            });
+        Decision {
+            result,
+            explanation,
+        }
+    }
+
+    pub fn handle_admitted(&mut self, _now: Timestamp, attempt: AttemptId) {
+        if let Some(booking) = self.bookings.get_mut(attempt) {
+            booking.is_admitted = true;
+        }
+    }
+
+    /// Books an admitted plan of another scheduler, in place of any own one for its attempt.
+    pub fn handle_shared(
+        &mut self,
+        now: Timestamp,
+        request: &PlanRequest,
+        plan: &Plan,
+        index: &BlockIndex,
+    ) {
+        self.prepare_attempt(now, request, index);
+        self.book_plan(now.as_secs_f64(), request, plan, index, true);
+    }
+
+    pub fn handle_cancelled(&mut self, now: Timestamp, attempt: AttemptId) {
+        let now = now.as_secs_f64();
+        for participant in self
+            .bookings
+            .remove(attempt)
+            .into_iter()
+            .flat_map(|booking| booking.participants)
+        {
+            self.fleet
+                .update_worker(now, participant.worker, |view, _| {
+                    view.prefill.cancel_job(now, attempt);
+                    view.decode.cancel_sequence(attempt);
+                });
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, _index: &BlockIndex) {
+        // Reports end the workers' side of an expired booking.
+        while let Some(attempt) = self.bookings.poll_expired(now.as_secs_f64()) {
+            self.bookings.remove(attempt);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        let check_time = self.bookings.get_next_check_time()?;
+        Some(Timestamp::ZERO + convert_to_duration(check_time + EXPIRY_BATCH_SECONDS))
+    }
+
+    pub fn poll_order(&mut self) -> Option<(WorkerIndex, PoolOrder)> {
+        None
+    }
+
+    pub fn get_booking_count(&self) -> u64 {
+        self.bookings.get_count() as u64
+    }
+
+    pub fn get_worker_summary(&self, now: Timestamp, worker: WorkerIndex) -> Option<WorkerSummary> {
+        let (now, view) = (now.as_secs_f64(), self.fleet.get_worker(worker)?);
+        let slowdown = if view.role == Role::Prefill {
+            view.prefill.get_slowdown()
+        } else {
+            view.decode.get_slowdown()
+        };
+        Some(WorkerSummary {
+            relative_speed: 1.0 / slowdown,
+            prefill_backlog_seconds: view.prefill.get_free_time(now) - now,
+            decode_memory_share: view.decode.get_committed_tokens() / view.decode.memory_tokens,
+            egress_load: view.egress.get_load(now),
+            ingress_load: view.ingress.get_load(now),
+            ssd_read_load: view.ssd.get_load(now),
+        })
+    }
+
+    fn prepare_attempt(&mut self, now: Timestamp, request: &PlanRequest, index: &BlockIndex) {
+        self.handle_cancelled(now, request.attempt);
+        self.sources
+            .find_sources(request, &self.fleet, index, None, self.rng.random());
+    }
+}
