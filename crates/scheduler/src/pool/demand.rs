@@ -1,0 +1,107 @@
+//! Request rates of cached prefixes.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{BlockKey, Timestamp};
+
+use super::expiring_map::ExpiringMap;
+use crate::index::ChainLookup;
+
+/// Time constants of the two averages, in seconds. Their difference is the trend.
+const FAST_TIME_CONSTANT: f64 = 0.25;
+const SLOW_TIME_CONSTANT: f64 = 2.0;
+const ENTRY_LIFETIME: Duration = Duration::from_secs(4);
+/// Far below any retention time.
+const HOME_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Request counts that decay exponentially.
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    fast: f64,
+    slow: f64,
+    updated_at: Timestamp,
+    refresh_due_at: Timestamp,
+}
+
+/// The demand for the longest cached prefix of one request, that request included.
+#[derive(Default)]
+pub(super) struct Demand {
+    pub block_count: u32,
+    /// About the number of requests in the last `SLOW_TIME_CONSTANT` seconds.
+    pub recent_request_count: f64,
+    pub requests_per_second: f64,
+    /// The time that one link takes to send the prefix. Zero if links are unlimited.
+    pub transfer_time: Duration,
+    /// The links that the forecast request rate would fill, at one transfer for each request.
+    pub forecast_link_count: f64,
+    /// Another recent request continued from the same block.
+    pub is_branch: bool,
+    pub is_refresh_due: bool,
+}
+
+pub(super) struct DemandTracker {
+    /// By the prefix's last key.
+    counts: ExpiringMap<BlockKey, Counts>,
+    block_bytes: u64,
+    transfer_seconds_per_block: f64,
+}
+
+impl DemandTracker {
+    pub fn new(block_bytes: u64) -> Self {
+        Self {
+            counts: ExpiringMap::new(ENTRY_LIFETIME),
+            block_bytes,
+            transfer_seconds_per_block: 0.0,
+        }
+    }
+
+    /// Forecasts assume the slowest link that any worker has reported.
+    pub fn set_link_rate(&mut self, bytes_per_second: Option<f64>) {
+        if let Some(rate) = bytes_per_second.filter(|&rate| rate >= 1.0) {
+            let seconds = self.block_bytes as f64 / rate;
+            self.transfer_seconds_per_block = self.transfer_seconds_per_block.max(seconds);
+        }
+    }
+
+    pub fn record_request(
+        &mut self,
+        now: Timestamp,
+        chain: &[BlockKey],
+        lookup: &ChainLookup,
+    ) -> Demand {
+        let ends = lookup
+            .get_holdings()
+            .iter()
+            .map(|holding| holding.blocks.end);
+        let Some(block_count) = ends.max() else {
+            return Demand::default();
+        };
+        let key = chain[block_count as usize - 1];
+        let previous = self.counts.get(&key).copied();
+        let mut counts = previous.unwrap_or_default();
+        let elapsed_seconds = (now - counts.updated_at).as_secs_f64();
+        counts.fast = counts.fast * (-elapsed_seconds / FAST_TIME_CONSTANT).exp() + 1.0;
+        counts.slow = counts.slow * (-elapsed_seconds / SLOW_TIME_CONSTANT).exp() + 1.0;
+        counts.updated_at = now;
+        let is_refresh_due = now >= counts.refresh_due_at;
+        if is_refresh_due {
+            counts.refresh_due_at = now + HOME_REFRESH_INTERVAL;
+        }
+        self.counts.insert(now, key, counts);
+
+        let slow_rate = counts.slow / SLOW_TIME_CONSTANT;
+        // The fast count includes this request, which says nothing about the rate.
+        let fast_rate = (counts.fast - 1.0) / FAST_TIME_CONSTANT;
+        let forecast_rate = slow_rate.max(2.0 * fast_rate - slow_rate);
+        let transfer_seconds = f64::from(block_count) * self.transfer_seconds_per_block;
+        Demand {
+            block_count,
+            recent_request_count: counts.slow,
+            requests_per_second: slow_rate,
+            transfer_time: Duration::from_secs_f64(transfer_seconds),
+            forecast_link_count: forecast_rate * transfer_seconds,
+            is_branch: previous.is_some(),
+            is_refresh_due,
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Finds the home of every block of a chain, and chooses one where there is none.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{BlockKey, BlockRange, Chain, PlanRequest, Timestamp};
+use smallvec::SmallVec;
+
+use super::expiring_map::ExpiringMap;
+use super::placement::Placement;
+use crate::WorkerIndex;
+use crate::index::ChainLookup;
+
+/// After a request's first token, the time for its homes to fetch and report their stripes.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
+const ORDER_LIFETIME: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum StripeState {
+    /// The index lists the home copy.
+    Stored,
+    /// An earlier request ordered it, and no report shows it yet.
+    Ordered,
+    New,
+}
+
+/// Consecutive blocks with one home.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Stripe {
+    pub blocks: BlockRange,
+    pub worker: WorkerIndex,
+    pub state: StripeState,
+}
+
+pub(super) type Stripes = SmallVec<[Stripe; 4]>;
+
+struct OrderedStripe {
+    chain: Chain,
+    end: u32,
+    worker: WorkerIndex,
+    expires_at: Timestamp,
+}
+
+pub(super) struct HomeDirectory {
+    stripe_blocks: u32,
+    /// By the stripe's first key.
+    orders: ExpiringMap<BlockKey, OrderedStripe>,
+}
+
+impl HomeDirectory {
+    pub fn new(stripe_blocks: u32) -> Self {
+        Self {
+            stripe_blocks,
+            orders: ExpiringMap::new(ORDER_LIFETIME),
+        }
+    }
+
+    pub fn record_order(
+        &mut self,
+        now: Timestamp,
+        first_token_after: Duration,
+        chain: &Chain,
+        stripe: &Stripe,
+    ) {
+        let order = OrderedStripe {
+            chain: chain.clone(),
+            end: stripe.blocks.end,
+            worker: stripe.worker,
+            expires_at: now + first_token_after + REPORT_TIMEOUT,
+        };
+        self.orders
+            .insert(now, chain[stripe.blocks.start as usize], order);
+    }
+
+    /// Covers the request's chain with stripes.
+    ///
+    /// New blocks join the home of the block before them up to the next multiple of
+    /// `stripe_blocks`, so that a growing conversation stays in few extents. They do not if the
+    /// request `is_branch`: a popular prefix would collect every continuation on one worker.
+    pub fn assign_stripes(
+        &self,
+        now: Timestamp,
+        request: &PlanRequest,
+        lookup: &ChainLookup,
+        is_branch: bool,
+        placement: &Placement,
+    ) -> Stripes {
+        let mut stripes = Stripes::new();
+        // The sources of a resumed request's earlier orders may have failed.
+        let order_time = if request.is_resumed {
+            Timestamp::MAX
+        } else {
+            now
+        };
+        let chain = &request.chain;
+        self.visit_ranges(order_time, chain, lookup, placement, |range| match range {
+            ChainRange::Homed(stripe) => {
+                let end = stripe.blocks.end;
+                stripes.push(stripe);
+                end
+            }
+            ChainRange::Homeless(blocks) => {
+                let start = blocks.start;
+                let end = (start + 1)
+                    .next_multiple_of(self.stripe_blocks)
+                    .min(blocks.end);
+                let previous_home = stripes
+                    .last()
+                    .map(|stripe| stripe.worker)
+                    .filter(|&worker| {
+                        !is_branch
+                            && start % self.stripe_blocks != 0
+                            && placement.accepts_copies(worker)
+                    });
+                let key = chain[start as usize].to_head_fingerprint();
+                let worker = previous_home.or_else(|| placement.select_worker(key, |_| true));
+                stripes.extend(worker.map(|worker| Stripe {
+                    blocks: start..end,
+                    worker,
+                    state: StripeState::New,
+                }));
+                end
+            }
+        });
+        stripes
+    }
+
+    /// Visits the chain's ranges in order. `visit` returns the end of the part that it handled,
+    /// which must not be empty.
+    pub fn visit_ranges(
+        &self,
+        now: Timestamp,
+        chain: &[BlockKey],
+        lookup: &ChainLookup,
+        placement: &Placement,
+        mut visit: impl FnMut(ChainRange) -> u32,
+    ) {
+        let holdings = lookup.get_holdings().iter();
+        let mut homes = holdings.filter(|holding| holding.is_home).peekable();
+        let mut position = 0;
+        while (position as usize) < chain.len() {
+            let started =
+                std::iter::from_fn(|| homes.next_if(|home| home.blocks.start <= position));
+            let stored = started
+                .filter(|home| home.blocks.end > position)
+                .max_by_key(|home| home.blocks.end)
+                .map(|home| Stripe {
+                    blocks: position..home.blocks.end,
+                    worker: home.worker,
+                    state: StripeState::Stored,
+                });
+            let stored_end = stored.as_ref().map_or(position, |stripe| stripe.blocks.end);
+            let ordered = self.find_order(now, chain, position).filter(|stripe| {
+                stripe.blocks.end > stored_end && placement.accepts_copies(stripe.worker)
+            });
+            position = visit(match ordered.or(stored) {
+                Some(stripe) => ChainRange::Homed(stripe),
+                None => {
+                    let end = homes
+                        .peek()
+                        .map_or(chain.len() as u32, |home| home.blocks.start);
+                    ChainRange::Homeless(position..end)
+                }
+            });
+        }
+    }
+
+    /// Returns the part of `chain` from `start` that an unexpired order covers.
+    fn find_order(&self, now: Timestamp, chain: &[BlockKey], start: u32) -> Option<Stripe> {
+        let order = self.orders.get(&chain[start as usize])?;
+        let indices = start as usize..order.end as usize;
+        let is_shared = |&index: &usize| order.chain.get(index) == chain.get(index);
+        (now < order.expires_at).then(|| Stripe {
+            blocks: start..start + indices.take_while(is_shared).count() as u32,
+            worker: order.worker,
+            state: StripeState::Ordered,
+        })
+    }
+}
+
+pub(super) enum ChainRange {
+    Homed(Stripe),
+    Homeless(BlockRange),
+}

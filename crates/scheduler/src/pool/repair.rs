@@ -1,0 +1,122 @@
+//! Promotes surplus copies when a home disappears.
+//!
+//! Only recently used chains have surplus copies, so only they are checked. Any other chain gets
+//! a new home from its next request.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfleet_protocol::{Chain, FetchStep, Retention, Timestamp};
+use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
+
+use super::Pool;
+use super::homes::{ChainRange, Stripe, StripeState};
+use crate::WorkerIndex;
+use crate::index::BlockIndex;
+
+const MAX_RECENT_CHAINS: usize = 8192;
+/// Bounds one slice to about 100 us.
+const MAX_CHAINS_PER_SLICE: usize = 1024;
+const MAX_LOOKUPS_PER_SLICE: usize = 16;
+const SLICE_INTERVAL: Duration = Duration::from_millis(1);
+
+struct RecentChain {
+    chain: Chain,
+    homes: SmallVec<[WorkerIndex; 4]>,
+}
+
+#[derive(Default)]
+pub(super) struct RepairScan {
+    /// Oldest first.
+    recent_chains: VecDeque<RecentChain>,
+    lost_workers: FxHashSet<WorkerIndex>,
+    /// The scan runs from the newest chain, whose copies are the most likely to exist.
+    unchecked_count: usize,
+    next_slice_at: Option<Timestamp>,
+}
+
+impl RepairScan {
+    pub fn record_chain(&mut self, chain: Chain, stripes: &[Stripe]) {
+        if self.recent_chains.len() == MAX_RECENT_CHAINS {
+            self.recent_chains.pop_front();
+            self.unchecked_count = self.unchecked_count.saturating_sub(1);
+        }
+        let homes = stripes.iter().map(|stripe| stripe.worker).collect();
+        self.recent_chains.push_back(RecentChain { chain, homes });
+    }
+
+    pub fn record_loss(&mut self, now: Timestamp, worker: WorkerIndex) {
+        self.lost_workers.insert(worker);
+        self.unchecked_count = self.recent_chains.len();
+        self.next_slice_at.get_or_insert(now);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        self.next_slice_at
+    }
+
+    /// Advances the scan by one slice, and returns the chains that had a home on a lost worker.
+    fn take_affected_chains(&mut self, now: Timestamp) -> Vec<Chain> {
+        let mut chains = Vec::new();
+        if self.next_slice_at.is_none_or(|due_at| now < due_at) {
+            return chains;
+        }
+        let slice_start = self.unchecked_count.saturating_sub(MAX_CHAINS_PER_SLICE);
+        while self.unchecked_count > slice_start && chains.len() < MAX_LOOKUPS_PER_SLICE {
+            self.unchecked_count -= 1;
+            let RecentChain { chain, homes } = &mut self.recent_chains[self.unchecked_count];
+            let home_count = homes.len();
+            homes.retain(|home| !self.lost_workers.contains(home));
+            if homes.len() < home_count {
+                chains.push(chain.clone());
+            }
+        }
+        self.next_slice_at = (self.unchecked_count > 0).then_some(now + SLICE_INTERVAL);
+        if self.unchecked_count == 0 {
+            self.lost_workers.clear();
+        }
+        chains
+    }
+}
+
+impl Pool {
+    pub(super) fn repair_next_chains(&mut self, now: Timestamp, index: &BlockIndex) {
+        for chain in self.repair.take_affected_chains(now) {
+            index.find_holdings(&chain, now.0, &mut self.lookup);
+            for stripe in self.select_promotions(now, &chain) {
+                self.homes
+                    .record_order(now, Duration::ZERO, &chain, &stripe);
+                let step = FetchStep {
+                    blocks: stripe.blocks,
+                    sources: SmallVec::new(),
+                };
+                self.orders
+                    .push_copy(stripe.worker, &chain, step, Retention::Home);
+            }
+        }
+    }
+
+    fn select_promotions(&self, now: Timestamp, chain: &Chain) -> Vec<Stripe> {
+        let mut promotions = Vec::new();
+        self.homes
+            .visit_ranges(now, chain, &self.lookup, &self.placement, |range| {
+                let blocks = match range {
+                    ChainRange::Homed(stripe) => return stripe.blocks.end,
+                    ChainRange::Homeless(blocks) => blocks,
+                };
+                let holder = (self.lookup.get_holdings().iter())
+                    .filter(|holding| holding.blocks.contains(&blocks.start))
+                    .filter(|holding| self.placement.accepts_copies(holding.worker))
+                    .max_by_key(|holding| holding.blocks.end);
+                let end = holder.map_or(blocks.end, |holding| holding.blocks.end.min(blocks.end));
+                promotions.extend(holder.map(|holding| Stripe {
+                    blocks: blocks.start..end,
+                    worker: holding.worker,
+                    state: StripeState::New,
+                }));
+                end
+            });
+        promotions
+    }
+}

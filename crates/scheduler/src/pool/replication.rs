@@ -1,0 +1,280 @@
+//! Replicates hot prefixes ahead of demand, and drops their copies when they are cold.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use kvfleet_protocol::{BlockKey, Chain, FetchStep, NodeId, Retention, Tier, Timestamp};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::Serialize;
+use smallvec::{SmallVec, smallvec};
+
+use super::demand::Demand;
+use super::homes::ChainRange;
+use super::{HOT_SURPLUS_KEEP_FOR, Pool};
+use crate::WorkerIndex;
+use crate::index::BlockIndex;
+
+/// A prefix is hot from this many recent requests, if they would also fill `LINK_SHARE_PER_COPY`.
+const MIN_RECENT_REQUESTS: f64 = 8.0;
+/// The fraction of its holder's link that one copy should need.
+const LINK_SHARE_PER_COPY: f64 = 0.25;
+const MAX_ORDERS_PER_ROUND: usize = 128;
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(50);
+/// The time between checks of a prefix that has enough copies.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// An ordered copy counts for this long without appearing in the index.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A prefix is cold once it has not been hot for this long.
+const COOLING_TIME: Duration = Duration::from_secs(10);
+/// Pinned copies survive a drop, so drops repeat at this interval until `DROP_TIMEOUT`.
+const DROP_INTERVAL: Duration = Duration::from_secs(5);
+const DROP_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct HotPrefixSummary {
+    /// The fingerprint of the prefix's last block.
+    pub fingerprint: u32,
+    pub block_count: u32,
+    pub requests_per_second: f64,
+    /// Workers that hold the last block in DRAM.
+    pub copy_count: u32,
+    pub target_copy_count: u32,
+}
+
+struct HotPrefix {
+    chain: Chain,
+    summary: HotPrefixSummary,
+    transfer_time: Duration,
+    last_hot_at: Timestamp,
+    /// This scheduler planned the last request, so it is the one that orders replicas.
+    is_planned_here: bool,
+    ordered_copies: Vec<(WorkerIndex, Timestamp)>,
+}
+
+pub(super) struct Replicator {
+    /// By the prefix's last key. Each has one entry in `checks`.
+    prefixes: FxHashMap<BlockKey, HotPrefix>,
+    checks: BinaryHeap<Reverse<(Timestamp, BlockKey)>>,
+    random: Xoshiro256PlusPlus,
+}
+
+impl Replicator {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            prefixes: FxHashMap::default(),
+            checks: BinaryHeap::new(),
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+        }
+    }
+
+    /// Returns whether the prefix of `chain` that `demand` describes is hot.
+    pub fn observe_demand(
+        &mut self,
+        now: Timestamp,
+        chain: &[BlockKey],
+        demand: &Demand,
+        is_planned_here: bool,
+    ) -> bool {
+        let target_copy_count = (demand.forecast_link_count / LINK_SHARE_PER_COPY).ceil() as u32;
+        if demand.recent_request_count < MIN_RECENT_REQUESTS || target_copy_count <= 1 {
+            return false;
+        }
+        let keys = &chain[..demand.block_count as usize];
+        let key = keys[keys.len() - 1];
+        let prefix = self.prefixes.entry(key).or_insert_with(|| {
+            self.checks.push(Reverse((now, key)));
+            HotPrefix {
+                chain: keys.into(),
+                summary: HotPrefixSummary {
+                    fingerprint: key.to_fingerprint(),
+                    block_count: demand.block_count,
+                    requests_per_second: 0.0,
+                    copy_count: 0,
+                    target_copy_count,
+                },
+                transfer_time: demand.transfer_time,
+                last_hot_at: now,
+                is_planned_here,
+                ordered_copies: Vec::new(),
+            }
+        });
+        prefix.summary.requests_per_second = demand.requests_per_second;
+        prefix.summary.target_copy_count = target_copy_count;
+        prefix.last_hot_at = now;
+        prefix.is_planned_here = is_planned_here;
+        true
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        self.checks.peek().map(|&Reverse((due_at, _))| due_at)
+    }
+}
+
+impl Pool {
+    /// Returns the hot prefixes, by falling request rate.
+    pub fn list_hot_prefixes(&self, now: Timestamp) -> Vec<HotPrefixSummary> {
+        let prefixes = self.replicator.prefixes.values();
+        let mut summaries: Vec<_> = prefixes
+            .filter(|prefix| now < prefix.last_hot_at + COOLING_TIME)
+            .map(|prefix| prefix.summary.clone())
+            .collect();
+        summaries.sort_by(|left, right| {
+            right
+                .requests_per_second
+                .total_cmp(&left.requests_per_second)
+        });
+        summaries
+    }
+
+    pub(super) fn check_next_hot_prefix(&mut self, now: Timestamp, index: &BlockIndex) {
+        let replicator = &mut self.replicator;
+        if replicator.poll_timeout().is_none_or(|due_at| now < due_at) {
+            return;
+        }
+        let key = replicator.checks.pop().map(|Reverse((_, key))| key);
+        let Some((key, mut prefix)) = key.and_then(|key| replicator.prefixes.remove_entry(&key))
+        else {
+            return;
+        };
+        index.find_holdings(&prefix.chain, replicator.random.random(), &mut self.lookup);
+        let idle_time = now - prefix.last_hot_at;
+        let next_check_after = if idle_time < COOLING_TIME {
+            self.order_replicas(now, &mut prefix, index)
+        } else if idle_time < DROP_TIMEOUT && self.order_drops(&prefix.chain, index) {
+            DROP_INTERVAL
+        } else {
+            return;
+        };
+        self.replicator
+            .checks
+            .push(Reverse((now + next_check_after, key)));
+        self.replicator.prefixes.insert(key, prefix);
+    }
+
+    /// Orders one round of copies, at most one from each holder, so that their number doubles.
+    /// Returns the time until the next round.
+    fn order_replicas(
+        &mut self,
+        now: Timestamp,
+        prefix: &mut HotPrefix,
+        index: &BlockIndex,
+    ) -> Duration {
+        let block_count = prefix.summary.block_count;
+        let mut holders = FxHashSet::<NodeId>::default();
+        // The home of the last block has only its stripe; other holders have the whole prefix.
+        let mut sources = Vec::new();
+        index.visit_block_holders(&self.lookup, block_count - 1, |worker, tier, is_home| {
+            if let Some(id) = self
+                .placement
+                .get_active_id(worker)
+                .filter(|_| tier == Tier::Dram)
+            {
+                holders.insert(id);
+                sources.extend((!is_home).then_some(id));
+            }
+        });
+        prefix.summary.copy_count = holders.len() as u32;
+        prefix
+            .ordered_copies
+            .retain(|&(_, ordered_at)| now < ordered_at + ORDER_TIMEOUT);
+        for &(worker, _) in &prefix.ordered_copies {
+            let id = self.placement.get_active_id(worker);
+            sources.extend(id.filter(|&id| holders.insert(id)));
+        }
+        let missing_count =
+            (prefix.summary.target_copy_count as usize).saturating_sub(holders.len());
+        if missing_count == 0
+            || !prefix.is_planned_here
+            || now > prefix.last_hot_at + CHECK_INTERVAL
+        {
+            return CHECK_INTERVAL;
+        }
+
+        let mut home_steps = Vec::new();
+        self.homes
+            .visit_ranges(now, &prefix.chain, &self.lookup, &self.placement, |range| {
+                let (blocks, home) = match range {
+                    ChainRange::Homed(stripe) => {
+                        (stripe.blocks, self.placement.get_active_id(stripe.worker))
+                    }
+                    ChainRange::Homeless(blocks) => (blocks, None),
+                };
+                let end = blocks.end;
+                home_steps.push(FetchStep {
+                    blocks,
+                    sources: SmallVec::from_iter(home),
+                });
+                end
+            });
+        sources.shuffle(&mut self.replicator.random);
+        let retention = Retention::Surplus {
+            keep_for: HOT_SURPLUS_KEEP_FOR,
+        };
+        for _ in 0..missing_count
+            .min(sources.len().max(1))
+            .min(MAX_ORDERS_PER_ROUND)
+        {
+            let key = self.replicator.random.random();
+            let Some(worker) = self
+                .placement
+                .select_worker(key, |id| !holders.contains(&id))
+            else {
+                return CHECK_INTERVAL;
+            };
+            holders.extend(self.placement.get_active_id(worker));
+            prefix.ordered_copies.push((worker, now));
+            let steps = match sources.pop() {
+                Some(source) => vec![FetchStep {
+                    blocks: 0..block_count,
+                    sources: smallvec![source],
+                }],
+                None => home_steps.clone(),
+            };
+            for step in steps {
+                self.orders
+                    .push_copy(worker, &prefix.chain, step, retention);
+            }
+        }
+        prefix.transfer_time.max(MIN_ROUND_INTERVAL)
+    }
+
+    /// Orders the removal of every surplus copy and of duplicate homes, and returns whether there
+    /// were any. Every scheduler does this, so it does not depend on which one is active.
+    fn order_drops(&mut self, chain: &Chain, index: &BlockIndex) -> bool {
+        let order_count = self.orders.0.len();
+        let block_count = chain.len() as u32;
+        let mut surplus_holders = Vec::new();
+        for block_index in [0, block_count - 1] {
+            index.visit_block_holders(&self.lookup, block_index, |worker, _, is_home| {
+                surplus_holders.extend((!is_home).then_some(worker));
+            });
+        }
+        surplus_holders.sort_unstable();
+        surplus_holders.dedup();
+        for worker in surplus_holders {
+            self.orders.push_drop(worker, chain, 0..block_count, false);
+        }
+        // Of two homes the one with the lower id stays, so that schedulers agree.
+        let homes = self
+            .lookup
+            .get_holdings()
+            .iter()
+            .filter(|holding| holding.is_home);
+        for home in homes.clone() {
+            let id = self.placement.get_active_id(home.worker);
+            for other in homes.clone() {
+                let blocks = home.blocks.start.max(other.blocks.start)
+                    ..home.blocks.end.min(other.blocks.end);
+                let other_id = self.placement.get_active_id(other.worker);
+                if !blocks.is_empty() && other_id.is_some() && other_id < id {
+                    self.orders.push_drop(home.worker, chain, blocks, true);
+                }
+            }
+        }
+        self.orders.0.len() > order_count
+    }
+}
