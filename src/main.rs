@@ -1,1 +1,77 @@
-fn main() {}
+//! The `kvfleet` command line.
+
+mod cluster;
+mod commands;
+mod process;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+#[derive(Parser)]
+#[command(version, about)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Format of the log on standard error. RUST_LOG sets the level
+    #[arg(
+        long,
+        global = true,
+        value_name = "FORMAT",
+        default_value = "text",
+        help_heading = "Logging"
+    )]
+    log_format: process::LogFormat,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a small cluster, replay a workload, verify every answer and print the report
+    Demo(commands::demo::Args),
+    /// Run a whole cluster on this machine, one process for each node
+    Up(commands::up::Args),
+    /// Run one scheduler
+    Scheduler(commands::scheduler::Args),
+    /// Run one gateway
+    Gateway(commands::gateway::Args),
+    /// Run one prefill or decode worker
+    Worker(commands::worker::Args),
+    /// Send open-loop load, verify every answer and report goodput and latency
+    Bench(commands::bench::Args),
+    /// Measure the pool's put and get throughput between processes
+    BenchPool(commands::bench_pool::Args),
+    /// Inject seeded faults into real processes under load, and check each promise
+    Chaos(commands::chaos::Args),
+    /// Run the node logic on virtual time, or find the fleet that a workload needs
+    Simulate(commands::simulate::Args),
+    /// Show the nodes, load, tiers and hot prefixes of a running cluster
+    Status(commands::status::Args),
+    /// Create the certificates for TLS
+    Certs(commands::certs::Args),
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    process::initialize_logging(cli.log_format);
+    process::raise_descriptor_limit();
+    let result = match cli.command {
+        Command::Demo(args) => commands::demo::run(args),
+        Command::Up(args) => commands::up::run(args),
+        Command::Scheduler(args) => commands::scheduler::run(args),
+        Command::Gateway(args) => commands::gateway::run(args),
+        Command::Worker(args) => commands::worker::run(args),
+        Command::Bench(args) => commands::bench::run(args),
+        Command::BenchPool(args) => commands::bench_pool::run(args),
+        Command::Chaos(args) => commands::chaos::run(args),
+        Command::Simulate(args) => commands::simulate::run(args),
+        Command::Status(args) => commands::status::run(args),
+        Command::Certs(args) => commands::certs::run(args),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

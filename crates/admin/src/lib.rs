@@ -1,1 +1,7 @@
-//! The health and metrics server of a node.
+//! The admin port of a node: `/health`, `/metrics` and the node's own routes.
+
+mod client;
+mod server;
+
+pub use client::AdminClient;
+pub use server::AdminServer;

@@ -1,6 +1,8 @@
 //! The TOML configuration. `docs/configuration.md` documents every key.
 
+mod arguments;
 mod gateway;
+mod model;
 mod node;
 mod policy;
 mod pool;
@@ -13,6 +15,7 @@ mod worker;
 use kvfleet_model::{HardwareProfile, ModelConfig};
 use serde::{Deserialize, Serialize};
 
+pub use arguments::*;
 pub use gateway::*;
 pub use node::*;
 pub use policy::*;
@@ -55,6 +58,8 @@ pub(crate) fn require(
 
 impl Config {
     pub fn validate(&self) -> Result<(), String> {
+        model::validate_model(&self.model)?;
+        model::validate_hardware(&self.hardware, &self.model)?;
         self.gateway.validate()?;
         self.requests.validate()?;
         self.scheduler.validate()?;

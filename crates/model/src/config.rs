@@ -6,12 +6,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ModelConfig {
+    /// The `model` of requests.
     pub name: String,
+    /// Tokens in a cache block.
     pub block_tokens: u32,
     /// Real bytes stored for each token. Capacities and rates scale with it.
     pub bytes_per_token: u32,
     /// Bounds generated tokens only.
     pub vocab_size: u32,
+    /// The mean of the geometric distribution of answer lengths.
     pub mean_output_tokens: u32,
     /// The most prompt and output tokens of one request.
     pub context_limit: u32,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use kvfleet_protocol::WorkerProfile;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::ModelConfig;
 
@@ -15,21 +15,39 @@ pub const SPLIT_OVERHEAD: f64 = 1.1;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct HardwareProfile {
+    /// Uncached tokens that a prefill worker computes in a second.
     pub prefill_tokens_per_second: f64,
+    /// The time of a decode step with an empty batch.
     #[serde(with = "humantime_serde")]
     pub decode_step_base: Duration,
     /// Added to a decode step for each context token in the batch.
     pub decode_step_nanoseconds_per_token: f64,
+    /// Context tokens that a decode worker runs at once, output included.
     pub decode_memory_tokens: u64,
     /// The KV size of a token at which the capacities and rates below apply unscaled.
     pub full_bytes_per_token: u32,
+    /// Spare DRAM of one worker.
+    #[serde(serialize_with = "serialize_exact_size")]
     pub dram_capacity: ByteSize,
+    /// SSD space of one worker; 0 disables the tier.
+    #[serde(serialize_with = "serialize_exact_size")]
     pub ssd_capacity: ByteSize,
+    /// Link bytes per second, in each direction.
+    #[serde(serialize_with = "serialize_exact_size")]
     pub link_rate: ByteSize,
+    /// SSD bytes read per second.
+    #[serde(serialize_with = "serialize_exact_size")]
     pub ssd_read_rate: ByteSize,
+    /// SSD bytes written per second.
+    #[serde(serialize_with = "serialize_exact_size")]
     pub ssd_write_rate: ByteSize,
-    /// Off where the real link and disk are the limit.
+    /// Enforces the link and SSD rates. Turn it off where the real devices are the limit.
     pub rate_limiters: bool,
+}
+
+/// `ByteSize` rounds when it serializes itself as text.
+fn serialize_exact_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_u64(size.as_u64())
 }
 
 impl Default for HardwareProfile {

@@ -1,0 +1,103 @@
+//! The admin HTTP server.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use http::{HeaderMap, StatusCode, header};
+use kvfleet_config::SecurityConfig;
+use prometheus_client::registry::Registry;
+use subtle::ConstantTimeEq;
+use tokio::net::TcpListener;
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub struct AdminServer {
+    listener: TcpListener,
+    token: Option<Arc<str>>,
+}
+
+impl AdminServer {
+    /// Fails if `address` is beyond loopback and `security` has no admin token.
+    pub async fn bind(address: SocketAddr, security: &SecurityConfig) -> anyhow::Result<Self> {
+        ensure!(
+            address.ip().is_loopback() || security.admin_token.is_some(),
+            "--admin-listen {address} is beyond loopback, which requires security.admin_token"
+        );
+        let listener = TcpListener::bind(address)
+            .await
+            .with_context(|| format!("cannot listen on --admin-listen {address}"))?;
+        Ok(Self {
+            listener,
+            token: security.admin_token.as_deref().map(Arc::from),
+        })
+    }
+
+    pub fn get_address(&self) -> std::io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Serves until the future is dropped. `routes` holds `/state` and anything else that the
+    /// node adds. Only `/health` is open without the admin token, for probes.
+    pub async fn serve(
+        self,
+        is_healthy: impl Fn() -> bool + Clone + Send + Sync + 'static,
+        registry: Registry,
+        routes: Router,
+    ) {
+        let registry = Arc::new(registry);
+        let mut router = routes.route("/metrics", get(async move || encode_metrics(&registry)));
+        if let Some(token) = self.token {
+            router = router.layer(middleware::from_fn_with_state(token, require_token));
+        }
+        let get_health = async move || match is_healthy() {
+            true => (StatusCode::OK, "ok\n"),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+        };
+        let router = router.route("/health", get(get_health));
+        if let Err(error) = axum::serve(self.listener, router).await {
+            tracing::error!(%error, "the admin server stopped");
+        }
+    }
+}
+
+fn encode_metrics(registry: &Registry) -> Response {
+    let mut text = String::new();
+    match prometheus_client::encoding::text::encode(&mut text, registry) {
+        Ok(()) => ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}
+
+/// Returns a bearer token, or the password of basic authentication, which browsers prompt for.
+fn get_credential(headers: &HeaderMap) -> Option<Vec<u8>> {
+    let (scheme, value) = headers
+        .get(header::AUTHORIZATION)?
+        .to_str()
+        .ok()?
+        .split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        return Some(value.into());
+    }
+    let decoded = BASE64_STANDARD.decode(value).ok()?;
+    decoded
+        .splitn(2, |&byte| byte == b':')
+        .nth(1)
+        .map(Vec::from)
+}
+
+async fn require_token(State(token): State<Arc<str>>, request: Request, next: Next) -> Response {
+    let credential = get_credential(request.headers());
+    if credential.is_some_and(|credential| credential.ct_eq(token.as_bytes()).into()) {
+        return next.run(request).await;
+    }
+    let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"kvfleet\"")];
+    let message = "send security.admin_token as a bearer token or as the password\n";
+    (StatusCode::UNAUTHORIZED, challenge, message).into_response()
+}

@@ -1,0 +1,174 @@
+//! Loading a [`Config`] from a file and from command-line overrides.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use bytesize::ByteSize;
+
+use crate::{Config, PolicyName};
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Configuration")]
+pub struct ConfigArgs {
+    /// TOML configuration file. The other flags of this group override it
+    #[arg(long, value_name = "FILE")]
+    pub config: Option<PathBuf>,
+    /// Real bytes stored for each token; capacities and rates scale with it [default: 4]
+    #[arg(long, value_name = "N")]
+    pub bytes_per_token: Option<u32>,
+    /// Full-size DRAM of each worker [default: 512GB]
+    #[arg(long, value_name = "SIZE")]
+    pub dram_capacity: Option<ByteSize>,
+    /// Full-size SSD space of each worker [default: 4TB]
+    #[arg(long, value_name = "SIZE")]
+    pub ssd_capacity: Option<ByteSize>,
+    /// Scheduling policy
+    #[arg(long, value_name = "NAME")]
+    pub policy: Option<PolicyName>,
+    /// Coalesce the stream chunks after the first [default: send each decode step]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub stream_interval: Option<Duration>,
+    /// Hugging Face tokenizer: a file, a directory or a hub name [default: built in]
+    #[arg(long, value_name = "NAME")]
+    pub tokenizer: Option<String>,
+    /// Set any configuration key, as in --set worker.jitter=0.1
+    #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
+    pub assignments: Vec<String>,
+}
+
+impl ConfigArgs {
+    /// Returns the validated configuration.
+    pub fn load_config(&self) -> anyhow::Result<Config> {
+        let mut config = match &self.config {
+            Some(path) => read_config(path)?,
+            None => Config::default(),
+        };
+        for assignment in &self.assignments {
+            config = apply_assignment(&config, assignment)
+                .with_context(|| format!("invalid --set {assignment}"))?;
+        }
+        let Config {
+            model,
+            hardware,
+            policy,
+            worker,
+            gateway,
+            ..
+        } = &mut config;
+        model.bytes_per_token = self.bytes_per_token.unwrap_or(model.bytes_per_token);
+        hardware.dram_capacity = self.dram_capacity.unwrap_or(hardware.dram_capacity);
+        hardware.ssd_capacity = self.ssd_capacity.unwrap_or(hardware.ssd_capacity);
+        policy.name = self.policy.unwrap_or(policy.name);
+        worker.stream_interval = self.stream_interval.unwrap_or(worker.stream_interval);
+        gateway.tokenizer = self.tokenizer.clone().or(gateway.tokenizer.take());
+        config
+            .validate()
+            .map_err(|message| anyhow!("invalid configuration: {message}"))?;
+        Ok(config)
+    }
+}
+
+fn read_config(path: &Path) -> anyhow::Result<Config> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read the config file {}", path.display()))?;
+    parse_config(&text).with_context(|| format!("invalid config file {}", path.display()))
+}
+
+fn parse_config(text: &str) -> anyhow::Result<Config> {
+    let config: Config = toml::from_str(text)?;
+    config
+        .validate()
+        .map_err(|message| match find_key_line(text, &message) {
+            Some(line_number) => anyhow!("line {line_number}: {message}"),
+            None => anyhow!(message),
+        })?;
+    Ok(config)
+}
+
+/// Returns the line of `text` that sets the `section.key` with which `message` begins.
+fn find_key_line(text: &str, message: &str) -> Option<usize> {
+    let (section, key) = message.split(' ').next()?.split_once('.')?;
+    let document = toml::de::DeTable::parse(text).ok()?;
+    let value = document.get_ref().get(section)?.get_ref().get(key)?;
+    Some(text[..value.span().start].matches('\n').count() + 1)
+}
+
+fn apply_assignment(config: &Config, assignment: &str) -> anyhow::Result<Config> {
+    const EXPECTED_FORM: &str = "expected SECTION.KEY=VALUE";
+    let (path, text) = assignment.split_once('=').context(EXPECTED_FORM)?;
+    let (section, key) = path.trim().split_once('.').context(EXPECTED_FORM)?;
+    // Sizes, durations and names need no quotes on a command line.
+    let value = text
+        .trim()
+        .parse()
+        .unwrap_or_else(|_| toml::Value::from(text.trim()));
+    let mut document = toml::Table::try_from(config)?;
+    let table = document
+        .get_mut(section)
+        .and_then(toml::Value::as_table_mut);
+    table
+        .with_context(|| format!("unknown section `{section}`"))?
+        .insert(key.to_owned(), value);
+    Ok(document.try_into()?)
+}
+
+impl Config {
+    /// Returns TOML text that loads as this configuration.
+    pub fn to_toml(&self) -> anyhow::Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_error(text: &str) -> String {
+        format!("{:#}", parse_config(text).unwrap_err())
+    }
+
+    #[test]
+    fn serialized_config_loads_unchanged() {
+        let mut config = Config::default();
+        config.hardware.dram_capacity = ByteSize::b(51_234_567_891);
+        assert_eq!(parse_config(&config.to_toml().unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn errors_name_the_key_and_the_line() {
+        let error = get_error("[model]\n\nblok_tokens = 16\n");
+        assert!(
+            error.contains("line 3") && error.contains("blok_tokens"),
+            "{error}"
+        );
+        let error = get_error("[model]\nname = \"a\"\nvocab_size = 0\n");
+        assert!(error.contains("line 3: model.vocab_size is 0"), "{error}");
+    }
+
+    #[test]
+    fn line_endings_and_unit_case_do_not_change_the_result() {
+        let expected = parse_config("[hardware]\ndram_capacity = \"64GB\"\n").unwrap();
+        assert_eq!(expected.hardware.dram_capacity, ByteSize::gb(64));
+        let text = "\u{feff}\r\n[hardware]\r\n\r\ndram_capacity = \"64 gb\"";
+        assert_eq!(parse_config(text).unwrap(), expected);
+    }
+
+    #[test]
+    fn assignments_set_numbers_and_unquoted_text() {
+        let assignments = ["worker.jitter=0.1", "hardware.link_rate=1GB"]
+            .map(String::from)
+            .into();
+        let config = ConfigArgs {
+            assignments,
+            ..ConfigArgs::default()
+        }
+        .load_config()
+        .unwrap();
+        assert_eq!(
+            (config.worker.jitter, config.hardware.link_rate),
+            (0.1, ByteSize::gb(1))
+        );
+        assert!(apply_assignment(&config, "worker.jiter=0.1").is_err());
+    }
+}

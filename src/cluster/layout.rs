@@ -1,0 +1,175 @@
+//! The addresses, directories and command line of each node of a local cluster.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use clap::value_parser;
+use kvfleet_config::Config;
+use kvfleet_protocol::Role;
+
+use super::addresses::{AddressReservations, get_distinct_address};
+use super::{ClusterManifest, ProcessEntry};
+
+pub const CONFIG_FILE_NAME: &str = "generated-config.toml";
+
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Local cluster")]
+pub struct ClusterArgs {
+    /// Prefill workers [default: 2 for up, else 8]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=5000))]
+    pub prefill: Option<u32>,
+    /// Decode workers [default: 1.5 for each prefill worker]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=7500))]
+    pub decode: Option<u32>,
+    /// Gateways [default: 1 for every 50 prefill workers]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100))]
+    pub gateways: Option<u32>,
+    /// Scheduler replicas [default: 3]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=9))]
+    pub schedulers: Option<u32>,
+    /// Directory for cluster.json, logs and SSD tiers [default: .kvfleet for up, else temporary]
+    #[arg(long, value_name = "DIR")]
+    pub state_dir: Option<PathBuf>,
+    /// Give each process its own 127.x.y.z address, so that a packet filter can partition them
+    #[arg(long)]
+    pub distinct_addresses: bool,
+}
+
+impl ClusterArgs {
+    pub fn get_count(&self, role: Role) -> u32 {
+        let prefill_count = self.prefill.unwrap_or(8);
+        match role {
+            Role::Prefill => prefill_count,
+            Role::Decode => self.decode.unwrap_or((prefill_count * 3).div_ceil(2)),
+            Role::Gateway => self.gateways.unwrap_or(prefill_count.div_ceil(50)),
+            Role::Scheduler => self.schedulers.unwrap_or(3),
+        }
+    }
+}
+
+/// What a command chooses for its cluster, beyond the user's flags.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LayoutOptions {
+    /// The HTTP port of the first gateway. Others follow it, and any free port replaces one
+    /// that is in use.
+    pub preferred_http_port: Option<u16>,
+    /// Prefill workers record each request that they start in [`get_audit_log_path`].
+    pub has_audit_logs: bool,
+    /// Each node advertises a second address, where the caller must run a proxy to the node.
+    pub has_proxies: bool,
+}
+
+pub struct Layout {
+    /// Process ids are 0 until the processes start.
+    pub manifest: ClusterManifest,
+    /// The address at which other nodes reach each process.
+    pub advertised_addresses: Vec<SocketAddr>,
+    _reservations: AddressReservations,
+}
+
+pub fn get_audit_log_path(state_directory: &Path, name: &str) -> PathBuf {
+    state_directory.join("logs").join(format!("{name}.audit"))
+}
+
+pub fn build_layout(
+    args: &ClusterArgs,
+    config: &Config,
+    options: LayoutOptions,
+    state_directory: &Path,
+) -> anyhow::Result<Layout> {
+    let executable = std::env::current_exe()?.display().to_string();
+    let config_path = state_directory.join(CONFIG_FILE_NAME).display().to_string();
+    let scheme = if config.security.certificate_directory.is_some() {
+        "https"
+    } else {
+        "http"
+    };
+    let network = rand::random_range(1..=254);
+    let mut reservations = AddressReservations::default();
+    let (mut processes, mut gateway_urls) = (Vec::new(), Vec::new());
+    let mut advertised_addresses = Vec::new();
+    for role in [Role::Scheduler, Role::Gateway, Role::Prefill, Role::Decode] {
+        for index in 0..args.get_count(role) {
+            let name = format!("{}-{index}", role.as_str());
+            let host = match args.distinct_addresses {
+                true => get_distinct_address(network, processes.len()),
+                false => Ipv4Addr::LOCALHOST.into(),
+            };
+            let address = reservations.reserve_any_port(host)?;
+            let admin_address = reservations.reserve_any_port(host)?;
+            let data_dir = role.is_worker().then(|| state_directory.join(&name));
+            let subcommand = if role.is_worker() {
+                "worker"
+            } else {
+                role.as_str()
+            };
+            let mut argv = vec![executable.clone(), subcommand.to_owned()];
+            let mut add_flag = |flag: &str, value: &dyn std::fmt::Display| {
+                argv.extend([flag.to_owned(), value.to_string()]);
+            };
+            if let Some(data_dir) = &data_dir {
+                add_flag("--role", &role.as_str());
+                add_flag("--data-dir", &data_dir.display());
+            }
+            add_flag("--name", &name);
+            add_flag("--config", &config_path);
+            add_flag("--listen", &address);
+            add_flag("--admin-listen", &admin_address);
+            let mut advertised_address = address;
+            if options.has_proxies {
+                advertised_address = reservations.reserve_any_port(host)?;
+                add_flag("--advertise", &advertised_address);
+            }
+            if role == Role::Prefill && options.has_audit_logs {
+                add_flag(
+                    "--audit-log",
+                    &get_audit_log_path(state_directory, &name).display(),
+                );
+            }
+            if role == Role::Gateway {
+                let preferred_address = options
+                    .preferred_http_port
+                    .filter(|&port| port != 0)
+                    .and_then(|port| port.checked_add(index as u16))
+                    .and_then(|port| reservations.reserve_address((host, port).into()).ok());
+                let http_address =
+                    preferred_address.map_or_else(|| reservations.reserve_any_port(host), Ok)?;
+                add_flag("--http-listen", &http_address);
+                gateway_urls.push(format!("{scheme}://{http_address}"));
+            }
+            advertised_addresses.push(advertised_address);
+            let admin_url = format!("http://{admin_address}");
+            processes.push(ProcessEntry {
+                name,
+                role,
+                pid: 0,
+                host,
+                address,
+                admin_url,
+                data_dir,
+                argv,
+            });
+        }
+    }
+    let schedulers = &advertised_addresses[..args.get_count(Role::Scheduler) as usize];
+    let schedulers = schedulers
+        .iter()
+        .map(ToString::to_string)
+        .collect::<Vec<_>>()
+        .join(",");
+    for process in &mut processes {
+        process
+            .argv
+            .extend(["--schedulers".to_owned(), schedulers.clone()]);
+    }
+    let manifest = ClusterManifest {
+        model: config.model.clone(),
+        gateway_urls,
+        processes,
+    };
+    Ok(Layout {
+        manifest,
+        advertised_addresses,
+        _reservations: reservations,
+    })
+}

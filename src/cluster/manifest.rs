@@ -1,0 +1,72 @@
+//! `cluster.json`, which describes a running local cluster.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use kvfleet_model::ModelConfig;
+use kvfleet_protocol::Role;
+use serde::{Deserialize, Serialize};
+
+/// Where `up` keeps its state, and where `status` looks for it, without `--state-dir`.
+pub const DEFAULT_STATE_DIRECTORY: &str = ".kvfleet";
+const FILE_NAME: &str = "cluster.json";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterManifest {
+    pub model: ModelConfig,
+    pub gateway_urls: Vec<String>,
+    /// Schedulers come first, in rank order.
+    pub processes: Vec<ProcessEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessEntry {
+    pub name: String,
+    pub role: Role,
+    pub pid: u32,
+    pub host: std::net::IpAddr,
+    /// Where the node listens for other nodes.
+    pub address: std::net::SocketAddr,
+    pub admin_url: String,
+    pub data_dir: Option<PathBuf>,
+    /// Restarts the node at the same addresses.
+    pub argv: Vec<String>,
+}
+
+impl ClusterManifest {
+    pub fn read(state_directory: &Path) -> anyhow::Result<Self> {
+        let path = state_directory.join(FILE_NAME);
+        let text = std::fs::read_to_string(&path)
+            .with_context(|| format!("no running cluster: cannot read {}", path.display()))?;
+        serde_json::from_str(&text).with_context(|| format!("invalid {}", path.display()))
+    }
+
+    /// Replaces the file atomically.
+    pub fn write(&self, state_directory: &Path) -> anyhow::Result<()> {
+        let temporary_path = state_directory.join("cluster.json.tmp");
+        std::fs::write(&temporary_path, serde_json::to_vec_pretty(self)?)?;
+        Ok(std::fs::rename(
+            temporary_path,
+            state_directory.join(FILE_NAME),
+        )?)
+    }
+
+    pub fn remove(state_directory: &Path) -> std::io::Result<()> {
+        match std::fs::remove_file(state_directory.join(FILE_NAME)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    pub fn get_processes(&self, role: Role) -> impl Iterator<Item = &ProcessEntry> {
+        self.processes
+            .iter()
+            .filter(move |process| process.role == role)
+    }
+
+    pub fn get_workers(&self) -> impl Iterator<Item = &ProcessEntry> {
+        self.processes
+            .iter()
+            .filter(|process| process.role.is_worker())
+    }
+}

@@ -1,0 +1,221 @@
+//! A cluster of child processes on this machine.
+
+mod addresses;
+mod layout;
+mod manifest;
+mod state_directory;
+
+use std::fs::File;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures::{StreamExt, TryStreamExt};
+use kvfleet_admin::AdminClient;
+use kvfleet_config::Config;
+use kvfleet_protocol::{Role, SchedulerState};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::process::{Child, Command};
+use tokio::time::{Instant, sleep, timeout_at};
+
+pub use layout::{ClusterArgs, LayoutOptions, get_audit_log_path};
+use layout::{Layout, build_layout};
+pub use manifest::{ClusterManifest, DEFAULT_STATE_DIRECTORY, ProcessEntry};
+use state_directory::StateDirectory;
+
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the nodes of one role may drain before they are killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Children are killed when this is dropped, and when the thread that spawned them exits.
+pub struct LocalCluster {
+    /// Parallel to the manifest's processes. `None` once an exit has been collected.
+    children: Vec<Option<Child>>,
+    layout: Layout,
+    state_directory: StateDirectory,
+    pub admin_client: AdminClient,
+}
+
+impl LocalCluster {
+    /// Starts every node and returns once the cluster can serve.
+    pub async fn start(args: &ClusterArgs, config: &Config) -> anyhow::Result<Self> {
+        let mut cluster = Self::prepare(args, config, LayoutOptions::default())?;
+        cluster.launch().await?;
+        Ok(cluster)
+    }
+
+    /// Reserves the addresses and the state directory, without starting a node.
+    pub fn prepare(
+        args: &ClusterArgs,
+        config: &Config,
+        options: LayoutOptions,
+    ) -> anyhow::Result<Self> {
+        let state_directory = StateDirectory::open(args.state_dir.as_deref(), config)?;
+        let layout = build_layout(args, config, options, &state_directory.path)?;
+        Ok(Self {
+            children: layout.manifest.processes.iter().map(|_| None).collect(),
+            layout,
+            state_directory,
+            admin_client: AdminClient::new(config.security.admin_token.clone()),
+        })
+    }
+
+    /// Starts every node, waits until the cluster can serve, and writes `cluster.json`.
+    pub async fn launch(&mut self) -> anyhow::Result<()> {
+        for index in 0..self.children.len() {
+            self.spawn_node(index)?;
+        }
+        let deadline = Instant::now() + START_TIMEOUT;
+        while let Err(error) = self.check_readiness().await {
+            if let Some(&(index, status)) = self.collect_exits().first() {
+                bail!("{}", self.describe_exit(index, status));
+            }
+            if Instant::now() > deadline {
+                return Err(error.context(format!("not ready after {START_TIMEOUT:?}")));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        self.layout.manifest.write(&self.state_directory.path)
+    }
+
+    pub fn get_manifest(&self) -> &ClusterManifest {
+        &self.layout.manifest
+    }
+
+    pub fn get_state_directory(&self) -> &Path {
+        &self.state_directory.path
+    }
+
+    pub fn get_advertised_address(&self, index: usize) -> SocketAddr {
+        self.layout.advertised_addresses[index]
+    }
+
+    /// Succeeds if every node is healthy, and every scheduler and gateway has every worker.
+    pub async fn check_readiness(&self) -> anyhow::Result<()> {
+        let manifest = self.get_manifest();
+        let expected_count = manifest.get_workers().count() as u64;
+        let check_node = async |ProcessEntry {
+                                    name,
+                                    role,
+                                    admin_url,
+                                    ..
+                                }: &ProcessEntry| {
+            let client = &self.admin_client;
+            client
+                .get_text(admin_url, "/health")
+                .await
+                .with_context(|| name.clone())?;
+            let count = match role {
+                Role::Scheduler => client
+                    .get_json::<SchedulerState>(admin_url, "/state")
+                    .await?
+                    .index
+                    .len() as u64,
+                Role::Gateway | Role::Prefill | Role::Decode => return Ok(()),
+            };
+            ensure!(
+                count >= expected_count,
+                "{name} has {count} of {expected_count} workers"
+            );
+            Ok(())
+        };
+        let checks: Vec<_> = manifest.processes.iter().map(check_node).collect();
+        futures::stream::iter(checks)
+            .buffered(16)
+            .try_collect()
+            .await
+    }
+
+    fn spawn_node(&mut self, index: usize) -> anyhow::Result<()> {
+        let entry = &mut self.layout.manifest.processes[index];
+        let log_path = self.state_directory.get_log_path(&entry.name);
+        let log = File::options().create(true).append(true).open(log_path)?;
+        let mut command = Command::new(&entry.argv[0]);
+        command
+            .args(&entry.argv[1..])
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
+        // A separate process group keeps a terminal's Ctrl-C from bypassing the stop order.
+        command.process_group(0).kill_on_drop(true);
+        // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+        unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
+        let child = command
+            .spawn()
+            .with_context(|| format!("cannot start {}", entry.name))?;
+        entry.pid = child.id().context("the child has no process id")?;
+        self.children[index] = Some(child);
+        Ok(())
+    }
+
+    /// Starts a node that has exited, and updates its process id in `cluster.json`.
+    pub fn restart_node(&mut self, index: usize) -> anyhow::Result<()> {
+        self.spawn_node(index)?;
+        self.layout.manifest.write(&self.state_directory.path)
+    }
+
+    /// Does nothing once the node's exit has been collected, so a reused process id is safe.
+    pub fn send_signal(&self, index: usize, signal: Signal) {
+        if let Some(pid) = self.children[index].as_ref().and_then(Child::id) {
+            // The only possible error is that the child has exited.
+            let _ = kill(Pid::from_raw(pid as i32), signal);
+        }
+    }
+
+    /// Returns the nodes that have exited since the last call.
+    pub fn collect_exits(&mut self) -> Vec<(usize, ExitStatus)> {
+        let collect_exit = |(index, child): (usize, &mut Option<Child>)| {
+            let status = child.as_mut()?.try_wait().ok()??;
+            *child = None;
+            Some((index, status))
+        };
+        self.children
+            .iter_mut()
+            .enumerate()
+            .filter_map(collect_exit)
+            .collect()
+    }
+
+    /// Returns a message with the node's name, its exit status and the end of its log.
+    pub fn describe_exit(&self, index: usize, status: ExitStatus) -> String {
+        let name = &self.get_manifest().processes[index].name;
+        let log_path = self.state_directory.get_log_path(name);
+        let log = std::fs::read_to_string(&log_path).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let last_lines = lines[lines.len().saturating_sub(4)..].join("\n  ");
+        format!(
+            "{name} exited ({status}); {} ends with:\n  {last_lines}",
+            log_path.display()
+        )
+    }
+
+    /// Drains gateways, then workers, then schedulers, and kills what does not exit in time.
+    pub async fn stop(mut self) {
+        for roles in [
+            &[Role::Gateway][..],
+            &[Role::Prefill, Role::Decode],
+            &[Role::Scheduler],
+        ] {
+            let indices: Vec<_> = (0..self.children.len())
+                .filter(|&index| roles.contains(&self.get_manifest().processes[index].role))
+                .collect();
+            for &index in &indices {
+                self.send_signal(index, Signal::SIGTERM);
+                self.send_signal(index, Signal::SIGCONT);
+            }
+            let deadline = Instant::now() + STOP_TIMEOUT;
+            for index in indices {
+                if let Some(mut child) = self.children[index].take()
+                    && timeout_at(deadline, child.wait()).await.is_err()
+                    && let Err(error) = child.kill().await
+                {
+                    tracing::warn!(%error, "cannot kill a node");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The directory of a local cluster's configuration, logs and SSD tiers.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use kvfleet_config::Config;
+use tempfile::TempDir;
+
+use super::ClusterManifest;
+use super::layout::CONFIG_FILE_NAME;
+
+/// Locked against a second cluster. `cluster.json` is removed on drop.
+pub struct StateDirectory {
+    pub path: PathBuf,
+    _lock: File,
+    _temporary_directory: Option<TempDir>,
+}
+
+impl StateDirectory {
+    /// Opens `path`, or a temporary directory, and writes `config` there for the nodes.
+    pub fn open(path: Option<&Path>, config: &Config) -> anyhow::Result<Self> {
+        let mut temporary_directory = None;
+        let path = match path {
+            Some(path) => std::path::absolute(path)?,
+            None => temporary_directory
+                .insert(TempDir::with_prefix("kvfleet-")?)
+                .path()
+                .into(),
+        };
+        std::fs::create_dir_all(path.join("logs"))
+            .with_context(|| format!("cannot create the state directory {}", path.display()))?;
+        let lock = File::create(path.join("cluster.lock"))?;
+        lock.try_lock().with_context(|| {
+            format!(
+                "another cluster uses {}; choose another --state-dir",
+                path.display()
+            )
+        })?;
+        ClusterManifest::remove(&path)?;
+        write_config(config.clone(), &path.join(CONFIG_FILE_NAME))?;
+        Ok(Self {
+            path,
+            _lock: lock,
+            _temporary_directory: temporary_directory,
+        })
+    }
+
+    pub fn get_log_path(&self, name: &str) -> PathBuf {
+        self.path.join("logs").join(format!("{name}.log"))
+    }
+}
+
+impl Drop for StateDirectory {
+    fn drop(&mut self) {
+        if let Err(error) = ClusterManifest::remove(&self.path) {
+            tracing::warn!(%error, "cannot remove cluster.json");
+        }
+    }
+}
+
+/// Paths become absolute, so that a node's `argv` works from any directory. Only the owner may
+/// read the file, because it holds the API keys.
+fn write_config(mut config: Config, path: &Path) -> anyhow::Result<()> {
+    if let Some(directory) = &mut config.security.certificate_directory {
+        *directory = std::path::absolute(&directory)?;
+    }
+    if let Some(tokenizer) = &mut config.gateway.tokenizer
+        && let Ok(local_path) = std::fs::canonicalize(&tokenizer)
+    {
+        *tokenizer = local_path.display().to_string();
+    }
+    let mut file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(path)?;
+    Ok(file.write_all(config.to_toml()?.as_bytes())?)
+}

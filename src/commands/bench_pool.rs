@@ -1,0 +1,8 @@
+//! `kvfleet bench-pool`.
+
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(_args: Args) -> anyhow::Result<()> {
+    anyhow::bail!("`bench-pool` is not implemented")
+}

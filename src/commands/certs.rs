@@ -1,0 +1,8 @@
+//! `kvfleet certs`.
+
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(_args: Args) -> anyhow::Result<()> {
+    anyhow::bail!("`certs` is not implemented")
+}

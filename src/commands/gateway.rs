@@ -1,0 +1,8 @@
+//! `kvfleet gateway`.
+
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(_args: Args) -> anyhow::Result<()> {
+    anyhow::bail!("`gateway` is not implemented")
+}

@@ -1,0 +1,74 @@
+//! `kvfleet up`: a local cluster that runs until SIGINT or SIGTERM.
+
+use std::time::Duration;
+
+use kvfleet_config::ConfigArgs;
+use kvfleet_protocol::Role;
+
+use crate::cluster::{ClusterArgs, DEFAULT_STATE_DIRECTORY, LayoutOptions, LocalCluster};
+use crate::process::watch_shutdown_signals;
+
+/// Also the least time between two restarts of a node that keeps exiting.
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Restart a node that exits
+    #[arg(long)]
+    restart: bool,
+    /// HTTP port of the first gateway. A free port replaces one that is in use
+    #[arg(long, default_value_t = 8000)]
+    port: u16,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    #[command(flatten)]
+    config: ConfigArgs,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(mut args: Args) -> anyhow::Result<()> {
+    let config = args.config.load_config()?;
+    args.cluster.prefill.get_or_insert(2);
+    args.cluster
+        .state_dir
+        .get_or_insert_with(|| DEFAULT_STATE_DIRECTORY.into());
+    let shutdown = watch_shutdown_signals()?;
+    let options = LayoutOptions {
+        preferred_http_port: Some(args.port),
+        ..Default::default()
+    };
+    let mut cluster = LocalCluster::prepare(&args.cluster, &config, options)?;
+    let result = shutdown
+        .run_until_cancelled(supervise_cluster(&mut cluster, args.restart))
+        .await;
+    cluster.stop().await;
+    result.unwrap_or(Ok(()))
+}
+
+async fn supervise_cluster(cluster: &mut LocalCluster, should_restart: bool) -> anyhow::Result<()> {
+    cluster.launch().await?;
+    print_summary(cluster);
+    loop {
+        tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        for (index, status) in cluster.collect_exits() {
+            eprintln!("{}", cluster.describe_exit(index, status));
+            if should_restart {
+                cluster.restart_node(index)?;
+                eprintln!("restarted {}", cluster.get_manifest().processes[index].name);
+            }
+        }
+    }
+}
+
+fn print_summary(cluster: &LocalCluster) {
+    let manifest = cluster.get_manifest();
+    let [prefill_count, decode_count] =
+        [Role::Prefill, Role::Decode].map(|role| manifest.get_processes(role).count());
+    println!("ready: {prefill_count} prefill and {decode_count} decode workers; Ctrl-C stops them");
+    println!("  model      {}", manifest.model.name);
+    for url in &manifest.gateway_urls {
+        println!("  API        {url}/v1");
+    }
+    println!("  live page  {}", manifest.processes[0].admin_url);
+    println!("  state      {}", cluster.get_state_directory().display());
+}

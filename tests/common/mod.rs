@@ -1,0 +1,91 @@
+//! A `kvfleet up` cluster for integration tests.
+#![allow(dead_code, reason = "each test binary uses a part of this module")]
+
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_kvfleet");
+
+pub struct TestCluster {
+    pub up: Child,
+    pub state_directory: TempDir,
+    /// The contents of `cluster.json`.
+    pub manifest: Value,
+}
+
+impl TestCluster {
+    pub fn start(flags: &[&str]) -> Self {
+        let state_directory = TempDir::new().unwrap();
+        let mut command = Command::new(BINARY);
+        command
+            .args(["up", "--port", "0", "--state-dir"])
+            .arg(state_directory.path())
+            .args(flags);
+        let up = command.stdout(Stdio::null()).spawn().unwrap();
+        let mut cluster = Self {
+            up,
+            state_directory,
+            manifest: Value::Null,
+        };
+        cluster.manifest = wait_until("cluster.json exists", || {
+            assert_eq!(cluster.up.try_wait().unwrap(), None, "`up` exited");
+            cluster.read_manifest()
+        });
+        cluster
+    }
+
+    pub fn read_manifest(&self) -> Option<Value> {
+        let text = std::fs::read(self.state_directory.path().join("cluster.json")).ok()?;
+        Some(serde_json::from_slice(&text).unwrap())
+    }
+
+    pub fn get_gateway_url(&self, index: usize) -> &str {
+        self.manifest["gateway_urls"][index].as_str().unwrap()
+    }
+
+    pub fn get_process(&self, name: &str) -> &Value {
+        let processes = self.manifest["processes"].as_array().unwrap();
+        processes
+            .iter()
+            .find(|process| process["name"] == name)
+            .unwrap()
+    }
+
+    pub fn send_signal(&self, name: &str, signal: Signal) {
+        let pid = self.get_process(name)["pid"].as_i64().unwrap();
+        kill(Pid::from_raw(pid as i32), signal).unwrap();
+    }
+
+    pub fn stop(&mut self) -> std::process::ExitStatus {
+        if self.up.try_wait().unwrap().is_none() {
+            kill(Pid::from_raw(self.up.id() as i32), Signal::SIGTERM).unwrap();
+        }
+        self.up.wait().unwrap()
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// Polls `get_value` until it returns a value, for at most a minute.
+pub fn wait_until<T>(condition: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        if let Some(value) = get_value() {
+            return value;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "timeout while waiting until {condition}"
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
