@@ -20,6 +20,10 @@ pub struct WorkerConfig {
     pub heartbeat_interval: Duration,
     /// The most tokens that prefill computes without a queue decision.
     pub prefill_chunk_tokens: u32,
+    /// On SIGTERM, how long a worker finishes requests and writes home copies to SSD before it
+    /// hands the remaining requests over to other workers.
+    #[serde(with = "humantime_serde")]
+    pub drain_timeout: Duration,
     /// For tests: each compute delay varies uniformly by up to this fraction.
     pub jitter: f64,
 }
@@ -31,6 +35,7 @@ impl Default for WorkerConfig {
             report_interval: Duration::from_millis(50),
             heartbeat_interval: Duration::from_millis(100),
             prefill_chunk_tokens: 2048,
+            drain_timeout: Duration::from_secs(5),
             jitter: 0.0,
         }
     }

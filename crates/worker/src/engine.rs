@@ -1,8 +1,8 @@
 //! The boundary between the worker and the accelerator.
 
-use bytes::Bytes;
-use kvfleet_model::{ModelConfig, compute_digest, derive_digest, fill_block, mix};
+use kvfleet_model::{ModelConfig, compute_digest, fill_block, mix};
 use kvfleet_protocol::{Block, BlockKey, Payload, PlaceholderBlock};
+use kvfleet_transport::{Buffer, BufferPool};
 
 /// Produces and consumes block payloads. Only [`crate::EngineJob`]s call it, and the worker issues
 /// those after it has charged their compute time.
@@ -22,16 +22,28 @@ pub trait Engine: Send + Sync + 'static {
 }
 
 /// The simulated model on real bytes.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct SimulatedEngine {
     model: ModelConfig,
+    buffers: BufferPool,
 }
 
 impl SimulatedEngine {
     pub fn new(model: &ModelConfig) -> Self {
+        Self::with_buffers(model, BufferPool::default())
+    }
+
+    pub fn with_buffers(model: &ModelConfig, buffers: BufferPool) -> Self {
         Self {
             model: model.clone(),
+            buffers,
         }
+    }
+
+    fn derive_block(&self, seed: u64) -> Buffer {
+        let mut buffer = self.buffers.allocate(self.model.get_block_bytes() as usize);
+        fill_block(seed, buffer.as_mut());
+        buffer
     }
 }
 
@@ -43,9 +55,7 @@ impl Engine for SimulatedEngine {
     }
 
     fn compute_block(&self, key: BlockKey, seed: u64) -> Block {
-        let mut buffer = vec![0; self.model.get_block_bytes() as usize];
-        fill_block(seed, &mut buffer);
-        Block::seal(key, Bytes::from(buffer))
+        Block::seal(key, self.derive_block(seed).freeze())
     }
 
     fn digest_block(&self, block: &Block, _seed: u64) -> u64 {
@@ -53,7 +63,7 @@ impl Engine for SimulatedEngine {
     }
 
     fn digest_generated_block(&self, seed: u64) -> u64 {
-        derive_digest(seed, self.model.get_block_bytes())
+        compute_digest(self.derive_block(seed).as_mut())
     }
 }
 

@@ -1,8 +1,9 @@
 //! What the worker asks its driver to do.
 
 use kvfleet_protocol::{AttemptId, FetchReply, FetchRequest, NetworkCommand, NodeId};
+use kvfleet_store::SsdWrite;
 
-use crate::EngineJob;
+use crate::{EngineJob, SsdReadJob};
 
 slotmap::new_key_type! {
     /// A fetch stream on which this worker reads. Calls with a closed stream's id are ignored.
@@ -34,6 +35,10 @@ pub enum Output<P> {
     /// The driver runs the job on any thread and passes the result to `handle_engine_result`.
     /// Jobs may finish in any order.
     EngineJob(EngineJob<P>),
+    /// The driver executes `job.read` on its disk and calls `handle_ssd_read`.
+    SsdRead(SsdReadJob),
+    /// The driver executes the job on its disk and calls `handle_ssd_write`.
+    SsdWrite(SsdWrite<P>),
     /// The first prefill chunk of the attempt has started. For the audit of refused requests.
     PrefillStarted(AttemptId),
     /// The drain has finished, and the process may exit.

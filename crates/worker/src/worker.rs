@@ -1,88 +1,276 @@
-//! The inputs and outputs of the worker state machine.
-#![allow(unused)]
+//! The worker's state and its event loop.
+
+use std::collections::VecDeque;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::*;
+use kvfleet_model::mix;
+use kvfleet_protocol::{
+    AttemptId, NetworkEvent, Payload, Role, Timestamp, WorkerCounters, WorkerState,
+};
+use kvfleet_store::Store;
+use rustc_hash::FxHashMap;
+use slotmap::SlotMap;
 
-use crate::{Engine, EngineResult, FetchId, Output, ServeId};
+use crate::accelerator::Accelerator;
+use crate::attempts::AttemptEntry;
+use crate::batch::Batch;
+use crate::decode::DecodeQueue;
+use crate::drain::Drain;
+use crate::fetch::{Arrival, Fetch};
+use crate::gateways::Gateways;
+use crate::job::WorkResult;
+use crate::limiter::Limiter;
+use crate::prefill::PrefillQueue;
+use crate::prefix::RootIndex;
+use crate::reports::Reporter;
+use crate::serve::{Serve, Slice};
+use crate::settings::Settings;
+use crate::ssd::Ssd;
+use crate::task::{Task, TaskId};
+use crate::{Engine, EngineResult, FetchId, Output, ServeId, WorkerOptions};
 
-/// The settings that differ from worker to worker.
-#[derive(Clone, Copy, Debug)]
-pub struct WorkerOptions {
-    pub id: NodeId,
-    pub role: Role,
-    /// For tests: compute runs at this multiple of the profile's speed.
-    pub speed_factor: f64,
-    /// Seeds the jitter and the phase of reports.
-    pub seed: u64,
+/// One prefill or decode worker, without I/O. After each `handle_*` call, the driver drains
+/// [`Self::poll_output`] and reads [`Self::poll_timeout`] again.
+pub struct Worker<E: Engine> {
+    pub(crate) settings: Settings,
+    pub(crate) store: Store<E::Payload>,
+    pub(crate) outputs: VecDeque<Output<E::Payload>>,
+    pub(crate) counters: WorkerCounters,
+    pub(crate) reporter: Reporter,
+    pub(crate) gateways: Gateways,
+    pub(crate) attempts: FxHashMap<AttemptId, AttemptEntry>,
+
+    pub(crate) tasks: SlotMap<TaskId, Task>,
+    /// The tasks with missing blocks.
+    pub(crate) acquiring: RootIndex<TaskId>,
+    pub(crate) task_updates: VecDeque<TaskId>,
+    pub(crate) copy_task_count: u32,
+    pub(crate) fetches: SlotMap<FetchId, Fetch>,
+
+    pub(crate) serves: SlotMap<ServeId, Serve<E::Payload>>,
+    /// The serves with awaited blocks.
+    pub(crate) awaiting_serves: RootIndex<ServeId>,
+    pub(crate) serve_reviews: Vec<ServeId>,
+    /// Added to the hop limit, so that one worker of a cycle reaches its limit before the others.
+    pub(crate) hop_limit_offset: u32,
+
+    pub(crate) egress: Limiter<Slice<E::Payload>>,
+    pub(crate) ingress: Limiter<Arrival<E::Payload>>,
+    pub(crate) ssd: Ssd<E::Payload>,
+
+    pub(crate) accelerator: Accelerator,
+    pub(crate) prefill: PrefillQueue,
+    pub(crate) decode: DecodeQueue,
+    pub(crate) batch: Batch,
+
+    pub(crate) drain: Option<Drain>,
+    /// No task or sequence expires before this time.
+    pub(crate) next_expiry_at: Timestamp,
+    pub(crate) grace_timeout_at: Timestamp,
+    next_tick_at: Timestamp,
+    tick_count: u32,
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PutError {
-    #[error("the worker cannot evict enough DRAM for the blocks")]
-    OutOfMemory,
-    #[error("the worker is draining")]
-    Draining,
-}
-
-pub struct Worker<E: Engine>(std::marker::PhantomData<E>);
 
 impl<E: Engine> Worker<E> {
-    pub fn new(now: Timestamp, config: &Config, options: WorkerOptions) -> Self {
-        Self(Default::default())
-    }
-    pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {}
-    pub fn handle_fetch_reply(
-        &mut self,
+    pub fn new(
         now: Timestamp,
-        fetch: FetchId,
-        reply: FetchReply<E::Payload>,
-    ) {
+        config: &Config,
+        options: WorkerOptions,
+        store: Store<E::Payload>,
+    ) -> Self {
+        let settings = Settings::new(config, &options);
+        let profile = &settings.profile;
+        let random_bits = mix(options.seed);
+        Self {
+            store,
+            outputs: VecDeque::new(),
+            counters: WorkerCounters::default(),
+            reporter: Reporter::default(),
+            gateways: Gateways::default(),
+            attempts: FxHashMap::default(),
+            tasks: SlotMap::default(),
+            acquiring: RootIndex::default(),
+            task_updates: VecDeque::new(),
+            copy_task_count: 0,
+            fetches: SlotMap::default(),
+            serves: SlotMap::default(),
+            awaiting_serves: RootIndex::default(),
+            serve_reviews: Vec::new(),
+            hop_limit_offset: (random_bits >> 59) as u32,
+            egress: Limiter::new(profile.link_bytes_per_second),
+            ingress: Limiter::new(profile.link_bytes_per_second),
+            ssd: Ssd::new(profile),
+            accelerator: Accelerator::new(
+                profile,
+                options.speed_factor,
+                config.worker.jitter,
+                options.seed,
+            ),
+            prefill: PrefillQueue::default(),
+            decode: DecodeQueue::new(config),
+            batch: Batch::default(),
+            drain: None,
+            next_expiry_at: Timestamp::MAX,
+            grace_timeout_at: Timestamp::MAX,
+            next_tick_at: Timestamp(now.0 + random_bits % settings.tick_interval.as_nanos() as u64),
+            tick_count: 0,
+            settings,
+        }
     }
-    pub fn handle_fetch_closed(&mut self, now: Timestamp, fetch: FetchId) {}
-    /// Counts a block that failed its checksum, and fails the stream.
-    pub fn handle_fetch_corrupted(&mut self, now: Timestamp, fetch: FetchId) {}
-    /// Part of a large block has arrived, so the source is not silent.
-    pub fn handle_fetch_progress(&mut self, now: Timestamp, fetch: FetchId) {}
-    pub fn handle_serve_request(&mut self, now: Timestamp, request: FetchRequest) -> ServeId {
-        ServeId::default()
+
+    pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
+        match event {
+            NetworkEvent::Connected { peer, .. } => match peer.role {
+                Role::Scheduler => self.start_report_stream(now, peer.id),
+                Role::Gateway => self.gateways.insert(now, peer.id),
+                Role::Prefill | Role::Decode => {}
+            },
+            NetworkEvent::Received(node, message) => {
+                if let Some(gateway) = self.gateways.find(node) {
+                    self.handle_gateway_message(now, gateway, message);
+                } else if self.reporter.has_stream(node) {
+                    self.handle_scheduler_message(now, node, message);
+                }
+            }
+            NetworkEvent::Disconnected(node) => {
+                if let Some(gateway) = self.gateways.find(node) {
+                    self.end_attempts(now, |id| id == gateway, None);
+                    self.gateways.remove(node);
+                }
+                self.reporter.remove_stream(node);
+            }
+        }
+        self.advance(now);
     }
-    /// Serves a pool client, which gets `Missing` at once for blocks that are not stored.
-    pub fn handle_get(&mut self, now: Timestamp, request: FetchRequest) -> ServeId {
-        ServeId::default()
+
+    pub fn handle_engine_result(&mut self, now: Timestamp, result: EngineResult<E::Payload>) {
+        match result.0 {
+            WorkResult::Computed {
+                task,
+                first_index,
+                blocks,
+            } => self.store_task_blocks(now, task, first_index, &blocks),
+            WorkResult::Digested {
+                task,
+                first_index,
+                digests,
+            } => self.store_digests(task, first_index, digests),
+            WorkResult::Generated {
+                attempt,
+                generation,
+            } => self.store_generation(now, attempt, generation),
+        }
+        self.advance(now);
     }
-    pub fn handle_serve_flushed(&mut self, now: Timestamp, serve: ServeId) {}
-    pub fn handle_serve_closed(&mut self, now: Timestamp, serve: ServeId) {}
-    /// Stores a pool client's verified blocks as home copies.
-    pub fn handle_put(
-        &mut self,
-        now: Timestamp,
-        chain: &Chain,
-        first_index: u32,
-        blocks: Vec<E::Payload>,
-    ) -> Result<(), PutError> {
-        Ok(())
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        if let Some(duration) = self.accelerator.poll_finished(now) {
+            self.counters.busy_time += duration;
+            match self.settings.role {
+                Role::Prefill => self.finish_prefill_chunk(),
+                _ => self.finish_decode_step(now),
+            }
+        }
+        if now >= self.grace_timeout_at {
+            self.handle_grace_timeout();
+        }
+        if now >= self.next_tick_at {
+            self.run_tick(now);
+        }
+        self.advance(now);
     }
-    pub fn handle_engine_result(&mut self, now: Timestamp, result: EngineResult<E::Payload>) {}
-    pub fn start_drain(&mut self, now: Timestamp) {}
-    pub fn handle_timeout(&mut self, now: Timestamp) {}
+
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        None
+        [
+            self.next_tick_at,
+            self.grace_timeout_at,
+            self.accelerator.get_finish_time(),
+            self.egress.get_ready_time(),
+            self.ingress.get_ready_time(),
+            self.ssd.reads.get_ready_time(),
+            self.ssd.writes.get_ready_time(),
+        ]
+        .into_iter()
+        .min()
     }
+
     pub fn poll_output(&mut self) -> Option<Output<E::Payload>> {
-        None
+        self.outputs.pop_front()
     }
+
     /// Returns whether the worker is connected to a scheduler and is not draining.
     pub fn is_ready(&self) -> bool {
-        false
+        self.reporter.is_connected() && self.drain.is_none()
     }
-    pub fn get_counters(&self) -> WorkerCounters {
-        Default::default()
+
+    pub fn get_store(&self) -> &Store<E::Payload> {
+        &self.store
     }
-    pub fn get_load(&self, now: Timestamp) -> WorkerLoad {
-        Default::default()
-    }
+
     pub fn get_state(&self) -> WorkerState {
-        Default::default()
+        let has_leaked_bytes =
+            self.tasks.is_empty() && self.serves.is_empty() && self.store.get_reserved_bytes() > 0;
+        WorkerState {
+            reservation_count: (self.tasks.len() + self.batch.sequences.len()) as u64
+                + u64::from(has_leaked_bytes),
+            pin_count: self.store.get_pin_count(),
+            transfer_count: (self.fetches.len() + self.serves.len()) as u64,
+            pin_violation_count: self.store.get_counters().pin_violation_count,
+            store: self.store.get_digest(),
+        }
+    }
+
+    pub(crate) fn count_payload_bytes(&self, blocks: &[E::Payload]) -> u64 {
+        blocks
+            .iter()
+            .map(|block| block.get_byte_count(self.settings.block_bytes))
+            .sum()
+    }
+
+    /// Runs the periodic checks, whose cost is linear in the open streams and connected gateways.
+    fn run_tick(&mut self, now: Timestamp) {
+        let interval = self.settings.tick_interval;
+        // Peers cannot be heard while this process does not run.
+        let pause = now - self.next_tick_at;
+        self.next_tick_at = (self.next_tick_at + interval).max(now + interval / 2);
+        self.check_fetches(now, pause);
+        self.check_serves(now, pause);
+        self.expire_attempts(now);
+        self.check_gateways(now, pause);
+        self.queue_demotions(now);
+        self.check_drain(now);
+        self.tick_count += 1;
+        if self.tick_count >= self.settings.ticks_per_report {
+            self.tick_count = 0;
+            self.send_reports(now);
+        }
+    }
+
+    /// Does all the work that has become possible. Handlers queue follow-up work and end here, so
+    /// nothing recurses.
+    pub(crate) fn advance(&mut self, now: Timestamp) {
+        loop {
+            if let Some(task_id) = self.task_updates.pop_front() {
+                self.update_task(now, task_id);
+            } else if let Some(serve_id) = self.serve_reviews.pop() {
+                self.review_serve(now, serve_id);
+            } else if let Some(arrival) = self.ingress.pop_ready(now) {
+                self.accept_arrival(now, arrival);
+            } else if !self.accelerator.is_idle() {
+                break;
+            } else if self.prefill.may_have_work {
+                self.start_prefill_chunk(now);
+            } else if !self.batch.is_starved
+                && (!self.batch.sequences.is_empty() || self.decode.has_ready_tasks())
+            {
+                self.start_decode_step(now);
+            } else {
+                break;
+            }
+        }
+        while let Some(slice) = self.egress.pop_ready(now) {
+            self.send_slice(now, slice);
+        }
+        self.issue_ssd_jobs(now);
     }
 }

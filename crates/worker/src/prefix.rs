@@ -1,0 +1,53 @@
+//! Finds the unfinished work that shares blocks with a chain.
+
+use kvfleet_protocol::{BlockKey, BlockRange};
+use smallvec::SmallVec;
+
+/// Tasks or serves by the first key of their chains. They are few, so a scan is cheaper than an
+/// index with an entry for each block.
+#[derive(Default)]
+pub(crate) struct RootIndex<Id>(Vec<(u64, Id)>);
+
+impl<Id: Copy + PartialEq> RootIndex<Id> {
+    pub fn insert(&mut self, chain: &[BlockKey], id: Id) {
+        self.0.push((get_root_fingerprint(chain), id));
+    }
+
+    pub fn remove(&mut self, id: Id) {
+        self.0.retain(|entry| entry.1 != id);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Id> {
+        self.0.iter().map(|entry| entry.1)
+    }
+
+    /// Returns the entries whose chains may share a prefix with `chain`, oldest first.
+    pub fn find_related(&self, chain: &[BlockKey]) -> SmallVec<[Id; 8]> {
+        let related = self
+            .0
+            .iter()
+            .filter(|entry| entry.0 == get_root_fingerprint(chain));
+        related.map(|entry| entry.1).collect()
+    }
+}
+
+fn get_root_fingerprint(chain: &[BlockKey]) -> u64 {
+    chain.first().map_or(0, |key| key.to_head_fingerprint())
+}
+
+/// Returns the block indices at which the two chains have equal keys.
+pub(crate) fn find_shared_blocks(left: &[BlockKey], right: &[BlockKey]) -> BlockRange {
+    let (mut low, mut high) = (0, left.len().min(right.len()));
+    if high == 0 || std::ptr::eq(left, right) || left[high - 1] == right[high - 1] {
+        return 0..high as u32;
+    }
+    while low < high {
+        let middle = low.midpoint(high);
+        if left[middle] == right[middle] {
+            low = middle + 1;
+        } else {
+            high = middle;
+        }
+    }
+    0..low as u32
+}

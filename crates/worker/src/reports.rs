@@ -1,0 +1,193 @@
+//! The streams of reports to the schedulers.
+
+use kvfleet_protocol::{
+    AttemptUpdate, Message, NetworkCommand, NodeId, PingEcho, Timestamp, WorkerCounters,
+    WorkerLoad, WorkerReport,
+};
+use kvfleet_store::SnapshotCursor;
+
+use crate::task::Purpose;
+use crate::{Engine, Output, Worker};
+
+/// The snapshot of full tiers takes about 30 reports, so that a fleet's resync is spread out.
+const SNAPSHOT_BLOCKS_PER_REPORT: u32 = 8192;
+
+struct ReportStream {
+    scheduler: NodeId,
+    next_sequence_number: u64,
+    /// `None` once every extent has been sent.
+    snapshot: Option<SnapshotCursor>,
+    /// The last ping's value and arrival time.
+    ping: Option<(u64, Timestamp)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Reporter {
+    streams: Vec<ReportStream>,
+    updates: Vec<AttemptUpdate>,
+}
+
+impl Reporter {
+    pub fn record_update(&mut self, update: AttemptUpdate) {
+        self.updates.push(update);
+    }
+
+    pub fn is_connected(&self) -> bool {
+        !self.streams.is_empty()
+    }
+
+    pub fn has_stream(&self, scheduler: NodeId) -> bool {
+        self.streams
+            .iter()
+            .any(|stream| stream.scheduler == scheduler)
+    }
+
+    pub fn remove_stream(&mut self, scheduler: NodeId) {
+        self.streams.retain(|stream| stream.scheduler != scheduler);
+    }
+}
+
+impl<E: Engine> Worker<E> {
+    pub fn get_counters(&self) -> WorkerCounters {
+        let store_counters = self.store.get_counters();
+        WorkerCounters {
+            evicted_dram_blocks: store_counters.evicted_dram_blocks,
+            evicted_ssd_blocks: store_counters.evicted_ssd_blocks,
+            ..self.counters
+        }
+    }
+
+    pub fn get_load(&mut self, now: Timestamp) -> WorkerLoad {
+        let (egress_backlog_bytes, served_ssd_bytes) = self.measure_serve_backlogs();
+        let foreground_tasks = self
+            .acquiring
+            .iter()
+            .map(|id| &self.tasks[id])
+            .filter(|task| !task.priority.is_background);
+        let task_ssd_blocks = foreground_tasks
+            .map(|task| task.ssd_reads.pending.count_blocks())
+            .sum();
+        let mut load = WorkerLoad {
+            is_draining: self.drain.is_some(),
+            prefill_queue: self.list_queued_prefills(now),
+            running_sequences: self.batch.sequences.len() as u32,
+            running_context_tokens: self.batch.context_tokens,
+            reserved_context_tokens: self.decode.reserved_tokens,
+            egress_backlog_bytes,
+            ingress_backlog_bytes: self.ingress.get_foreground_bytes(),
+            ssd_read_backlog_bytes: self.ssd.reads.get_foreground_bytes()
+                + served_ssd_bytes
+                + self.settings.get_byte_count(task_ssd_blocks),
+            ..WorkerLoad::default()
+        };
+        self.store.fill_load(now, &mut load);
+        load
+    }
+
+    pub(crate) fn handle_scheduler_message(
+        &mut self,
+        now: Timestamp,
+        scheduler: NodeId,
+        message: Message,
+    ) {
+        match message {
+            Message::Ping(value) => {
+                if let Some(stream) = self
+                    .reporter
+                    .streams
+                    .iter_mut()
+                    .find(|stream| stream.scheduler == scheduler)
+                {
+                    stream.ping = Some((value, now));
+                }
+            }
+            Message::Resync => self.start_report_stream(now, scheduler),
+            Message::PoolOrder(order) => self.handle_pool_order(now, *order),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn start_report_stream(&mut self, now: Timestamp, scheduler: NodeId) {
+        let streams = &mut self.reporter.streams;
+        let previous = streams
+            .iter()
+            .position(|stream| stream.scheduler == scheduler)
+            .map(|index| streams.remove(index));
+        streams.push(ReportStream {
+            scheduler,
+            next_sequence_number: 0,
+            snapshot: Some(SnapshotCursor::default()),
+            ping: previous.and_then(|stream| stream.ping),
+        });
+        self.send_reports(now);
+    }
+
+    pub(crate) fn send_reports(&mut self, now: Timestamp) {
+        let common = Box::new(WorkerReport {
+            load: self.get_load(now),
+            counters: self.get_counters(),
+            updates: std::mem::take(&mut self.reporter.updates),
+            events: self.store.take_events(),
+            ..WorkerReport::default()
+        });
+        let reports = std::iter::repeat_n(common, self.reporter.streams.len());
+        for (index, mut report) in reports.enumerate() {
+            if self.reporter.streams[index].next_sequence_number == 0 {
+                report.profile = Some(self.settings.profile.clone());
+                report.updates = self.replay_live_attempts();
+                report.events.clear();
+            }
+            let stream = &mut self.reporter.streams[index];
+            stream.snapshot.take_if(|cursor| {
+                self.store
+                    .read_snapshot(cursor, SNAPSHOT_BLOCKS_PER_REPORT, &mut report.events)
+            });
+            report.is_snapshot_complete = stream.snapshot.is_none();
+            report.echo = stream.ping.map(|(value, received_at)| PingEcho {
+                value,
+                held_for: now - received_at,
+            });
+            report.sequence_number = stream.next_sequence_number;
+            stream.next_sequence_number += 1;
+            self.outputs.push_back(Output::Network(NetworkCommand::Send(
+                stream.scheduler,
+                Message::Report(report),
+            )));
+        }
+    }
+
+    fn replay_live_attempts(&self) -> Vec<AttemptUpdate> {
+        let mut updates = Vec::new();
+        for task in self.tasks.values() {
+            if let Some(attempt) = task
+                .get_attempt()
+                .filter(|attempt| attempt.gateway.is_some())
+            {
+                let (attempt, prompt_tokens, limits) =
+                    (attempt.id, attempt.prompt_tokens, attempt.limits);
+                updates.push(AttemptUpdate::Reserved {
+                    attempt,
+                    prompt_tokens,
+                    limits,
+                });
+                if matches!(&task.purpose, Purpose::Prefill(_, work) if work.is_finished) {
+                    updates.push(AttemptUpdate::PrefillFinished { attempt });
+                }
+            }
+        }
+        for sequence in &self.batch.sequences {
+            let (attempt, prompt_tokens, limits) =
+                (sequence.attempt, sequence.prompt_tokens, sequence.limits);
+            updates.push(AttemptUpdate::Reserved {
+                attempt,
+                prompt_tokens,
+                limits,
+            });
+            updates.push(AttemptUpdate::DecodeStarted {
+                attempt,
+                at_step: sequence.first_step,
+            });
+        }
+        updates
+    }
+}

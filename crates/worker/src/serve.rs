@@ -1,0 +1,442 @@
+//! The sending side of fetch streams.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    BlockRange, Chain, FetchReply, FetchRequest, Payload, Role, Tier, Timestamp,
+};
+use kvfleet_store::{Pin, ReservedBytes};
+use smallvec::SmallVec;
+
+use crate::acquisition::is_within_chain;
+use crate::limiter::Priority;
+use crate::prefix::find_shared_blocks;
+use crate::range_set::RangeSet;
+use crate::ssd::{SsdReader, SsdReads};
+use crate::{Engine, Output, ServeId, Worker};
+
+/// How long a fetch waits for a reservation that it may have overtaken.
+const RESERVATION_GRACE: Duration = Duration::from_millis(15);
+/// A reader that takes no slice for this long, plus the slice's time at the minimum rate, is
+/// disconnected.
+const READER_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_READER_BYTES_PER_SECOND: u64 = 10_000_000;
+/// A stream has two slices under way, and more while they stay below both limits.
+const WINDOW_BYTES: u64 = 4 << 20;
+const WINDOW_SLICES: usize = 16;
+/// A longer chain of waiting workers is taken for a cycle. Decode workers break a cycle first,
+/// because their readers can recompute.
+const MAX_DECODE_HOP_COUNT: u32 = 32;
+const MAX_PREFILL_HOP_COUNT: u32 = 64;
+
+/// Consecutive blocks that travel in one reply.
+pub(crate) struct Slice<P> {
+    serve: ServeId,
+    first_index: u32,
+    blocks: Vec<P>,
+    byte_count: u64,
+    tier: Tier,
+}
+
+pub(crate) struct Serve<P> {
+    pub chain: Chain,
+    pub priority: Priority,
+    pub ssd_reads: SsdReads,
+    /// Held until the driver has flushed every block or closed the stream.
+    pin: Pin,
+    /// Covers the buffers of SSD reads, which do not enter the store.
+    reserved_bytes: ReservedBytes,
+    /// Blocks that a task of this worker will bring into DRAM.
+    awaited: RangeSet,
+    grace_until: Timestamp,
+    ready: VecDeque<Slice<P>>,
+    /// The sizes of the slices in the egress limiter and the driver, oldest first.
+    window: VecDeque<u64>,
+    /// How many of those are in the driver.
+    unflushed_count: usize,
+    last_flushed_at: Timestamp,
+    last_sent_at: Timestamp,
+    sent_hop_count: u32,
+    is_aborted: bool,
+}
+
+impl<E: Engine> Worker<E> {
+    /// Serves another worker.
+    pub fn handle_serve_request(&mut self, now: Timestamp, request: FetchRequest) -> ServeId {
+        self.open_serve(now, request, RESERVATION_GRACE)
+    }
+
+    /// Serves a pool client, which gets `Missing` at once for blocks that are not stored.
+    pub fn handle_get(&mut self, now: Timestamp, request: FetchRequest) -> ServeId {
+        self.open_serve(now, request, Duration::ZERO)
+    }
+
+    /// The oldest unconfirmed `Blocks` reply of the stream has left the process.
+    pub fn handle_serve_flushed(&mut self, now: Timestamp, serve_id: ServeId) {
+        let Some(serve) = self
+            .serves
+            .get_mut(serve_id)
+            .filter(|serve| serve.unflushed_count > 0)
+        else {
+            return;
+        };
+        serve.unflushed_count -= 1;
+        serve.window.pop_front();
+        serve.last_flushed_at = now;
+        self.update_serve(now, serve_id);
+        self.advance(now);
+    }
+
+    /// The stream is closed, and the driver no longer reads its blocks.
+    pub fn handle_serve_closed(&mut self, now: Timestamp, serve_id: ServeId) {
+        if let Some(chain) = self.remove_serve(now, serve_id) {
+            self.egress.cancel(|slice| slice.serve == serve_id);
+            for task_id in self.acquiring.find_related(&chain) {
+                self.queue_task_update(task_id);
+            }
+            self.advance(now);
+        }
+    }
+
+    fn open_serve(&mut self, now: Timestamp, request: FetchRequest, grace: Duration) -> ServeId {
+        let FetchRequest {
+            chain,
+            blocks,
+            due_after,
+        } = request;
+        let mut priority = Priority::new(now, due_after);
+        if self.settings.get_byte_count(blocks.len() as u32)
+            <= self.settings.slice_bytes.max(self.settings.block_bytes)
+        {
+            // One slice delays a bulk transfer far less than the reverse.
+            priority.due_at = Timestamp::ZERO;
+        }
+        let serve_id = self.serves.insert(Serve {
+            chain: chain.clone(),
+            priority,
+            ssd_reads: SsdReads::default(),
+            pin: Pin::default(),
+            reserved_bytes: ReservedBytes::default(),
+            awaited: RangeSet::default(),
+            grace_until: now + grace,
+            ready: VecDeque::new(),
+            window: VecDeque::new(),
+            unflushed_count: 0,
+            last_flushed_at: now,
+            last_sent_at: now,
+            sent_hop_count: 0,
+            is_aborted: false,
+        });
+        if is_within_chain(&blocks, &chain) {
+            self.locate_served_blocks(now, serve_id, blocks);
+        } else {
+            self.outputs
+                .push_back(Output::ServeReply(serve_id, FetchReply::Missing(blocks)));
+        }
+        self.review_serve(now, serve_id);
+        self.advance(now);
+        serve_id
+    }
+
+    fn locate_served_blocks(&mut self, now: Timestamp, serve_id: ServeId, blocks: BlockRange) {
+        let serve = &mut self.serves[serve_id];
+        let chain = serve.chain.clone();
+        let mut awaited = RangeSet::from(blocks.clone());
+        let mut on_ssd = RangeSet::default();
+        for location in self.store.pin(now, &chain, blocks, &mut serve.pin) {
+            awaited.remove(location.blocks.clone());
+            match location.tier {
+                Tier::Dram => self.queue_dram_blocks(serve_id, location.blocks),
+                Tier::Ssd => on_ssd.insert(location.blocks),
+            }
+        }
+        let serve = &mut self.serves[serve_id];
+        if !on_ssd.is_empty() {
+            let buffer_blocks = on_ssd
+                .count_blocks()
+                .min(SsdReads::MAX_BUFFERED_JOBS * self.settings.ssd_read_blocks);
+            let buffer_bytes = self.settings.get_byte_count(buffer_blocks);
+            match self
+                .store
+                .reserve(now, buffer_bytes, &mut serve.reserved_bytes)
+            {
+                Ok(()) => serve.ssd_reads.pending = on_ssd,
+                Err(_) => awaited.insert_all(&on_ssd),
+            }
+        }
+        if !awaited.is_empty() {
+            serve.awaited = awaited;
+            self.awaiting_serves.insert(&chain, serve_id);
+        }
+    }
+
+    fn remove_serve(&mut self, now: Timestamp, serve_id: ServeId) -> Option<Chain> {
+        let serve = self.serves.remove(serve_id)?;
+        if !serve.awaited.is_empty() {
+            self.awaiting_serves.remove(serve_id);
+        }
+        self.store.unpin(now, serve.pin);
+        self.store.release(serve.reserved_bytes);
+        self.cancel_ssd_reads(SsdReader::Serve(serve_id), &serve.ssd_reads);
+        Some(serve.chain)
+    }
+
+    fn queue_dram_blocks(&mut self, serve_id: ServeId, range: BlockRange) {
+        let blocks = self
+            .store
+            .get_blocks(&self.serves[serve_id].chain, range.clone());
+        debug_assert_eq!(blocks.len(), range.len(), "pinned blocks stay in DRAM");
+        self.queue_served_blocks(serve_id, range.start, blocks, Tier::Dram);
+    }
+
+    pub(crate) fn queue_served_blocks(
+        &mut self,
+        serve_id: ServeId,
+        mut first_index: u32,
+        blocks: Vec<E::Payload>,
+        tier: Tier,
+    ) {
+        let ready = &mut self.serves[serve_id].ready;
+        let mut remaining = blocks.into_iter();
+        while !remaining.as_slice().is_empty() {
+            let (mut block_count, mut byte_count) = (0, 0);
+            for block in remaining.as_slice() {
+                let block_bytes = block.get_byte_count(self.settings.block_bytes);
+                if block_count > 0 && byte_count + block_bytes > self.settings.slice_bytes {
+                    break;
+                }
+                block_count += 1;
+                byte_count += block_bytes;
+            }
+            let blocks = remaining.by_ref().take(block_count).collect();
+            ready.push_back(Slice {
+                serve: serve_id,
+                first_index,
+                blocks,
+                byte_count,
+                tier,
+            });
+            first_index += block_count as u32;
+        }
+    }
+
+    /// Queues `blocks`, which have just entered DRAM, on the serves that await them.
+    pub(crate) fn forward_blocks(&mut self, now: Timestamp, chain: &Chain, blocks: BlockRange) {
+        for serve_id in self.awaiting_serves.find_related(chain) {
+            let serve = &mut self.serves[serve_id];
+            let shared_end = find_shared_blocks(chain, &serve.chain).end;
+            let arrived = serve
+                .awaited
+                .take_range(blocks.start..blocks.end.min(shared_end));
+            if arrived.is_empty() {
+                continue;
+            }
+            if serve.awaited.is_empty() {
+                self.awaiting_serves.remove(serve_id);
+            }
+            for range in arrived.iter() {
+                self.store
+                    .pin(now, chain, range.clone(), &mut self.serves[serve_id].pin);
+                self.queue_dram_blocks(serve_id, range);
+            }
+            self.update_serve(now, serve_id);
+        }
+    }
+
+    /// Returns the blocks of `chain` that other workers wait for.
+    pub(crate) fn find_awaited_blocks(&self, chain: &Chain) -> RangeSet {
+        let mut awaited = RangeSet::default();
+        for serve_id in self.awaiting_serves.find_related(chain) {
+            let serve = &self.serves[serve_id];
+            awaited.insert_all(
+                &serve
+                    .awaited
+                    .intersect_range(find_shared_blocks(chain, &serve.chain)),
+            );
+        }
+        awaited
+    }
+
+    pub(crate) fn queue_awaiting_serve_reviews(&mut self, chain: &Chain) {
+        self.serve_reviews
+            .extend(self.awaiting_serves.find_related(chain));
+    }
+
+    pub(crate) fn handle_grace_timeout(&mut self) {
+        self.grace_timeout_at = Timestamp::MAX;
+        self.serve_reviews.extend(self.awaiting_serves.iter());
+    }
+
+    /// Answers `Missing` for awaited blocks that will not come, and passes on a grown hop count.
+    /// In a cycle of waits the count grows at network speed until it passes a worker's limit.
+    pub(crate) fn review_serve(&mut self, now: Timestamp, serve_id: ServeId) {
+        let Some(serve) = self.serves.get(serve_id) else {
+            return;
+        };
+        if !serve.awaited.is_empty() {
+            let mut missing = self.find_unexpected_blocks(&serve.chain, &serve.awaited);
+            if !missing.is_empty() && now < serve.grace_until {
+                self.grace_timeout_at = self.grace_timeout_at.min(serve.grace_until);
+                missing = RangeSet::default();
+            }
+            let (hop_count, cyclic) = self.measure_hop_count(serve);
+            missing.insert_all(&cyclic);
+            let serve = &mut self.serves[serve_id];
+            serve.awaited.remove_all(&missing);
+            if serve.awaited.is_empty() {
+                self.awaiting_serves.remove(serve_id);
+            } else if hop_count > serve.sent_hop_count {
+                self.send_pending(now, serve_id, hop_count);
+            }
+            self.send_missing(serve_id, &missing);
+        }
+        self.update_serve(now, serve_id);
+    }
+
+    /// Returns the longest chain of fetches that the serve waits for, and the awaited blocks whose
+    /// chain is over the limit.
+    fn measure_hop_count(&self, serve: &Serve<E::Payload>) -> (u32, RangeSet) {
+        let limit = if self.settings.role == Role::Decode {
+            MAX_DECODE_HOP_COUNT
+        } else {
+            MAX_PREFILL_HOP_COUNT
+        };
+        let (mut hop_count, mut cyclic) = (0, RangeSet::default());
+        for task_id in self.acquiring.find_related(&serve.chain) {
+            let task = &self.tasks[task_id];
+            let awaited = serve
+                .awaited
+                .intersect_range(find_shared_blocks(&serve.chain, &task.chain));
+            for fetch in task.fetches.iter().map(|&fetch_id| &self.fetches[fetch_id]) {
+                let blocks = awaited.intersect(&fetch.unanswered);
+                if fetch.hop_count >= limit + self.hop_limit_offset {
+                    cyclic.insert_all(&blocks);
+                } else if !blocks.is_empty() {
+                    hop_count = hop_count.max(fetch.hop_count + 1);
+                }
+            }
+        }
+        (hop_count, cyclic)
+    }
+
+    fn send_pending(&mut self, now: Timestamp, serve_id: ServeId, hop_count: u32) {
+        let serve = &mut self.serves[serve_id];
+        (serve.last_sent_at, serve.sent_hop_count) = (now, hop_count);
+        self.outputs.push_back(Output::ServeReply(
+            serve_id,
+            FetchReply::Pending { hop_count },
+        ));
+    }
+
+    pub(crate) fn send_missing(&mut self, serve_id: ServeId, blocks: &RangeSet) {
+        if !self.serves[serve_id].is_aborted {
+            let replies = blocks
+                .iter()
+                .map(|range| Output::ServeReply(serve_id, FetchReply::Missing(range)));
+            self.outputs.extend(replies);
+        }
+    }
+
+    /// Fills the stream's window, and ends the stream once everything is answered and flushed.
+    pub(crate) fn update_serve(&mut self, now: Timestamp, serve_id: ServeId) {
+        let serve = &mut self.serves[serve_id];
+        if serve.is_aborted {
+            return;
+        }
+        while let Some(slice) = serve.ready.pop_front_if(|_| {
+            serve.window.len() < 2
+                || (serve.window.len() < WINDOW_SLICES
+                    && serve.window.iter().sum::<u64>() < WINDOW_BYTES)
+        }) {
+            serve.window.push_back(slice.byte_count);
+            self.egress
+                .push(now, serve.priority, slice.byte_count, slice);
+        }
+        if !serve.ready.is_empty() {
+            return;
+        }
+        if !serve.ssd_reads.is_finished() {
+            let unreadable = self.queue_ssd_reads(now, SsdReader::Serve(serve_id));
+            self.send_missing(serve_id, &unreadable);
+        }
+        let serve = &self.serves[serve_id];
+        if serve.window.is_empty() && serve.awaited.is_empty() && serve.ssd_reads.is_finished() {
+            self.remove_serve(now, serve_id);
+            self.outputs.push_back(Output::FinishServe(serve_id));
+        }
+    }
+
+    pub(crate) fn send_slice(&mut self, now: Timestamp, slice: Slice<E::Payload>) {
+        let Slice {
+            serve: serve_id,
+            first_index,
+            blocks,
+            byte_count,
+            tier,
+        } = slice;
+        let serve = &mut self.serves[serve_id];
+        if serve.unflushed_count == 0 {
+            serve.last_flushed_at = now;
+        }
+        serve.unflushed_count += 1;
+        serve.last_sent_at = now;
+        self.counters.sent_bytes += byte_count;
+        self.outputs.push_back(Output::ServeReply(
+            serve_id,
+            FetchReply::Blocks {
+                first_index,
+                blocks,
+                tier,
+            },
+        ));
+    }
+
+    /// Keeps waiting readers from timing out, and disconnects stalled ones.
+    pub(crate) fn check_serves(&mut self, now: Timestamp, pause: Duration) {
+        let mut idle: SmallVec<[ServeId; 8]> = SmallVec::new();
+        for (serve_id, serve) in self
+            .serves
+            .iter_mut()
+            .filter(|(_, serve)| !serve.is_aborted)
+        {
+            serve.last_flushed_at = now.min(serve.last_flushed_at + pause);
+            if serve.unflushed_count == 0 {
+                if now - serve.last_sent_at >= self.settings.tick_interval / 2 {
+                    idle.push(serve_id);
+                }
+            } else if now - serve.last_flushed_at
+                > READER_TIMEOUT
+                    + Duration::from_millis(serve.window[0] * 1000 / MIN_READER_BYTES_PER_SECOND)
+            {
+                serve.is_aborted = true;
+                serve.awaited = RangeSet::default();
+                self.awaiting_serves.remove(serve_id);
+                self.egress.cancel(|slice| slice.serve == serve_id);
+                self.outputs.push_back(Output::AbortServe(serve_id));
+            }
+        }
+        for serve_id in idle {
+            let (hop_count, _) = self.measure_hop_count(&self.serves[serve_id]);
+            self.send_pending(now, serve_id, hop_count);
+        }
+    }
+
+    /// Returns the foreground bytes that wait for the link and for the SSD.
+    pub(crate) fn measure_serve_backlogs(&self) -> (u64, u64) {
+        let (mut egress_bytes, mut ssd_blocks) = (self.egress.get_foreground_bytes(), 0);
+        for serve in self
+            .serves
+            .values()
+            .filter(|serve| !serve.priority.is_background)
+        {
+            egress_bytes += serve
+                .ready
+                .iter()
+                .map(|slice| slice.byte_count)
+                .sum::<u64>();
+            ssd_blocks += serve.ssd_reads.pending.count_blocks();
+        }
+        (egress_bytes, self.settings.get_byte_count(ssd_blocks))
+    }
+}

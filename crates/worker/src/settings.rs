@@ -1,0 +1,93 @@
+//! Constants of one worker, derived from the config.
+
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::{NodeId, Role, WorkerProfile};
+
+use crate::limiter::BURST;
+
+/// The resolution of failure detection and expiry.
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// The most bytes of one reply on a fetch stream, unless one block is larger.
+const MAX_SLICE_BYTES: u64 = 1 << 20;
+/// The most bytes of one engine job or SSD job, unless one block is larger.
+const MAX_JOB_BYTES: u64 = 16 << 20;
+/// The longest time for which one read occupies the SSD.
+const SSD_READ_QUANTUM: Duration = Duration::from_millis(20);
+
+/// The settings that differ from worker to worker.
+#[derive(Clone, Copy, Debug)]
+pub struct WorkerOptions {
+    pub id: NodeId,
+    pub role: Role,
+    /// For tests: compute runs at this multiple of the profile's speed.
+    pub speed_factor: f64,
+    /// Seeds the jitter and the phase of reports.
+    pub seed: u64,
+}
+
+pub(crate) struct Settings {
+    pub id: NodeId,
+    pub role: Role,
+    pub block_tokens: u32,
+    pub block_bytes: u64,
+    pub slice_bytes: u64,
+    pub chunk_blocks: u32,
+    pub job_blocks: u32,
+    pub ssd_read_blocks: u32,
+    pub ssd_write_blocks: u32,
+    /// Divides `report_interval`.
+    pub tick_interval: Duration,
+    pub ticks_per_report: u32,
+    pub heartbeat_interval: Duration,
+    pub gateway_timeout: Duration,
+    pub drain_timeout: Duration,
+    pub first_token_target: Duration,
+    pub token_interval_target: Duration,
+    pub profile: WorkerProfile,
+}
+
+impl Settings {
+    pub fn new(config: &Config, options: &WorkerOptions) -> Self {
+        let profile = config.hardware.scale_to(&config.model);
+        let block_bytes = config.model.get_block_bytes();
+        let get_bytes_in = |rate: Option<f64>, time: Duration| {
+            rate.map_or(u64::MAX, |rate| (rate * time.as_secs_f64()) as u64)
+        };
+        let count_job_blocks = |bytes: u64| (bytes.min(MAX_JOB_BYTES) / block_bytes).max(1) as u32;
+        let worker = &config.worker;
+        let max_tick_interval = MAX_TICK_INTERVAL.min(worker.heartbeat_interval);
+        let ticks_per_report = worker
+            .report_interval
+            .as_nanos()
+            .div_ceil(max_tick_interval.as_nanos()) as u32;
+        Self {
+            id: options.id,
+            role: options.role,
+            block_tokens: config.model.block_tokens,
+            block_bytes,
+            slice_bytes: get_bytes_in(profile.link_bytes_per_second, BURST).min(MAX_SLICE_BYTES),
+            chunk_blocks: (worker.prefill_chunk_tokens / config.model.block_tokens).max(1),
+            job_blocks: count_job_blocks(u64::MAX),
+            ssd_read_blocks: count_job_blocks(get_bytes_in(
+                profile.ssd_read_bytes_per_second,
+                SSD_READ_QUANTUM,
+            )),
+            ssd_write_blocks: count_job_blocks(profile.dram_bytes / 32)
+                .min(config.pool.stripe_blocks),
+            tick_interval: worker.report_interval / ticks_per_report,
+            ticks_per_report,
+            heartbeat_interval: worker.heartbeat_interval,
+            gateway_timeout: 3 * config.requests.worker_timeout,
+            drain_timeout: worker.drain_timeout,
+            first_token_target: config.requests.first_token_target,
+            token_interval_target: config.requests.token_interval_target,
+            profile,
+        }
+    }
+
+    pub fn get_byte_count(&self, block_count: u32) -> u64 {
+        u64::from(block_count) * self.block_bytes
+    }
+}
