@@ -1,4 +1,4 @@
-//! The `[scheduler]` section: membership and the index.
+//! The `[scheduler]` section: membership and the record of decisions.
 
 use std::time::Duration;
 
@@ -9,15 +9,23 @@ use crate::require;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SchedulerConfig {
-    /// The time without a report after which a worker gets no work.
+    /// The time without a report after which a worker is suspended: it gets no work until it
+    /// reports again.
     #[serde(with = "humantime_serde")]
     pub worker_timeout: Duration,
+    /// The time without a report after which a worker and its index entries are removed.
+    #[serde(with = "humantime_serde")]
+    pub worker_removal_timeout: Duration,
+    /// How many recent decisions `/requests/<id>` can explain.
+    pub decision_history: usize,
 }
 
 impl Default for SchedulerConfig {
     fn default() -> Self {
         Self {
             worker_timeout: Duration::from_millis(400),
+            worker_removal_timeout: Duration::from_secs(30),
+            decision_history: 65_536,
         }
     }
 }
@@ -29,6 +37,18 @@ impl SchedulerConfig {
             "scheduler.worker_timeout",
             self.worker_timeout,
             "positive",
+        )?;
+        require(
+            self.worker_removal_timeout >= self.worker_timeout,
+            "scheduler.worker_removal_timeout",
+            self.worker_removal_timeout,
+            "at least scheduler.worker_timeout",
+        )?;
+        require(
+            (1..=1_000_000).contains(&self.decision_history),
+            "scheduler.decision_history",
+            self.decision_history,
+            "between 1 and 1000000",
         )
     }
 }

@@ -17,6 +17,7 @@ pub mod report;
 pub mod status;
 pub mod task;
 pub mod time;
+pub mod traffic;
 pub mod transfer;
 
 pub use block::*;
@@ -33,4 +34,5 @@ pub use report::*;
 pub use status::*;
 pub use task::*;
 pub use time::*;
+pub use traffic::*;
 pub use transfer::*;

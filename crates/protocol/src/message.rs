@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbortReason, AttemptId, MembershipUpdate, Plan, PlanReply, PlanRequest, PoolOrder,
-    RejectionReason, Reservation, SchedulerHeartbeat, TokenBatch, WorkerReport,
+    RejectionReason, Reservation, SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
 };
 
 /// A node ignores a message that its sender's role does not send.
@@ -20,6 +20,8 @@ pub enum Message {
     PlanShared(Arc<PlanRequest>, Arc<Plan>),
     /// The attempt lost a hedge, was rejected or was abandoned before its first token.
     PlanCancelled(AttemptId),
+    /// To every scheduler, once a second.
+    TrafficSummary(Box<TrafficSummary>),
 
     // Scheduler to gateway.
     PlanReply(PlanReply),

@@ -1,8 +1,13 @@
 //! Block index, bookings, forecast and policies.
 
 pub mod index;
-pub mod pool;
+mod machine;
+pub mod monitor;
 pub mod planner;
+pub mod pool;
+pub mod status;
+
+pub use machine::Scheduler;
 
 /// A worker's position in the scheduler's tables. Indices are dense, and reused after removal.
 pub type WorkerIndex = u32;

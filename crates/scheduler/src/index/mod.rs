@@ -13,7 +13,7 @@ mod table;
 mod update;
 
 use kvfleet_protocol::StoreDigest;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use crate::WorkerIndex;
@@ -36,7 +36,7 @@ enum OwnerState {
 
 /// Sizes of the index's structures. All are zero once no worker holds a block and the garbage
 /// is collected.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexSize {
     /// Each copy of a block counts.
     pub block_count: u64,

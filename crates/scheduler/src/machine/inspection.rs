@@ -1,0 +1,126 @@
+//! Read-only views of the scheduler, for the admin port and for checks.
+
+use kvfleet_protocol::{RequestId, Role, SchedulerState, Tier, Timestamp};
+
+use super::Scheduler;
+use super::membership::Worker;
+use crate::WorkerIndex;
+use crate::index::ChainLookup;
+use crate::monitor::DecisionRecord;
+use crate::status::{HotPrefix, Overview, SchedulerStatus, WorkerCondition, WorkerStatus};
+
+impl Worker {
+    fn get_condition(&self) -> WorkerCondition {
+        if !self.is_connected {
+            WorkerCondition::Disconnected
+        } else if !self.is_active {
+            WorkerCondition::Suspended
+        } else if self.is_draining {
+            WorkerCondition::Draining
+        } else if !self.stream.is_indexed {
+            WorkerCondition::Syncing
+        } else {
+            WorkerCondition::Active
+        }
+    }
+
+    fn get_status(&self) -> WorkerStatus {
+        WorkerStatus {
+            name: self.name.clone(),
+            address: self.id.to_address(),
+            role: self.role,
+            condition: self.get_condition(),
+            report_age_seconds: self.stream.report_age.as_secs_f32(),
+            usage: self
+                .meter
+                .as_ref()
+                .map(|meter| meter.usage)
+                .unwrap_or_default(),
+        }
+    }
+}
+
+impl Scheduler {
+    pub fn get_state(&self) -> SchedulerState {
+        let connected = self
+            .workers
+            .iter()
+            .filter(|(_, worker)| worker.is_connected);
+        SchedulerState {
+            booking_count: self.planner.get_booking_count(),
+            index: connected
+                .map(|(index, worker)| {
+                    let digest = self.index.get_digest(index as WorkerIndex);
+                    (worker.name.to_string(), digest)
+                })
+                .collect(),
+        }
+    }
+
+    pub fn get_overview(&self) -> Overview {
+        let mut overview = Overview {
+            is_ready: self.readiness.heartbeat.is_ready,
+            is_index_complete: self.readiness.heartbeat.is_index_complete,
+            gateway_count: self.gateway_names.len() as u32,
+            booking_count: self.planner.get_booking_count(),
+            queued_event_count: self.backlog.get_event_count() as u64,
+            index: self.index.get_size(),
+            totals: self.totals,
+            ..Overview::default()
+        };
+        for (_, worker) in &self.workers {
+            let counts = match worker.role {
+                Role::Prefill => &mut overview.prefill_workers,
+                _ => &mut overview.decode_workers,
+            };
+            counts.active += u32::from(worker.is_active);
+            counts.suspended += u32::from(!worker.is_active);
+        }
+        overview
+    }
+
+    pub fn get_status(&self, now: Timestamp) -> SchedulerStatus {
+        SchedulerStatus {
+            policy: self.config.policy.name,
+            uptime_seconds: (now - self.started_at).as_secs_f64(),
+            first_token_target_seconds: self.config.requests.first_token_target.as_secs_f64(),
+            overview: self.get_overview(),
+            gateway_names: self.gateway_names.values().cloned().collect(),
+            workers: self
+                .workers
+                .iter()
+                .map(|(_, worker)| worker.get_status())
+                .collect(),
+            hot_prefixes: self.find_hot_prefixes(now),
+            history: self.traffic.samples.iter().copied().collect(),
+        }
+    }
+
+    /// Returns this scheduler's recorded decisions about `request`, the oldest first.
+    pub fn find_decisions(&self, request: RequestId) -> Vec<DecisionRecord> {
+        self.decisions.find_decisions(request)
+    }
+
+    fn find_hot_prefixes(&self, now: Timestamp) -> Vec<HotPrefix> {
+        let mut lookup = ChainLookup::default();
+        let mut hot_prefixes = Vec::new();
+        for (prefix, request_ratio) in self.prefix_sampler.find_hot_prefixes(now) {
+            let last_index = prefix.len() - 1;
+            let mut hot_prefix = HotPrefix {
+                id: format!("{:08x}", prefix[last_index].to_fingerprint()),
+                token_count: prefix.len() as u64 * u64::from(self.config.model.block_tokens),
+                request_ratio,
+                dram_replica_count: 0,
+                ssd_replica_count: 0,
+            };
+            self.index.find_holdings(prefix, 0, &mut lookup);
+            self.index
+                .visit_block_holders(&lookup, last_index as u32, |_, tier, _| match tier {
+                    Tier::Dram => hot_prefix.dram_replica_count += 1,
+                    Tier::Ssd => hot_prefix.ssd_replica_count += 1,
+                });
+            hot_prefixes.push(hot_prefix);
+        }
+        hot_prefixes
+    }
+}

@@ -1,0 +1,201 @@
+//! The scheduler's state machine: membership, the index and the planner, without I/O.
+
+mod backlog;
+mod inspection;
+mod membership;
+mod pool_queries;
+mod readiness;
+mod reports;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::{
+    Message, NetworkCommand, NetworkEvent, NodeId, PlanReply, PlanRequest, RefusalReason, Timestamp,
+};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use crate::WorkerIndex;
+use crate::index::{BlockIndex, ChainLookup};
+use crate::monitor::{DecisionLog, PlanState, PrefixSampler, TrafficHistory};
+use crate::planner::Planner;
+use crate::status::Totals;
+use backlog::EventBacklog;
+use membership::Worker;
+use readiness::Readiness;
+
+/// The time between checks of workers' silence and of readiness.
+const TICK_INTERVAL: Duration = Duration::from_millis(25);
+/// A longer gap between two ticks means that this process did not run. Reports may be waiting in
+/// its sockets, so the excess does not count as any worker's silence.
+const MAX_TICK_GAP: Duration = Duration::from_millis(50);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// About 100 us of sweeping.
+const GARBAGE_SLICE_WORK: u32 = 16_384;
+const GARBAGE_SLICE_INTERVAL: Duration = Duration::from_millis(1);
+
+pub struct Scheduler {
+    config: Config,
+    index: BlockIndex,
+    lookup: ChainLookup,
+    backlog: EventBacklog,
+    planner: Planner,
+    readiness: Readiness,
+    /// Keyed by [`WorkerIndex`].
+    workers: Slab<Worker>,
+    worker_indices: FxHashMap<NodeId, WorkerIndex>,
+    gateway_names: BTreeMap<NodeId, String>,
+    outputs: VecDeque<NetworkCommand>,
+    /// The time for which this process has run, as of `last_tick_at`.
+    running_time: Timestamp,
+    last_tick_at: Timestamp,
+    next_heartbeat_at: Timestamp,
+    next_collection_at: Timestamp,
+    started_at: Timestamp,
+    totals: Totals,
+    decisions: DecisionLog,
+    prefix_sampler: PrefixSampler,
+    traffic: TrafficHistory,
+}
+
+impl Scheduler {
+    pub fn new(config: &Config, seed: u64, now: Timestamp) -> Self {
+        Self {
+            config: config.clone(),
+            lookup: ChainLookup::default(),
+            index: BlockIndex::default(),
+            backlog: EventBacklog::default(),
+            planner: Planner::new(config, seed),
+            readiness: Readiness::default(),
+            workers: Slab::new(),
+            worker_indices: FxHashMap::default(),
+            gateway_names: BTreeMap::new(),
+            outputs: VecDeque::new(),
+            running_time: Timestamp::ZERO,
+            last_tick_at: now,
+            next_heartbeat_at: now,
+            next_collection_at: now,
+            started_at: now,
+            totals: Totals::default(),
+            decisions: DecisionLog::new(config.scheduler.decision_history, now),
+            prefix_sampler: PrefixSampler::default(),
+            traffic: TrafficHistory::new(now),
+        }
+    }
+
+    pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
+        match event {
+            NetworkEvent::Connected { peer, .. } => self.handle_connection(*peer),
+            NetworkEvent::Disconnected(peer) => self.handle_disconnection(now, peer),
+            NetworkEvent::Received(peer, Message::Report(report)) => {
+                if let Some(&worker) = self.worker_indices.get(&peer) {
+                    self.handle_report(now, worker, *report);
+                }
+            }
+            NetworkEvent::Received(peer, message) => {
+                if self.gateway_names.contains_key(&peer) {
+                    self.handle_gateway_message(now, peer, message);
+                }
+            }
+        }
+    }
+
+    /// Does a bounded amount of work. While index events are queued, the next timeout has passed.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        if now >= self.last_tick_at + TICK_INTERVAL {
+            self.handle_tick(now);
+        }
+        if self.planner.poll_timeout().is_some_and(|due| due <= now) {
+            self.planner.handle_timeout(now, &self.index);
+        }
+        self.backlog.apply_slice(&mut self.index);
+        if self.index.has_garbage() && now >= self.next_collection_at {
+            self.index.collect_garbage(GARBAGE_SLICE_WORK);
+            self.next_collection_at = now + GARBAGE_SLICE_INTERVAL;
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        let deadlines = [
+            Some(self.last_tick_at + TICK_INTERVAL),
+            self.planner.poll_timeout(),
+            (self.backlog.get_event_count() > 0).then_some(self.last_tick_at),
+            self.index.has_garbage().then_some(self.next_collection_at),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn poll_output(&mut self) -> Option<NetworkCommand> {
+        if let Some(command) = self.outputs.pop_front() {
+            return Some(command);
+        }
+        loop {
+            let (worker, order) = self.planner.poll_order()?;
+            if let Some(worker) = self.workers.get(worker as usize) {
+                self.totals.pool_order_count += 1;
+                let message = Message::PoolOrder(Box::new(order));
+                return Some(NetworkCommand::Send(worker.id, message));
+            }
+        }
+    }
+
+    fn handle_gateway_message(&mut self, now: Timestamp, gateway: NodeId, message: Message) {
+        match message {
+            Message::PlanRequest(request) => self.handle_plan_request(now, gateway, &request),
+            Message::PlanAdmitted(attempt) => {
+                self.planner.handle_admitted(now, attempt);
+                self.decisions.set_plan_state(attempt, PlanState::Admitted);
+            }
+            Message::PlanShared(request, plan) => {
+                self.planner
+                    .handle_shared(now, &request, &plan, &self.index);
+                self.prefix_sampler.record_chain(now, &request.chain);
+            }
+            Message::PlanCancelled(attempt) => {
+                self.planner.handle_cancelled(now, attempt);
+                self.decisions.set_plan_state(attempt, PlanState::Cancelled);
+            }
+            Message::TrafficSummary(summary) => self.traffic.current.summary.add_summary(&summary),
+            _ => {}
+        }
+    }
+
+    fn handle_plan_request(&mut self, now: Timestamp, gateway: NodeId, request: &PlanRequest) {
+        let (result, explanation) = if self.readiness.heartbeat.is_ready {
+            let decision = self.planner.plan(now, request, &self.index);
+            (decision.result, Some(decision.explanation))
+        } else {
+            (Err(RefusalReason::Unavailable), None)
+        };
+        let plan = result.as_deref().map_err(|&reason| reason);
+        tracing::debug!(request_id = %request.attempt.request, attempt = request.attempt.number, ?plan, ?explanation, "decided");
+        self.decisions
+            .record_decision(now, request, plan, explanation);
+        self.prefix_sampler.record_chain(now, &request.chain);
+        let attempt = request.attempt;
+        self.send(gateway, Message::PlanReply(PlanReply { attempt, result }));
+    }
+
+    fn handle_tick(&mut self, now: Timestamp) {
+        self.running_time += (now - self.last_tick_at).min(MAX_TICK_GAP);
+        self.last_tick_at = now;
+        self.traffic.handle_tick(now);
+        let counts = self.check_workers(now);
+        if self.readiness.update(now, counts) || now >= self.next_heartbeat_at {
+            self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
+            self.send_to_gateways(Message::SchedulerHeartbeat(self.readiness.heartbeat));
+        }
+    }
+
+    fn send(&mut self, peer: NodeId, message: Message) {
+        self.outputs.push_back(NetworkCommand::Send(peer, message));
+    }
+
+    fn send_to_gateways(&mut self, message: Message) {
+        let gateways = self.gateway_names.keys();
+        self.outputs
+            .extend(gateways.map(|&gateway| NetworkCommand::Send(gateway, message.clone())));
+    }
+}

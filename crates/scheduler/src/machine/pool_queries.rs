@@ -1,0 +1,124 @@
+//! Answers to pool clients: where blocks are, and where new ones go.
+
+use kvfleet_protocol::{BlockKey, BlockRange, FetchStep, NodeId, PoolAnswer, PoolQuery};
+use smallvec::SmallVec;
+
+use super::Scheduler;
+use crate::index::Holding;
+
+type Sources = SmallVec<[NodeId; 2]>;
+
+/// Appends a step, or extends the last one if it is adjacent and has the same sources.
+fn append_step(steps: &mut Vec<FetchStep>, blocks: BlockRange, sources: Sources) {
+    match steps.last_mut() {
+        Some(last) if last.blocks.end == blocks.start && last.sources == sources => {
+            last.blocks.end = blocks.end;
+        }
+        _ => steps.push(FetchStep { blocks, sources }),
+    }
+}
+
+/// Cuts `blocks` at every boundary of the sorted `holdings`, and visits each piece with the
+/// holdings that cover it.
+fn visit_pieces(
+    holdings: &[Holding],
+    blocks: BlockRange,
+    mut visit: impl FnMut(BlockRange, &mut [&Holding]),
+) {
+    let mut upcoming = holdings.iter().peekable();
+    let mut covering = Vec::new();
+    let mut start = blocks.start;
+    while start < blocks.end {
+        covering.extend(std::iter::from_fn(|| {
+            upcoming.next_if(|holding| holding.blocks.start <= start)
+        }));
+        covering.retain(|holding| holding.blocks.end > start);
+        let next_start = upcoming.peek().map(|holding| holding.blocks.start);
+        let ends = covering.iter().map(|holding| holding.blocks.end);
+        let end = ends.chain(next_start).fold(blocks.end, u32::min);
+        visit(start..end, &mut covering);
+        start = end;
+    }
+}
+
+impl Scheduler {
+    pub fn handle_pool_query(&mut self, query: &PoolQuery) -> PoolAnswer {
+        if !self.readiness.heartbeat.is_ready {
+            return None;
+        }
+        let (PoolQuery::Locate { chain } | PoolQuery::Place { chain, .. }) = query;
+        self.totals.pool_query_count += 1;
+        let seed = self.totals.pool_query_count;
+        self.index.find_holdings(chain, seed, &mut self.lookup);
+        match query {
+            PoolQuery::Locate { .. } => Some(self.locate_blocks(chain.len() as u32, seed)),
+            PoolQuery::Place { blocks, .. } => self.place_blocks(chain, blocks.clone()),
+        }
+    }
+
+    fn locate_blocks(&self, block_count: u32, seed: u64) -> Vec<FetchStep> {
+        let mut steps = Vec::new();
+        visit_pieces(
+            self.lookup.get_holdings(),
+            0..block_count,
+            |blocks, holdings| {
+                if holdings.is_empty() {
+                    return;
+                }
+                // Successive queries start at different replicas.
+                holdings.sort_by_key(|holding| holding.worker);
+                holdings.rotate_left(seed as usize % holdings.len());
+                holdings.sort_by_key(|holding| holding.tier);
+                let mut sources = Sources::new();
+                for holding in holdings {
+                    let id = self.workers[holding.worker as usize].id;
+                    if sources.len() < sources.inline_size() && !sources.contains(&id) {
+                        sources.push(id);
+                    }
+                }
+                append_step(&mut steps, blocks, sources);
+            },
+        );
+        steps
+    }
+
+    fn place_blocks(&self, chain: &[BlockKey], blocks: BlockRange) -> PoolAnswer {
+        let blocks = blocks.start..blocks.end.min(chain.len() as u32);
+        let stripe_blocks = self.config.pool.stripe_blocks;
+        let mut steps = Vec::new();
+        let mut is_complete = true;
+        visit_pieces(self.lookup.get_holdings(), blocks, |mut piece, holdings| {
+            let home = holdings.iter().find_map(|holding| {
+                let worker = &self.workers[holding.worker as usize];
+                (holding.is_home && !worker.is_draining).then_some(worker.id)
+            });
+            while !piece.is_empty() {
+                let stripe_start = piece.start - piece.start % stripe_blocks;
+                let end = piece.end.min(stripe_start.saturating_add(stripe_blocks));
+                match home.or_else(|| self.select_stripe_worker(chain[stripe_start as usize])) {
+                    Some(id) => {
+                        append_step(&mut steps, piece.start..end, [id].into_iter().collect())
+                    }
+                    None => is_complete = false,
+                }
+                piece.start = end;
+            }
+        });
+        is_complete.then_some(steps)
+    }
+
+    /// Depends on the stripe's first key alone, so that concurrent and successive puts of one
+    /// stripe go to one worker before any report has mentioned it.
+    fn select_stripe_worker(&self, first_key: BlockKey) -> Option<NodeId> {
+        const HASHED_PROBE_COUNT: u64 = 32;
+        let slot_count = self.workers.capacity() as u64;
+        let stride = u64::from(first_key.to_fingerprint() | 1);
+        let hashed_slots = (0..HASHED_PROBE_COUNT)
+            .map(|probe| ((first_key.to_head_fingerprint() >> 1) + probe * stride) % slot_count);
+        hashed_slots
+            .chain(0..slot_count)
+            .filter_map(|slot| self.workers.get(slot as usize))
+            .find(|worker| worker.is_active && !worker.is_draining)
+            .map(|worker| worker.id)
+    }
+}

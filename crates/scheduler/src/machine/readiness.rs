@@ -1,0 +1,56 @@
+//! Whether gateways should send plan requests to this scheduler.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{SchedulerHeartbeat, Timestamp};
+
+/// A starting scheduler takes the fleet as known once no worker has joined for this time...
+const JOIN_QUIET_PERIOD: Duration = Duration::from_millis(150);
+/// ...or this long after the first one joined, in case workers keep restarting.
+const MAX_JOIN_PERIOD: Duration = Duration::from_secs(2);
+
+/// Counts of active workers.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FleetCounts {
+    pub prefill_count: u32,
+    pub decode_count: u32,
+    /// Those whose extents are all in the index.
+    pub indexed_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Readiness {
+    first_join_at: Option<Timestamp>,
+    last_join_at: Timestamp,
+    is_fleet_known: bool,
+    pub heartbeat: SchedulerHeartbeat,
+}
+
+impl Readiness {
+    pub fn record_join(&mut self, now: Timestamp) {
+        self.first_join_at.get_or_insert(now);
+        self.last_join_at = now;
+    }
+
+    /// Returns whether the heartbeat changed.
+    pub fn update(&mut self, now: Timestamp, counts: FleetCounts) -> bool {
+        self.is_fleet_known |= self.first_join_at.is_some_and(|first_join_at| {
+            now - self.last_join_at >= JOIN_QUIET_PERIOD || now - first_join_at >= MAX_JOIN_PERIOD
+        });
+        let active_worker_count = counts.prefill_count + counts.decode_count;
+        // Some worker of a large fleet is always resyncing. The two thresholds keep gateways from
+        // alternating between replicas, which would each know half of the bookings late.
+        let required_percent = match self.heartbeat.is_index_complete {
+            true => 60,
+            false => 98,
+        };
+        let is_ready = self.is_fleet_known && counts.prefill_count > 0 && counts.decode_count > 0;
+        let heartbeat = SchedulerHeartbeat {
+            is_ready,
+            is_index_complete: is_ready
+                && counts.indexed_count * 100 >= active_worker_count * required_percent,
+            active_worker_count,
+        };
+        std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat
+    }
+}

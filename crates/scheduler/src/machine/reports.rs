@@ -1,0 +1,122 @@
+//! A worker's stream of reports: sequence numbers, resync, and the age of a report.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{Message, PingEcho, Role, Timestamp, WorkerReport};
+
+use super::Scheduler;
+use crate::WorkerIndex;
+use crate::monitor::UsageMeter;
+
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// A report older than this may only look old because the ping was delayed, so it is measured
+/// again at this interval.
+const SLOW_PING_INTERVAL: Duration = Duration::from_millis(200);
+/// The time after which a `Resync` that started no stream is sent again.
+const RESYNC_TIMEOUT: Duration = Duration::from_secs(2);
+/// Far above the snapshot of a full worker. Beyond it, a resync is cheaper than the backlog.
+const MAX_QUEUED_EVENTS: usize = 4_000_000;
+
+#[derive(Default)]
+pub(super) struct ReportStream {
+    /// `None` until a stream starts, and after a gap.
+    next_sequence_number: Option<u64>,
+    resync_sent_at: Option<Timestamp>,
+    ping_sent_at: Option<Timestamp>,
+    /// The age of the last report on arrival.
+    pub report_age: Duration,
+    /// The stream's snapshot has been received and applied.
+    pub is_indexed: bool,
+}
+
+impl ReportStream {
+    /// The worker wrote the report `held_for` after it received the ping, so this is an upper
+    /// bound that includes the ping's own delay.
+    fn update_age(&mut self, now: Timestamp, echo: PingEcho) {
+        self.report_age = now - (Timestamp(echo.value) + echo.held_for);
+    }
+
+    fn is_ping_due(&self, now: Timestamp) -> bool {
+        let interval = match self.report_age > SLOW_PING_INTERVAL {
+            true => SLOW_PING_INTERVAL,
+            false => PING_INTERVAL,
+        };
+        self.ping_sent_at
+            .is_none_or(|sent_at| now - sent_at >= interval)
+    }
+}
+
+impl Scheduler {
+    pub(super) fn handle_report(
+        &mut self,
+        now: Timestamp,
+        index: WorkerIndex,
+        mut report: WorkerReport,
+    ) {
+        let worker = &mut self.workers[index as usize];
+        if !worker.is_connected {
+            return;
+        }
+        worker.last_heard_at = self.running_time;
+        if let (0, Some(profile)) = (report.sequence_number, &report.profile) {
+            let meter = Box::new(UsageMeter::new(now, profile, &report));
+            if worker.meter.replace(meter).is_none() {
+                self.readiness.record_join(now);
+            }
+            worker.stream.next_sequence_number = Some(0);
+            worker.stream.resync_sent_at = None;
+            worker.stream.is_indexed = false;
+            worker.is_active = false;
+            self.backlog.discard(index);
+            self.index.add_worker(index);
+            self.planner
+                .add_worker(now, index, worker.id, worker.role, profile);
+        }
+        if worker.stream.next_sequence_number != Some(report.sequence_number)
+            || self.backlog.get_worker_event_count(index) > MAX_QUEUED_EVENTS
+        {
+            return self.request_resync(now, index);
+        }
+
+        self.totals.report_count += 1;
+        self.totals.event_count += report.events.len() as u64;
+        worker.is_draining = report.load.is_draining;
+        let ssd_hit_blocks = (worker.meter.as_mut()).map_or(0, |meter| meter.update(now, &report));
+        if worker.role == Role::Prefill {
+            let block_tokens = u64::from(self.config.model.block_tokens);
+            self.traffic.current.ssd_hit_tokens += ssd_hit_blocks * block_tokens;
+        }
+
+        let (id, stream) = (worker.id, &mut worker.stream);
+        stream.next_sequence_number = Some(report.sequence_number + 1);
+        let events = std::mem::take(&mut report.events);
+        self.backlog.submit(index, events, &mut self.index);
+        stream.is_indexed = stream.is_indexed
+            || report.is_snapshot_complete && self.backlog.get_worker_event_count(index) == 0;
+        if let Some(echo) = report.echo {
+            stream.update_age(now, echo);
+        }
+        let age = stream.report_age;
+        if stream.is_ping_due(now) {
+            stream.ping_sent_at = Some(now);
+            self.send(id, Message::Ping(now.0));
+        }
+        if !self.workers[index as usize].is_active {
+            self.activate_worker(now, index);
+        }
+        self.planner.handle_report(now, index, age, &report);
+    }
+
+    /// Attempt updates are missing as well as events, so the worker gets no work meanwhile.
+    fn request_resync(&mut self, now: Timestamp, index: WorkerIndex) {
+        self.suspend_worker(now, index, "sequence gap");
+        let worker = &mut self.workers[index as usize];
+        worker.stream.next_sequence_number = None;
+        if (worker.stream.resync_sent_at).is_none_or(|sent_at| now - sent_at >= RESYNC_TIMEOUT) {
+            worker.stream.resync_sent_at = Some(now);
+            let id = worker.id;
+            self.totals.resync_count += 1;
+            self.send(id, Message::Resync);
+        }
+    }
+}

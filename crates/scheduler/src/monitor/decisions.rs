@@ -1,0 +1,131 @@
+//! A ring of recent decisions.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use kvfleet_protocol::{AttemptId, NodeId, Plan, PlanRequest, RefusalReason, RequestId, Timestamp};
+use serde::Serialize;
+use smallvec::SmallVec;
+
+use crate::planner::Explanation;
+
+/// A plan is admitted or cancelled within 50 ms, so its record is among the newest.
+const STATE_SEARCH_DEPTH: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PlanState {
+    /// The gateway has not said what became of it.
+    Proposed,
+    Admitted,
+    /// Another scheduler answered first, a worker rejected it, or the request ended early.
+    Cancelled,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(tag = "decision", rename_all = "lowercase")]
+pub enum DecisionResult {
+    Placed {
+        state: PlanState,
+        prefill_workers: SmallVec<[SocketAddr; 1]>,
+        decode_worker: SocketAddr,
+        predicted_first_token_seconds: f32,
+    },
+    Refused {
+        reason: RefusalReason,
+    },
+}
+
+/// One element of the array at `/requests/<id>`.
+#[derive(Clone, Debug, Serialize)]
+pub struct DecisionRecord {
+    pub attempt: u32,
+    /// The scheduler's uptime.
+    pub decided_at_seconds: f64,
+    pub prompt_tokens: u32,
+    pub max_tokens: u32,
+    pub priority: i64,
+    pub is_resumed: bool,
+    #[serde(flatten)]
+    pub result: DecisionResult,
+    /// Absent if the scheduler was not ready.
+    pub explanation: Option<Explanation>,
+}
+
+pub(crate) struct DecisionLog {
+    capacity: usize,
+    started_at: Timestamp,
+    /// Apart from `records`, so that a search reads 8 bytes for each.
+    request_ids: VecDeque<RequestId>,
+    records: VecDeque<DecisionRecord>,
+}
+
+impl DecisionLog {
+    pub fn new(capacity: usize, now: Timestamp) -> Self {
+        Self {
+            capacity,
+            started_at: now,
+            request_ids: VecDeque::with_capacity(capacity),
+            records: VecDeque::with_capacity(capacity),
+        }
+    }
+
+    pub fn record_decision(
+        &mut self,
+        now: Timestamp,
+        request: &PlanRequest,
+        result: Result<&Plan, RefusalReason>,
+        explanation: Option<Explanation>,
+    ) {
+        if self.records.len() == self.capacity {
+            self.request_ids.pop_front();
+            self.records.pop_front();
+        }
+        let result = match result {
+            Ok(plan) => DecisionResult::Placed {
+                state: PlanState::Proposed,
+                prefill_workers: (plan.prefill.iter())
+                    .map(|assignment| NodeId::to_address(assignment.worker))
+                    .collect(),
+                decode_worker: plan.decode.worker.to_address(),
+                predicted_first_token_seconds: plan.predicted_first_token_after.as_secs_f32(),
+            },
+            Err(reason) => DecisionResult::Refused { reason },
+        };
+        self.request_ids.push_back(request.attempt.request);
+        self.records.push_back(DecisionRecord {
+            attempt: request.attempt.number,
+            decided_at_seconds: (now - self.started_at).as_secs_f64(),
+            prompt_tokens: request.prompt_tokens,
+            max_tokens: request.limits.max_tokens,
+            priority: request.priority,
+            is_resumed: request.is_resumed,
+            result,
+            explanation,
+        });
+    }
+
+    pub fn set_plan_state(&mut self, attempt: AttemptId, new_state: PlanState) {
+        let mut newest = self
+            .request_ids
+            .iter()
+            .enumerate()
+            .rev()
+            .take(STATE_SEARCH_DEPTH);
+        let found = newest.find(|&(position, &id)| {
+            id == attempt.request && self.records[position].attempt == attempt.number
+        });
+        if let Some((position, _)) = found
+            && let DecisionResult::Placed { state, .. } = &mut self.records[position].result
+        {
+            *state = new_state;
+        }
+    }
+
+    pub fn find_decisions(&self, request: RequestId) -> Vec<DecisionRecord> {
+        (self.request_ids.iter().zip(&self.records))
+            .filter(|&(&id, _)| id == request)
+            .map(|(_, record)| record.clone())
+            .collect()
+    }
+}

@@ -1,0 +1,68 @@
+//! Turns one worker's counters into its usage during the last second.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{Timestamp, WorkerCounters, WorkerProfile, WorkerReport};
+
+use crate::status::WorkerUsage;
+
+const WINDOW: Duration = Duration::from_secs(1);
+
+pub(crate) struct UsageMeter {
+    profile: WorkerProfile,
+    window_start: WorkerCounters,
+    window_started_at: Timestamp,
+    pub usage: WorkerUsage,
+}
+
+impl UsageMeter {
+    pub fn new(now: Timestamp, profile: &WorkerProfile, report: &WorkerReport) -> Self {
+        let mut meter = Self {
+            profile: profile.clone(),
+            window_start: report.counters,
+            window_started_at: now - WINDOW,
+            usage: WorkerUsage::default(),
+        };
+        meter.update(now, report);
+        meter
+    }
+
+    /// Returns the blocks that requests read from SSDs during a window that this report ends.
+    #[inline]
+    pub fn update(&mut self, now: Timestamp, report: &WorkerReport) -> u64 {
+        let elapsed = now - self.window_started_at;
+        if elapsed < WINDOW {
+            return 0;
+        }
+        let (load, end) = (&report.load, &report.counters);
+        let start = std::mem::replace(&mut self.window_start, *end);
+        self.window_started_at = now;
+        let get_ratio = |amount: f64, limit: f64| match limit > 0.0 {
+            true => (amount / limit).min(1.0) as f32,
+            false => 0.0,
+        };
+        let link_bytes = self.profile.link_bytes_per_second.unwrap_or(0.0) * elapsed.as_secs_f64();
+        let get_link_ratio =
+            |end: u64, start| get_ratio(end.saturating_sub(start) as f64, link_bytes);
+        let busy_time = end.busy_time.saturating_sub(start.busy_time);
+        self.usage = WorkerUsage {
+            busy_ratio: get_ratio(busy_time.as_secs_f64(), elapsed.as_secs_f64()),
+            egress_ratio: get_link_ratio(end.sent_bytes, start.sent_bytes),
+            ingress_ratio: get_link_ratio(end.received_bytes, start.received_bytes),
+            decode_memory_ratio: get_ratio(
+                load.running_context_tokens as f64,
+                self.profile.decode_memory_tokens as f64,
+            ),
+            queued_prefill_tokens: (load.prefill_queue.iter())
+                .map(|queued| u64::from(queued.remaining_tokens))
+                .sum(),
+            running_sequences: load.running_sequences,
+            dram_used_bytes: load.dram_used_bytes,
+            dram_capacity_bytes: self.profile.dram_bytes,
+            ssd_used_bytes: load.ssd_used_bytes,
+            ssd_capacity_bytes: load.ssd_usable_bytes,
+        };
+        (end.ssd_hit_blocks + end.remote_ssd_hit_blocks)
+            .saturating_sub(start.ssd_hit_blocks + start.remote_ssd_hit_blocks)
+    }
+}
