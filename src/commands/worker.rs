@@ -1,8 +1,33 @@
 //! `kvfleet worker`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use kvfleet_config::{ConfigArgs, NodeOptions};
+use kvfleet_worker::driver::{DriverOptions, run_worker};
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("`worker` is not implemented")
+use crate::process::watch_shutdown_signals;
+
+/// Bounds the concurrent SSD jobs. A thread starts only when the others are busy.
+const MAX_BLOCKING_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    worker: DriverOptions,
+    #[command(flatten)]
+    node: NodeOptions,
+    #[command(flatten)]
+    config: ConfigArgs,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let config = args.config.load_config()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async {
+        run_worker(config, args.node, args.worker, watch_shutdown_signals()?).await
+    });
+    // A hung disk or resolver must not delay the exit.
+    runtime.shutdown_background();
+    result
 }

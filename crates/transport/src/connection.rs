@@ -115,7 +115,7 @@ impl Connection {
     }
 
     /// Reads and drops `byte_count` bytes.
-    pub async fn discard(&mut self, mut byte_count: usize) -> io::Result<()> {
+    pub(crate) async fn discard(&mut self, mut byte_count: usize) -> io::Result<()> {
         while byte_count > self.read_buffer.len() {
             byte_count -= self.read_buffer.len();
             self.read_buffer.clear();

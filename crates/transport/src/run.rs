@@ -6,6 +6,7 @@ use std::io;
 
 use kvfleet_protocol::{Block, BlockKey, ChecksumHasher, FetchReply, ReplyFrame, compute_checksum};
 
+use crate::buffer::BufferPool;
 use crate::connection::{CHUNK_BYTES, Connection};
 
 /// A holder splits a reply into runs of about this size, which the reader publishes one by one.
@@ -47,11 +48,13 @@ impl Connection {
                 lengths,
                 tier,
             })?;
-            let slices: Vec<&[u8]> = run.iter().map(|block| &block.bytes[..]).collect();
+            let checksums: Vec<_> = run
+                .iter()
+                .map(|block| block.checksum.to_le_bytes())
+                .collect();
+            let mut slices: Vec<&[u8]> = run.iter().map(|block| &block.bytes[..]).collect();
+            slices.push(checksums.as_flattened());
             self.write_slices(&slices).await?;
-            for block in run {
-                self.queue_bytes(&block.checksum.to_le_bytes());
-            }
             first_index += block_count as u32;
         }
         Ok(())
@@ -80,6 +83,35 @@ impl Connection {
         }
         self.queue_bytes(checksums.as_flattened());
         Ok(())
+    }
+
+    /// Reads a run into private buffers. Returns its blocks, and the offset of the first that fails
+    /// its checksum.
+    pub async fn read_blocks(
+        &mut self,
+        keys: &[BlockKey],
+        lengths: &[u32],
+        pool: &BufferPool,
+        on_progress: impl FnMut(),
+    ) -> io::Result<(Vec<Block>, Option<usize>)> {
+        let mut buffers = pool.allocate_run(lengths);
+        let checksums = self.read_run(keys, &mut buffers, on_progress).await?;
+        let invalid_offset = checksums.iter().position(|checksum| !checksum.is_valid);
+        let blocks = (buffers.into_iter().zip(checksums)).map(|(buffer, checksum)| Block {
+            bytes: buffer.freeze(),
+            checksum: checksum.value,
+        });
+        Ok((blocks.collect(), invalid_offset))
+    }
+
+    pub async fn discard_run(&mut self, lengths: &[u32]) -> io::Result<()> {
+        self.discard(
+            lengths
+                .iter()
+                .map(|&length| length as usize + size_of::<u64>())
+                .sum(),
+        )
+        .await
     }
 
     /// Reads a run into `destinations`, which have the blocks' exact lengths, and checks each

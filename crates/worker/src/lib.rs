@@ -6,6 +6,7 @@ mod attempts;
 mod batch;
 mod decode;
 mod drain;
+pub mod driver;
 mod engine;
 mod fetch;
 mod gateways;

@@ -1,0 +1,137 @@
+//! Runs the worker state machine as a process: sockets, timers, threads and files.
+//!
+//! With small blocks everything but SSD I/O runs on the caller's runtime, which needs one thread.
+//! Large blocks and pool clients move to threads that start on first use, so that the caller's
+//! runtime keeps only control messages and timers.
+
+mod executors;
+mod fetch;
+mod metrics;
+mod node;
+mod serve;
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use axum::{Json, Router, routing::get};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use kvfleet_admin::AdminServer;
+use kvfleet_config::{Config, NodeOptions};
+use kvfleet_protocol::{Block, Role};
+use kvfleet_store::{DiskError, FileDisk, Store, StoreOptions};
+use kvfleet_transport::Endpoint;
+use prometheus_client::registry::Registry;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use node::Node;
+
+/// The settings of one worker process.
+#[derive(Clone, Debug, clap::Args)]
+pub struct DriverOptions {
+    /// The work that this worker takes
+    #[arg(long, value_parser = PossibleValuesParser::new(["prefill", "decode"])
+        .map(|name| if name == "prefill" { Role::Prefill } else { Role::Decode }))]
+    pub role: Role,
+    /// Directory of the SSD tier [default: no SSD tier]
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// For tests: compute runs at this multiple of the hardware profile's speed
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    pub speed_factor: f64,
+    /// Append the request id of each attempt that starts prefill work to this file, unbuffered
+    #[arg(long, value_name = "FILE")]
+    pub audit_log: Option<PathBuf>,
+    /// Accepts fetched blocks that fail their checksums, which gives wrong answers. Only the test
+    /// of the answer checker sets it: no flag or config key does.
+    #[doc(hidden)]
+    #[arg(skip)]
+    pub ignores_checksums: bool,
+}
+
+impl DriverOptions {
+    pub fn new(role: Role) -> Self {
+        Self {
+            role,
+            data_dir: None,
+            speed_factor: 1.0,
+            audit_log: None,
+            ignores_checksums: false,
+        }
+    }
+}
+
+/// Runs a worker until `shutdown` is cancelled and the worker has drained.
+pub async fn run_worker(
+    config: Config,
+    node_options: NodeOptions,
+    options: DriverOptions,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    ensure!(
+        (1e-3..=1e6).contains(&options.speed_factor),
+        "--speed-factor is {}, but must be between 0.001 and 1000000",
+        options.speed_factor
+    );
+    let audit_log = options.audit_log.as_ref().map(|path| {
+        let file = File::options().create(true).append(true).open(path);
+        file.with_context(|| format!("cannot open --audit-log {}", path.display()))
+    });
+    let audit_log = audit_log.transpose()?;
+    let (store, disk) = open_store(&config, &options)?;
+    let admin = AdminServer::bind(node_options.admin_listen, &config.security).await?;
+    let endpoint = Endpoint::bind(&config, &node_options, options.role).await?;
+    let info = endpoint.info();
+    tracing::info!(name = info.name, address = %info.id, admin = %admin.get_address()?, "worker started");
+
+    let mut registry = Registry::default();
+    endpoint.register_metrics(&mut registry);
+    let node = Node::start(&config, &options, endpoint, store, disk, audit_log);
+    let _stop_tasks = node.stopped.clone().drop_guard();
+    metrics::register_metrics(&node, &mut registry);
+    let (health_node, state_node) = (node.clone(), node.clone());
+    let get_state = async move || Json(state_node.inspect(|worker, _| worker.get_state()));
+    let _admin_task = AbortOnDropHandle::new(tokio::spawn(admin.serve(
+        move || health_node.inspect(|worker, _| worker.is_ready()),
+        registry,
+        Router::new().route("/state", get(get_state)),
+    )));
+
+    let mut event_loop = AbortOnDropHandle::new(tokio::spawn(Arc::clone(&node).run_event_loop()));
+    let drain = async {
+        shutdown.cancelled().await;
+        tracing::info!("draining");
+        node.apply(|worker, now| worker.start_drain(now));
+        node.drained.notified().await;
+    };
+    tokio::select! {
+        () = drain => {}
+        result = &mut event_loop => result.context("the worker's event loop failed")?,
+    }
+    node.close().await;
+    Ok(())
+}
+
+/// Returns the store with what survived on disk. An unusable disk costs only the SSD tier.
+fn open_store(
+    config: &Config,
+    options: &DriverOptions,
+) -> Result<(Store<Block>, Option<FileDisk>)> {
+    let profile = config.hardware.scale_to(&config.model);
+    let store_options = StoreOptions::new(&profile, config.model.get_block_bytes());
+    match (options.data_dir.as_ref()).map(|directory| FileDisk::open(directory, store_options)) {
+        Some(Ok((disk, recovered))) => {
+            return Ok((Store::new(store_options, recovered), Some(disk)));
+        }
+        Some(Err(error @ DiskError::Locked(_))) => return Err(error.into()),
+        Some(Err(error)) => tracing::warn!(%error, "running without an SSD tier"),
+        None => {}
+    }
+    let store_options = StoreOptions {
+        ssd_bytes: 0,
+        ..store_options
+    };
+    Ok((Store::new(store_options, Vec::new()), None))
+}

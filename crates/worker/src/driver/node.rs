@@ -1,0 +1,339 @@
+//! The state machine behind a lock, and the execution of its outputs.
+//!
+//! Any task calls the state machine directly through [`Node::apply`], which saves a thread switch
+//! for each slice of a transfer. Nothing under the lock touches the bytes of a large block.
+
+use std::fs::File;
+use std::future::poll_fn;
+use std::io::Write;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::{Block, Clock, FetchReply, RequestId, Timestamp};
+use kvfleet_store::{FileDisk, Store};
+use kvfleet_transport::{BufferPool, DataClient, Endpoint, Purpose};
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use slotmap::SecondaryMap;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::{AbortHandle, yield_now};
+use tokio::time::{Sleep, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::DriverOptions;
+use super::executors::Executors;
+use super::{fetch, serve};
+use crate::{EngineJob, FetchId, Output, ServeId, SimulatedEngine, Worker, WorkerOptions};
+
+/// A timer that fires this late means that the process was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(50);
+/// The timer's period when the state machine has no timeout.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// An engine job of at most this size costs less than a thread switch.
+const MAX_INLINE_JOB_BYTES: u64 = 128 << 10;
+/// Unused buffers are kept while all buffers stay within the DRAM capacity plus these.
+const SPARE_BUFFER_FRACTION: f64 = 0.04;
+const SPARE_BUFFER_BYTES: usize = 32 << 20;
+
+pub(super) type BlockWorker = Worker<SimulatedEngine>;
+
+pub(super) struct Node {
+    core: Mutex<Core>,
+    clock: Clock,
+    engine: SimulatedEngine,
+    disk: Option<FileDisk>,
+    audit_log: Option<File>,
+    pub executors: Executors,
+    pub buffers: BufferPool,
+    pub fetch_client: DataClient,
+    pub block_bytes: u64,
+    pub ignores_checksums: bool,
+    pub fetch_durations: Histogram,
+    pub drained: Notify,
+    /// Ends the tasks of incoming data connections.
+    pub stopped: CancellationToken,
+}
+
+struct Core {
+    worker: BlockWorker,
+    /// `None` once the node is closed.
+    endpoint: Option<Endpoint>,
+    timer: Pin<Box<Sleep>>,
+    timer_deadline: Timestamp,
+    /// The tasks of each fetch. An entry of a finished fetch stays until its slot is reused.
+    fetches: SecondaryMap<FetchId, Vec<AbortHandle>>,
+    serves: SecondaryMap<ServeId, ServeSender>,
+}
+
+struct ServeSender {
+    replies: mpsc::UnboundedSender<FetchReply<Block>>,
+    abort: oneshot::Sender<()>,
+}
+
+pub(super) struct ServeReceiver {
+    pub id: ServeId,
+    /// Bounded by the state machine's window, and closed when the stream is finished.
+    pub replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
+    pub abort: oneshot::Receiver<()>,
+}
+
+impl Node {
+    pub fn start(
+        config: &Config,
+        options: &DriverOptions,
+        endpoint: Endpoint,
+        store: Store<Block>,
+        disk: Option<FileDisk>,
+        audit_log: Option<File>,
+    ) -> Arc<Self> {
+        let clock = Clock::start();
+        let worker_options = WorkerOptions {
+            id: endpoint.info().id,
+            role: options.role,
+            speed_factor: options.speed_factor,
+            seed: endpoint.info().incarnation,
+        };
+        let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes as f64;
+        let buffers = BufferPool::new(
+            (dram_bytes * (1.0 + SPARE_BUFFER_FRACTION)) as usize + SPARE_BUFFER_BYTES,
+        );
+        let block_bytes = config.model.get_block_bytes();
+        let fetch_client = DataClient::new(
+            endpoint.get_connector().clone(),
+            Purpose::Fetch {
+                model: config.model.clone(),
+            },
+            config.transport.max_idle_connections,
+        );
+        Arc::new_cyclic(|node: &std::sync::Weak<Self>| {
+            let node = node.clone();
+            endpoint.set_data_handler(move |connection| {
+                if let Some(node) = node.upgrade() {
+                    serve::spawn_connection_task(&node, connection);
+                }
+            });
+            Self {
+                core: Mutex::new(Core {
+                    worker: Worker::new(clock.now(), config, worker_options, store),
+                    endpoint: Some(endpoint),
+                    timer: Box::pin(sleep(Duration::ZERO)),
+                    timer_deadline: Timestamp::ZERO,
+                    fetches: SecondaryMap::new(),
+                    serves: SecondaryMap::new(),
+                }),
+                clock,
+                engine: SimulatedEngine::with_buffers(&config.model, buffers.clone()),
+                disk,
+                audit_log,
+                executors: Executors::new(block_bytes),
+                buffers,
+                fetch_client,
+                block_bytes,
+                ignores_checksums: options.ignores_checksums,
+                fetch_durations: Histogram::new(exponential_buckets(0.001, 2.0, 13)),
+                drained: Notify::new(),
+                stopped: CancellationToken::new(),
+            }
+        })
+    }
+
+    pub fn inspect<T>(&self, read: impl FnOnce(&mut BlockWorker, Timestamp) -> T) -> T {
+        read(&mut self.core.lock().worker, self.clock.now())
+    }
+
+    /// Gives the state machine one input and executes the outputs.
+    pub fn apply<T>(self: &Arc<Self>, input: impl FnOnce(&mut BlockWorker, Timestamp) -> T) -> T {
+        self.update_core(|core, now| input(&mut core.worker, now))
+    }
+
+    /// Like [`Self::apply`] for an input that ends `fetch`, whose remaining tasks are aborted.
+    pub fn fail_fetch(
+        self: &Arc<Self>,
+        fetch: FetchId,
+        input: fn(&mut BlockWorker, Timestamp, FetchId),
+    ) {
+        self.update_core(|core, now| {
+            core.abort_fetch(fetch);
+            input(&mut core.worker, now, fetch);
+        });
+    }
+
+    /// Like [`Self::apply`] for an input that opens a serve.
+    pub fn open_serve(
+        self: &Arc<Self>,
+        input: impl FnOnce(&mut BlockWorker, Timestamp) -> ServeId,
+    ) -> ServeReceiver {
+        let (replies, reply_receiver) = mpsc::unbounded_channel();
+        let (abort, abort_receiver) = oneshot::channel();
+        let id = self.update_core(|core, now| {
+            let id = input(&mut core.worker, now);
+            core.serves.insert(id, ServeSender { replies, abort });
+            id
+        });
+        ServeReceiver {
+            id,
+            replies: reply_receiver,
+            abort: abort_receiver,
+        }
+    }
+
+    /// Feeds network events and timeouts to the state machine until the node is closed.
+    pub async fn run_event_loop(self: Arc<Self>) {
+        while let Some(lateness) = poll_fn(|context| self.poll_events(context)).await {
+            if lateness > PAUSE_THRESHOLD {
+                // What arrived during the pause comes first, or live peers would time out. One
+                // yield polls the sockets, and the next lets their tasks finish.
+                yield_now().await;
+                yield_now().await;
+                poll_fn(|context| Poll::Ready(self.poll_events(context).is_ready())).await;
+            }
+            self.apply(|worker, now| worker.handle_timeout(now));
+        }
+    }
+
+    /// Delivers the queued control messages and closes the connections.
+    pub async fn close(&self) {
+        let endpoint = {
+            let mut core = self.core.lock();
+            core.fetches
+                .drain()
+                .flat_map(|(_, tasks)| tasks)
+                .for_each(|task| task.abort());
+            core.endpoint.take()
+        };
+        self.stopped.cancel();
+        if let Some(endpoint) = endpoint {
+            endpoint.close().await;
+        }
+    }
+
+    /// Handles the waiting network events. Returns how late the timer is once it has fired, or
+    /// `None` if the node is closed.
+    fn poll_events(self: &Arc<Self>, context: &mut Context<'_>) -> Poll<Option<Duration>> {
+        let core = &mut *self.core.lock();
+        loop {
+            let Some(endpoint) = &mut core.endpoint else {
+                return Poll::Ready(None);
+            };
+            let Poll::Ready(event) = endpoint.poll_receive(context) else {
+                break;
+            };
+            core.worker.handle_network_event(self.clock.now(), event);
+            self.execute_outputs(core);
+        }
+        // Unconstrained, so that a flood of messages cannot use up the task's budget for timers.
+        let timer = std::pin::pin!(tokio::task::coop::unconstrained(core.timer.as_mut()));
+        timer
+            .poll(context)
+            .map(|()| Some(self.clock.now() - core.timer_deadline))
+    }
+
+    fn update_core<T>(self: &Arc<Self>, update: impl FnOnce(&mut Core, Timestamp) -> T) -> T {
+        let core = &mut *self.core.lock();
+        let result = update(core, self.clock.now());
+        self.execute_outputs(core);
+        result
+    }
+
+    fn execute_outputs(self: &Arc<Self>, core: &mut Core) {
+        while let Some(output) = core.worker.poll_output() {
+            let Some(endpoint) = &mut core.endpoint else {
+                continue;
+            };
+            match output {
+                Output::Network(command) => endpoint.execute(command),
+                Output::OpenFetch {
+                    fetch,
+                    source,
+                    request,
+                } => {
+                    core.fetches.insert(
+                        fetch,
+                        fetch::spawn_fetch_tasks(self, fetch, source, request),
+                    );
+                }
+                Output::CloseFetch(fetch) => core.abort_fetch(fetch),
+                Output::ServeReply(serve, reply) => {
+                    if let Some(sender) = core.serves.get(serve) {
+                        let _ = sender.replies.send(reply);
+                    }
+                }
+                Output::FinishServe(serve) => drop(core.serves.remove(serve)),
+                Output::AbortServe(serve) => {
+                    if let Some(sender) = core.serves.remove(serve) {
+                        let _ = sender.abort.send(());
+                    }
+                }
+                Output::EngineJob(job) => self.run_engine_job(core, job),
+                Output::SsdRead(job) => self.spawn_ssd_job(move |node, disk| {
+                    let blocks = disk.read(&job.read, |length| node.buffers.allocate(length));
+                    node.apply(|worker, now| worker.handle_ssd_read(now, job, blocks));
+                }),
+                Output::SsdWrite(job) => self.spawn_ssd_job(move |node, disk| {
+                    let result = disk.write(&job);
+                    if let Err(error) = &result {
+                        tracing::warn!(%error, "cannot write to the SSD tier");
+                    }
+                    node.apply(|worker, now| worker.handle_ssd_write(now, job, result.is_ok()));
+                }),
+                Output::PrefillStarted(attempt) => self.append_audit_line(attempt.request),
+                Output::Drained => self.drained.notify_one(),
+            }
+        }
+        let deadline =
+            (core.worker.poll_timeout()).unwrap_or_else(|| self.clock.now() + IDLE_TIMEOUT);
+        if deadline != core.timer_deadline {
+            core.timer_deadline = deadline;
+            core.timer
+                .as_mut()
+                .reset(self.clock.to_instant(deadline).into());
+        }
+    }
+
+    fn run_engine_job(self: &Arc<Self>, core: &mut Core, job: EngineJob<Block>) {
+        if !self.executors.has_large_blocks || job.get_byte_count() <= MAX_INLINE_JOB_BYTES {
+            let result = job.run(&self.engine);
+            return core.worker.handle_engine_result(self.clock.now(), result);
+        }
+        let node = self.clone();
+        self.executors.get_bulk_runtime().spawn_blocking(move || {
+            let result = job.run(&node.engine);
+            node.apply(|worker, now| worker.handle_engine_result(now, result));
+        });
+    }
+
+    fn spawn_ssd_job(
+        self: &Arc<Self>,
+        run_job: impl FnOnce(&Arc<Self>, &FileDisk) + Send + 'static,
+    ) {
+        let node = self.clone();
+        self.executors.control.spawn_blocking(move || {
+            let disk = node
+                .disk
+                .as_ref()
+                .expect("a store without a disk has no SSD capacity");
+            run_job(&node, disk);
+        });
+    }
+
+    fn append_audit_line(&self, request: RequestId) {
+        if let Some(mut file) = self.audit_log.as_ref()
+            && let Err(error) = file.write_all(format!("{request}\n").as_bytes())
+        {
+            tracing::error!(%request, %error, "cannot append to the audit log");
+        }
+    }
+}
+
+impl Core {
+    fn abort_fetch(&mut self, fetch: FetchId) {
+        self.fetches
+            .remove(fetch)
+            .into_iter()
+            .flatten()
+            .for_each(|task| task.abort());
+    }
+}

@@ -1,0 +1,178 @@
+//! Incoming data connections: other workers' fetches, and pool clients' gets and puts.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    Block, Chain, FetchReply, FetchRequest, MAX_FRAME_BYTES, MAX_POOL_FRAME_BYTES,
+    MAX_POOL_VALUE_BYTES, PoolRequest, PutReply,
+};
+use kvfleet_transport::{Connection, DataConnection, derive_requested_chain};
+use tokio::sync::mpsc;
+
+use super::node::{Node, ServeReceiver};
+use crate::ServeId;
+
+/// A put's bytes must arrive within this time plus their time at the minimum rate, because they
+/// hold a reservation of DRAM.
+const PUT_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_PUT_BYTES_PER_SECOND: f64 = 1e7;
+
+pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) {
+    let (mut connection, tenant) = match incoming {
+        DataConnection::Fetch(connection) => (connection, None),
+        DataConnection::Pool { connection, tenant } => (connection, Some(tenant)),
+    };
+    let is_bulk = tenant.is_some() || node.executors.has_large_blocks;
+    let executors = &node.executors;
+    let runtime = if is_bulk {
+        executors.get_bulk_runtime()
+    } else {
+        &executors.control
+    };
+    let task_node = node.clone();
+    let task = async move {
+        let mut open_serve = None;
+        let requests = async {
+            if is_bulk {
+                connection.move_to_current_runtime()?;
+            }
+            serve_requests(
+                &task_node,
+                &mut connection,
+                tenant.as_deref(),
+                &mut open_serve,
+            )
+            .await
+        };
+        if let Err(error) = requests.await {
+            match error.kind() {
+                io::ErrorKind::InvalidData => tracing::warn!(%error, "invalid data request"),
+                _ => tracing::trace!(%error, "a data connection ended"),
+            }
+        }
+        // The reader is disconnected first, and its blocks are unpinned after.
+        if let Some(serve) = open_serve {
+            connection.abort();
+            task_node.apply(|worker, now| worker.handle_serve_closed(now, serve));
+        }
+    };
+    runtime.spawn(node.stopped.clone().run_until_cancelled_owned(task));
+}
+
+/// Answers requests until an error, which leaves an unfinished serve's id in `open_serve`.
+async fn serve_requests(
+    node: &Arc<Node>,
+    connection: &mut Connection,
+    tenant: Option<&str>,
+    open_serve: &mut Option<ServeId>,
+) -> io::Result<()> {
+    loop {
+        let receiver = match tenant {
+            None => {
+                let request = connection.read_request(MAX_FRAME_BYTES).await?;
+                node.open_serve(|worker, now| worker.handle_serve_request(now, request))
+            }
+            Some(tenant) => match connection.read_request(MAX_POOL_FRAME_BYTES).await? {
+                PoolRequest::Get { keys, first_index } => {
+                    let blocks = first_index..keys.len() as u32;
+                    let chain = derive_requested_chain(tenant, &keys, blocks.len())?;
+                    let request = FetchRequest {
+                        chain,
+                        blocks,
+                        due_after: Some(Duration::ZERO),
+                    };
+                    node.open_serve(|worker, now| worker.handle_get(now, request))
+                }
+                PoolRequest::Put { keys, lengths } => {
+                    let chain = derive_requested_chain(tenant, &keys, lengths.len())?;
+                    let reply = receive_put(node, connection, chain, lengths).await?;
+                    connection.queue_frame(&reply)?;
+                    continue;
+                }
+            },
+        };
+        let ServeReceiver {
+            id,
+            replies,
+            mut abort,
+        } = receiver;
+        *open_serve = Some(id);
+        let is_aborted = tokio::select! {
+            biased;
+            result = write_replies(node, connection, id, replies) => result.map(|()| false)?,
+            Ok(()) = &mut abort => true,
+        };
+        // An abort closes the channel of replies too.
+        if is_aborted || abort.try_recv().is_ok() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        *open_serve = None;
+    }
+}
+
+async fn write_replies(
+    node: &Arc<Node>,
+    connection: &mut Connection,
+    serve: ServeId,
+    mut replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
+) -> io::Result<()> {
+    loop {
+        if replies.is_empty() {
+            connection.flush().await?;
+        }
+        let reply = tokio::select! {
+            biased;
+            reply = replies.recv() => reply,
+            () = connection.wait_for_input() => return Err(io::ErrorKind::ConnectionAborted.into()),
+        };
+        let Some(reply) = reply else {
+            return Ok(());
+        };
+        connection.write_reply(&reply).await?;
+        if matches!(reply, FetchReply::Blocks { .. }) {
+            drop(reply);
+            node.apply(|worker, now| worker.handle_serve_flushed(now, serve));
+        }
+    }
+}
+
+/// Reads the run of the last `lengths.len()` blocks of `chain` and stores it.
+async fn receive_put(
+    node: &Arc<Node>,
+    connection: &mut Connection,
+    chain: Chain,
+    lengths: Vec<u32>,
+) -> io::Result<PutReply> {
+    let byte_count: usize = lengths.iter().map(|&length| length as usize).sum();
+    if byte_count > MAX_POOL_VALUE_BYTES {
+        let message =
+            format!("a put of {byte_count} bytes exceeds the limit of {MAX_POOL_VALUE_BYTES}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let timeout =
+        PUT_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_PUT_BYTES_PER_SECOND);
+    let put = match node.apply(|worker, now| worker.begin_put(now, byte_count as u64)) {
+        Ok(put) => put,
+        Err(error) => {
+            tokio::time::timeout(timeout, connection.discard_run(&lengths)).await??;
+            return Ok(Err(error.to_string()));
+        }
+    };
+    let first_index = chain.len() - lengths.len();
+    let run = connection.read_blocks(&chain[first_index..], &lengths, &node.buffers, || {});
+    let result = tokio::time::timeout(timeout, run)
+        .await
+        .unwrap_or_else(|elapsed| Err(elapsed.into()));
+    node.apply(|worker, now| match result {
+        Ok((blocks, None)) => {
+            let result = worker.handle_put(now, put, &chain, first_index as u32, blocks);
+            Ok(result.map_err(|error| error.to_string()))
+        }
+        failure => {
+            worker.cancel_put(now, put);
+            failure.map(|_| Err("a value failed its checksum at the worker".to_owned()))
+        }
+    })
+}
