@@ -1,8 +1,30 @@
 //! `kvfleet gateway`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use std::net::SocketAddr;
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("`gateway` is not implemented")
+use kvfleet_config::{ConfigArgs, NodeOptions};
+
+use crate::process::watch_shutdown_signals;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Address of the HTTP API. Beyond loopback it requires TLS and API keys
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8000")]
+    http_listen: SocketAddr,
+    #[command(flatten)]
+    node: NodeOptions,
+    #[command(flatten)]
+    config: ConfigArgs,
+}
+
+#[tokio::main(worker_threads = 2)]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let config = args.config.load_config()?;
+    kvfleet_gateway::run_gateway(
+        config,
+        args.node,
+        args.http_listen,
+        watch_shutdown_signals()?,
+    )
+    .await
 }

@@ -1,5 +1,8 @@
 //! The `[gateway]` section: the HTTP API and the tokenizer.
 
+use std::time::Duration;
+
+use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use crate::require;
@@ -7,17 +10,39 @@ use crate::require;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct GatewayConfig {
-    /// A Hugging Face tokenizer; the built-in one if absent.
+    /// A Hugging Face tokenizer and its chat template: a `tokenizer.json` file, a directory that
+    /// holds one, or a model name on the Hub. Without it, gateways use the built-in GPT-2
+    /// vocabulary.
     pub tokenizer: Option<String>,
-    /// The largest request body.
-    pub max_body_bytes: u64,
+    /// Memory for the token ids of recently tokenized text, which a follow-up reuses. 0 disables
+    /// the cache.
+    pub tokenizer_cache_size: ByteSize,
+    /// The largest request body. A larger one gets status 413.
+    pub max_body_size: ByteSize,
+    /// Memory for all request bodies that one gateway holds at a time. Beyond it, requests get
+    /// status 429.
+    pub body_memory_limit: ByteSize,
+    /// The most client connections of one gateway. A request on a further one gets status 429.
+    pub max_connections: usize,
+    /// The longest pause while a client sends a request or reads a response.
+    #[serde(with = "humantime_serde")]
+    pub client_timeout: Duration,
+    /// How long a gateway still accepts requests after SIGTERM while `/health` answers 503. Set
+    /// it above the time that the load balancer needs to notice.
+    #[serde(with = "humantime_serde")]
+    pub drain_delay: Duration,
 }
 
 impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             tokenizer: None,
-            max_body_bytes: 32 << 20,
+            tokenizer_cache_size: ByteSize::mib(256),
+            max_body_size: ByteSize::mib(32),
+            body_memory_limit: ByteSize::mib(256),
+            max_connections: 16_384,
+            client_timeout: Duration::from_secs(10),
+            drain_delay: Duration::from_secs(1),
         }
     }
 }
@@ -25,10 +50,40 @@ impl Default for GatewayConfig {
 impl GatewayConfig {
     pub(crate) fn validate(&self) -> Result<(), String> {
         require(
-            self.max_body_bytes > 0,
-            "gateway.max_body_bytes",
-            self.max_body_bytes,
+            self.tokenizer.as_deref() != Some(""),
+            "gateway.tokenizer",
+            "",
+            "a file, a directory or a model name",
+        )?;
+        require(
+            self.max_body_size >= ByteSize::kib(1),
+            "gateway.max_body_size",
+            self.max_body_size,
+            "at least 1 KiB",
+        )?;
+        require(
+            self.body_memory_limit.as_u64() / 2 >= self.max_body_size.as_u64(),
+            "gateway.body_memory_limit",
+            self.body_memory_limit,
+            "at least twice gateway.max_body_size",
+        )?;
+        require(
+            self.max_connections > 0,
+            "gateway.max_connections",
+            self.max_connections,
             "positive",
+        )?;
+        require(
+            (Duration::from_millis(100)..=Duration::from_secs(3600)).contains(&self.client_timeout),
+            "gateway.client_timeout",
+            self.client_timeout,
+            "from 100 ms to 1 h",
+        )?;
+        require(
+            self.drain_delay <= Duration::from_secs(3600),
+            "gateway.drain_delay",
+            self.drain_delay,
+            "at most 1 h",
         )
     }
 }

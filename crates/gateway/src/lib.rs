@@ -1,3 +1,17 @@
-//! HTTP API, tokenizer and request state machine.
+//! The gateway: the HTTP API, the tokenizer and the request state machine.
+//!
+//! A request passes through `http` (limits and authentication), `preparation` (parsing, tokenizing
+//! and hashing, on `cpu_pool`) and `driver`, which runs the state machine in [`requests`].
 
+mod cpu_pool;
+mod driver;
+mod error;
+mod http;
+mod metrics;
+mod node;
+mod parsing;
+mod preparation;
 pub mod requests;
+mod tokenizer;
+
+pub use node::run_gateway;

@@ -1,0 +1,263 @@
+//! Runs the request state machine on the control network, and connects it to the HTTP tasks.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use kvfleet_config::Config;
+use kvfleet_protocol::{Clock, FinishReason, OutputLimits, Prompt, RequestId, Timestamp};
+use kvfleet_transport::Endpoint;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::error::ApiError;
+use crate::metrics::Metrics;
+use crate::requests::{Output, RequestEvent, RequestManager, Submission};
+
+/// The most inputs of one kind that are handled before the other kinds get a turn.
+const BATCH_SIZE: usize = 256;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Completion {
+    pub finish_reason: FinishReason,
+    pub cached_tokens: u32,
+}
+
+/// What the state machine has said about one request since its HTTP task last looked. Tokens
+/// accumulate while a client does not read, which costs at most 4 bytes for each of `max_tokens`.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub admitted_after: Option<Duration>,
+    pub first_token_at: Option<Timestamp>,
+    pub tokens: Vec<u32>,
+    pub outcome: Option<Result<Completion, ApiError>>,
+    is_streaming: bool,
+    is_finished: bool,
+    waker: Option<Waker>,
+}
+
+type SharedProgress = Arc<Mutex<Progress>>;
+
+enum Command {
+    /// With a token count, the prompt is a placeholder until `ProvidePrompt`.
+    Submit(Submission, Option<u32>, SharedProgress),
+    ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits),
+    Cancel(RequestId),
+}
+
+/// Submits requests to a [`Driver`].
+pub(crate) struct Submitter {
+    /// Unbounded, but a connection has one request at a time and the connections are limited.
+    commands: mpsc::UnboundedSender<Command>,
+    pub clock: Clock,
+}
+
+impl Submitter {
+    pub fn submit(
+        &self,
+        submission: Submission,
+        estimated_tokens: Option<u32>,
+        is_streaming: bool,
+    ) -> OpenRequest {
+        let progress = Arc::new(Mutex::new(Progress {
+            is_streaming,
+            ..Progress::default()
+        }));
+        let request = OpenRequest {
+            id: submission.id,
+            commands: self.commands.clone(),
+            progress,
+        };
+        request.send(Command::Submit(
+            submission,
+            estimated_tokens,
+            request.progress.clone(),
+        ));
+        request
+    }
+}
+
+/// A submitted request. Dropping it before its outcome cancels the work.
+pub(crate) struct OpenRequest {
+    id: RequestId,
+    commands: mpsc::UnboundedSender<Command>,
+    progress: SharedProgress,
+}
+
+impl OpenRequest {
+    fn send(&self, command: Command) {
+        // The driver outlives every connection.
+        let _ = self.commands.send(command);
+    }
+
+    pub fn provide_prompt(&self, prompt: Arc<Prompt>, limits: OutputLimits) {
+        self.send(Command::ProvidePrompt(self.id, prompt, limits));
+    }
+
+    pub fn take_tokens(&self) -> Vec<u32> {
+        std::mem::take(&mut self.progress.lock().tokens)
+    }
+
+    /// Once there is an outcome, or a token for a stream, returns the result of `read`.
+    pub fn poll_progress<T>(
+        &self,
+        context: &mut Context<'_>,
+        read: impl FnOnce(&mut Progress) -> T,
+    ) -> Poll<T> {
+        let mut progress = self.progress.lock();
+        if progress.is_readable() {
+            return Poll::Ready(read(&mut progress));
+        }
+        progress.waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        if !self.progress.lock().is_finished {
+            self.send(Command::Cancel(self.id));
+        }
+    }
+}
+
+impl Progress {
+    fn is_readable(&self) -> bool {
+        self.outcome.is_some() || (self.is_streaming && !self.tokens.is_empty())
+    }
+
+    fn apply_event(&mut self, now: Timestamp, event: RequestEvent<'_>) {
+        match event {
+            RequestEvent::Admitted { after } => self.admitted_after = Some(after),
+            RequestEvent::Tokens(tokens) => self.append_tokens(now, tokens),
+            RequestEvent::Completed {
+                tokens,
+                finish_reason,
+                cached_tokens,
+                ..
+            } => {
+                self.append_tokens(now, tokens);
+                self.outcome = Some(Ok(Completion {
+                    finish_reason,
+                    cached_tokens,
+                }));
+            }
+            RequestEvent::Refused(refusal) => self.outcome = Some(Err(refusal.into())),
+            RequestEvent::Failed(failure) => self.outcome = Some(Err(failure.into())),
+        }
+        self.is_finished = event.is_terminal();
+    }
+
+    fn append_tokens(&mut self, now: Timestamp, tokens: &[u32]) {
+        self.first_token_at.get_or_insert(now);
+        self.tokens.extend_from_slice(tokens);
+    }
+}
+
+pub(crate) struct Driver {
+    manager: RequestManager<SharedProgress>,
+    endpoint: Endpoint,
+    commands: mpsc::UnboundedReceiver<Command>,
+    clock: Clock,
+    metrics: Arc<Metrics>,
+}
+
+impl Driver {
+    pub fn new(config: &Config, endpoint: Endpoint, metrics: Arc<Metrics>) -> (Self, Submitter) {
+        let (sender, commands) = mpsc::unbounded_channel();
+        let clock = Clock::start();
+        let manager = RequestManager::new(config, rand::random());
+        (
+            Self {
+                manager,
+                endpoint,
+                commands,
+                clock,
+                metrics,
+            },
+            Submitter {
+                commands: sender,
+                clock,
+            },
+        )
+    }
+
+    /// Returns once the [`Submitter`] and every [`OpenRequest`] are dropped.
+    pub async fn run(mut self) {
+        let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now().into()));
+        let mut timer_at = None;
+        let mut commands = Vec::with_capacity(BATCH_SIZE);
+        loop {
+            tokio::select! {
+                count = self.commands.recv_many(&mut commands, BATCH_SIZE) => if count == 0 {
+                    break;
+                },
+                event = self.endpoint.receive() => {
+                    self.manager.handle_network_event(self.clock.now(), event);
+                }
+                () = &mut timer, if timer_at.is_some() => timer_at = None,
+            }
+            for command in commands.drain(..) {
+                self.handle_command(command);
+            }
+            // Messages that have already arrived go first: a peer that answered is not late.
+            let now = self.clock.now();
+            for event in std::iter::from_fn(|| self.endpoint.try_receive()).take(BATCH_SIZE) {
+                self.manager.handle_network_event(now, event);
+            }
+            if self
+                .manager
+                .poll_timeout()
+                .is_some_and(|timeout_at| timeout_at <= now)
+            {
+                self.manager.handle_timeout(now);
+            }
+            self.dispatch_outputs(now);
+            self.metrics.record_manager_state(&self.manager);
+            // An early wake-up is harmless, so the timer is only reset to an earlier time.
+            if let Some(timeout_at) = self.manager.poll_timeout()
+                && timer_at.is_none_or(|timer_at| timeout_at < timer_at)
+            {
+                timer_at = Some(timeout_at);
+                timer
+                    .as_mut()
+                    .reset(self.clock.to_instant(timeout_at).into());
+            }
+        }
+        self.endpoint.close().await;
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        let now = self.clock.now();
+        match command {
+            Command::Submit(submission, None, progress) => {
+                self.manager.submit(now, submission, progress)
+            }
+            Command::Submit(submission, Some(token_count), progress) => {
+                self.manager
+                    .submit_estimate(now, submission, token_count, progress);
+            }
+            Command::ProvidePrompt(id, prompt, limits) => {
+                self.manager.provide_prompt(now, id, prompt, limits)
+            }
+            Command::Cancel(id) => self.manager.cancel(now, id),
+        }
+    }
+
+    fn dispatch_outputs(&mut self, now: Timestamp) {
+        while let Some(output) = self.manager.poll_output() {
+            match output {
+                Output::Network(command) => self.endpoint.execute(command),
+                Output::Request { context, event, .. } => {
+                    let mut progress = context.lock();
+                    progress.apply_event(now, event);
+                    let waker = progress.is_readable().then(|| progress.waker.take());
+                    drop(progress);
+                    if let Some(waker) = waker.flatten() {
+                        waker.wake();
+                    }
+                }
+            }
+        }
+    }
+}

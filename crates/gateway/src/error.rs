@@ -1,0 +1,130 @@
+//! The errors that clients receive.
+
+use std::fmt::Display;
+
+use http::StatusCode;
+
+use crate::requests::{Failure, Refusal};
+
+/// Error messages quote client input, so their length is bounded.
+const MAX_MESSAGE_BYTES: usize = 400;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ErrorKind {
+    Invalid,
+    Refused,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ApiError {
+    pub status: StatusCode,
+    pub kind: ErrorKind,
+    /// The `error.code` and metric label.
+    pub code: &'static str,
+    /// May quote the request, so it is never logged.
+    pub message: String,
+}
+
+impl ApiError {
+    pub fn reject(status: StatusCode, code: &'static str, message: impl Display) -> Self {
+        let mut message = message.to_string();
+        if message.len() > MAX_MESSAGE_BYTES {
+            let head_end = message.floor_char_boundary(MAX_MESSAGE_BYTES / 2);
+            let tail_start = message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 2);
+            message = format!("{}...{}", &message[..head_end], &message[tail_start..]);
+        }
+        Self {
+            status,
+            kind: ErrorKind::Invalid,
+            code,
+            message,
+        }
+    }
+
+    pub fn reject_value(message: impl Display) -> Self {
+        Self::reject(StatusCode::BAD_REQUEST, "invalid_value", message)
+    }
+
+    pub fn reject_json(message: impl Display) -> Self {
+        Self::reject(StatusCode::BAD_REQUEST, "invalid_json", message)
+    }
+
+    pub fn reject_unsupported(message: impl Display) -> Self {
+        Self::reject(StatusCode::BAD_REQUEST, "unsupported_parameter", message)
+    }
+
+    pub fn reject_length(message: impl Display) -> Self {
+        Self::reject(StatusCode::BAD_REQUEST, "context_length_exceeded", message)
+    }
+
+    pub fn reject_model(name: &str, served_name: &str) -> Self {
+        let message = format!("model {name:?} does not exist; this cluster serves {served_name:?}");
+        Self::reject(StatusCode::NOT_FOUND, "model_not_found", message)
+    }
+
+    /// Refuses a request because this gateway has reached the limit that `cause` names.
+    pub fn refuse_locally(cause: &str) -> Self {
+        Self {
+            message: format!("the request was refused: {cause}"),
+            ..Refusal::GatewayOverload.into()
+        }
+    }
+
+    pub fn to_json(&self) -> String {
+        let error_type = match self.kind {
+            ErrorKind::Invalid => "invalid_request_error",
+            ErrorKind::Refused => "request_refused",
+            ErrorKind::Failed => "request_failed",
+        };
+        serde_json::json!({"error": {
+            "message": self.message,
+            "type": error_type,
+            "code": self.code,
+            "retryable": self.kind != ErrorKind::Invalid,
+        }})
+        .to_string()
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let (status, cause) = match refusal.is_overload() {
+            true => (StatusCode::TOO_MANY_REQUESTS, "it cannot be served in time"),
+            false => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "no scheduler or worker is reachable",
+            ),
+        };
+        let code = refusal.as_str();
+        let message = format!("the request was refused: {cause} ({code})");
+        Self {
+            status,
+            kind: ErrorKind::Refused,
+            code,
+            message,
+        }
+    }
+}
+
+impl From<Failure> for ApiError {
+    fn from(failure: Failure) -> Self {
+        let (status, cause) = match failure {
+            Failure::DeadlineExceeded => (
+                StatusCode::GATEWAY_TIMEOUT,
+                "the answer cannot end before the deadline",
+            ),
+            Failure::RetriesExhausted => (
+                StatusCode::BAD_GATEWAY,
+                "its workers were lost and no others could continue it",
+            ),
+        };
+        let message = format!("the request failed: {cause}");
+        Self {
+            status,
+            kind: ErrorKind::Failed,
+            code: failure.as_str(),
+            message,
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! One completion request, from its headers to the status line of its response.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use http::{HeaderMap, HeaderValue};
+use hyper::body::Incoming;
+use kvfleet_model::build_prompt;
+use kvfleet_protocol::{Namespace, Prompt, RequestId, TenantId};
+use tokio::sync::{oneshot, watch};
+use tokio::time::sleep_until;
+
+use super::Service;
+use super::body::{MemoryCharge, discard_body, read_body};
+use super::record::RequestRecord;
+use super::response::{AnswerWriter, Response, build_error_response, build_json_response};
+use super::stream::build_stream_response;
+use crate::driver::OpenRequest;
+use crate::error::ApiError;
+use crate::parsing::{Api, RequestOptions};
+use crate::preparation::{Estimate, PreparedRequest, prepare_request};
+use crate::requests::{ADMISSION_TIMEOUT, Submission};
+
+const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
+const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
+const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+const TIMEOUT_PER_TOKEN: Duration = Duration::from_millis(50);
+/// A body up to this size costs less to prepare than to hand to another thread.
+const INLINE_BODY_BYTES: usize = 1024;
+/// A request that is still being prepared at this age is submitted on an estimate.
+const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
+
+/// What the headers say about a request.
+struct RequestHead {
+    api: Api,
+    tenant: String,
+    timeout: Option<Duration>,
+}
+
+/// A prepared request, and the charge for the memory that it holds.
+type Preparation = Result<(PreparedRequest, MemoryCharge), ApiError>;
+
+impl Service {
+    pub(super) async fn serve_completion(
+        self: &Arc<Self>,
+        id: RequestId,
+        api: Api,
+        headers: HeaderMap,
+        incoming: Incoming,
+        is_excess: bool,
+    ) -> Response {
+        let mut record = RequestRecord::new(id, self.metrics.clone());
+        let head = self.check_head(api, headers, is_excess);
+        // Boxed, so that an open stream does not keep the memory of this stage.
+        let result = Box::pin(self.submit_request(head, incoming, &mut record)).await;
+        match result {
+            Ok((request, writer)) => self.wait_for_response(request, writer, record).await,
+            Err(error) => {
+                record.record_error(&error);
+                build_error_response(&error)
+            }
+        }
+    }
+
+    fn check_head(
+        &self,
+        api: Api,
+        headers: HeaderMap,
+        is_excess: bool,
+    ) -> Result<RequestHead, ApiError> {
+        let tenant = self.authenticate_tenant(&headers)?.to_owned();
+        let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
+        if is_excess {
+            return Err(ApiError::refuse_locally(
+                "gateway.max_connections is reached",
+            ));
+        }
+        Ok(RequestHead {
+            api,
+            tenant,
+            timeout,
+        })
+    }
+
+    async fn submit_request(
+        self: &Arc<Self>,
+        head: Result<RequestHead, ApiError>,
+        mut incoming: Incoming,
+        record: &mut RequestRecord,
+    ) -> Result<(OpenRequest, Option<AnswerWriter>), ApiError> {
+        let config = &self.config.gateway;
+        let mut charge = MemoryCharge::new(self.metrics.body_bytes.clone());
+        let received =
+            async { Ok((head?, read_body(&mut incoming, config, &mut charge).await?)) }.await;
+        record.arrived_at = Instant::now();
+        let (head, body): (RequestHead, _) = match received {
+            Ok(received) => received,
+            Err(error) => {
+                discard_body(incoming, config.client_timeout);
+                return Err(error);
+            }
+        };
+        drop(incoming);
+
+        let (id, arrived_at) = (record.id, record.arrived_at);
+        let (api, timeout, tenant) = (head.api, head.timeout, TenantId::from_name(&head.tenant));
+        let submit = |options: RequestOptions, prompt: Arc<Prompt>, estimated_tokens| {
+            let limits = options.limits;
+            let submission = Submission {
+                id,
+                arrived_at: self.submitter.clock.to_timestamp(arrived_at),
+                prompt,
+                limits,
+                tenant,
+                priority: options.priority,
+                timeout: timeout.unwrap_or(BASE_TIMEOUT + TIMEOUT_PER_TOKEN * limits.max_tokens),
+            };
+            self.submitter
+                .submit(submission, estimated_tokens, options.is_streaming)
+        };
+        let (mut preparation, estimates) = self.start_preparation(head, body, charge);
+        let estimate = tokio::select! {
+            biased;
+            result = &mut preparation => {
+                let (prepared, charge) = unwrap_preparation(result)?;
+                let request = submit(prepared.options, prepared.prompt.clone(), None);
+                return Ok((request, Some(self.create_writer(id, api, prepared, charge))));
+            }
+            Some(estimate) = wait_for_estimate(estimates, arrived_at) => estimate,
+            () = sleep_until((arrived_at + ADMISSION_TIMEOUT).into()) => return Err(refuse_for_cpu()),
+        };
+
+        self.metrics.estimated_requests.inc();
+        let placeholder = build_prompt(Namespace::default(), &[], self.config.model.block_tokens);
+        let request = submit(
+            estimate.options,
+            placeholder.into(),
+            Some(estimate.prompt_tokens),
+        );
+        let writer = tokio::select! {
+            result = preparation => {
+                let (prepared, charge) = unwrap_preparation(result)?;
+                request.provide_prompt(prepared.prompt.clone(), prepared.options.limits);
+                Some(self.create_writer(id, api, prepared, charge))
+            }
+            // Without its prompt, a request can only be refused or fail.
+            () = poll_fn(|context| request.poll_progress(context, |_| ())) => None,
+        };
+        Ok((request, writer))
+    }
+
+    /// Dropping the first receiver stops the work.
+    fn start_preparation(
+        self: &Arc<Self>,
+        head: RequestHead,
+        body: Vec<u8>,
+        charge: MemoryCharge,
+    ) -> (
+        oneshot::Receiver<Preparation>,
+        watch::Receiver<Option<Estimate>>,
+    ) {
+        let (result_sender, result) = oneshot::channel();
+        let (estimate_sender, estimates) = watch::channel(None);
+        let is_inline = body.len() <= INLINE_BODY_BYTES;
+        let service = self.clone();
+        let job = move || {
+            let report_estimate = |estimate| {
+                estimate_sender.send_replace(Some(estimate));
+                if result_sender.is_closed() {
+                    Err(refuse_for_cpu())
+                } else {
+                    Ok(())
+                }
+            };
+            let Service {
+                config, tokenizer, ..
+            } = &*service;
+            let prepared = prepare_request(
+                body,
+                head.api,
+                &head.tenant,
+                &config.model,
+                tokenizer,
+                report_estimate,
+            );
+            let _ = result_sender.send(prepared.map(|prepared| (prepared, charge)));
+        };
+        match is_inline {
+            true => job(),
+            false => self.cpu_pool.submit(job),
+        }
+        (result, estimates)
+    }
+
+    fn create_writer(
+        &self,
+        id: RequestId,
+        api: Api,
+        prepared: PreparedRequest,
+        mut charge: MemoryCharge,
+    ) -> AnswerWriter {
+        charge.resize(prepared.prompt_token_ids.as_ref().map_or(0, Vec::len));
+        AnswerWriter::new(id, api, &self.config.model, prepared, charge)
+    }
+
+    /// Holds the status line until the first token of a stream, or the outcome otherwise.
+    async fn wait_for_response(
+        self: &Arc<Self>,
+        request: OpenRequest,
+        writer: Option<AnswerWriter>,
+        mut record: RequestRecord,
+    ) -> Response {
+        let (admitted_after, first_token_at, outcome) = poll_fn(|context| {
+            request.poll_progress(context, |progress| {
+                (
+                    progress.admitted_after,
+                    progress.first_token_at,
+                    progress.outcome.clone(),
+                )
+            })
+        })
+        .await;
+        record.admitted_after = admitted_after;
+        if let Some(first_token_at) = first_token_at {
+            let latency = self.submitter.clock.to_instant(first_token_at) - record.arrived_at;
+            self.metrics
+                .first_token_seconds
+                .observe(latency.as_secs_f64());
+        }
+        let mut response = match (outcome, writer) {
+            (Some(Err(error)), _) => {
+                record.record_error(&error);
+                build_error_response(&error)
+            }
+            (_, None) => unreachable!("request {} has tokens but no prompt", record.id),
+            (Some(Ok(completion)), Some(mut writer)) if !writer.options.is_streaming => {
+                let tokens = request.take_tokens();
+                let body: Bytes = writer.write_answer(&self.tokenizer.decoder, &tokens, completion);
+                record.record_completion(completion, writer.usage);
+                build_json_response(body)
+            }
+            (_, Some(writer)) => build_stream_response(self.clone(), request, writer, record),
+        };
+        if let Some(admitted_after) = admitted_after {
+            let milliseconds = admitted_after.as_micros().div_ceil(1000) as u64;
+            response
+                .headers_mut()
+                .insert("x-admitted-after-ms", milliseconds.into());
+        }
+        response
+    }
+}
+
+/// Returns `None` if the job ends without an estimate.
+async fn wait_for_estimate(
+    mut estimates: watch::Receiver<Option<Estimate>>,
+    arrived_at: Instant,
+) -> Option<Estimate> {
+    sleep_until((arrived_at + ESTIMATE_AFTER).into()).await;
+    *estimates.wait_for(Option::is_some).await.ok()?
+}
+
+/// The sender is dropped when the pool sheds the job.
+fn unwrap_preparation(result: Result<Preparation, oneshot::error::RecvError>) -> Preparation {
+    result.unwrap_or_else(|_| Err(refuse_for_cpu()))
+}
+
+fn refuse_for_cpu() -> ApiError {
+    ApiError::refuse_locally("the gateway has no CPU time to parse it")
+}
+
+fn parse_timeout(value: &HeaderValue) -> Result<Duration, ApiError> {
+    let milliseconds = value.to_str().ok().and_then(|text| text.parse().ok());
+    match milliseconds {
+        Some(milliseconds @ 1..=MAX_TIMEOUT_MS) => Ok(Duration::from_millis(milliseconds)),
+        _ => Err(ApiError::reject_value(format!(
+            "`{TIMEOUT_HEADER}` is {value:?}, but must be an integer from 1 to {MAX_TIMEOUT_MS}"
+        ))),
+    }
+}

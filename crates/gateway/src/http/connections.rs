@@ -1,0 +1,203 @@
+//! Accepts client connections, bounds what each can hold, and drains them at shutdown.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use super::Service;
+
+/// Longer than the idle timeouts of common clients, so that the client closes first and never
+/// sends a request into a closing connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The most that hyper buffers in each direction, and so the limit on a request's headers. A
+/// connection keeps its read buffer for life. See `journal/gateway-cpu-and-memory.md`.
+const BUFFER_BYTES: usize = 32 << 10;
+/// The time that a connection beyond `gateway.max_connections` has to collect its refusal.
+const EXCESS_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Serves until shutdown. Then `/health` fails and every response closes its connection, which
+/// moves clients elsewhere during `gateway.drain_delay`. After it, the listener and the idle
+/// connections close, and the open requests finish.
+pub(crate) async fn serve_connections(
+    listener: TcpListener,
+    tls_acceptor: Option<TlsAcceptor>,
+    service: Arc<Service>,
+) {
+    let config = &service.config.gateway;
+    let closing = CancellationToken::new();
+    let mut tasks = JoinSet::new();
+    let spawn_connection = |tasks: &mut JoinSet<()>, stream| {
+        let connection = Connection {
+            is_excess: service.metrics.connections.inc() as usize >= config.max_connections,
+            _counted: CountedConnection(service.metrics.connections.clone()),
+            service: service.clone(),
+            closing: closing.child_token(),
+        };
+        tasks.spawn(connection.run(stream, tls_acceptor.clone()));
+    };
+    let mut drain_delay = pin!(async {
+        service.health.shutdown.cancelled().await;
+        tracing::info!(
+            open_requests = service.metrics.open_requests.get(),
+            "draining"
+        );
+        sleep(config.drain_delay).await;
+    });
+    let mut is_accept_failing = false;
+    loop {
+        tokio::select! {
+            result = listener.accept() => match result {
+                Ok((stream, _)) => {
+                    is_accept_failing = false;
+                    spawn_connection(&mut tasks, stream);
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut is_accept_failing, true) {
+                        tracing::warn!(%error, "cannot accept a client connection");
+                    }
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+            Some(_) = tasks.join_next() => {}
+            () = &mut drain_delay => break,
+        }
+    }
+    // Closing the listener would reset the connections in its backlog.
+    while let Some(Ok((stream, _))) = tokio::task::unconstrained(listener.accept()).now_or_never() {
+        spawn_connection(&mut tasks, stream);
+    }
+    drop(listener);
+    closing.cancel();
+
+    // Deadlines bound the open requests. Uploads and readers get `client_timeout` after the last.
+    let mut last_busy_at = Instant::now();
+    while !tasks.is_empty() && last_busy_at.elapsed() < config.client_timeout {
+        let _ = timeout(DRAIN_CHECK_INTERVAL, tasks.join_next()).await;
+        if service.metrics.open_requests.get() > 0 {
+            last_busy_at = Instant::now();
+        }
+    }
+    tasks.shutdown().await;
+}
+
+struct CountedConnection(Gauge);
+
+impl Drop for CountedConnection {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+struct Connection {
+    service: Arc<Service>,
+    closing: CancellationToken,
+    is_excess: bool,
+    _counted: CountedConnection,
+}
+
+impl Connection {
+    async fn run(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
+        let result = tokio::select! {
+            result = self.serve_socket(stream, tls_acceptor) => result,
+            () = sleep(EXCESS_CONNECTION_LIFETIME), if self.is_excess => Ok(()),
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, "a client connection failed");
+        }
+    }
+
+    async fn serve_socket(
+        &self,
+        stream: TcpStream,
+        tls_acceptor: Option<TlsAcceptor>,
+    ) -> io::Result<()> {
+        let client_timeout = self.service.config.gateway.client_timeout;
+        configure_socket(&stream, client_timeout)?;
+        // A pool may connect long before its first request.
+        tokio::select! {
+            result = timeout(IDLE_TIMEOUT, stream.readable()) => result??,
+            () = self.wait_for_close() => return Ok(()),
+        }
+        let header_deadline = Instant::now() + client_timeout;
+        match tls_acceptor {
+            None => self.serve_http(stream, header_deadline).await,
+            // Boxed, or the TLS state would enlarge the task of every plain connection.
+            Some(acceptor) => {
+                Box::pin(async {
+                    let stream = timeout_at(header_deadline, acceptor.accept(stream)).await??;
+                    self.serve_http(stream, header_deadline).await
+                })
+                .await
+            }
+        }
+    }
+
+    /// Completes when a connection without a request must close. One that was accepted at the last
+    /// moment gets a short time to send its request.
+    async fn wait_for_close(&self) {
+        self.closing.cancelled().await;
+        sleep(DRAIN_CHECK_INTERVAL).await;
+    }
+
+    async fn serve_http(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        header_deadline: Instant,
+    ) -> io::Result<()> {
+        let has_request = AtomicBool::new(false);
+        let handler = service_fn(|request| {
+            has_request.store(true, Ordering::Relaxed);
+            self.service
+                .handle_request(request, self.is_excess)
+                .map(Ok::<_, Infallible>)
+        });
+        let mut connection = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(IDLE_TIMEOUT)
+                .max_buf_size(BUFFER_BYTES)
+                .serve_connection(TokioIo::new(stream), handler)
+        );
+        let wait_for_header_timeout = async {
+            sleep_until(header_deadline).await;
+            if has_request.load(Ordering::Relaxed) {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            result = &mut connection => return result.map_err(io::Error::other),
+            () = wait_for_header_timeout => return Err(io::ErrorKind::TimedOut.into()),
+            () = self.wait_for_close() => connection.as_mut().graceful_shutdown(),
+        }
+        connection.await.map_err(io::Error::other)
+    }
+}
+
+fn configure_socket(stream: &TcpStream, client_timeout: Duration) -> io::Result<()> {
+    // The kernel then queues little for a client that stops reading, and disconnects it.
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(stream);
+        socket.set_tcp_notsent_lowat(BUFFER_BYTES as u32)?;
+        socket.set_tcp_user_timeout(Some(client_timeout))?;
+    }
+    stream.set_nodelay(true)
+}

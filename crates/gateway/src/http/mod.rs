@@ -1,0 +1,13 @@
+//! The OpenAI-compatible HTTP API.
+
+mod body;
+mod completion;
+mod connections;
+mod record;
+mod response;
+mod routes;
+mod stream;
+
+pub(crate) use connections::serve_connections;
+pub(crate) use response::write_token_ids;
+pub(crate) use routes::Service;

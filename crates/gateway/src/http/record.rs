@@ -1,0 +1,87 @@
+//! Counts and logs the one outcome of each completion request.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kvfleet_protocol::RequestId;
+
+use super::response::{Usage, get_finish_reason_name};
+use crate::driver::Completion;
+use crate::error::{ApiError, ErrorKind};
+use crate::metrics::Metrics;
+
+/// A request that is dropped without another outcome counts as cancelled.
+pub(super) struct RequestRecord {
+    pub id: RequestId,
+    /// The time of the last byte, or of the headers until then.
+    pub arrived_at: Instant,
+    pub admitted_after: Option<Duration>,
+    metrics: Arc<Metrics>,
+    outcome: &'static str,
+    reason: &'static str,
+}
+
+impl RequestRecord {
+    pub fn new(id: RequestId, metrics: Arc<Metrics>) -> Self {
+        Self {
+            id,
+            arrived_at: Instant::now(),
+            admitted_after: None,
+            metrics,
+            outcome: "cancelled",
+            reason: "disconnect",
+        }
+    }
+
+    pub fn record_completion(&mut self, completion: Completion, usage: Usage) {
+        (self.outcome, self.reason) = (
+            "completed",
+            get_finish_reason_name(completion.finish_reason),
+        );
+        self.metrics
+            .prompt_tokens
+            .inc_by(usage.prompt_tokens.into());
+        self.metrics
+            .cached_tokens
+            .inc_by(completion.cached_tokens.into());
+        self.metrics
+            .output_tokens
+            .inc_by(usage.completion_tokens.into());
+    }
+
+    pub fn record_error(&mut self, error: &ApiError) {
+        self.reason = error.code;
+        self.outcome = match error.kind {
+            ErrorKind::Invalid => "invalid",
+            ErrorKind::Refused => {
+                self.metrics
+                    .refusal_seconds
+                    .observe(self.arrived_at.elapsed().as_secs_f64());
+                "refused"
+            }
+            ErrorKind::Failed => {
+                tracing::warn!(request = %self.id, reason = error.code, "an admitted request failed");
+                "failed"
+            }
+        };
+    }
+}
+
+impl Drop for RequestRecord {
+    fn drop(&mut self) {
+        self.metrics.record_outcome(self.outcome, self.reason);
+        if let Some(admitted_after) = self.admitted_after {
+            self.metrics
+                .admission_seconds
+                .observe(admitted_after.as_secs_f64());
+        }
+        tracing::debug!(
+            request = %self.id,
+            outcome = self.outcome,
+            reason = self.reason,
+            admitted_after = ?self.admitted_after,
+            duration = ?self.arrived_at.elapsed(),
+            "request ended"
+        );
+    }
+}

@@ -1,0 +1,183 @@
+//! Routing, authentication and the headers that every response has.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
+use hyper::body::Incoming;
+use kvfleet_config::Config;
+use kvfleet_protocol::RequestId;
+use prometheus_client::metrics::gauge::Gauge;
+use serde_json::{Value, json};
+use tokio_util::sync::CancellationToken;
+
+use super::body::discard_body;
+use super::response::{Response, build_error_response, build_json_response, get_unix_time};
+use crate::cpu_pool::CpuPool;
+use crate::driver::Submitter;
+use crate::error::ApiError;
+use crate::metrics::Metrics;
+use crate::parsing::Api;
+use crate::requests::Refusal;
+use crate::tokenizer::Tokenizer;
+
+#[derive(Clone)]
+pub(crate) struct Health {
+    ready: Gauge,
+    pub shutdown: CancellationToken,
+}
+
+impl Health {
+    pub fn is_healthy(&self) -> bool {
+        self.ready.get() == 1 && !self.shutdown.is_cancelled()
+    }
+}
+
+/// What all connections share.
+pub(crate) struct Service {
+    pub config: Config,
+    pub health: Health,
+    pub(super) tokenizer: Tokenizer,
+    pub(super) cpu_pool: CpuPool,
+    pub(super) submitter: Submitter,
+    pub(super) metrics: Arc<Metrics>,
+    next_request_id: AtomicU64,
+    started_at: u64,
+}
+
+enum Route<'a> {
+    Completion(Api),
+    Health,
+    ModelList,
+    Model(&'a str),
+}
+
+impl Service {
+    pub fn new(
+        config: Config,
+        tokenizer: Tokenizer,
+        cpu_pool: CpuPool,
+        submitter: Submitter,
+        metrics: Arc<Metrics>,
+        shutdown: CancellationToken,
+    ) -> Self {
+        Self {
+            config,
+            health: Health {
+                ready: metrics.ready.clone(),
+                shutdown,
+            },
+            tokenizer,
+            cpu_pool,
+            submitter,
+            metrics,
+            next_request_id: AtomicU64::new(rand::random()),
+            started_at: get_unix_time(),
+        }
+    }
+
+    /// `is_excess` marks a connection beyond `gateway.max_connections`.
+    pub(super) async fn handle_request(
+        self: &Arc<Self>,
+        request: Request<Incoming>,
+        is_excess: bool,
+    ) -> Response {
+        let id = RequestId(self.next_request_id.fetch_add(1, Ordering::Relaxed));
+        let (head, incoming) = request.into_parts();
+        let mut response = match find_route(&head.method, head.uri.path()) {
+            Ok(Route::Completion(api)) => {
+                self.serve_completion(id, api, head.headers, incoming, is_excess)
+                    .await
+            }
+            route => {
+                discard_body(incoming, self.config.gateway.client_timeout);
+                match route.and_then(|route| self.answer_query(route, &head.headers)) {
+                    Ok(value) => build_json_response(value.to_string().into()),
+                    Err(error) => build_error_response(&error),
+                }
+            }
+        };
+        let is_last = is_excess
+            || self.health.shutdown.is_cancelled()
+            || matches!(
+                response.status(),
+                StatusCode::REQUEST_TIMEOUT | StatusCode::PAYLOAD_TOO_LARGE
+            );
+        let headers = response.headers_mut();
+        headers.insert(
+            "x-request-id",
+            id.to_string().try_into().expect("the id is hexadecimal"),
+        );
+        if is_last {
+            headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    fn answer_query(&self, route: Route<'_>, headers: &HeaderMap) -> Result<Value, ApiError> {
+        if let Route::Health = route {
+            return match (
+                self.health.is_healthy(),
+                self.health.shutdown.is_cancelled(),
+            ) {
+                (true, _) => Ok(json!({"status": "ok"})),
+                (false, true) => Err(Refusal::Draining.into()),
+                (false, false) => Err(Refusal::Unavailable.into()),
+            };
+        }
+        self.authenticate_tenant(headers)?;
+        let model = &self.config.model;
+        let description = json!({
+            "id": model.name,
+            "object": "model",
+            "created": self.started_at,
+            "owned_by": "kvfleet",
+            "max_model_len": model.context_limit,
+            "kvfleet": model,
+        });
+        match route {
+            Route::Model(name) if name == model.name => Ok(description),
+            Route::Model(name) => Err(ApiError::reject_model(name, &model.name)),
+            _ => Ok(json!({"object": "list", "data": [description]})),
+        }
+    }
+
+    pub(super) fn authenticate_tenant(&self, headers: &HeaderMap) -> Result<&str, ApiError> {
+        let key = headers
+            .get(header::AUTHORIZATION)
+            .and_then(|value| value.to_str().ok()?.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .map(|(_, key)| key.trim_start());
+        kvfleet_transport::find_tenant(&self.config.security.api_keys, key).ok_or_else(|| {
+            let message = "the `Authorization` header must be `Bearer` and a valid API key";
+            ApiError::reject(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+        })
+    }
+}
+
+fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, ApiError> {
+    let (route, expected_method) = match path {
+        "/v1/completions" => (Route::Completion(Api::Completions), Method::POST),
+        "/v1/chat/completions" => (Route::Completion(Api::Chat), Method::POST),
+        "/health" => (Route::Health, Method::GET),
+        "/v1/models" => (Route::ModelList, Method::GET),
+        _ if let Some(name) = path.strip_prefix("/v1/models/") => (Route::Model(name), Method::GET),
+        _ => {
+            let message = format!("the path {path:?} does not exist");
+            return Err(ApiError::reject(
+                StatusCode::NOT_FOUND,
+                "route_not_found",
+                message,
+            ));
+        }
+    };
+    if *method == expected_method || (*method == Method::HEAD && expected_method == Method::GET) {
+        return Ok(route);
+    }
+    let message = format!("the path {path:?} takes the method {expected_method}, not {method}");
+    Err(ApiError::reject(
+        StatusCode::NOT_FOUND,
+        "route_not_found",
+        message,
+    ))
+}

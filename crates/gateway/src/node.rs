@@ -1,0 +1,122 @@
+//! Assembles a gateway process.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use axum::routing::get;
+use axum::{Json, Router};
+use kvfleet_admin::AdminServer;
+use kvfleet_config::{Config, NodeOptions, SecurityConfig};
+use kvfleet_protocol::{GatewayState, Role};
+use kvfleet_transport::{Endpoint, bind_listener, load_https_config};
+use prometheus_client::registry::Registry;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::cpu_pool::CpuPool;
+use crate::driver::Driver;
+use crate::http::{Service, serve_connections};
+use crate::metrics::Metrics;
+use crate::tokenizer::Tokenizer;
+
+/// Serves the HTTP API on `http_address`. When `shutdown` is cancelled, it finishes the open
+/// requests and returns.
+pub async fn run_gateway(
+    config: Config,
+    options: NodeOptions,
+    http_address: SocketAddr,
+    shutdown: CancellationToken,
+) -> anyhow::Result<()> {
+    let security = &config.security;
+    check_exposure(http_address, security)?;
+    let https_config = security
+        .certificate_directory
+        .as_deref()
+        .map(load_https_config)
+        .transpose()?;
+    let tls_acceptor = https_config.map(|config| TlsAcceptor::from(Arc::new(config)));
+    // Loading blocks, so it precedes everything that peers or clients could wait for.
+    let tokenizer = Tokenizer::load(&config)?;
+    let listener = bind_listener(http_address)
+        .with_context(|| format!("cannot listen on --http-listen {http_address}"))?;
+    let admin_server = AdminServer::bind(options.admin_listen, security).await?;
+    let endpoint = Endpoint::bind(&config, &options, Role::Gateway).await?;
+    tracing::info!(
+        name = endpoint.info().name,
+        http = %listener.local_addr()?,
+        admin = %admin_server.get_address()?,
+        "gateway started"
+    );
+
+    let mut registry = Registry::default();
+    endpoint.register_metrics(&mut registry);
+    let metrics = Arc::new(Metrics::new(&mut registry));
+    let (driver, submitter) = Driver::new(&config, endpoint, metrics.clone());
+    let driver = tokio::spawn(driver.run());
+    let cpu_pool = CpuPool::start(choose_cpu_thread_count())?;
+    let service = Service::new(
+        config,
+        tokenizer,
+        cpu_pool,
+        submitter,
+        metrics.clone(),
+        shutdown,
+    );
+
+    let health = service.health.clone();
+    let get_state = async move || {
+        Json(GatewayState {
+            open_request_count: metrics.open_requests.get() as u64,
+        })
+    };
+    let routes = Router::new().route("/state", get(get_state));
+    tokio::select! {
+        () = admin_server.serve(move || health.is_healthy(), registry, routes) => {}
+        result = tokio::spawn(serve_connections(listener, tls_acceptor, Arc::new(service))) => result?,
+    }
+    Ok(driver.await?)
+}
+
+fn check_exposure(http_address: SocketAddr, security: &SecurityConfig) -> anyhow::Result<()> {
+    ensure!(
+        http_address.ip().to_canonical().is_loopback()
+            || (security.certificate_directory.is_some() && !security.api_keys.is_empty()),
+        "--http-listen {http_address} is beyond loopback, which requires both \
+         security.certificate_directory and security.api_keys"
+    );
+    Ok(())
+}
+
+/// Leaves one core to I/O. With two threads or more, one long prompt does not block the rest.
+fn choose_cpu_thread_count() -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    (core_count - 1).clamp(2, 8)
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_config::ApiKey;
+
+    use super::*;
+
+    #[test]
+    fn listening_beyond_loopback_needs_both_tls_and_keys() {
+        for (has_tls, has_keys) in [(false, false), (true, false), (false, true), (true, true)] {
+            let key = ApiKey {
+                key: "key".into(),
+                tenant: "tenant".into(),
+            };
+            let security = SecurityConfig {
+                certificate_directory: has_tls.then(|| "certificates".into()),
+                api_keys: has_keys.then_some(key).into_iter().collect(),
+                ..SecurityConfig::default()
+            };
+            let is_allowed =
+                |address: &str| check_exposure(address.parse().unwrap(), &security).is_ok();
+            assert!(is_allowed("127.1.2.3:8000") && is_allowed("[::1]:8000"));
+            assert_eq!(is_allowed("0.0.0.0:8000"), has_tls && has_keys);
+            assert_eq!(is_allowed("[::]:8000"), has_tls && has_keys);
+        }
+    }
+}

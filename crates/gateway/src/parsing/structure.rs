@@ -1,0 +1,92 @@
+//! One pass over a body before `serde_json` sees it. It bounds nesting and the number of values,
+//! which bounds the memory of the parsed form, and it locates a prompt of token ids.
+//! It validates nothing else.
+
+use std::ops::Range;
+
+use super::token_ids::is_json_whitespace;
+use crate::error::ApiError;
+
+pub(super) const MAX_DEPTH: usize = 64;
+/// Token ids in `prompt` do not count.
+pub(super) const MAX_VALUE_COUNT: usize = 100_000;
+
+/// Returns the range between the brackets of the top-level `prompt`, or of its first element, if
+/// that is an array that starts with a number.
+pub(super) fn scan_structure(body: &[u8]) -> Result<Option<Range<usize>>, ApiError> {
+    let mut token_ids = None;
+    let mut depth = 0;
+    let mut value_count = 0;
+    let mut index = 0;
+    while let Some(&byte) = body.get(index) {
+        index += 1;
+        match byte {
+            b'"' => {
+                let start = index;
+                let Some(end) = find_string_end(body, start) else {
+                    break;
+                };
+                index = end + 1;
+                value_count += 1;
+                if depth == 1
+                    && token_ids.is_none()
+                    && &body[start..end] == b"prompt"
+                    && let Some((range, bracket_count)) = find_token_ids(body, index)
+                {
+                    depth += bracket_count;
+                    index = range.end;
+                    token_ids = Some(range);
+                }
+            }
+            b'{' | b'[' => {
+                depth += 1;
+                value_count += 1;
+            }
+            b'}' | b']' => depth = depth.saturating_sub(1),
+            b',' => value_count += 1,
+            _ => continue,
+        }
+        if depth > MAX_DEPTH {
+            let message = format!("the body is nested deeper than the limit of {MAX_DEPTH} levels");
+            return Err(ApiError::reject_json(message));
+        }
+        if value_count > MAX_VALUE_COUNT {
+            return Err(ApiError::reject_json(format!(
+                "the body has more than the limit of {MAX_VALUE_COUNT} strings, objects, arrays and \
+                 commas outside the token ids of `prompt`"
+            )));
+        }
+    }
+    Ok(token_ids)
+}
+
+/// Returns the index of the quote that ends the string whose content starts at `start`.
+fn find_string_end(body: &[u8], start: usize) -> Option<usize> {
+    memchr::memchr_iter(b'"', &body[start..])
+        .map(|offset| start + offset)
+        .find(|&end| {
+            let backslashes = body[start..end]
+                .iter()
+                .rev()
+                .take_while(|&&byte| byte == b'\\');
+            backslashes.count() % 2 == 0
+        })
+}
+
+/// Matches `:[` or `:[[` and a number at `start`. Returns the range up to the next `]`, and the
+/// number of brackets that were opened.
+fn find_token_ids(body: &[u8], start: usize) -> Option<(Range<usize>, usize)> {
+    let mut symbols = (start..body.len()).filter(|&index| !is_json_whitespace(body[index]));
+    symbols.next().filter(|&index| body[index] == b':')?;
+    for (bracket_count, index) in symbols.take(3).enumerate() {
+        match body[index] {
+            b'[' => {}
+            b'0'..=b'9' | b'-' if bracket_count > 0 => {
+                let length = memchr::memchr(b']', &body[index..]).unwrap_or(body.len() - index);
+                return Some((index..index + length, bracket_count));
+            }
+            _ => break,
+        }
+    }
+    None
+}

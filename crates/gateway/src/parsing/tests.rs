@@ -1,0 +1,208 @@
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde_json::json;
+
+use super::structure::{MAX_DEPTH, MAX_VALUE_COUNT};
+use super::*;
+
+/// `KVFLEET_FUZZ_CASES` lengthens the fuzz tests.
+fn get_fuzz_case_count() -> u64 {
+    std::env::var("KVFLEET_FUZZ_CASES").map_or(30_000, |count| count.parse().unwrap())
+}
+
+fn parse_prompt_ids(body: impl Into<Vec<u8>>) -> Result<Vec<u32>, ApiError> {
+    match parse_request(&mut body.into(), Api::Completions, &ModelConfig::default())?.input {
+        PromptInput::TokenIds(ids) => Ok(ids),
+        _ => Ok(Vec::new()),
+    }
+}
+
+fn get_error(api: Api, body: &str) -> ApiError {
+    parse_request(&mut body.into(), api, &ModelConfig::default()).unwrap_err()
+}
+
+fn generate_id_list(random: &mut impl Rng) -> String {
+    let separators = &[",", ", ", " ,\n\t"][..random.random_range(1..=3)];
+    let mut list = String::new();
+    for index in 0..random.random_range(1..60) {
+        if index > 0 {
+            list += separators.choose(random).unwrap();
+        }
+        list += &(random.random::<u32>() >> random.random_range(0..32)).to_string();
+    }
+    list
+}
+
+fn mutate_bytes(bytes: &mut Vec<u8>, random: &mut impl Rng) {
+    for _ in 0..random.random_range(0..3) {
+        let index = random.random_range(0..bytes.len());
+        let byte = match random.random_bool(0.2) {
+            true => random.random(),
+            false => *b"0019,, \n-.e/:[]{}\"\\\x0c".choose(random).unwrap(),
+        };
+        match random.random_range(0..3) {
+            0 if bytes.len() > 1 => drop(bytes.remove(index)),
+            1 => bytes.insert(index, byte),
+            _ => bytes[index] = byte,
+        }
+    }
+}
+
+#[test]
+fn fuzzed_id_lists_parse_as_with_serde_json() {
+    for seed in 0..get_fuzz_case_count() {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut list = generate_id_list(&mut random).into_bytes();
+        mutate_bytes(&mut list, &mut random);
+        let expected = serde_json::from_slice::<Vec<u32>>(&[b"[", &list[..], b"]"].concat());
+        let expected = expected.ok().filter(|ids| !ids.is_empty());
+        assert_eq!(
+            parse_token_ids(&list, 100).ok(),
+            expected,
+            "{}",
+            list.escape_ascii()
+        );
+    }
+}
+
+#[test]
+fn fuzzed_bodies_yield_the_top_level_prompt_or_an_error() {
+    let neighbours = [
+        r#""a":1"#,
+        r#""b":{"prompt":[7]}"#,
+        r#""c":"prompt""#,
+        r#""d\"prompt":[8]"#,
+        r#""e":["\\",{"f":"\\\"]"}]"#,
+    ];
+    for seed in 0..get_fuzz_case_count() {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let [before, after] = [(); 2].map(|()| neighbours.choose(&mut random).unwrap());
+        let key = ["prompt", "prompt", r"pr\u006fmpt"]
+            .choose(&mut random)
+            .unwrap();
+        let (open, close) = [("[", "]"), (" [ ", " ] "), ("[[", "]]")]
+            .choose(&mut random)
+            .unwrap();
+        let list = generate_id_list(&mut random);
+        let mut body = format!(r#"{{{before},"{key}":{open}{list}{close},{after}}}"#).into_bytes();
+        mutate_bytes(&mut body, &mut random);
+
+        #[derive(serde::Deserialize)]
+        struct Reference {
+            prompt: Value,
+        }
+        let expected = serde_json::from_slice(&body)
+            .ok()
+            .and_then(|Reference { prompt }| {
+                let batch =
+                    serde_json::from_value::<[Vec<u32>; 1]>(prompt.clone()).map(|[ids]| ids);
+                batch.or(serde_json::from_value(prompt)).ok()
+            });
+        let [actual, expected] = [parse_prompt_ids(body.clone()).ok(), expected]
+            .map(|ids| ids.filter(|ids| !ids.is_empty()));
+        assert_eq!(actual, expected, "{}", body.escape_ascii());
+    }
+}
+
+#[test]
+fn id_count_is_limited() {
+    for count in [3, 500] {
+        let list = vec!["1"; count].join(",");
+        assert_eq!(parse_token_ids(list.as_bytes(), count), Ok(vec![1; count]));
+        assert_eq!(
+            parse_token_ids(list.as_bytes(), count - 1),
+            Err(TokenIdError::TooMany)
+        );
+    }
+}
+
+#[test]
+fn errors_name_the_field_or_the_limit() {
+    let nested = format!(r#"{{"prompt":"a","x":{}}}"#, "[".repeat(1_000_000));
+    let wide = format!(
+        r#"{{"prompt":"a","x":[{}0]}}"#,
+        "0,".repeat(MAX_VALUE_COUNT)
+    );
+    let long_salt = json!({"prompt": "a", "cache_salt": "é".repeat(1025)}).to_string();
+    let long_value = json!({"prompt": "a", "max_tokens": "é".repeat(100_000)}).to_string();
+    let cases = [
+        ("", "JSON object"),
+        ("[]", "JSON object"),
+        (r#"{"prompt":"a""#, "not valid JSON"),
+        (r#"{"prompt":"a"} x"#, "not valid JSON"),
+        ("{}", "`prompt`"),
+        (r#"{"prompt":""}"#, "`prompt` is missing or empty"),
+        (r#"{"prompt":[]}"#, "`prompt` is missing or empty"),
+        (r#"{"prompt":7}"#, "`prompt` must be"),
+        (r#"{"prompt":{}}"#, "`prompt`"),
+        (r#"{"prompt":[1,-2]}"#, "`prompt[1]`"),
+        (r#"{"prompt":[1,2,4294967296]}"#, "`prompt[2]`"),
+        (r#"{"prompt":["a","b"]}"#, "batch of 2"),
+        (r#"{"prompt":[[1],[2]]}"#, "batch of 2"),
+        (r#"{"prompt":[1],"prompt":[2]}"#, "duplicate field `prompt`"),
+        (r#"{"prompt":"a","n":2}"#, "`n`"),
+        (r#"{"prompt":"a","stop":["x"]}"#, "`stop`"),
+        (r#"{"prompt":"a","logprobs":0}"#, "`logprobs`"),
+        (r#"{"prompt":"a","max_tokens":0}"#, "`max_tokens` is 0"),
+        (r#"{"prompt":"a","max_tokens":-1}"#, "`max_tokens`"),
+        (r#"{"prompt":"a","max_tokens":1048576}"#, "1048576"),
+        (r#"{"prompt":"a","min_tokens":17}"#, "`min_tokens` is 17"),
+        (
+            r#"{"prompt":"a","stream_options":{"include_usage":1}}"#,
+            "`stream_options.include_usage`",
+        ),
+        (r#"{"prompt":"a","model":"other"}"#, "\"other\""),
+        (&long_salt, "1025 characters"),
+        (&long_value, "`max_tokens`"),
+        (&nested, &format!("{MAX_DEPTH} levels")),
+        (&wide, &MAX_VALUE_COUNT.to_string()),
+    ];
+    for (body, expected) in cases {
+        let message = get_error(Api::Completions, body).message;
+        assert!(
+            message.contains(expected) && message.len() < 500,
+            "{body:.80}: {message}"
+        );
+    }
+    for (body, expected) in [
+        (r#"{"messages":[]}"#, "`messages`"),
+        (r#"{"messages":[{"role":"user"},7]}"#, "`messages[1]`"),
+        (r#"{"messages":[{"content":"a"}]}"#, "`messages[0].role`"),
+        (
+            r#"{"messages":[{"role":"user","content":[{"type":"image_url"}]}]}"#,
+            "`messages[0].content`",
+        ),
+    ] {
+        let message = get_error(Api::Chat, body).message;
+        assert!(message.contains(expected), "{body}: {message}");
+    }
+}
+
+#[test]
+fn nulls_and_unknown_fields_leave_the_defaults() {
+    let fields = json!({
+        "prompt": ["a"], "model": null, "max_tokens": null, "stream": null, "stream_options": null,
+        "stop": null, "n": 1, "logprobs": false, "cache_salt": null, "priority": null,
+        "temperature": 0.7, "unknown": {"a": [1]}, "tool_choice": "auto",
+        "messages": [{"role": "user", "content": [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]}],
+    });
+    let model = ModelConfig::default();
+    let mut body = fields.to_string().into_bytes();
+    let request = parse_request(&mut body, Api::Completions, &model).unwrap();
+    assert_eq!(request.input, PromptInput::Text("a".into()));
+    assert_eq!(
+        request.options.limits,
+        OutputLimits {
+            max_tokens: 16,
+            min_tokens: 0,
+            ignore_eos: false
+        }
+    );
+    let request = parse_request(&mut body, Api::Chat, &model).unwrap();
+    assert_eq!(request.options.limits.max_tokens, 2048);
+    let PromptInput::Chat(conversation) = request.input else {
+        panic!("expected a conversation")
+    };
+    assert_eq!(conversation.messages[0]["content"], "a\nb");
+}

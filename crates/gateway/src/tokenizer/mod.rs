@@ -1,0 +1,50 @@
+//! Text to token ids and back.
+
+mod chat_template;
+mod decoder;
+mod encoder;
+mod files;
+#[cfg(test)]
+mod tests;
+
+use anyhow::{Context, anyhow};
+use kvfleet_config::Config;
+
+pub(crate) use self::chat_template::ChatTemplate;
+pub(crate) use self::decoder::{Decoder, DecoderState};
+pub(crate) use self::encoder::Encoder;
+use self::files::TokenizerFiles;
+
+pub(crate) struct Tokenizer {
+    pub chat_template: ChatTemplate,
+    pub encoder: Encoder,
+    pub decoder: Decoder,
+}
+
+impl Tokenizer {
+    /// Blocks while it reads or downloads the files.
+    pub fn load(config: &Config) -> anyhow::Result<Self> {
+        let source = config.gateway.tokenizer.as_deref();
+        TokenizerFiles::load(source)
+            .and_then(|files| Self::from_files(&files, config))
+            .with_context(|| {
+                format!(
+                    "cannot load gateway.tokenizer {:?}",
+                    source.unwrap_or("built-in")
+                )
+            })
+    }
+
+    fn from_files(files: &TokenizerFiles, config: &Config) -> anyhow::Result<Self> {
+        let tokenizer = tokenizers::from_str(&files.tokenizer)
+            .map_err(|error| anyhow!("tokenizer.json is not valid: {error}"))?;
+        Ok(Self {
+            chat_template: ChatTemplate::new(files)?,
+            encoder: Encoder::new(
+                tokenizer.clone(),
+                config.gateway.tokenizer_cache_size.as_u64(),
+            ),
+            decoder: Decoder::new(tokenizer, config.model.vocab_size)?,
+        })
+    }
+}

@@ -1,0 +1,252 @@
+use std::sync::LazyLock;
+
+use kvfleet_protocol::Namespace;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde_json::{Value, json};
+use tokenizers::{DecodeOptions, EncodeOptions};
+
+use super::encoder::MAX_SEGMENT_BYTES;
+use super::*;
+use crate::error::ApiError;
+use crate::parsing::Conversation;
+
+static BUILT_IN: LazyLock<Tokenizer> =
+    LazyLock::new(|| Tokenizer::load(&Config::default()).unwrap());
+static REFERENCE: LazyLock<tokenizers::Tokenizer> =
+    LazyLock::new(|| tokenizers::from_str(&TokenizerFiles::load(None).unwrap().tokenizer).unwrap());
+
+fn encode_text(tokenizer: &Tokenizer, text: &str, namespace: u8) -> Vec<u32> {
+    tokenizer
+        .encoder
+        .encode(text, true, Namespace([namespace; 32]), |_, _| Ok(()))
+        .unwrap()
+}
+
+fn encode_whole(tokenizer: &tokenizers::Tokenizer, text: &str) -> Vec<u32> {
+    tokenizer
+        .encode(text, &EncodeOptions::default())
+        .wait()
+        .unwrap()[0]
+        .ids()
+        .to_vec()
+}
+
+fn generate_text(seed: u64, byte_count: usize) -> String {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let pieces = [
+        "a",
+        "b",
+        " ",
+        " ",
+        "  ",
+        "\n",
+        "'s",
+        "12",
+        "é",
+        "日本",
+        "🙂",
+        ".",
+        "<|endoftext|>",
+    ];
+    let mut text = String::new();
+    while text.len() < byte_count {
+        text += pieces.choose(&mut random).unwrap();
+    }
+    text
+}
+
+fn decode_pieces<'a>(
+    decoder: &Decoder,
+    pieces: impl ExactSizeIterator<Item = &'a [u32]>,
+) -> String {
+    let (mut state, piece_count) = (DecoderState::default(), pieces.len());
+    let texts = pieces.enumerate().map(|(index, ids)| {
+        let mut json = vec![b'"'];
+        decoder.write_text(&mut state, ids, index + 1 == piece_count, &mut json);
+        json.push(b'"');
+        serde_json::from_slice::<String>(&json).unwrap()
+    });
+    texts.collect()
+}
+
+/// A tokenizer in the style of Llama 2: it prepends a space to the text, adds a start token, and
+/// strips the first space when it decodes.
+fn build_prepending_tokenizer() -> String {
+    let text_segment = |id| json!({"Sequence": {"id": id, "type_id": 0}});
+    let start = json!({"SpecialToken": {"id": "<s>", "type_id": 0}});
+    json!({
+        "version": "1.0",
+        "added_tokens": [{"id": 1, "content": "<s>", "special": true, "single_word": false,
+                          "lstrip": false, "rstrip": false, "normalized": false}],
+        "normalizer": {"type": "Sequence", "normalizers": [
+            {"type": "Prepend", "prepend": "▁"},
+            {"type": "Replace", "pattern": {"String": " "}, "content": "▁"}]},
+        "pre_tokenizer": null,
+        "post_processor": {"type": "TemplateProcessing",
+            "single": [start, text_segment("A")],
+            "pair": [start, text_segment("A"), text_segment("B")],
+            "special_tokens": {"<s>": {"id": "<s>", "ids": [1], "tokens": ["<s>"]}}},
+        "decoder": {"type": "Sequence", "decoders": [
+            {"type": "Replace", "pattern": {"String": "▁"}, "content": " "},
+            {"type": "Fuse"},
+            {"type": "Strip", "content": " ", "start": 1, "stop": 0}]},
+        "model": {"type": "BPE", "unk_token": "<unk>", "merges": [["▁", "a"]],
+            "vocab": {"<unk>": 0, "<s>": 1, "▁": 2, "a": 3, "b": 4, "▁a": 5}},
+    })
+    .to_string()
+}
+
+fn load_from(path: &std::path::Path) -> anyhow::Result<Tokenizer> {
+    let mut config = Config::default();
+    config.gateway.tokenizer = Some(path.to_str().unwrap().to_owned());
+    Tokenizer::load(&config)
+}
+
+fn render_chat(tokenizer: &Tokenizer, messages: Value) -> Result<String, ApiError> {
+    let messages = serde_json::from_value(messages).unwrap();
+    tokenizer.chat_template.render(Conversation {
+        messages,
+        tools: None,
+        add_generation_prompt: true,
+    })
+}
+
+#[test]
+fn built_in_tokenizer_is_gpt2() {
+    assert_eq!(
+        encode_text(&BUILT_IN, "Hello, world!", 0),
+        [15496, 11, 995, 0]
+    );
+}
+
+#[test]
+fn segments_and_cache_hits_give_the_ids_of_the_whole_text() {
+    for seed in 0..10 {
+        let document = generate_text(seed, 200_000);
+        let follow_up = document.clone() + &generate_text(seed + 100, 20_000);
+        for text in [&document, &follow_up] {
+            assert_eq!(
+                encode_text(&BUILT_IN, text, 0),
+                encode_whole(&REFERENCE, text),
+                "seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn cached_segments_are_shared_only_within_a_namespace() {
+    let tokenizer = Tokenizer::load(&Config::default()).unwrap();
+    let text = generate_text(0, 50_000);
+    let counts = [1, 1, 2].map(|namespace| {
+        encode_text(&tokenizer, &text, namespace);
+        tokenizer.encoder.get_cached_segment_count()
+    });
+    assert_eq!(counts, [6, 6, 12]);
+}
+
+#[test]
+fn encoding_stops_at_an_error_or_an_unbounded_word() {
+    let encode = |text: &str| {
+        BUILT_IN
+            .encoder
+            .encode(text, true, Namespace::default(), |byte_count, _| {
+                Err(ApiError::reject_value(byte_count))
+            })
+    };
+    assert_eq!(
+        encode(&"word ".repeat(100_000)).unwrap_err().message,
+        "8194"
+    );
+    let message = encode(&"a".repeat(MAX_SEGMENT_BYTES + 1))
+        .unwrap_err()
+        .message;
+    assert!(
+        message.contains(&MAX_SEGMENT_BYTES.to_string()),
+        "{message}"
+    );
+}
+
+#[test]
+fn text_equals_the_library_decoding_however_it_is_chunked() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(0);
+    let mut ids = encode_text(&BUILT_IN, "\"日本語\" 🙂\\\n", 0);
+    // The first 256 ids are single bytes, half of them parts of characters.
+    ids.extend((0..20_000).map(|index| random.random_range(0..[256, 50_000][index / 5 % 2])));
+    ids.push(158);
+    let expected = REFERENCE.decode(&ids, &DecodeOptions::default()).unwrap();
+    assert!(expected.starts_with("\"日本語\" 🙂\\\n") && expected.ends_with('\u{fffd}'));
+    for chunk_size in [1, 3, ids.len()] {
+        assert_eq!(
+            decode_pieces(&BUILT_IN.decoder, ids.chunks(chunk_size)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn custom_tokenizer_keeps_its_special_tokens_spaces_and_template() {
+    let directory = tempfile::tempdir().unwrap();
+    let tokenizer_path = directory.path().join("tokenizer.json");
+    std::fs::write(&tokenizer_path, build_prepending_tokenizer()).unwrap();
+    let template = "{{ bos_token }}{% for m in messages %}\n  {% if m.role != 'user' %}\
+        {{ raise_exception('only users speak') }}{% endif %}\n[{{ m['content'].strip() }}]{% endfor %}";
+    let config = json!({"bos_token": {"content": "<s>"}, "chat_template": template});
+    std::fs::write(
+        directory.path().join("tokenizer_config.json"),
+        config.to_string(),
+    )
+    .unwrap();
+
+    for path in [directory.path(), &tokenizer_path] {
+        let tokenizer = load_from(path).unwrap();
+        let text = "a b ".repeat(10_000);
+        let ids = encode_text(&tokenizer, &text, 0);
+        assert_eq!(ids[..4], [1, 5, 2, 4]);
+        assert_eq!(
+            ids,
+            encode_whole(&tokenizers::from_file(&tokenizer_path).unwrap(), &text)
+        );
+        assert_eq!(
+            decode_pieces(&tokenizer.decoder, [5, 1, 40_000, 5, 4].chunks(1)),
+            " a ab"
+        );
+        let rendered = render_chat(&tokenizer, json!([{"role": "user", "content": " <a> "}]));
+        assert_eq!(rendered.unwrap(), "<s>[<a>]");
+        let error = render_chat(&tokenizer, json!([{"role": "tool", "content": ""}])).unwrap_err();
+        assert!(
+            error.message.contains("only users speak"),
+            "{}",
+            error.message
+        );
+    }
+}
+
+#[test]
+fn default_template_is_chatml() {
+    let rendered = render_chat(&BUILT_IN, json!([{"role": "user", "content": "a < b"}])).unwrap();
+    assert_eq!(
+        rendered,
+        "<|im_start|>user\na < b<|im_end|>\n<|im_start|>assistant\n"
+    );
+}
+
+#[test]
+fn load_errors_name_the_source_and_the_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let damaged_path = directory.path().join("damaged.json");
+    std::fs::write(&damaged_path, "{").unwrap();
+    for (path, expected) in [
+        (directory.path(), "tokenizer.json was not found"),
+        (&directory.path().join("absent"), "no such file"),
+        (&damaged_path, "is not valid"),
+    ] {
+        let message = format!("{:#}", load_from(path).err().unwrap());
+        assert!(
+            message.contains(expected) && message.contains(path.to_str().unwrap()),
+            "{message}"
+        );
+    }
+}
