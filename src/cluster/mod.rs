@@ -21,7 +21,7 @@ use nix::unistd::Pid;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use layout::{ClusterArgs, LayoutOptions, get_audit_log_path};
+pub use layout::{CONFIG_FILE_NAME, ClusterArgs, LayoutOptions, get_audit_log_path};
 use layout::{Layout, build_layout};
 pub use manifest::{ClusterManifest, DEFAULT_STATE_DIRECTORY, ProcessEntry};
 use state_directory::StateDirectory;

@@ -4,7 +4,10 @@
 //! [`RequestRecord`], and a [`Recorder`] turns the records into a [`Report`].
 
 mod check;
+mod history;
 mod jsonl;
+mod load;
+mod monitor;
 mod prompt;
 mod record;
 mod report;
@@ -14,6 +17,9 @@ pub use check::{
     CheckReport, Fault, FaultReport, FleetState, RecoveryReport, ViolationKind, ViolationSummary,
     Violations,
 };
+pub use history::{HistoryWriter, check_histories, read_faults};
+pub use load::*;
+pub use monitor::{FleetMonitor, MonitoredNode, read_audit_log};
 pub use prompt::{PromptContent, Segment};
 pub use record::{AttemptRecord, MissedTarget, Outcome, RequestRecord, Verdict};
 pub use report::*;

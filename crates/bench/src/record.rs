@@ -85,6 +85,9 @@ pub struct RequestRecord {
     pub output_tokens: u32,
     /// The usage's `cached_tokens`, which the caller sets for a completed request.
     pub cached_tokens: u32,
+    /// Set by the simulator: a client cannot tell the tier.
+    #[serde(skip)]
+    pub is_served_from_ssd: bool,
     pub outcome: Option<Outcome>,
     pub ended_at: f64,
     /// Outcomes and chunks that came after the outcome.
@@ -113,6 +116,7 @@ impl RequestRecord {
             max_gap: 0.0,
             output_tokens: 0,
             cached_tokens: 0,
+            is_served_from_ssd: false,
             outcome: None,
             ended_at: 0.0,
             extra_event_count: 0,

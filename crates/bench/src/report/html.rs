@@ -142,6 +142,15 @@ fn create_timeline_plots(report: &Report) -> Vec<Plot> {
             ],
         ));
     }
+    if !report.hot_prefix_copies.is_empty() {
+        let points = (0u32..)
+            .map(f64::from)
+            .zip(report.hot_prefix_copies.iter().copied());
+        plots.push(create_plot(
+            "Copies of the hot prefix",
+            vec![create_series("all workers", points)],
+        ));
+    }
     plots
 }
 

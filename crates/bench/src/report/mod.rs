@@ -69,6 +69,12 @@ pub struct Report {
     pub by_class: Vec<NamedGroup>,
     pub by_length: Vec<NamedGroup>,
     pub by_tenant: Vec<NamedGroup>,
+    /// Simulator only: follow-ups that read blocks from an SSD.
+    pub ssd_follow_ups: GroupReport,
+    /// Simulator only: the copies of the hot prefix at each second.
+    pub hot_prefix_copies: Vec<f64>,
+    /// Further figures, by snake_case name.
+    pub figures: BTreeMap<String, f64>,
     /// From the start of the run, warm-up included.
     pub by_second: Vec<SecondReport>,
     pub usage: Option<FleetUsage>,

@@ -38,6 +38,7 @@ pub struct Recorder {
     by_class: BTreeMap<RequestClass, Tally>,
     by_length: [Tally; LENGTH_BUCKETS.len()],
     by_tenant: Vec<Tally>,
+    ssd_follow_ups: Tally,
     by_second: Vec<SecondReport>,
     missed_targets: BTreeMap<MissedTarget, u64>,
     demand: Demand,
@@ -64,6 +65,7 @@ impl Recorder {
             by_class: BTreeMap::new(),
             by_length: Default::default(),
             by_tenant: plan.tenants.iter().map(|_| Tally::default()).collect(),
+            ssd_follow_ups: Tally::default(),
             by_second: Vec::new(),
             missed_targets: BTreeMap::new(),
             demand: Demand::default(),
@@ -111,6 +113,8 @@ impl Recorder {
             Some(self.by_class.entry(record.class).or_default()),
             self.by_length.get_mut(length_index),
             self.by_tenant.get_mut(usize::from(record.tenant_index)),
+            (record.is_served_from_ssd && record.class == RequestClass::FollowUp)
+                .then_some(&mut self.ssd_follow_ups),
         ];
         for tally in tallies.into_iter().flatten() {
             tally.add_record(record, missed_target.is_none());
@@ -182,6 +186,9 @@ impl Recorder {
             by_class: create_group_reports(class_names, self.by_class.values()),
             by_length: create_group_reports(length_names, self.by_length.iter()),
             by_tenant: create_group_reports(tenant_names, self.by_tenant.iter()),
+            ssd_follow_ups: self.ssd_follow_ups.create_report(),
+            hot_prefix_copies: Vec::new(),
+            figures: BTreeMap::new(),
             by_second: self.by_second,
             check: self.checker.finish_check(
                 &observations.prefilled_requests,

@@ -6,7 +6,8 @@ use bytesize::ByteSize;
 use comfy_table::{CellAlignment, presets};
 use itertools::Itertools;
 
-use super::{GroupReport, LatencySummary, NamedGroup, Report, get_variant_name};
+use super::plot::format_number;
+use super::{GroupReport, LatencySummary, Report, get_variant_name};
 use crate::RecoveryReport;
 
 pub(super) struct Table {
@@ -191,19 +192,32 @@ fn create_latency_table(report: &Report) -> Table {
     Table::new("Latency|count|p50|p99|max", true, rows)
 }
 
-fn create_group_table<'a>(groups: impl Iterator<Item = &'a NamedGroup>) -> Table {
-    let rows = groups.map(|NamedGroup { name, report }| {
-        vec![
-            name.clone(),
-            report.counts.offered.to_string(),
-            format_share(report.good_share),
-            report.counts.refused.to_string(),
-            report.counts.get_failed_count().to_string(),
-            format_share(report.hit_ratio),
-            format_p99(&report.ttft),
-            format_p99(&report.completed_ttft),
-        ]
-    });
+fn create_group_table(report: &Report) -> Table {
+    let tenants = report
+        .by_tenant
+        .iter()
+        .filter(|_| report.by_tenant.len() > 1);
+    let groups = (report
+        .by_class
+        .iter()
+        .chain(&report.by_length)
+        .chain(tenants))
+    .map(|group| (&*group.name, &group.report))
+    .chain([("follow-up from SSD", &report.ssd_follow_ups)]);
+    let rows = groups
+        .filter(|(_, report)| report.counts.offered > 0)
+        .map(|(name, report)| {
+            vec![
+                name.to_owned(),
+                report.counts.offered.to_string(),
+                format_share(report.good_share),
+                report.counts.refused.to_string(),
+                report.counts.get_failed_count().to_string(),
+                format_share(report.hit_ratio),
+                format_p99(&report.ttft),
+                format_p99(&report.completed_ttft),
+            ]
+        });
     Table::new(
         "Group|offered|good|refused|failed|hit ratio|p99 TTFT|of completed",
         true,
@@ -358,18 +372,13 @@ fn create_check_table(report: &Report) -> Table {
 }
 
 pub(super) fn create_tables(report: &Report) -> Vec<Table> {
-    let tenants = report
-        .by_tenant
+    let figures = report
+        .figures
         .iter()
-        .filter(|_| report.by_tenant.len() > 1);
+        .map(|(name, &value)| vec![name.replace('_', " "), format_number(value)]);
     let tables = [
-        Some(create_group_table(
-            report
-                .by_class
-                .iter()
-                .chain(&report.by_length)
-                .chain(tenants),
-        )),
+        Some(create_group_table(report)),
+        Some(Table::new("Figure|value", true, figures)),
         Some(create_process_table(report)),
         report.recovery.as_ref().map(create_fault_table),
         Some(create_latency_table(report)),

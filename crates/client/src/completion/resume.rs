@@ -58,6 +58,7 @@ pub struct CompletionState {
     timeout: Duration,
     /// The last byte of the first attempt that was sent, or the creation until then.
     arrived_at: Timestamp,
+    has_arrived: bool,
     tokens: Vec<u32>,
     gateway_count: usize,
     next_gateway_index: usize,
@@ -79,6 +80,7 @@ impl CompletionState {
             limits,
             timeout,
             arrived_at: now,
+            has_arrived: false,
             tokens: Vec::new(),
             gateway_count,
             next_gateway_index: first_gateway_index,
@@ -118,7 +120,7 @@ impl CompletionState {
         GatewayAttempt {
             gateway_index,
             limits: self.limits.subtract_tokens(self.tokens.len() as u32),
-            timeout: if self.is_resuming {
+            timeout: if self.has_arrived {
                 self.get_expiry() - now
             } else {
                 self.timeout
@@ -128,9 +130,10 @@ impl CompletionState {
 
     /// The attempt's last byte was sent. The deadline runs from the first such time.
     pub fn handle_sent(&mut self, now: Timestamp) {
-        if !self.is_resuming && !self.is_attempt_sent {
+        if !self.has_arrived {
             self.arrived_at = now;
         }
+        self.has_arrived = true;
         self.is_attempt_sent = true;
     }
 

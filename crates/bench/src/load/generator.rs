@@ -1,0 +1,150 @@
+//! The open-loop load generator of one process.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use kvfleet_client::{CompletionClient, CompletionEvent, CompletionRequest};
+use kvfleet_model::{ModelConfig, build_prompt, derive_digest, generate_answer};
+use kvfleet_protocol::{FinishReason, Namespace};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::task::JoinSet;
+
+use super::{Corpus, LoadJob};
+use crate::{Arrival, Outcome, RequestRecord, Workload};
+
+/// From this size, deriving a block costs far more than remembering its digest.
+const MIN_MEMOIZED_BLOCK_BYTES: u64 = 64 << 10;
+
+struct Generator<Sink> {
+    client: CompletionClient,
+    corpus: Corpus,
+    model: ModelConfig,
+    /// The priority and the API key of each tenant entry.
+    tenants: Vec<(i32, Option<String>)>,
+    origin: Instant,
+    digests_by_seed: Mutex<FxHashMap<u64, u64>>,
+    handle_record: Sink,
+}
+
+/// Sends the arrivals of `job.shard` on their schedule and returns when all have ended.
+/// Answers are verified, and `handle_record` is called, on the runtime's blocking threads.
+pub async fn generate_load(
+    job: &LoadJob,
+    handle_record: impl Fn(RequestRecord) + Send + Sync + 'static,
+) -> anyhow::Result<()> {
+    let workload = Workload::new(&job.workload, &job.config, job.plan.fleet)?;
+    let tenants = job.plan.tenants.iter().map(|tenant| {
+        let entry = job
+            .config
+            .security
+            .api_keys
+            .iter()
+            .find(|entry| entry.tenant == tenant.name);
+        (tenant.priority, entry.map(|entry| entry.key.clone()))
+    });
+    let generator = Arc::new(Generator {
+        client: CompletionClient::new(&job.client)?,
+        corpus: Corpus::new(job.config.model.vocab_size),
+        model: job.config.model.clone(),
+        tenants: tenants.collect(),
+        origin: job.get_origin()?,
+        digests_by_seed: Mutex::default(),
+        handle_record,
+    });
+    let mut requests = JoinSet::new();
+    for arrival in workload.filter(|arrival| job.shard.contains_arrival(arrival)) {
+        let scheduled_at = generator.origin + arrival.at;
+        if scheduled_at > Instant::now() {
+            tokio::time::sleep_until(scheduled_at.into()).await;
+        }
+        requests.spawn(generator.clone().run_request(arrival));
+        while let Some(result) = requests.try_join_next() {
+            result??;
+        }
+    }
+    while let Some(result) = requests.join_next().await {
+        result??;
+    }
+    Ok(())
+}
+
+impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
+    async fn run_request(self: Arc<Self>, arrival: Arrival) -> anyhow::Result<()> {
+        let (priority, api_key) = self.tenants[usize::from(arrival.tenant_index)].clone();
+        let request = CompletionRequest {
+            model: self.model.name.clone(),
+            prompt: self.corpus.encode_prompt(&arrival.prompt),
+            limits: arrival.limits,
+            timeout: arrival.timeout,
+            priority,
+            cache_salt: None,
+            api_key,
+        };
+        let mut record = RequestRecord::new(&arrival);
+        // The streamed tokens are what a caller acts on, so they are the ones to verify.
+        let mut tokens = Vec::new();
+        let handle_event = |event: CompletionEvent<'_>| match event {
+            CompletionEvent::Tokens(new_tokens) => {
+                record.record_tokens(self.origin.elapsed(), new_tokens.len());
+                tokens.extend_from_slice(new_tokens);
+            }
+            CompletionEvent::AttemptStarted { gateway_index } => {
+                record.record_attempt(self.origin.elapsed(), gateway_index)
+            }
+            CompletionEvent::Sent(sent_at) => record.record_sent(sent_at - self.origin),
+            CompletionEvent::Response(head) => {
+                record.record_response(head.request_id, head.admitted_after, head.is_refusal())
+            }
+            CompletionEvent::Interrupted { cause } => {
+                record.record_interruption();
+                record.message = Some(cause.to_owned());
+            }
+            CompletionEvent::ExtraChunk => record.extra_event_count += 1,
+        };
+        let result = self.client.complete_prompt(&request, handle_event).await;
+        record.record_outcome(
+            self.origin.elapsed(),
+            result
+                .as_ref()
+                .map_or_else(Outcome::from, |_| Outcome::Completed),
+        );
+        let finish_reason = result
+            .as_ref()
+            .ok()
+            .map(|completion| completion.finish_reason);
+        match result {
+            // A resumed attempt's prompt includes output tokens.
+            Ok(completion) => {
+                record.cached_tokens = completion
+                    .cached_tokens
+                    .unwrap_or(0)
+                    .min(record.prompt_tokens)
+            }
+            Err(error) => record.message = Some(error.to_string()),
+        }
+        let verify = move || {
+            if !tokens.is_empty() || finish_reason.is_some() {
+                record.check_answer(&tokens, finish_reason, &self.compute_answer(&arrival));
+            }
+            (self.handle_record)(record);
+        };
+        Ok(tokio::task::spawn_blocking(verify).await?)
+    }
+
+    /// Computes the answer from the prompt's tokens alone.
+    fn compute_answer(&self, arrival: &Arrival) -> (Vec<u32>, FinishReason) {
+        let tokens = self.corpus.create_tokens(&arrival.prompt);
+        let prompt = build_prompt(Namespace::default(), &tokens, self.model.block_tokens);
+        let block_bytes = self.model.get_block_bytes();
+        generate_answer(&prompt, arrival.limits, &self.model, |seed| {
+            if block_bytes < MIN_MEMOIZED_BLOCK_BYTES {
+                return derive_digest(seed, block_bytes);
+            }
+            let known_digest = self.digests_by_seed.lock().get(&seed).copied();
+            let digest = known_digest.unwrap_or_else(|| derive_digest(seed, block_bytes));
+            self.digests_by_seed.lock().insert(seed, digest);
+            digest
+        })
+    }
+}

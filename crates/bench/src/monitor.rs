@@ -1,0 +1,245 @@
+//! What a real cluster's admin ports, processes and audit logs show of a run.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures::{StreamExt, TryStreamExt};
+use kvfleet_admin::AdminClient;
+use kvfleet_protocol::{RequestId, Role, WorkerCounters};
+use tokio::time::{sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::{FleetObservations, FleetState, FleetUsage, LoadJob, ProcessUsage, UsageMeter};
+
+/// Larger fleets are sampled less often than each second, so that sampling adds little load.
+const MAX_SCRAPES_PER_SECOND: usize = 200;
+const SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
+const SCRAPE_CONCURRENCY: usize = 8;
+/// Covers the expiry of abandoned reservations and bookings.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug)]
+pub struct MonitoredNode {
+    pub name: String,
+    pub role: Role,
+    /// On this machine.
+    pub pid: u32,
+    pub admin_url: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct FleetMonitor {
+    pub nodes: Vec<MonitoredNode>,
+    pub admin_client: AdminClient,
+}
+
+impl FleetMonitor {
+    /// Samples the cluster from the job's start until the load has `finished`.
+    pub(crate) async fn observe_run(
+        &self,
+        job: &LoadJob,
+        generator_pids: &[u32],
+        finished: &CancellationToken,
+    ) -> anyhow::Result<FleetObservations> {
+        let origin = job.get_origin()?;
+        let nodes = self.nodes.iter().map(|node| (node.role.as_str(), node.pid));
+        let generators = generator_pids.iter().map(|&pid| ("load generator", pid));
+        let processes: Vec<_> = nodes.chain(generators).collect();
+        let measure_processes = async {
+            let wait_until =
+                |time| finished.run_until_cancelled(sleep_until((origin + time).into()));
+            wait_until(job.plan.scored_time.start).await;
+            let first = ProcessSnapshot::new(&processes);
+            wait_until(job.plan.scored_time.end).await;
+            ProcessSnapshot::new(&processes).compute_usage(&first)
+        };
+        let (usage, processes) =
+            tokio::join!(self.measure_usage(job, origin, finished), measure_processes);
+        Ok(FleetObservations {
+            usage: Some(usage),
+            processes,
+            ..FleetObservations::default()
+        })
+    }
+
+    async fn measure_usage(
+        &self,
+        job: &LoadJob,
+        origin: Instant,
+        finished: &CancellationToken,
+    ) -> FleetUsage {
+        let workers: Vec<_> = self
+            .nodes
+            .iter()
+            .filter(|node| node.role.is_worker())
+            .collect();
+        let interval_seconds = workers.len().div_ceil(MAX_SCRAPES_PER_SECOND).max(1) as u64;
+        let mut meter = UsageMeter::new(&job.plan);
+        // The first round runs before time 0, and the last after the last request.
+        let mut round_time = Duration::ZERO;
+        loop {
+            let is_last_round = finished.is_cancelled();
+            let scrapes: Vec<_> = (workers.iter().enumerate())
+                .map(async |(index, node)| {
+                    let text = timeout(
+                        SCRAPE_TIMEOUT,
+                        self.admin_client.get_text(&node.admin_url, "/metrics"),
+                    )
+                    .await;
+                    (index, origin.elapsed(), text)
+                })
+                .collect();
+            let mut samples = futures::stream::iter(scrapes).buffer_unordered(SCRAPE_CONCURRENCY);
+            while let Some((index, now, text)) = samples.next().await {
+                // A worker that is down has its activity counted in its next sample.
+                if let Ok(Ok(text)) = text {
+                    meter.add_sample(
+                        now,
+                        index,
+                        &workers[index].name,
+                        workers[index].role,
+                        &parse_counters(&text),
+                    );
+                }
+            }
+            meter.finish_round(round_time);
+            if is_last_round {
+                return meter.into_usage();
+            }
+            round_time = Duration::from_secs(
+                (origin.elapsed().as_secs() / interval_seconds + 1) * interval_seconds,
+            );
+            finished
+                .run_until_cancelled(sleep_until((origin + round_time).into()))
+                .await;
+        }
+    }
+
+    /// Polls every node's `/state` until it is clean or 30 s pass, and returns the last one.
+    /// Every node must be up.
+    pub async fn collect_idle_state(&self) -> anyhow::Result<FleetState> {
+        let deadline = Instant::now() + IDLE_TIMEOUT;
+        loop {
+            let result = self.collect_state().await;
+            if result.as_ref().is_ok_and(FleetState::is_clean) || Instant::now() > deadline {
+                return result;
+            }
+            sleep(IDLE_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn collect_state(&self) -> anyhow::Result<FleetState> {
+        let requests: Vec<_> = (self.nodes.iter())
+            .map(async |node| {
+                let text = self.admin_client.get_text(&node.admin_url, "/state").await;
+                anyhow::Ok((
+                    node,
+                    text.with_context(|| format!("cannot read the state of {}", node.name))?,
+                ))
+            })
+            .collect();
+        let mut responses = futures::stream::iter(requests).buffer_unordered(SCRAPE_CONCURRENCY);
+        let mut state = FleetState::default();
+        while let Some((node, text)) = responses.try_next().await? {
+            let name = node.name.clone();
+            match node.role {
+                Role::Scheduler => _ = state.schedulers.insert(name, serde_json::from_str(&text)?),
+                Role::Gateway => _ = state.gateways.insert(name, serde_json::from_str(&text)?),
+                Role::Prefill | Role::Decode => {
+                    _ = state.workers.insert(name, serde_json::from_str(&text)?)
+                }
+            }
+        }
+        Ok(state)
+    }
+}
+
+/// Returns the counters that a [`UsageMeter`] reads, which have no labels.
+fn parse_counters(metrics: &str) -> WorkerCounters {
+    let values: BTreeMap<&str, f64> = (metrics.lines())
+        .filter_map(|line| line.strip_prefix("kvfleet_")?.split_once("_total "))
+        .filter_map(|(name, value)| Some((name, value.parse().ok()?)))
+        .collect();
+    let get_value = |name| values.get(name).copied().unwrap_or_default();
+    WorkerCounters {
+        prefill_tokens: get_value("prefill_tokens") as u64,
+        busy_time: Duration::try_from_secs_f64(get_value("compute_busy_seconds"))
+            .unwrap_or_default(),
+        decode_context_token_steps: get_value("decode_context_token_steps") as u64,
+        sent_bytes: get_value("transfer_sent_bytes") as u64,
+        received_bytes: get_value("transfer_received_bytes") as u64,
+        ssd_read_bytes: get_value("ssd_read_bytes") as u64,
+        evicted_dram_blocks: get_value("evicted_blocks") as u64,
+        evicted_ssd_blocks: get_value("ssd_evicted_blocks") as u64,
+        ..WorkerCounters::default()
+    }
+}
+
+struct ProcessSnapshot<'a> {
+    taken_at: Instant,
+    /// Each live process's CPU seconds and private resident bytes, by kind and process id.
+    samples: BTreeMap<(&'a str, u32), (f64, u64)>,
+}
+
+impl<'a> ProcessSnapshot<'a> {
+    fn new(processes: &[(&'a str, u32)]) -> Self {
+        let read_process = |pid: u32| -> procfs::ProcResult<(f64, u64)> {
+            let process = procfs::process::Process::new(pid as i32)?;
+            let (stat, memory) = (process.stat()?, process.statm()?);
+            let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+            // Shared pages are mostly the executable, which every process would count again.
+            Ok((
+                cpu_seconds,
+                memory.resident.saturating_sub(memory.shared) * procfs::page_size(),
+            ))
+        };
+        let samples = processes
+            .iter()
+            .filter_map(|&key| Some((key, read_process(key.1).ok()?)));
+        Self {
+            taken_at: Instant::now(),
+            samples: samples.collect(),
+        }
+    }
+
+    /// Covers the processes that ran from `earlier` to this snapshot.
+    fn compute_usage(&self, earlier: &Self) -> Vec<ProcessUsage> {
+        let seconds = (self.taken_at - earlier.taken_at).as_secs_f64();
+        let mut usage_by_kind = BTreeMap::new();
+        for (key @ &(kind, _), &(cpu_seconds, resident_bytes)) in &self.samples {
+            let Some((earlier_cpu_seconds, _)) = earlier.samples.get(key) else {
+                continue;
+            };
+            let cores = (cpu_seconds - earlier_cpu_seconds) / seconds;
+            let usage = (usage_by_kind.entry(kind)).or_insert_with(|| ProcessUsage {
+                kind: kind.to_owned(),
+                ..ProcessUsage::default()
+            });
+            usage.process_count += 1;
+            usage.total_cores += cores;
+            usage.max_cores = usage.max_cores.max(cores);
+            usage.total_resident_bytes += resident_bytes;
+            usage.max_resident_bytes = usage.max_resident_bytes.max(resident_bytes);
+        }
+        usage_by_kind.into_values().collect()
+    }
+}
+
+/// Returns the request id at the start of each line of a worker's audit log.
+pub fn read_audit_log(path: &Path) -> anyhow::Result<Vec<RequestId>> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let ids = text.lines().zip(1u64..).filter_map(|(line, line_number)| {
+        let id = line.split_whitespace().next()?.parse();
+        Some(id.with_context(|| {
+            format!(
+                "{}, line {line_number}: expected a request id",
+                path.display()
+            )
+        }))
+    });
+    ids.collect()
+}

@@ -1,0 +1,176 @@
+//! HTTP/1.1 connections that know when a request's last byte was written.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use http::{HeaderValue, Method, Request, Response, Uri, header};
+use http_body_util::StreamBody;
+use hyper::body::{Frame, Incoming};
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
+use tokio_util::io::InspectWriter;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Detects a half-open connection to a gateway that has since restarted and answers probes.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(5))
+    .with_interval(Duration::from_secs(1))
+    .with_retries(3);
+
+type Body = StreamBody<futures::stream::Iter<std::vec::IntoIter<Result<Frame<Bytes>, Infallible>>>>;
+
+pub(super) fn create_tls_connector(ca_file: &Path) -> anyhow::Result<TlsConnector> {
+    let mut roots = rustls::RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(ca_file)? {
+        roots.add(certificate?)?;
+    }
+    anyhow::ensure!(!roots.is_empty(), "the file has no PEM certificate");
+    let config = rustls::ClientConfig::builder_with_provider(
+        rustls::crypto::ring::default_provider().into(),
+    )
+    .with_safe_default_protocol_versions()?
+    .with_root_certificates(roots)
+    .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}
+
+/// Where one gateway listens.
+pub(super) struct Endpoint {
+    host: String,
+    port: u16,
+    host_header: HeaderValue,
+    base_path: String,
+    tls: Option<TlsConnector>,
+}
+
+impl Endpoint {
+    pub fn new(url: &str, tls: Option<&TlsConnector>) -> anyhow::Result<Self> {
+        let uri: Uri = url.parse()?;
+        let (tls, default_port) = match uri.scheme_str() {
+            Some("http") => (None, 80),
+            Some("https") => (Some(tls.context("https needs a CA file")?.clone()), 443),
+            _ => bail!("expected a URL that starts with http:// or https://"),
+        };
+        let authority = uri.authority().context("expected a host")?;
+        Ok(Self {
+            host: authority.host().trim_matches(['[', ']']).to_owned(),
+            port: authority.port_u16().unwrap_or(default_port),
+            host_header: authority.as_str().parse()?,
+            // OpenAI clients take a base URL that ends in /v1.
+            base_path: uri
+                .path()
+                .trim_end_matches('/')
+                .trim_end_matches("/v1")
+                .to_owned(),
+            tls,
+        })
+    }
+
+    pub fn start_request(&self, method: Method, path: &str) -> http::request::Builder {
+        Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.base_path))
+            .header(header::HOST, &self.host_header)
+    }
+
+    pub async fn open_connection(&self) -> anyhow::Result<Connection> {
+        let stream = (TcpStream::connect((&*self.host, self.port)).await)
+            .with_context(|| format!("cannot connect to {}:{}", self.host, self.port))?;
+        stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+        let stream = match &self.tls {
+            Some(tls) => {
+                let server_name = ServerName::try_from(self.host.clone())?;
+                Either::Left(Box::new(tls.connect(server_name, stream).await?))
+            }
+            None => Either::Right(stream),
+        };
+        let upload = Upload::default();
+        let writer_upload = upload.clone();
+        let stream = InspectWriter::new(stream, move |bytes: &[u8]| {
+            writer_upload.add_written_bytes(bytes.len())
+        });
+        let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
+        Ok(Connection {
+            sender,
+            upload,
+            _driver: AbortOnDropHandle::new(tokio::spawn(driver)),
+        })
+    }
+}
+
+/// The progress of a connection's current request.
+#[derive(Clone, Default)]
+pub(super) struct Upload(Arc<Mutex<UploadState>>);
+
+#[derive(Default)]
+struct UploadState {
+    /// Headers count as body bytes, so this reaches 0 just before the end. Later writes still
+    /// move `sent_at`.
+    remaining_bytes: usize,
+    sent_at: Option<Instant>,
+}
+
+impl Upload {
+    fn add_written_bytes(&self, byte_count: usize) {
+        let mut state = self.0.lock();
+        state.remaining_bytes = state.remaining_bytes.saturating_sub(byte_count);
+        if state.remaining_bytes == 0 {
+            state.sent_at = Some(Instant::now());
+        }
+    }
+
+    /// Returns when the last byte was written, once.
+    pub fn take_sent_time(&self) -> Option<Instant> {
+        self.0.lock().sent_at.take()
+    }
+}
+
+/// Dropping it closes the socket, which cancels its request.
+pub(super) struct Connection {
+    sender: http1::SendRequest<Body>,
+    pub upload: Upload,
+    _driver: AbortOnDropHandle<hyper::Result<()>>,
+}
+
+impl Connection {
+    /// Returns whether the connection is open and idle.
+    pub fn is_ready(&self) -> bool {
+        self.sender.is_ready()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.sender.is_closed()
+    }
+
+    pub async fn send_request(
+        &mut self,
+        builder: http::request::Builder,
+        pieces: Vec<Bytes>,
+    ) -> anyhow::Result<Response<Incoming>> {
+        let remaining_bytes = pieces.iter().map(Bytes::len).sum();
+        *self.upload.0.lock() = UploadState {
+            remaining_bytes,
+            sent_at: None,
+        };
+        let frames: Vec<_> = pieces
+            .into_iter()
+            .map(|piece| Ok(Frame::data(piece)))
+            .collect();
+        let request = (builder.header(header::CONTENT_LENGTH, remaining_bytes))
+            .body(StreamBody::new(futures::stream::iter(frames)))?;
+        self.sender.ready().await?;
+        Ok(self.sender.send_request(request).await?)
+    }
+}
