@@ -1,5 +1,6 @@
 //! Block index, bookings, forecast and policies.
 
+mod driver;
 pub mod index;
 mod machine;
 pub mod monitor;
@@ -7,6 +8,7 @@ pub mod planner;
 pub mod pool;
 pub mod status;
 
+pub use driver::run_scheduler;
 pub use machine::Scheduler;
 
 /// A worker's position in the scheduler's tables. Indices are dense, and reused after removal.

@@ -12,7 +12,6 @@ use crate::index::IndexSize;
 pub struct SchedulerStatus {
     pub policy: PolicyName,
     pub uptime_seconds: f64,
-    pub first_token_target_seconds: f64,
     pub overview: Overview,
     pub gateway_names: Vec<String>,
     pub workers: Vec<WorkerStatus>,
@@ -65,6 +64,12 @@ pub enum WorkerCondition {
     Disconnected,
 }
 
+impl WorkerCondition {
+    pub fn is_available(self) -> bool {
+        !matches!(self, Self::Suspended | Self::Disconnected)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub name: Arc<str>,
@@ -78,12 +83,12 @@ pub struct WorkerStatus {
 /// A worker's load during the last second. Ratios run from 0 to 1, and bytes are scaled bytes.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerUsage {
-    /// The share of time in prefill chunks or decode steps.
-    pub busy_ratio: f32,
+    /// A prefill worker's busy time. A decode worker is busy with any batch at all, so its load
+    /// is the share of its decode memory that running sequences use.
+    pub load_ratio: f32,
     /// Zero when the link has no limit.
     pub egress_ratio: f32,
     pub ingress_ratio: f32,
-    pub decode_memory_ratio: f32,
     pub queued_prefill_tokens: u64,
     pub running_sequences: u32,
     pub dram_used_bytes: u64,
@@ -117,14 +122,4 @@ pub struct TrafficSample {
     pub hit_ratio: Option<f32>,
     /// The part of `hit_ratio` that was read from an SSD; the rest came from DRAM.
     pub ssd_hit_ratio: Option<f32>,
-}
-
-impl WorkerUsage {
-    /// A decode worker is busy with any batch at all, so its load is its memory.
-    pub fn get_load_ratio(&self, role: Role) -> f32 {
-        match role {
-            Role::Decode => self.decode_memory_ratio,
-            _ => self.busy_ratio,
-        }
-    }
 }

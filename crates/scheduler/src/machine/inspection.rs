@@ -83,7 +83,6 @@ impl Scheduler {
         SchedulerStatus {
             policy: self.config.policy.name,
             uptime_seconds: (now - self.started_at).as_secs_f64(),
-            first_token_target_seconds: self.config.requests.first_token_target.as_secs_f64(),
             overview: self.get_overview(),
             gateway_names: self.gateway_names.values().cloned().collect(),
             workers: self

@@ -59,7 +59,7 @@ impl Scheduler {
         }
         worker.last_heard_at = self.running_time;
         if let (0, Some(profile)) = (report.sequence_number, &report.profile) {
-            let meter = Box::new(UsageMeter::new(now, profile, &report));
+            let meter = Box::new(UsageMeter::new(now, worker.role, profile, &report));
             if worker.meter.replace(meter).is_none() {
                 self.readiness.record_join(now);
             }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Timestamp, WorkerCounters, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{Role, Timestamp, WorkerCounters, WorkerProfile, WorkerReport};
 
 use crate::status::WorkerUsage;
 
 const WINDOW: Duration = Duration::from_secs(1);
 
 pub(crate) struct UsageMeter {
+    role: Role,
     profile: WorkerProfile,
     window_start: WorkerCounters,
     window_started_at: Timestamp,
@@ -16,8 +17,9 @@ pub(crate) struct UsageMeter {
 }
 
 impl UsageMeter {
-    pub fn new(now: Timestamp, profile: &WorkerProfile, report: &WorkerReport) -> Self {
+    pub fn new(now: Timestamp, role: Role, profile: &WorkerProfile, report: &WorkerReport) -> Self {
         let mut meter = Self {
+            role,
             profile: profile.clone(),
             window_start: report.counters,
             window_started_at: now - WINDOW,
@@ -46,13 +48,15 @@ impl UsageMeter {
             |end: u64, start| get_ratio(end.saturating_sub(start) as f64, link_bytes);
         let busy_time = end.busy_time.saturating_sub(start.busy_time);
         self.usage = WorkerUsage {
-            busy_ratio: get_ratio(busy_time.as_secs_f64(), elapsed.as_secs_f64()),
+            load_ratio: match self.role {
+                Role::Decode => get_ratio(
+                    load.running_context_tokens as f64,
+                    self.profile.decode_memory_tokens as f64,
+                ),
+                _ => get_ratio(busy_time.as_secs_f64(), elapsed.as_secs_f64()),
+            },
             egress_ratio: get_link_ratio(end.sent_bytes, start.sent_bytes),
             ingress_ratio: get_link_ratio(end.received_bytes, start.received_bytes),
-            decode_memory_ratio: get_ratio(
-                load.running_context_tokens as f64,
-                self.profile.decode_memory_tokens as f64,
-            ),
             queued_prefill_tokens: (load.prefill_queue.iter())
                 .map(|queued| u64::from(queued.remaining_tokens))
                 .sum(),

@@ -1,0 +1,162 @@
+//! The scheduler's Prometheus metrics.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{PlanReply, RefusalReason};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+use tokio::sync::watch;
+
+use crate::status::Overview;
+
+const DURATION_BUCKETS: [f64; 12] = [
+    2e-6, 5e-6, 1e-5, 2e-5, 3e-5, 5e-5, 1e-4, 2e-4, 5e-4, 1e-3, 5e-3, 2e-2,
+];
+
+/// What the decision thread updates for each plan request.
+pub(super) struct DecisionMetrics {
+    decisions: Family<[(&'static str, &'static str); 1], Counter>,
+    durations: Histogram,
+}
+
+impl DecisionMetrics {
+    /// Also registers the metrics that are read from `overview`.
+    pub fn register(registry: &mut Registry, overview: watch::Receiver<Overview>) -> Self {
+        let metrics = Self {
+            decisions: Family::default(),
+            durations: Histogram::new(DURATION_BUCKETS),
+        };
+        drop(metrics.decisions.get_or_create(&[("result", "placed")]));
+        let registry = registry.sub_registry_with_prefix("kvfleet_scheduler");
+        registry.register(
+            "decisions",
+            "Plan requests by result",
+            metrics.decisions.clone(),
+        );
+        registry.register(
+            "decision_duration_seconds",
+            "Time that the decision thread spent on one plan request",
+            metrics.durations.clone(),
+        );
+        registry.register_collector(Box::new(OverviewCollector(overview)));
+        metrics
+    }
+
+    pub fn record_duration(&self, duration: Duration) {
+        self.durations.observe(duration.as_secs_f64());
+    }
+
+    pub fn record_reply(&self, reply: &PlanReply) {
+        let result = match reply.result {
+            Ok(_) => "placed",
+            Err(RefusalReason::Unavailable) => "unavailable",
+            Err(RefusalReason::PrefillOverload) => "prefill_overload",
+            Err(RefusalReason::DecodeOverload) => "decode_overload",
+            Err(RefusalReason::OverFairShare) => "over_fair_share",
+            Err(RefusalReason::DeadlineTooShort) => "deadline_too_short",
+        };
+        self.decisions.get_or_create(&[("result", result)]).inc();
+    }
+}
+
+#[derive(Debug)]
+struct OverviewCollector(watch::Receiver<Overview>);
+
+impl Collector for OverviewCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let overview = *self.0.borrow();
+        let (index, totals) = (overview.index, overview.totals);
+        let gauges = [
+            (
+                "ready",
+                "1 if the scheduler can decide.",
+                overview.is_ready.into(),
+            ),
+            (
+                "index_complete",
+                "1 if the index has caught up.",
+                overview.is_index_complete.into(),
+            ),
+            (
+                "gateways",
+                "Connected gateways.",
+                overview.gateway_count.into(),
+            ),
+            (
+                "bookings",
+                "Plans whose capacity is booked.",
+                overview.booking_count,
+            ),
+            (
+                "queued_events",
+                "Extent events not applied yet.",
+                overview.queued_event_count,
+            ),
+            (
+                "index_blocks",
+                "Block copies in the index.",
+                index.block_count,
+            ),
+            (
+                "index_runs",
+                "Runs of fingerprints in the index.",
+                index.run_count,
+            ),
+            (
+                "index_garbage_entries",
+                "Unfreed entries of removed workers.",
+                index.garbage_count,
+            ),
+        ];
+        for (name, help, value) in gauges {
+            let metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            ConstGauge::new(value).encode(metric)?;
+        }
+        let counters = [
+            ("reports", "Worker reports applied.", totals.report_count),
+            ("events", "Extent events received.", totals.event_count),
+            (
+                "resyncs",
+                "Report streams requested again after a gap.",
+                totals.resync_count,
+            ),
+            (
+                "suspensions",
+                "Times that a worker was suspended.",
+                totals.suspension_count,
+            ),
+            (
+                "pool_orders",
+                "Copy and drop orders sent to workers.",
+                totals.pool_order_count,
+            ),
+            (
+                "pool_queries",
+                "Queries of pool clients answered.",
+                totals.pool_query_count,
+            ),
+        ];
+        for (name, help, value) in counters {
+            let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            ConstCounter::new(value).encode(metric)?;
+        }
+        let help = "Known workers by role and state.";
+        let mut family = encoder.encode_descriptor("workers", help, None, MetricType::Gauge)?;
+        for (role, counts) in [
+            ("prefill", overview.prefill_workers),
+            ("decode", overview.decode_workers),
+        ] {
+            for (state, count) in [("active", counts.active), ("suspended", counts.suspended)] {
+                let labels = [("role", role), ("state", state)];
+                ConstGauge::new(count).encode(family.encode_family(&labels)?)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,66 @@
+//! Runs the scheduler as a process.
+//!
+//! One thread owns the state machine. The caller's runtime does the sockets, the encoding and the
+//! admin port.
+
+mod decision_loop;
+mod metrics;
+mod routes;
+
+use anyhow::Context;
+use kvfleet_admin::AdminServer;
+use kvfleet_config::{Config, NodeOptions};
+use kvfleet_protocol::Role;
+use kvfleet_transport::Endpoint;
+use prometheus_client::registry::Registry;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::status::Overview;
+use decision_loop::DecisionLoop;
+use metrics::DecisionMetrics;
+
+/// Admin requests beyond this number wait in their HTTP handlers.
+const INSPECTION_QUEUE_CAPACITY: usize = 16;
+
+/// Runs until `shutdown` is cancelled. A scheduler holds nothing to hand over, so it stops at once.
+pub async fn run_scheduler(
+    config: Config,
+    options: NodeOptions,
+    shutdown: CancellationToken,
+) -> anyhow::Result<()> {
+    let admin = AdminServer::bind(options.admin_listen, &config.security).await?;
+    let endpoint = Endpoint::bind(&config, &options, Role::Scheduler).await?;
+    tracing::info!(
+        name = ?endpoint.info().name,
+        address = %endpoint.get_listen_address(),
+        admin_url = %format_args!("http://{}", admin.get_address()?),
+        "the scheduler is listening"
+    );
+
+    let (overview_sender, overview) = watch::channel(Overview::default());
+    let (inspection_sender, inspections) = mpsc::channel(INSPECTION_QUEUE_CAPACITY);
+    let mut registry = Registry::default();
+    endpoint.register_metrics(&mut registry);
+    let metrics = DecisionMetrics::register(&mut registry, overview.clone());
+    let decision_loop = DecisionLoop::new(&config, endpoint, metrics, inspections, overview_sender);
+
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .build()?;
+    let (end_sender, end_receiver) = oneshot::channel();
+    std::thread::Builder::new()
+        .name("decisions".to_owned())
+        .spawn(move || {
+            let _ = end_sender.send(runtime.block_on(decision_loop.run(shutdown)));
+        })?;
+
+    let is_healthy = move || overview.borrow().is_ready;
+    tokio::select! {
+        () = admin.serve(is_healthy, registry, routes::create_router(inspection_sender)) => {
+            anyhow::bail!("the admin server stopped")
+        }
+        endpoint = end_receiver => endpoint.context("the decision thread panicked")?.close().await,
+    }
+    Ok(())
+}
