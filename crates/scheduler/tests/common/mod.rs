@@ -1,4 +1,7 @@
 //! Builders of chains and events.
+#![allow(dead_code, reason = "each test binary uses a part of this module")]
+
+pub mod harness;
 
 use kvfleet_protocol::{BlockKey, BlockRange, ExtentEvent, Tier};
 use rand::{Rng, SeedableRng};

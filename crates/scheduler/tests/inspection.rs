@@ -1,0 +1,199 @@
+//! What a scheduler tells operators and pool clients.
+
+mod common;
+
+use std::time::Duration;
+
+use common::harness::{GATEWAY, Harness, get_node_id};
+use common::{create_stored_event, extend_chain};
+use kvfleet_protocol::{
+    BlockRange, FetchStep, Message, PoolQuery, RefusalReason, RequestId, Role, Tier, TrafficSummary,
+};
+use kvfleet_scheduler::monitor::{DecisionResult, PlanState};
+
+fn start_fleet(worker_count: u16) -> Harness {
+    let mut harness = Harness::new();
+    for port in 1..=worker_count {
+        harness.start_worker(port, [Role::Decode, Role::Prefill][usize::from(port % 2)]);
+    }
+    harness.advance(Duration::from_millis(300));
+    harness
+}
+
+fn create_step(blocks: BlockRange, ports: &[u16]) -> FetchStep {
+    FetchStep {
+        blocks,
+        sources: ports.iter().copied().map(get_node_id).collect(),
+    }
+}
+
+#[test]
+fn recent_decisions_are_explained_and_old_ones_forgotten() {
+    let mut harness = start_fleet(2);
+    let plan = harness.plan(&extend_chain(&[], 1, 10)).unwrap();
+    let admitted = harness.last_attempt;
+    harness.receive(GATEWAY, Message::PlanAdmitted(admitted));
+    let records = harness.scheduler.find_decisions(admitted.request);
+    assert!(matches!(
+        records[0].result,
+        DecisionResult::Placed { state: PlanState::Admitted, decode_worker, .. }
+            if decode_worker == plan.decode.worker.to_address()
+    ));
+    assert!(
+        records[0]
+            .explanation
+            .unwrap()
+            .predicted_first_token_seconds
+            > 0.0
+    );
+    assert!(
+        harness
+            .scheduler
+            .find_decisions(RequestId(u64::MAX))
+            .is_empty()
+    );
+
+    harness.disconnect(1);
+    for _ in 0..harness.config.scheduler.decision_history {
+        harness.plan(&[]).unwrap_err();
+    }
+    let records = harness
+        .scheduler
+        .find_decisions(harness.last_attempt.request);
+    assert!(matches!(
+        records[0].result,
+        DecisionResult::Refused {
+            reason: RefusalReason::Unavailable
+        }
+    ));
+    assert!(
+        harness
+            .scheduler
+            .find_decisions(admitted.request)
+            .is_empty()
+    );
+}
+
+#[test]
+fn hot_prefixes_are_listed_with_their_replicas_until_demand_ends() {
+    let mut harness = start_fleet(4);
+    let system_prompt = extend_chain(&[], 1, 2);
+    let document = extend_chain(&system_prompt, 2, 98);
+    for (port, tier) in [(1, Tier::Dram), (2, Tier::Dram), (2, Tier::Ssd)] {
+        harness.send_report(
+            port,
+            vec![create_stored_event(&document, 0, 0..100, tier, true)],
+        );
+    }
+    harness.send_report(
+        3,
+        vec![create_stored_event(&document, 0, 0..99, Tier::Dram, true)],
+    );
+    for content in 0..100 {
+        let prefix = [&document[..], &system_prompt, &[], &[]][content % 4];
+        let _ = harness.plan(&extend_chain(prefix, content as u64 + 10, 3));
+        harness.advance(Duration::from_millis(20));
+    }
+    let prefixes = harness.scheduler.get_status(harness.now).hot_prefixes;
+    let figures: Vec<_> = (prefixes.iter())
+        .map(|hot| {
+            (
+                hot.token_count / 512,
+                hot.request_ratio,
+                hot.dram_replica_count,
+                hot.ssd_replica_count,
+            )
+        })
+        .collect();
+    assert_eq!(figures, [(2, 0.5, 3, 1), (100, 0.25, 2, 1)]);
+
+    harness.advance(Duration::from_secs(11));
+    assert_eq!(harness.scheduler.get_status(harness.now).hot_prefixes, []);
+}
+
+#[test]
+fn summaries_and_counters_become_rates_and_ratios() {
+    let mut harness = start_fleet(2);
+    let mut summary = TrafficSummary::default();
+    summary.record_first_token(Duration::from_millis(300));
+    summary.record_completion(2048, 1536, true);
+    summary.refused_count = 2;
+    for _ in 0..200 {
+        harness.receive(GATEWAY, Message::TrafficSummary(Box::new(summary)));
+        let counters = &mut harness.get_worker_mut(1).counters;
+        counters.remote_ssd_hit_blocks += 1;
+        counters.busy_time += Duration::from_millis(25);
+        harness.advance(Duration::from_millis(50));
+    }
+    let status = harness.scheduler.get_status(harness.now);
+    let sample = status.history.last().unwrap();
+    assert_eq!((sample.good_rate, sample.refused_rate), (20.0, 40.0));
+    assert_eq!(
+        (sample.hit_ratio, sample.ssd_hit_ratio),
+        (Some(0.75), Some(0.25))
+    );
+    assert!((0.25..0.33).contains(&sample.first_token_p99_seconds.unwrap()));
+    assert_eq!(status.workers[0].usage.load_ratio, 0.5);
+}
+
+#[test]
+fn a_pool_client_gets_the_holders_of_every_range_with_dram_first() {
+    let chain = extend_chain(&[], 1, 100);
+    let query = PoolQuery::Locate {
+        chain: chain.clone().into(),
+    };
+    assert_eq!(Harness::new().scheduler.handle_pool_query(&query), None);
+    let mut harness = start_fleet(4);
+    for (port, blocks, tier) in [
+        (1, 0..40, Tier::Ssd),
+        (2, 20..50, Tier::Dram),
+        (3, 60..70, Tier::Dram),
+    ] {
+        harness.send_report(
+            port,
+            vec![create_stored_event(
+                &chain,
+                blocks.start,
+                blocks,
+                tier,
+                true,
+            )],
+        );
+    }
+    let expected = vec![
+        create_step(0..20, &[1]),
+        create_step(20..40, &[2, 1]),
+        create_step(40..50, &[2]),
+        create_step(60..70, &[3]),
+    ];
+    assert_eq!(harness.scheduler.handle_pool_query(&query), Some(expected));
+}
+
+#[test]
+fn a_put_goes_to_existing_homes_and_spreads_over_available_workers() {
+    let chain = extend_chain(&[], 1, 5000);
+    let mut harness = start_fleet(6);
+    harness.send_report(
+        1,
+        vec![create_stored_event(&chain, 0, 0..200, Tier::Dram, true)],
+    );
+    harness.disconnect(5);
+    harness.get_worker_mut(6).is_draining = true;
+    harness.advance(Duration::from_millis(100));
+    let query = PoolQuery::Place {
+        chain: chain.into(),
+        blocks: 10..5000,
+        byte_count: 1,
+    };
+    let steps = harness.scheduler.handle_pool_query(&query).unwrap();
+    assert_eq!(
+        (steps[0].blocks.start, steps[0].sources[0]),
+        (10, get_node_id(1))
+    );
+    assert!(steps[0].blocks.end >= 200);
+    assert!(steps.is_sorted_by(|left, right| left.blocks.end == right.blocks.start));
+    assert_eq!(steps.last().unwrap().blocks.end, 5000);
+    let workers: std::collections::BTreeSet<_> = steps.iter().map(|step| step.sources[0]).collect();
+    assert_eq!(workers, (1..=4).map(get_node_id).collect());
+    assert_eq!(harness.scheduler.handle_pool_query(&query), Some(steps));
+}

@@ -1,0 +1,298 @@
+//! The scheduler's state machine, driven with hand-made messages.
+
+mod common;
+
+use std::time::Duration;
+
+use common::harness::{GATEWAY, Harness, REPORT_INTERVAL, get_node_id};
+use common::{create_stored_event, extend_chain};
+use kvfleet_protocol::{
+    BlockKey, ExtentEvent, Message, NetworkCommand, NetworkEvent, RefusalReason, Role, Tier,
+};
+use kvfleet_scheduler::index::IndexSize;
+
+const PREFILL: [u16; 2] = [1, 2];
+const DECODE: [u16; 2] = [3, 4];
+
+fn start_fleet() -> Harness {
+    let mut harness = Harness::new();
+    PREFILL
+        .iter()
+        .for_each(|&port| harness.start_worker(port, Role::Prefill));
+    DECODE
+        .iter()
+        .for_each(|&port| harness.start_worker(port, Role::Decode));
+    harness.advance(Duration::from_millis(300));
+    assert!(harness.get_last_heartbeat().is_index_complete);
+    harness
+}
+
+fn store_chain(chain: &[BlockKey]) -> Vec<ExtentEvent> {
+    vec![create_stored_event(
+        chain,
+        0,
+        0..chain.len() as u32,
+        Tier::Dram,
+        true,
+    )]
+}
+
+fn store_many_chains(count: u64) -> Vec<ExtentEvent> {
+    (0..count)
+        .flat_map(|content| store_chain(&extend_chain(&[], content + 100, 2)))
+        .collect()
+}
+
+#[test]
+fn a_scheduler_is_ready_once_both_roles_have_reported_and_joins_have_stopped() {
+    let mut harness = Harness::new();
+    harness.start_worker(1, Role::Prefill);
+    assert_eq!(harness.plan(&[]).unwrap_err(), RefusalReason::Unavailable);
+    for port in 2..10 {
+        harness.start_worker(port, Role::Decode);
+        harness.advance(Duration::from_millis(100));
+        assert!(!harness.get_last_heartbeat().is_ready);
+    }
+    harness.advance(Duration::from_millis(100));
+    assert!(harness.get_last_heartbeat().is_ready);
+    assert_eq!(harness.get_last_heartbeat().active_worker_count, 9);
+    assert!(harness.plan(&[]).is_ok());
+
+    harness.disconnect(1);
+    harness.advance(REPORT_INTERVAL);
+    assert!(!harness.get_last_heartbeat().is_ready);
+}
+
+#[test]
+fn failover_does_not_start_with_an_empty_index() {
+    let chain = extend_chain(&[], 1, 100);
+    let mut harness = Harness::new();
+    for (port, role) in [(1, Role::Prefill), (2, Role::Prefill), (3, Role::Decode)] {
+        harness.start_worker(port, role);
+    }
+    harness.get_worker_mut(2).is_snapshot_complete = false;
+    harness.restart_stream(2);
+    harness.advance(Duration::from_secs(5));
+    let heartbeat = harness.get_last_heartbeat();
+    assert!(heartbeat.is_ready && !heartbeat.is_index_complete);
+
+    harness.get_worker_mut(2).is_snapshot_complete = true;
+    harness.send_report(2, store_chain(&chain));
+    harness.advance(REPORT_INTERVAL);
+    assert!(harness.get_last_heartbeat().is_index_complete);
+    // This scheduler never planned the chain, like a standby.
+    assert_eq!(harness.plan_cached_blocks(&chain), 100);
+}
+
+#[test]
+fn a_paused_worker_is_noticed_while_its_socket_stays_open() {
+    let chain = extend_chain(&[], 1, 100);
+    let mut harness = start_fleet();
+    harness.send_report(1, store_chain(&chain));
+    harness.get_worker_mut(1).is_paused = true;
+    harness.advance(Duration::from_millis(450));
+    assert_eq!(harness.get_last_heartbeat().active_worker_count, 3);
+    let plan = harness.plan(&chain).unwrap();
+    assert!(
+        plan.prefill
+            .iter()
+            .all(|segment| segment.worker == get_node_id(2))
+    );
+    assert_eq!(harness.plan_cached_blocks(&chain), 0);
+
+    // Gateways may still reach it, and its extents are valid if it resumes.
+    harness.advance(Duration::from_secs(10));
+    assert_eq!(harness.get_gateway_members().len(), 4);
+    harness.get_worker_mut(1).is_paused = false;
+    harness.advance(2 * REPORT_INTERVAL);
+    assert_eq!(harness.plan_cached_blocks(&chain), 100);
+}
+
+#[test]
+fn a_worker_that_stays_silent_is_removed_with_its_entries() {
+    let mut harness = start_fleet();
+    harness.send_report(1, store_many_chains(1000));
+    harness.get_worker_mut(1).is_paused = true;
+    harness.advance(Duration::from_secs(31));
+    assert!(!harness.get_gateway_members().contains(&get_node_id(1)));
+    assert!(
+        harness.outputs.iter().any(
+            |command| matches!(command, NetworkCommand::Reset(peer) if *peer == get_node_id(1))
+        )
+    );
+    assert_eq!(harness.scheduler.get_overview().index, IndexSize::default());
+
+    harness.disconnect(1);
+    harness.start_worker(1, Role::Prefill);
+    assert_eq!(harness.get_gateway_members().len(), 4);
+}
+
+#[test]
+fn a_worker_that_restarts_empty_loses_its_old_entries() {
+    let chain = extend_chain(&[], 1, 100);
+    let mut harness = start_fleet();
+    harness.send_report(1, [store_chain(&chain), store_many_chains(1000)].concat());
+    assert_eq!(harness.plan_cached_blocks(&chain), 100);
+    harness.disconnect(1);
+    harness.start_worker(1, Role::Prefill);
+    assert_eq!(harness.plan_cached_blocks(&chain), 0);
+    harness.advance(Duration::from_millis(100));
+    assert_eq!(harness.scheduler.get_overview().index, IndexSize::default());
+    assert_eq!(harness.get_gateway_members().len(), 4);
+}
+
+#[test]
+fn an_address_can_return_with_another_role() {
+    let mut harness = start_fleet();
+    harness.disconnect(1);
+    harness.start_worker(1, Role::Decode);
+    harness.disconnect(3);
+    harness.connect(3, Role::Gateway, 1);
+    let overview = harness.scheduler.get_overview();
+    assert_eq!(
+        (
+            overview.prefill_workers.active,
+            overview.decode_workers.active
+        ),
+        (1, 2)
+    );
+    assert_eq!(overview.gateway_count, 2);
+    assert!(!harness.get_gateway_members().contains(&get_node_id(3)));
+}
+
+#[test]
+fn a_sequence_gap_suspends_the_worker_until_its_resync() {
+    let [lost, later] = [1, 2].map(|content| extend_chain(&[], content, 100));
+    let mut harness = start_fleet();
+    harness.send_report(1, store_chain(&lost));
+    harness.get_worker_mut(1).sequence_number += 1;
+    harness.send_report(1, store_chain(&later));
+    harness.advance(Duration::from_secs(1));
+    let count_resyncs = |harness: &Harness| {
+        harness
+            .get_messages_to(1)
+            .filter(|message| **message == Message::Resync)
+            .count()
+    };
+    assert_eq!(count_resyncs(&harness), 1);
+    assert_eq!(harness.get_last_heartbeat().active_worker_count, 3);
+    harness.advance(Duration::from_millis(1500));
+    assert_eq!(count_resyncs(&harness), 2);
+
+    harness.restart_stream(1);
+    harness.send_report(1, store_chain(&later));
+    assert_eq!(harness.plan_cached_blocks(&lost), 0);
+    assert_eq!(harness.plan_cached_blocks(&later), 100);
+}
+
+#[test]
+fn its_own_pause_is_not_the_death_of_every_worker() {
+    let mut harness = start_fleet();
+    harness.now += Duration::from_secs(120);
+    harness.run_due_timeouts();
+    assert_eq!(harness.get_last_heartbeat().active_worker_count, 4);
+    assert_eq!(harness.scheduler.get_overview().totals.suspension_count, 0);
+    assert!(harness.plan(&[]).is_ok());
+}
+
+#[test]
+fn a_large_report_is_applied_in_slices_and_in_order() {
+    let chain = extend_chain(&[], 1, 100);
+    let mut harness = start_fleet();
+    harness.send_report(1, [store_many_chains(5000), store_chain(&chain)].concat());
+    let head = chain[0].to_head_fingerprint();
+    harness.send_report(
+        1,
+        vec![ExtentEvent::Truncated {
+            tier: Tier::Dram,
+            head,
+            block_count: 60,
+        }],
+    );
+    assert!(harness.scheduler.get_overview().queued_event_count > 4500);
+
+    // Another worker's events do not wait for that backlog.
+    let other = extend_chain(&[], 2, 100);
+    harness.send_report(2, store_chain(&other));
+    assert_eq!(harness.plan_cached_blocks(&other), 100);
+
+    harness.run_due_timeouts();
+    assert_eq!(harness.scheduler.get_overview().queued_event_count, 0);
+    assert_eq!(harness.plan_cached_blocks(&chain), 60);
+}
+
+#[test]
+fn one_workers_expiry_does_not_scan_the_whole_index_at_once() {
+    let mut harness = start_fleet();
+    harness.send_report(1, store_many_chains(20_000));
+    harness.run_due_timeouts();
+    harness.disconnect(1);
+    let mut garbage_count = 20_000;
+    assert_eq!(
+        harness.scheduler.get_overview().index.garbage_count,
+        garbage_count
+    );
+    while garbage_count > 0 {
+        harness.now = harness.now.max(harness.scheduler.poll_timeout().unwrap());
+        harness.scheduler.handle_timeout(harness.now);
+        let remaining_count = harness.scheduler.get_overview().index.garbage_count;
+        assert!(garbage_count - remaining_count <= 1000);
+        garbage_count = remaining_count;
+    }
+    assert_eq!(harness.scheduler.get_overview().index, IndexSize::default());
+}
+
+#[test]
+fn disconnects_do_not_leak_bookings() {
+    let mut harness = start_fleet();
+    for content in 0..4 {
+        harness.plan(&extend_chain(&[], content, 10)).unwrap();
+        if content % 2 == 0 {
+            harness.receive(GATEWAY, Message::PlanAdmitted(harness.last_attempt));
+        }
+    }
+    assert_eq!(harness.scheduler.get_state().booking_count, 4);
+    harness.disconnect(GATEWAY);
+    harness.disconnect(DECODE[0]);
+    harness.advance(Duration::from_secs(60));
+    assert_eq!(harness.scheduler.get_state().booking_count, 0);
+}
+
+#[test]
+fn ties_do_not_always_break_the_same_way() {
+    let mut harness = start_fleet();
+    let mut workers = std::collections::BTreeSet::new();
+    for content in 0..40 {
+        let plan = harness.plan(&extend_chain(&[], content, 2)).unwrap();
+        workers.extend([plan.prefill[0].worker, plan.decode.worker]);
+        harness.receive(GATEWAY, Message::PlanCancelled(harness.last_attempt));
+    }
+    assert_eq!(workers.len(), 4);
+}
+
+#[test]
+fn a_reports_age_is_measured_with_pings() {
+    let mut harness = start_fleet();
+    harness.get_worker_mut(1).report_delay = Duration::from_millis(300);
+    harness.advance(Duration::from_secs(3));
+    let status = harness.scheduler.get_status(harness.now);
+    let ages: Vec<_> = status
+        .workers
+        .iter()
+        .map(|worker| worker.report_age_seconds)
+        .collect();
+    assert_eq!(ages, [0.3, 0.0, 0.0, 0.0]);
+}
+
+#[test]
+fn messages_from_the_wrong_role_or_an_unknown_peer_are_ignored() {
+    let mut harness = start_fleet();
+    harness.outputs.clear();
+    let request = harness.create_request(&[]);
+    harness.receive(1, Message::PlanRequest(request.clone()));
+    harness.receive(99, Message::PlanRequest(request));
+    harness.receive(GATEWAY, Message::Report(Box::default()));
+    harness.handle_event(NetworkEvent::Disconnected(get_node_id(99)));
+    assert!(harness.outputs.is_empty());
+    assert_eq!(harness.scheduler.get_state().booking_count, 0);
+}
