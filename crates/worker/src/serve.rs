@@ -49,6 +49,8 @@ pub(crate) struct Serve<P> {
     reserved_bytes: ReservedBytes,
     /// Blocks that a task of this worker will bring into DRAM.
     awaited: RangeSet,
+    /// Blocks that were only on SSD when the stream opened.
+    on_ssd: RangeSet,
     grace_until: Timestamp,
     ready: VecDeque<Slice<P>>,
     /// The sizes of the slices in the egress limiter and the driver, oldest first.
@@ -119,6 +121,7 @@ impl<E: Engine> Worker<E> {
             pin: Pin::default(),
             reserved_bytes: ReservedBytes::default(),
             awaited: RangeSet::default(),
+            on_ssd: RangeSet::default(),
             grace_until: now + grace,
             ready: VecDeque::new(),
             window: VecDeque::new(),
@@ -143,31 +146,56 @@ impl<E: Engine> Worker<E> {
         let serve = &mut self.serves[serve_id];
         let chain = serve.chain.clone();
         let mut awaited = RangeSet::from(blocks.clone());
-        let mut on_ssd = RangeSet::default();
         for location in self.store.pin(now, &chain, blocks, &mut serve.pin) {
-            awaited.remove(location.blocks.clone());
             match location.tier {
-                Tier::Dram => self.queue_dram_blocks(serve_id, location.blocks),
-                Tier::Ssd => on_ssd.insert(location.blocks),
-            }
-        }
-        let serve = &mut self.serves[serve_id];
-        if !on_ssd.is_empty() {
-            let buffer_blocks = on_ssd
-                .count_blocks()
-                .min(SsdReads::MAX_BUFFERED_JOBS * self.settings.ssd_read_blocks);
-            let buffer_bytes = self.settings.get_byte_count(buffer_blocks);
-            match self
-                .store
-                .reserve(now, buffer_bytes, &mut serve.reserved_bytes)
-            {
-                Ok(()) => serve.ssd_reads.pending = on_ssd,
-                Err(_) => awaited.insert_all(&on_ssd),
+                Tier::Dram => {
+                    awaited.remove(location.blocks.clone());
+                    self.queue_dram_blocks(serve_id, location.blocks);
+                }
+                Tier::Ssd => self.serves[serve_id].on_ssd.insert(location.blocks),
             }
         }
         if !awaited.is_empty() {
-            serve.awaited = awaited;
+            self.serves[serve_id].awaited = awaited;
             self.awaiting_serves.insert(&chain, serve_id);
+        }
+    }
+
+    /// Reads the awaited blocks that are on SSD, except those that a task will read anyway.
+    fn claim_served_ssd_blocks(&mut self, now: Timestamp, serve_id: ServeId) {
+        let serve = &self.serves[serve_id];
+        let mut blocks = serve.awaited.intersect(&serve.on_ssd);
+        for task in self
+            .acquiring
+            .find_related(&serve.chain)
+            .into_iter()
+            .map(|id| &self.tasks[id])
+        {
+            if !task.priority.is_background {
+                let mut read_by_task = task
+                    .missing
+                    .intersect_range(find_shared_blocks(&serve.chain, &task.chain));
+                task.fetches
+                    .iter()
+                    .for_each(|&id| read_by_task.remove_all(&self.fetches[id].unanswered));
+                blocks.remove_all(&read_by_task);
+            }
+        }
+        let serve = &mut self.serves[serve_id];
+        let buffer_blocks = blocks
+            .count_blocks()
+            .min(SsdReads::MAX_BUFFERED_JOBS * self.settings.ssd_read_blocks);
+        let shortfall = self
+            .settings
+            .get_byte_count(buffer_blocks)
+            .saturating_sub(serve.reserved_bytes.get_byte_count());
+        if self
+            .store
+            .reserve(now, shortfall, &mut serve.reserved_bytes)
+            .is_ok()
+        {
+            serve.awaited.remove_all(&blocks);
+            serve.ssd_reads.pending.insert_all(&blocks);
         }
     }
 
@@ -275,6 +303,10 @@ impl<E: Engine> Worker<E> {
             return;
         };
         if !serve.awaited.is_empty() {
+            if !serve.on_ssd.is_empty() {
+                self.claim_served_ssd_blocks(now, serve_id);
+            }
+            let serve = &self.serves[serve_id];
             let mut missing = self.find_unexpected_blocks(&serve.chain, &serve.awaited);
             if !missing.is_empty() && now < serve.grace_until {
                 self.grace_timeout_at = self.grace_timeout_at.min(serve.grace_until);

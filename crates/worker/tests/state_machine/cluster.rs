@@ -1,0 +1,617 @@
+//! Real workers on virtual time, with a scripted gateway and scheduler.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_model::{build_prompt, generate_reference};
+use kvfleet_protocol::*;
+use kvfleet_store::{MemoryDisk, Store, StoreOptions};
+use kvfleet_worker::{FetchId, Output, ServeId, SimulatedEngine, Worker, WorkerOptions};
+
+const LATENCY: Duration = Duration::from_micros(50);
+pub const GATEWAY: usize = 1000;
+pub const SCHEDULER: usize = 1001;
+
+pub fn to_node_id(index: usize) -> NodeId {
+    SocketAddr::from(([127, 0, 0, 1], index as u16)).into()
+}
+
+fn to_index(node: NodeId) -> usize {
+    node.to_address().port().into()
+}
+
+pub fn milliseconds(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Prompts with the same `document` share their first `min(token_count)` tokens.
+pub fn create_tokens(document: u32, token_count: u32) -> Vec<u32> {
+    (0..token_count)
+        .map(|index| document * 1_000_003 + index)
+        .collect()
+}
+
+pub fn create_assignment(
+    worker: usize,
+    block_count: u32,
+    steps: &[(BlockRange, &[usize])],
+) -> Assignment {
+    let to_step = |(blocks, sources): &(BlockRange, &[usize])| FetchStep {
+        blocks: blocks.clone(),
+        sources: sources.iter().copied().map(to_node_id).collect(),
+    };
+    Assignment {
+        worker: to_node_id(worker),
+        block_count,
+        fetches: steps.iter().map(to_step).collect(),
+        retention: Retention::Home,
+        home_ranges: Vec::new(),
+        due_after: milliseconds(2000),
+    }
+}
+
+/// What the gateway sends for one request.
+pub struct Request {
+    pub tokens: Vec<u32>,
+    pub limits: OutputLimits,
+    pub plan: Plan,
+    pub deadline_after: Duration,
+}
+
+impl Request {
+    /// `prefill` fetches by `steps` and computes the rest, and `decode` fetches from it.
+    pub fn new(
+        tokens: Vec<u32>,
+        prefill: usize,
+        steps: &[(BlockRange, &[usize])],
+        decode: usize,
+    ) -> Self {
+        let block_count = tokens.len() as u32 / 512;
+        Self {
+            tokens,
+            limits: OutputLimits {
+                max_tokens: 5,
+                min_tokens: 0,
+                ignore_eos: true,
+            },
+            plan: Plan {
+                prefill: vec![create_assignment(prefill, block_count, steps)],
+                decode: create_assignment(decode, block_count, &[(0..block_count, &[prefill])]),
+                is_admission_checked: true,
+                predicted_first_token_after: Duration::ZERO,
+                first_token_limit: Duration::from_secs(30),
+            },
+            deadline_after: Duration::from_secs(120),
+        }
+    }
+
+    pub fn with_max_tokens(mut self, max_tokens: u32) -> Self {
+        self.limits.max_tokens = max_tokens;
+        self
+    }
+
+    fn list_workers(&self) -> Vec<usize> {
+        self.plan
+            .prefill
+            .iter()
+            .chain([&self.plan.decode])
+            .map(|assignment| to_index(assignment.worker))
+            .collect()
+    }
+}
+
+/// What the gateway has received for one request.
+#[derive(Debug, Default)]
+pub struct Record {
+    pub submitted_at: Timestamp,
+    accepted_count: usize,
+    finished_segment_count: usize,
+    pub rejection: Option<RejectionReason>,
+    pub abort: Option<AbortReason>,
+    pub has_prefill_started: bool,
+    pub computed_tokens: u32,
+    pub tokens: Vec<u32>,
+    /// When each run of tokens arrived, relative to the submission.
+    pub run_times: Vec<Duration>,
+    pub finish_reason: Option<FinishReason>,
+}
+
+enum Input {
+    Message(usize, Message),
+    Open(FetchId, usize, FetchRequest),
+    Close(FetchId, usize),
+    Reply(FetchId, FetchReply<Block>),
+    Closed(FetchId),
+}
+
+struct Stream {
+    holder: usize,
+    serve: ServeId,
+    reader: usize,
+    fetch: FetchId,
+}
+
+pub struct Node {
+    pub worker: Worker<SimulatedEngine>,
+    pub disk: MemoryDisk<Block>,
+    /// A paused worker handles nothing and confirms no flush.
+    pub is_paused: bool,
+    /// Flips a byte in each block that this worker sends.
+    pub corrupts_blocks: bool,
+    pub is_drained: bool,
+    pub reports: Vec<WorkerReport>,
+    inbox: VecDeque<(Timestamp, Input)>,
+}
+
+pub struct Cluster {
+    pub config: Config,
+    pub now: Timestamp,
+    pub nodes: Vec<Node>,
+    pub verifies_checksums: bool,
+    pub is_gateway_paused: bool,
+    /// Added to every timer of every worker.
+    pub timer_lateness: Duration,
+    engine: SimulatedEngine,
+    prefill_count: usize,
+    requests: BTreeMap<AttemptId, (Request, Record)>,
+    streams: Vec<Stream>,
+    fetched_chains: BTreeMap<(usize, FetchId), Chain>,
+    next_heartbeat_at: Timestamp,
+}
+
+impl Cluster {
+    /// Workers `0..prefill_count` prefill, and the next `decode_count` decode.
+    pub fn new(config: Config, prefill_count: usize, decode_count: usize) -> Self {
+        let mut cluster = Self {
+            engine: SimulatedEngine::new(&config.model),
+            config,
+            now: Timestamp(1_000_000_000),
+            nodes: Vec::new(),
+            verifies_checksums: true,
+            is_gateway_paused: false,
+            timer_lateness: Duration::ZERO,
+            prefill_count,
+            requests: BTreeMap::new(),
+            streams: Vec::new(),
+            fetched_chains: BTreeMap::new(),
+            next_heartbeat_at: Timestamp::ZERO,
+        };
+        for index in 0..prefill_count + decode_count {
+            let node = cluster.create_node(index, MemoryDisk::default());
+            cluster.nodes.push(node);
+        }
+        cluster
+    }
+
+    fn create_node(&self, index: usize, disk: MemoryDisk<Block>) -> Node {
+        let model = &self.config.model;
+        let store_options = StoreOptions::new(
+            &self.config.hardware.scale_to(model),
+            model.get_block_bytes(),
+        );
+        let options = WorkerOptions {
+            id: to_node_id(index),
+            role: if index < self.prefill_count {
+                Role::Prefill
+            } else {
+                Role::Decode
+            },
+            speed_factor: 1.0,
+            seed: index as u64,
+        };
+        let mut worker = Worker::new(
+            self.now,
+            &self.config,
+            options,
+            Store::new(store_options, disk.recover()),
+        );
+        for (peer, role) in [(GATEWAY, Role::Gateway), (SCHEDULER, Role::Scheduler)] {
+            let peer = Box::new(NodeInfo {
+                id: to_node_id(peer),
+                role,
+                name: String::new(),
+                incarnation: 0,
+            });
+            worker.handle_network_event(
+                self.now,
+                NetworkEvent::Connected {
+                    peer,
+                    scheduler_rank: None,
+                },
+            );
+        }
+        Node {
+            worker,
+            disk,
+            is_paused: false,
+            corrupts_blocks: false,
+            is_drained: false,
+            reports: Vec::new(),
+            inbox: VecDeque::new(),
+        }
+    }
+
+    /// Replaces the worker with a new process on the same disk.
+    pub fn restart_worker(&mut self, index: usize) {
+        self.nodes[index] = self.create_node(index, self.nodes[index].disk.clone());
+        let is_affected = |stream: &mut Stream| stream.holder == index || stream.reader == index;
+        for stream in self.streams.extract_if(.., is_affected).collect::<Vec<_>>() {
+            if stream.holder == index {
+                self.deliver(stream.reader, Input::Closed(stream.fetch));
+            } else {
+                self.nodes[stream.holder]
+                    .worker
+                    .handle_serve_closed(self.now, stream.serve);
+            }
+        }
+    }
+
+    pub fn build_prompt(&self, tokens: &[u32]) -> Prompt {
+        build_prompt(Namespace::default(), tokens, self.config.model.block_tokens)
+    }
+
+    pub fn submit(&mut self, request: Request) -> AttemptId {
+        let attempt = AttemptId {
+            request: RequestId(self.requests.len() as u64),
+            number: 0,
+        };
+        let reservation = Reservation {
+            attempt,
+            prompt: Arc::new(self.build_prompt(&request.tokens)),
+            plan: Arc::new(request.plan.clone()),
+            limits: request.limits,
+            deadline_after: request.deadline_after,
+            is_resumed: false,
+        };
+        for worker in request.list_workers() {
+            self.send(
+                GATEWAY,
+                worker,
+                Message::Reserve(Box::new(reservation.clone())),
+            );
+        }
+        self.requests.insert(
+            attempt,
+            (
+                request,
+                Record {
+                    submitted_at: self.now,
+                    ..Record::default()
+                },
+            ),
+        );
+        attempt
+    }
+
+    /// Runs `request` to its end, and checks its answer.
+    pub fn complete(&mut self, request: Request) -> &Record {
+        let attempt = self.submit(request);
+        self.expect_answer(attempt)
+    }
+
+    pub fn cancel(&mut self, attempt: AttemptId) {
+        for worker in self.requests[&attempt].0.list_workers() {
+            self.send(GATEWAY, worker, Message::Release(attempt));
+        }
+    }
+
+    pub fn send(&mut self, sender: usize, worker: usize, message: Message) {
+        self.deliver(worker, Input::Message(sender, message));
+    }
+
+    pub fn get_record(&self, attempt: AttemptId) -> &Record {
+        &self.requests[&attempt].1
+    }
+
+    pub fn generate_expected_tokens(&self, attempt: AttemptId) -> Vec<u32> {
+        let request = &self.requests[&attempt].0;
+        generate_reference(&request.tokens, request.limits, &self.config.model).0
+    }
+
+    pub fn wait_for_outcome(&mut self, attempt: AttemptId) -> &Record {
+        self.run_until(|cluster| {
+            let record = cluster.get_record(attempt);
+            record.finish_reason.is_some() || record.abort.is_some() || record.rejection.is_some()
+        });
+        self.get_record(attempt)
+    }
+
+    #[track_caller]
+    pub fn expect_answer(&mut self, attempt: AttemptId) -> &Record {
+        let record = self.wait_for_outcome(attempt);
+        assert_eq!((record.rejection, record.abort), (None, None));
+        assert_eq!(
+            self.get_record(attempt).tokens,
+            self.generate_expected_tokens(attempt)
+        );
+        self.get_record(attempt)
+    }
+
+    /// Checks that every running worker frees all that it holds.
+    #[track_caller]
+    pub fn expect_idle(&mut self) {
+        self.run_until(|cluster| {
+            cluster
+                .nodes
+                .iter()
+                .filter(|node| !node.is_paused)
+                .all(|node| {
+                    let state = node.worker.get_state();
+                    state
+                        == WorkerState {
+                            store: state.store,
+                            ..WorkerState::default()
+                        }
+                })
+        });
+    }
+
+    pub fn get_counters(&self, worker: usize) -> WorkerCounters {
+        self.nodes[worker].worker.get_counters()
+    }
+
+    pub fn sum_prefill_tokens(&self) -> u64 {
+        (0..self.nodes.len())
+            .map(|worker| self.get_counters(worker).prefill_tokens)
+            .sum()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.run_step(end);
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, mut is_done: impl FnMut(&Self) -> bool) {
+        let end = self.now + Duration::from_secs(150);
+        while !is_done(self) {
+            assert!(
+                self.now < end,
+                "the condition did not hold within 150 s of virtual time"
+            );
+            self.run_step(end);
+        }
+    }
+
+    fn deliver(&mut self, worker: usize, input: Input) {
+        self.nodes[worker]
+            .inbox
+            .push_back((self.now + LATENCY, input));
+    }
+
+    fn run_step(&mut self, end: Timestamp) {
+        let get_timeout = |node: &Node, lateness| node.worker.poll_timeout().unwrap() + lateness;
+        let running = self.nodes.iter().filter(|node| !node.is_paused);
+        let times = running.flat_map(|node| {
+            [
+                Some(get_timeout(node, self.timer_lateness)),
+                node.inbox.front().map(|entry| entry.0),
+            ]
+        });
+        self.now = times.flatten().fold(end, Timestamp::min).max(self.now);
+        let is_heartbeat_due = self.now >= self.next_heartbeat_at && !self.is_gateway_paused;
+        if is_heartbeat_due {
+            self.next_heartbeat_at = self.now + milliseconds(100);
+        }
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].is_paused {
+                continue;
+            }
+            if is_heartbeat_due {
+                self.handle_input(index, Input::Message(GATEWAY, Message::Heartbeat));
+            }
+            while let Some((_, input)) = self.nodes[index]
+                .inbox
+                .pop_front_if(|entry| entry.0 <= self.now)
+            {
+                self.handle_input(index, input);
+            }
+            if get_timeout(&self.nodes[index], self.timer_lateness) <= self.now {
+                self.nodes[index].worker.handle_timeout(self.now);
+            }
+            while let Some(output) = self.nodes[index].worker.poll_output() {
+                self.handle_output(index, output);
+            }
+        }
+    }
+
+    fn handle_input(&mut self, index: usize, input: Input) {
+        let (now, worker) = (self.now, &mut self.nodes[index].worker);
+        match input {
+            Input::Message(sender, message) => worker
+                .handle_network_event(now, NetworkEvent::Received(to_node_id(sender), message)),
+            Input::Open(fetch, reader, request) => {
+                let serve = worker.handle_serve_request(now, request);
+                self.streams.push(Stream {
+                    holder: index,
+                    serve,
+                    reader,
+                    fetch,
+                });
+            }
+            Input::Close(fetch, reader) => {
+                for stream in self.streams.extract_if(.., |stream| {
+                    (stream.fetch, stream.reader) == (fetch, reader)
+                }) {
+                    worker.handle_serve_closed(now, stream.serve);
+                }
+            }
+            Input::Reply(fetch, reply) => {
+                let chain = &self.fetched_chains[&(index, fetch)];
+                if let FetchReply::Blocks {
+                    first_index,
+                    blocks,
+                    ..
+                } = &reply
+                    && self.verifies_checksums
+                    && !blocks
+                        .iter()
+                        .zip(&chain[*first_index as usize..])
+                        .all(|(block, &key)| block.verify_checksum(key))
+                {
+                    return worker.handle_fetch_corrupted(now, fetch);
+                }
+                worker.handle_fetch_reply(now, fetch, reply);
+            }
+            Input::Closed(fetch) => worker.handle_fetch_closed(now, fetch),
+        }
+    }
+
+    fn handle_output(&mut self, index: usize, output: Output<Block>) {
+        let (now, node) = (self.now, &mut self.nodes[index]);
+        let find_stream = |serve| {
+            self.streams
+                .iter()
+                .position(|stream| (stream.holder, stream.serve) == (index, serve))
+        };
+        match output {
+            Output::Network(NetworkCommand::Send(_, Message::Report(report))) => {
+                node.reports.push(*report)
+            }
+            Output::Network(NetworkCommand::Send(_, message)) if !self.is_gateway_paused => {
+                self.handle_gateway_message(message)
+            }
+            Output::Network(_) => {}
+            Output::OpenFetch {
+                fetch,
+                source,
+                request,
+            } => {
+                self.fetched_chains
+                    .insert((index, fetch), request.chain.clone());
+                self.deliver(to_index(source), Input::Open(fetch, index, request));
+            }
+            Output::CloseFetch(fetch) => {
+                let is_opened = |node: &Node| {
+                    node.inbox.iter().any(|entry| matches!(entry.1, Input::Open(id, reader, _) if (id, reader) == (fetch, index)))
+                };
+                let stream = self
+                    .streams
+                    .iter()
+                    .find(|stream| (stream.reader, stream.fetch) == (index, fetch));
+                if let Some(holder) = stream
+                    .map(|stream| stream.holder)
+                    .or(self.nodes.iter().position(is_opened))
+                {
+                    self.deliver(holder, Input::Close(fetch, index));
+                }
+            }
+            Output::ServeReply(serve, mut reply) => {
+                let Some(&Stream { reader, fetch, .. }) =
+                    find_stream(serve).map(|stream| &self.streams[stream])
+                else {
+                    return;
+                };
+                if let FetchReply::Blocks { blocks, .. } = &mut reply {
+                    if node.corrupts_blocks {
+                        let mut bytes = blocks[0].bytes.to_vec();
+                        bytes[7] ^= 1;
+                        blocks[0].bytes = bytes.into();
+                    }
+                    if !self.nodes[reader].is_paused {
+                        self.nodes[index].worker.handle_serve_flushed(now, serve);
+                    }
+                }
+                self.deliver(reader, Input::Reply(fetch, reply));
+            }
+            Output::FinishServe(serve) | Output::AbortServe(serve) => {
+                node.worker.handle_serve_closed(now, serve);
+                if let Some(stream) = find_stream(serve) {
+                    let stream = self.streams.remove(stream);
+                    self.deliver(stream.reader, Input::Closed(stream.fetch));
+                }
+            }
+            Output::EngineJob(job) => node.worker.handle_engine_result(now, job.run(&self.engine)),
+            Output::SsdRead(job) => {
+                let blocks = node.disk.read(&job.read);
+                node.worker.handle_ssd_read(now, job, blocks);
+            }
+            Output::SsdWrite(job) => {
+                let is_written = node.disk.write(&job).is_ok();
+                node.worker.handle_ssd_write(now, job, is_written);
+            }
+            Output::PrefillStarted(attempt) => {
+                self.requests
+                    .get_mut(&attempt)
+                    .unwrap()
+                    .1
+                    .has_prefill_started = true
+            }
+            Output::Drained => node.is_drained = true,
+        }
+    }
+
+    fn handle_gateway_message(&mut self, message: Message) {
+        match message {
+            Message::ReserveReply(attempt, result) => {
+                let (request, record) = self.requests.get_mut(&attempt).unwrap();
+                let workers = request.list_workers();
+                record.accepted_count += usize::from(result.is_ok());
+                if let Err(reason) = result {
+                    record.rejection = Some(reason);
+                    self.cancel(attempt);
+                } else if record.accepted_count == workers.len() {
+                    workers
+                        .into_iter()
+                        .for_each(|worker| self.send(GATEWAY, worker, Message::Start(attempt)));
+                }
+            }
+            Message::PrefillFinished {
+                attempt,
+                computed_tokens,
+            } => {
+                let (request, record) = self.requests.get_mut(&attempt).unwrap();
+                record.computed_tokens += computed_tokens;
+                record.finished_segment_count += 1;
+                if record.finished_segment_count == request.plan.prefill.len() {
+                    let decode = to_index(request.plan.decode.worker);
+                    self.send(GATEWAY, decode, Message::Activate(attempt));
+                }
+            }
+            Message::Tokens(batch) => {
+                let mut tokens = batch.tokens.into_iter();
+                for run in batch.runs {
+                    let (request, record) = self.requests.get_mut(&run.attempt).unwrap();
+                    assert_eq!(
+                        (run.offset as usize, record.finish_reason),
+                        (record.tokens.len(), None)
+                    );
+                    assert!(run.token_count > 0);
+                    record
+                        .tokens
+                        .extend(tokens.by_ref().take(run.token_count as usize));
+                    record.run_times.push(self.now - record.submitted_at);
+                    record.finish_reason = run.finish_reason;
+                    for segment in request
+                        .plan
+                        .prefill
+                        .clone()
+                        .iter()
+                        .filter(|_| run.offset == 0)
+                    {
+                        self.send(
+                            GATEWAY,
+                            to_index(segment.worker),
+                            Message::Release(run.attempt),
+                        );
+                    }
+                }
+            }
+            Message::Aborted(attempt, reason) => {
+                self.requests
+                    .get_mut(&attempt)
+                    .unwrap()
+                    .1
+                    .abort
+                    .get_or_insert(reason);
+                self.cancel(attempt);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Decode timing, streaming and memory.
+
+use kvfleet_config::Config;
+use kvfleet_protocol::*;
+
+use crate::assert_milliseconds;
+use crate::cluster::*;
+
+fn create_cluster_with_memory(decode_memory_tokens: u64) -> Cluster {
+    let mut config = Config::default();
+    config.hardware.decode_memory_tokens = decode_memory_tokens;
+    Cluster::new(config, 1, 1)
+}
+
+fn get_peak_context_tokens(cluster: &Cluster) -> u64 {
+    cluster.nodes[1]
+        .reports
+        .iter()
+        .map(|report| report.load.running_context_tokens)
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn long_and_natural_answers_match_the_reference() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let attempts: Vec<_> = (0..20)
+        .map(|index| {
+            let mut request = Request::new(create_tokens(index, 500 + index * 300), 0, &[], 1)
+                .with_max_tokens(2500);
+            request.limits.ignore_eos = index == 0;
+            cluster.submit(request)
+        })
+        .collect();
+    for attempt in attempts {
+        cluster.expect_answer(attempt);
+    }
+    cluster.expect_idle();
+}
+
+#[test]
+fn large_blocks_use_parallel_streams_and_short_generation_jobs() {
+    let mut config = Config::default();
+    config.model.bytes_per_token = 4096;
+    let mut cluster = Cluster::new(config, 1, 1);
+    let attempt =
+        cluster.submit(Request::new(create_tokens(1, 16_800), 0, &[], 1).with_max_tokens(200));
+    cluster.run_for(milliseconds(5));
+    assert_eq!(cluster.nodes[1].worker.get_state().transfer_count, 2);
+    cluster.expect_answer(attempt);
+}
+
+#[test]
+fn step_time_grows_with_the_batch_context() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let record =
+        cluster.complete(Request::new(create_tokens(1, 250_000), 0, &[], 1).with_max_tokens(101));
+    assert_eq!(record.run_times.len(), 101);
+    assert_milliseconds(record.run_times[100] - record.run_times[0], 1300..1301);
+}
+
+#[test]
+fn stream_interval_delays_neither_the_first_nor_the_last_token() {
+    let mut config = Config::default();
+    config.worker.stream_interval = milliseconds(100);
+    let mut cluster = Cluster::new(config, 1, 1);
+    cluster.submit(Request::new(create_tokens(1, 10), 0, &[], 1).with_max_tokens(500));
+    cluster.run_for(milliseconds(125));
+    let record =
+        cluster.complete(Request::new(create_tokens(2, 10), 0, &[], 1).with_max_tokens(100));
+    assert_milliseconds(record.run_times[0], 12..25);
+    assert_milliseconds(
+        *record.run_times.last().unwrap() - record.run_times[0],
+        1188..1189,
+    );
+    assert!(
+        (13..=14).contains(&record.run_times.len()),
+        "{:?}",
+        record.run_times
+    );
+}
+
+#[test]
+fn ready_sequence_waits_for_memory_and_excess_is_rejected() {
+    let mut cluster = create_cluster_with_memory(100_000);
+    let running =
+        cluster.submit(Request::new(create_tokens(1, 90_000), 0, &[], 1).with_max_tokens(100));
+    cluster.run_for(milliseconds(600));
+    let waiting = cluster.submit(Request::new(create_tokens(2, 30_000), 0, &[], 1));
+    let excess = cluster.submit(Request::new(create_tokens(3, 30_000), 0, &[], 1));
+    assert_eq!(
+        cluster.wait_for_outcome(excess).rejection,
+        Some(RejectionReason::OutOfMemory)
+    );
+    cluster.expect_answer(running);
+    assert!(cluster.get_record(waiting).tokens.is_empty());
+    cluster.expect_answer(waiting);
+    assert!(get_peak_context_tokens(&cluster) <= 100_000);
+}
+
+#[test]
+fn outputs_that_outgrow_memory_abort_the_smallest_sequence() {
+    let mut cluster = create_cluster_with_memory(10_000);
+    let large =
+        cluster.submit(Request::new(create_tokens(1, 6000), 0, &[], 1).with_max_tokens(1000));
+    let small =
+        cluster.submit(Request::new(create_tokens(2, 3000), 0, &[], 1).with_max_tokens(1000));
+    cluster.expect_answer(large);
+    let record = cluster.get_record(small);
+    assert_eq!(record.abort, Some(AbortReason::OutOfMemory));
+    assert!(
+        record.tokens.len() > 400
+            && cluster
+                .generate_expected_tokens(small)
+                .starts_with(&record.tokens)
+    );
+    assert!(get_peak_context_tokens(&cluster) <= 10_000);
+    cluster.expect_idle();
+}
+
+#[test]
+fn sequence_past_its_deadline_is_aborted() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let mut request = Request::new(create_tokens(1, 10), 0, &[], 1).with_max_tokens(1000);
+    request.plan.is_admission_checked = false;
+    request.deadline_after = milliseconds(2000);
+    let attempt = cluster.submit(request);
+    assert_eq!(
+        cluster.wait_for_outcome(attempt).abort,
+        Some(AbortReason::Expired)
+    );
+    assert_milliseconds(
+        cluster.now - cluster.get_record(attempt).submitted_at,
+        2000..2051,
+    );
+    cluster.expect_idle();
+}

@@ -1,0 +1,216 @@
+//! Faults that comparable systems have shipped.
+
+use kvfleet_config::Config;
+use kvfleet_protocol::*;
+
+use crate::acquisition::create_reader;
+use crate::assert_milliseconds;
+use crate::cluster::*;
+
+/// DRAM holds 150 blocks.
+fn create_small_config() -> Config {
+    let mut config = Config::default();
+    config.hardware.dram_capacity = "2753MB".parse().unwrap();
+    config.hardware.ssd_capacity = "0B".parse().unwrap();
+    config
+}
+
+/// Leaves document 1 on the SSD of worker 0 only.
+fn create_cluster_with_ssd_document(mut config: Config) -> Cluster {
+    config.hardware.ssd_capacity = "100GB".parse().unwrap();
+    let mut cluster = Cluster::new(config, 2, 1);
+    cluster.complete(create_reader(0, &[], 2));
+    cluster.nodes[0].worker.start_drain(cluster.now);
+    cluster.run_until(|cluster| cluster.nodes[0].is_drained);
+    cluster.restart_worker(0);
+    cluster.nodes[2].disk = Default::default();
+    cluster.restart_worker(2);
+    cluster
+}
+
+fn count_held_blocks(cluster: &Cluster, worker: usize) -> usize {
+    let chain = cluster.build_prompt(&create_tokens(1, 51_300)).chain;
+    let locations = cluster.nodes[worker]
+        .worker
+        .get_store()
+        .locate(&chain, 0..100);
+    locations.iter().map(|location| location.blocks.len()).sum()
+}
+
+#[test]
+fn slow_read_keeps_its_blocks_until_the_reader_is_disconnected() {
+    let mut cluster = Cluster::new(create_small_config(), 2, 2);
+    cluster.complete(create_reader(0, &[], 2));
+    cluster.submit(create_reader(1, &[0], 2));
+    cluster.run_for(milliseconds(10));
+    cluster.nodes[1].is_paused = true;
+
+    let evictor = cluster.submit(Request::new(create_tokens(2, 51_300), 0, &[], 3));
+    assert_eq!(
+        cluster.wait_for_outcome(evictor).rejection,
+        Some(RejectionReason::OutOfMemory)
+    );
+    cluster.run_for(milliseconds(1900));
+    assert_eq!(
+        (
+            count_held_blocks(&cluster, 0),
+            cluster.nodes[0].worker.get_state().pin_count
+        ),
+        (100, 1)
+    );
+
+    cluster.run_for(milliseconds(200));
+    cluster.complete(Request::new(create_tokens(2, 51_300), 0, &[], 3));
+    assert!(count_held_blocks(&cluster, 0) <= 50);
+}
+
+#[test]
+fn ssd_path_checks_blocks_like_the_dram_path() {
+    for (prefill, sources) in [(0, [].as_slice()), (1, &[0])] {
+        let mut cluster = create_cluster_with_ssd_document(Config::default());
+        cluster.nodes[0].disk.damage(1, 0.25);
+        let computed_tokens = cluster
+            .complete(create_reader(prefill, sources, 2))
+            .computed_tokens;
+        assert!(
+            (612..51_300).contains(&computed_tokens),
+            "{computed_tokens}"
+        );
+        assert!(cluster.get_counters(0).checksum_failures > 0);
+        cluster.expect_idle();
+    }
+}
+
+#[test]
+fn cancelled_requests_late_transfer_does_not_reach_the_next_request() {
+    let mut cluster = Cluster::new(Config::default(), 2, 2);
+    cluster.complete(create_reader(0, &[], 2));
+    let cancelled = cluster.submit(create_reader(1, &[0], 3));
+    cluster.run_for(milliseconds(5));
+    // The worker finds the release and the next request ahead of the old stream's blocks.
+    cluster.nodes[1].is_paused = true;
+    cluster.cancel(cancelled);
+    let next = cluster.submit(Request::new(
+        create_tokens(2, 51_300),
+        1,
+        &[(0..100, &[0])],
+        3,
+    ));
+    cluster.run_for(milliseconds(50));
+    cluster.nodes[1].is_paused = false;
+    assert_eq!(cluster.expect_answer(next).computed_tokens, 51_300);
+    cluster.expect_idle();
+}
+
+#[test]
+fn decode_never_runs_on_a_partial_handoff() {
+    for is_killed in [true, false] {
+        let mut cluster = Cluster::new(Config::default(), 1, 1);
+        let attempt = cluster.submit(create_reader(0, &[], 1));
+        cluster.run_for(milliseconds(300));
+        cluster.send(GATEWAY, 1, Message::Activate(attempt));
+        if is_killed {
+            cluster.restart_worker(0);
+        } else {
+            cluster.nodes[0].is_paused = true;
+        }
+        let record = cluster.wait_for_outcome(attempt);
+        assert_eq!(
+            (record.abort, record.tokens.len()),
+            (Some(AbortReason::BlocksUnavailable), 0)
+        );
+        cluster.expect_idle();
+    }
+}
+
+#[test]
+fn blocks_that_are_gone_at_use_are_recomputed() {
+    let mut cluster = Cluster::new(create_small_config(), 2, 1);
+    cluster.complete(create_reader(0, &[], 2));
+    cluster.complete(Request::new(create_tokens(2, 76_000), 0, &[], 2));
+    let mut request = create_reader(1, &[0], 2);
+    request.plan.decode.fetches.clear();
+    assert!(cluster.complete(request).computed_tokens > 50_000);
+}
+
+#[test]
+fn gateway_disconnect_leaks_no_load() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    cluster.submit(Request::new(create_tokens(2, 1000), 0, &[], 1).with_max_tokens(5000));
+    cluster.submit(create_reader(0, &[], 1));
+    cluster.run_for(milliseconds(100));
+    for node in &mut cluster.nodes {
+        node.worker
+            .handle_network_event(cluster.now, NetworkEvent::Disconnected(to_node_id(GATEWAY)));
+    }
+    let disconnected_at = cluster.now;
+    cluster.expect_idle();
+    assert_milliseconds(cluster.now - disconnected_at, 0..50);
+    for node in &mut cluster.nodes {
+        let load = node.worker.get_load(cluster.now);
+        assert_eq!(
+            (
+                load.prefill_queue.len(),
+                load.running_context_tokens,
+                load.reserved_context_tokens,
+                load.dram_pinned_bytes
+            ),
+            (0, 0, 0, 0)
+        );
+    }
+}
+
+#[test]
+fn worker_does_not_wait_forever_for_a_silent_gateways_release() {
+    for pause_after in [0, 100, 1000] {
+        let mut cluster = Cluster::new(create_small_config(), 1, 1);
+        cluster.submit(create_reader(0, &[], 1).with_max_tokens(5000));
+        cluster.run_for(milliseconds(pause_after));
+        cluster.is_gateway_paused = true;
+        cluster.run_for(milliseconds(10));
+        let paused_at = cluster.now;
+        cluster.expect_idle();
+        assert_milliseconds(cluster.now - paused_at, 900..1110);
+    }
+}
+
+#[test]
+fn ssd_data_that_survived_a_restart_is_used_at_the_ssd_rate() {
+    for (prefill, sources) in [(0, [].as_slice()), (1, &[0])] {
+        let mut cluster = create_cluster_with_ssd_document(Config::default());
+        let record = cluster.complete(create_reader(prefill, sources, 2));
+        assert_eq!(record.computed_tokens, 100);
+        assert_milliseconds(record.run_times[0], 269..280);
+        let counters = cluster.get_counters(prefill);
+        assert_eq!(
+            counters.ssd_hit_blocks + counters.remote_ssd_hit_blocks,
+            100
+        );
+        cluster.expect_idle();
+    }
+}
+
+#[test]
+fn ssd_load_does_not_wait_forever_for_memory() {
+    for is_checked in [true, false] {
+        let mut cluster = create_cluster_with_ssd_document(create_small_config());
+        let put = cluster.nodes[0]
+            .worker
+            .begin_put(cluster.now, 100 * 2048)
+            .unwrap();
+        let mut request = create_reader(0, &[], 2);
+        request.plan.is_admission_checked = is_checked;
+        let attempt = cluster.submit(request);
+        let record = cluster.wait_for_outcome(attempt);
+        assert_eq!(
+            record.rejection,
+            is_checked.then_some(RejectionReason::OutOfMemory)
+        );
+        assert_eq!(
+            record.abort,
+            (!is_checked).then_some(AbortReason::OutOfMemory)
+        );
+        cluster.nodes[0].worker.cancel_put(cluster.now, put);
+        cluster.expect_idle();
+    }
+}

@@ -1,0 +1,104 @@
+//! Reports and drain.
+
+use kvfleet_config::Config;
+use kvfleet_protocol::*;
+
+use crate::acquisition::create_reader;
+use crate::assert_milliseconds;
+use crate::cluster::*;
+
+#[test]
+fn resync_starts_a_stream_that_replays_attempts_and_extents() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let request = create_reader(0, &[], 1).with_max_tokens(500);
+    let limits = request.limits;
+    let attempt = cluster.submit(request);
+    cluster.run_for(milliseconds(1000));
+    let numbers: Vec<_> = cluster.nodes[1]
+        .reports
+        .drain(..)
+        .map(|report| report.sequence_number)
+        .collect();
+    assert_eq!(numbers, (0..=20).collect::<Vec<_>>());
+
+    cluster.send(SCHEDULER, 1, Message::Ping(77));
+    cluster.run_for(milliseconds(3));
+    cluster.send(SCHEDULER, 1, Message::Resync);
+    cluster.run_for(milliseconds(1));
+    let report = cluster.nodes[1].reports.last().unwrap();
+    assert!(report.sequence_number == 0 && report.profile.is_some() && report.is_snapshot_complete);
+    assert_eq!(
+        report.echo,
+        Some(PingEcho {
+            value: 77,
+            held_for: milliseconds(3)
+        })
+    );
+    let expected_updates = [
+        AttemptUpdate::Reserved {
+            attempt,
+            prompt_tokens: 51_300,
+            limits,
+        },
+        AttemptUpdate::DecodeStarted {
+            attempt,
+            at_step: 0,
+        },
+    ];
+    assert_eq!(report.updates, expected_updates);
+    assert!(
+        matches!(&report.events[..], [ExtentEvent::Stored { fingerprints, .. }] if fingerprints.len() == 100)
+    );
+}
+
+#[test]
+fn start_of_an_unknown_attempt_is_answered_with_an_abort() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    cluster.nodes[1].is_paused = true;
+    let attempt = cluster.submit(create_reader(0, &[], 1));
+    cluster.send(GATEWAY, 0, Message::Release(attempt));
+    cluster.send(GATEWAY, 0, Message::Start(attempt));
+    let record = cluster.wait_for_outcome(attempt);
+    assert_eq!(
+        (record.abort, record.has_prefill_started),
+        (Some(AbortReason::Expired), false)
+    );
+}
+
+#[test]
+fn drain_finishes_short_requests_and_hands_over_long_ones() {
+    let mut config = Config::default();
+    config.worker.stream_interval = milliseconds(100);
+    let mut cluster = Cluster::new(config, 1, 1);
+    let short = cluster.submit(create_reader(0, &[], 1));
+    let long = cluster.submit(create_reader(0, &[], 1).with_max_tokens(5000));
+    cluster.run_for(milliseconds(10));
+    let started_at = cluster.now;
+    cluster
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.worker.start_drain(started_at));
+    let late = cluster.submit(create_reader(0, &[], 1));
+    assert_eq!(
+        cluster.wait_for_outcome(late).rejection,
+        Some(RejectionReason::Draining)
+    );
+    cluster.expect_answer(short);
+
+    cluster.run_until(|cluster| cluster.nodes.iter().all(|node| node.is_drained));
+    assert_milliseconds(cluster.now - started_at, 5000..5051);
+    let record = cluster.get_record(long);
+    assert_eq!(
+        (record.abort, record.finish_reason),
+        (Some(AbortReason::Draining), None)
+    );
+    assert_eq!(
+        record.tokens.len() as u64,
+        cluster.get_counters(1).output_tokens - 5
+    );
+    assert!(cluster.nodes[1].reports.last().unwrap().load.is_draining);
+    assert_eq!(
+        cluster.nodes[0].worker.get_state().store.ssd.block_count,
+        100
+    );
+}

@@ -1,0 +1,21 @@
+//! Tests of the worker state machine on virtual time.
+
+mod acquisition;
+mod cluster;
+mod decode;
+mod faults;
+mod lifecycle;
+mod prefill;
+mod random_plans;
+
+use std::ops::Range;
+use std::time::Duration;
+
+/// Asserts that a virtual `duration` is within `expected` milliseconds.
+#[track_caller]
+fn assert_milliseconds(duration: Duration, expected: Range<u128>) {
+    assert!(
+        expected.contains(&duration.as_millis()),
+        "{duration:?} is not within {expected:?} ms"
+    );
+}

@@ -1,0 +1,187 @@
+//! Prefill timing, order and admission.
+
+use kvfleet_config::Config;
+use kvfleet_protocol::*;
+
+use crate::assert_milliseconds;
+use crate::cluster::*;
+
+fn create_split_request(token_count: u32, segment_count: usize) -> Request {
+    let block_count = token_count / 512;
+    let mut request = Request::new(
+        create_tokens(1, token_count),
+        segment_count - 1,
+        &[],
+        segment_count,
+    );
+    let get_boundary = |index: usize| block_count * index as u32 / segment_count as u32;
+    let create_segment = |index| match index {
+        0 => create_assignment(0, get_boundary(1), &[]),
+        _ => create_assignment(
+            index,
+            get_boundary(index + 1),
+            &[(0..get_boundary(index), &[index - 1])],
+        ),
+    };
+    request.plan.prefill = (0..segment_count).map(create_segment).collect();
+    request
+}
+
+#[test]
+fn handoff_streams_while_prefill_runs() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let record = cluster.complete(Request::new(create_tokens(1, 60_000), 0, &[], 1));
+    // 375 ms of compute and one decode step, but not the 43 ms of the transfer.
+    assert_milliseconds(record.run_times[0], 387..390);
+    assert_eq!(record.computed_tokens, 60_000);
+    assert_eq!(cluster.get_counters(0).sent_bytes, 117 * 2048);
+    cluster.expect_idle();
+}
+
+#[test]
+fn request_computes_at_least_one_token() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    for (token_count, expected) in [(1024, 1024), (1024, 1), (1030, 6), (3, 3)] {
+        let record = cluster.complete(Request::new(create_tokens(1, token_count), 0, &[], 1));
+        assert_eq!(record.computed_tokens, expected);
+    }
+}
+
+#[test]
+fn short_request_overtakes_an_upload_unless_the_order_is_fifo() {
+    for (due_after, expected) in [(milliseconds(2000), 12..30), (milliseconds(0), 900..930)] {
+        let mut cluster = Cluster::new(Config::default(), 1, 2);
+        let mut upload = Request::new(create_tokens(1, 160_000), 0, &[], 1);
+        upload.plan.prefill[0].due_after = due_after;
+        let upload = cluster.submit(upload);
+        cluster.run_for(milliseconds(100));
+        let mut question = Request::new(create_tokens(2, 500), 0, &[], 2);
+        question.plan.prefill[0].due_after = due_after / 10;
+        assert_milliseconds(cluster.complete(question).run_times[0], expected);
+        cluster.expect_answer(upload);
+    }
+}
+
+#[test]
+fn split_segments_compute_at_once_and_pay_the_overhead() {
+    let mut cluster = Cluster::new(Config::default(), 4, 1);
+    let record = cluster.complete(create_split_request(163_840, 4));
+    // A segment takes 282 ms. The last three finish in turn, each after a transfer of 29 ms.
+    assert_milliseconds(record.run_times[0], 282 + 3 * 24 + 12..282 + 3 * 29 + 20);
+    assert_eq!(record.computed_tokens, 163_840);
+    assert_eq!(cluster.get_counters(3).prefill_charged_tokens, 20 * 2253);
+    cluster.expect_idle();
+}
+
+#[test]
+fn computed_block_is_unfinished_until_earlier_blocks_are_held() {
+    let mut cluster = Cluster::new(Config::default(), 2, 2);
+    let mut blocker = Request::new(create_tokens(2, 80_000), 0, &[], 3);
+    blocker.plan.prefill[0].due_after = milliseconds(0);
+    cluster.submit(blocker);
+    cluster.run_for(milliseconds(1));
+    let attempt = cluster.submit(create_split_request(20_480, 2));
+    cluster.run_for(milliseconds(400));
+    assert_eq!(cluster.get_counters(1).prefill_tokens, 10_240);
+    assert_eq!(
+        cluster.nodes[1].worker.get_state().store.dram.block_count,
+        0
+    );
+    cluster.expect_answer(attempt);
+}
+
+#[test]
+fn million_token_prompt_takes_under_two_seconds_on_eight_workers() {
+    let mut cluster = Cluster::new(Config::default(), 8, 1);
+    assert_milliseconds(
+        cluster
+            .complete(create_split_request(1_000_000, 8))
+            .run_times[0],
+        860..1600,
+    );
+    assert_eq!(cluster.sum_prefill_tokens(), 1_000_000);
+}
+
+#[test]
+fn idle_worker_accepts_work_longer_than_the_target() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    cluster.complete(Request::new(create_tokens(1, 400_000), 0, &[], 1));
+}
+
+#[test]
+fn late_work_is_rejected_before_any_prefill() {
+    for (is_checked, due_after, expected) in [
+        (true, 2000, Some(RejectionReason::WouldBeLate)),
+        (true, 100, Some(RejectionReason::WouldBeLate)),
+        (false, 2000, None),
+    ] {
+        let mut cluster = Cluster::new(Config::default(), 1, 1);
+        let accepted = cluster.submit(Request::new(create_tokens(1, 250_000), 0, &[], 1));
+        let mut request = Request::new(create_tokens(2, 100_000), 0, &[], 1);
+        request.plan.is_admission_checked = is_checked;
+        request.plan.prefill[0].due_after = milliseconds(due_after);
+        let attempt = cluster.submit(request);
+        cluster.expect_answer(accepted);
+        let record = cluster.wait_for_outcome(attempt);
+        assert_eq!(
+            (record.rejection, record.has_prefill_started),
+            (expected, expected.is_none())
+        );
+        cluster.expect_idle();
+    }
+}
+
+#[test]
+fn work_that_cannot_meet_its_limits_stops_at_once() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let mut late_first_token = Request::new(create_tokens(1, 160_000), 0, &[], 1);
+    late_first_token.plan.first_token_limit = milliseconds(900);
+    let mut late_last_token =
+        Request::new(create_tokens(2, 160_000), 0, &[], 1).with_max_tokens(100);
+    late_last_token.deadline_after = milliseconds(2000);
+    for request in [late_first_token, late_last_token] {
+        let attempt = cluster.submit(request);
+        assert_eq!(
+            cluster.wait_for_outcome(attempt).abort,
+            Some(AbortReason::TooLate)
+        );
+        cluster.expect_idle();
+    }
+    assert_eq!(cluster.sum_prefill_tokens(), 0);
+}
+
+#[test]
+fn late_timers_lose_no_compute_and_a_pause_gains_none() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    cluster.timer_lateness = milliseconds(1);
+    let record = cluster.complete(Request::new(create_tokens(1, 160_000), 0, &[], 1));
+    assert_milliseconds(record.run_times[0], 1012..1018);
+
+    let attempt = cluster.submit(Request::new(create_tokens(2, 160_000), 0, &[], 1));
+    cluster.run_for(milliseconds(100));
+    cluster.nodes[0].is_paused = true;
+    cluster.run_for(milliseconds(300));
+    cluster.nodes[0].is_paused = false;
+    assert_milliseconds(cluster.expect_answer(attempt).run_times[0], 1275..1315);
+}
+
+#[test]
+fn inconsistent_plan_is_rejected() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let changes: [fn(&mut Request); 4] = [
+        |request| request.plan.prefill[0].block_count = 1,
+        |request| request.plan.decode.block_count = 9,
+        |request| request.plan.decode.fetches[0].blocks = 0..9,
+        |request| request.limits.max_tokens = 0,
+    ];
+    for change in changes {
+        let mut request = Request::new(create_tokens(1, 2048), 0, &[], 1);
+        change(&mut request);
+        let attempt = cluster.submit(request);
+        assert_eq!(
+            cluster.wait_for_outcome(attempt).rejection,
+            Some(RejectionReason::InvalidPlan)
+        );
+    }
+    cluster.expect_idle();
+}
