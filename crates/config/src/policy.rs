@@ -1,5 +1,7 @@
 //! The `[policy]` section: placement and admission.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::require;
@@ -13,13 +15,74 @@ pub enum PolicyName {
     LeastLoaded,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum QueueOrder {
+    Slack,
+    Fifo,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SplitMode {
+    Adaptive,
+    Always,
+    Never,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PrefillScoring {
+    Cost,
+    Lmetric,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DecodeForecast {
+    Hazard,
+    Mean,
+    None,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DecodePacking {
+    BestFit,
+    LeastLoaded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Shedding {
+    Fair,
+    Infeasible,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PolicyConfig {
-    /// The scheduling policy.
+    /// The scheduling policy: `kvfleet`, `mooncake`, `local-cache` or `least-loaded`.
     pub name: PolicyName,
     /// `mooncake` fetches when the best prefix is this many times the local one.
     pub balancing_threshold: f64,
+    /// `kvfleet` splits a prompt whose prefill would end later than this, while capacity is spare.
+    #[serde(with = "humantime_serde")]
+    pub split_target: Duration,
+    /// When `kvfleet` splits: `adaptive` (while capacity is spare), `always` or `never`.
+    pub split_mode: SplitMode,
+    /// The order of prefill queues: `slack` (short work may overtake) or `fifo`.
+    pub queue_order: QueueOrder,
+    /// How prefill workers are compared: `cost` (finish time and link load) or `lmetric`.
+    pub prefill_scoring: PrefillScoring,
+    /// The decode memory that admission expects to be freed in time: `hazard` (a safe quantile,
+    /// from learned output lengths), `mean` (the expected amount) or `none`.
+    pub decode_forecast: DecodeForecast,
+    /// Which decode worker a nearly full fleet uses: `best-fit` or `least-loaded`.
+    pub decode_packing: DecodePacking,
+    /// What an overloaded fleet refuses: `fair` (by tenant, priority and session) or `infeasible`
+    /// (only requests that would miss their targets).
+    pub shedding: Shedding,
 }
 
 impl Default for PolicyConfig {
@@ -27,6 +90,13 @@ impl Default for PolicyConfig {
         Self {
             name: PolicyName::Mooncake,
             balancing_threshold: 1.0,
+            split_target: Duration::from_millis(450),
+            split_mode: SplitMode::Adaptive,
+            queue_order: QueueOrder::Slack,
+            prefill_scoring: PrefillScoring::Cost,
+            decode_forecast: DecodeForecast::Hazard,
+            decode_packing: DecodePacking::BestFit,
+            shedding: Shedding::Fair,
         }
     }
 }
@@ -38,6 +108,12 @@ impl PolicyConfig {
             "policy.balancing_threshold",
             self.balancing_threshold,
             "at least 1",
+        )?;
+        require(
+            !self.split_target.is_zero(),
+            "policy.split_target",
+            self.split_target,
+            "positive",
         )
     }
 }

@@ -73,6 +73,7 @@ pub struct Plan {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum RefusalReason {
     /// The scheduler does not know the load yet, or reaches no worker of one role. The gateway
     /// tries the next scheduler.
@@ -83,6 +84,18 @@ pub enum RefusalReason {
     OverFairShare,
     /// The answer cannot end before the deadline.
     DeadlineTooShort,
+}
+
+impl RefusalReason {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Unavailable => "unavailable",
+            Self::PrefillOverload => "prefill_overload",
+            Self::DecodeOverload => "decode_overload",
+            Self::OverFairShare => "over_fair_share",
+            Self::DeadlineTooShort => "deadline_too_short",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ pub struct Source {
     pub worker: WorkerIndex,
     pub blocks: BlockRange,
     pub tier: Tier,
+    pub is_home: bool,
     pub in_flight: Option<InFlight>,
 }
 
@@ -97,6 +98,7 @@ impl ChainSources {
                     worker: holding.worker,
                     blocks: holding.blocks.clone(),
                     tier: holding.tier,
+                    is_home: holding.is_home,
                     in_flight: None,
                 }),
         );
@@ -118,6 +120,7 @@ impl ChainSources {
                         worker: participant.worker,
                         blocks: 0..common_blocks.min(participant.block_count),
                         tier: Tier::Dram,
+                        is_home: false,
                         in_flight: Some(InFlight {
                             attempt,
                             ready_time: participant.ready_time,
@@ -172,6 +175,29 @@ impl PlanContext<'_> {
 
     pub fn get_local_blocks(&self, worker: WorkerIndex) -> LocalBlocks {
         self.sources.get_local_blocks(self.index, worker)
+    }
+
+    pub fn holds_on_ssd(&self, worker: WorkerIndex, blocks: &BlockRange) -> bool {
+        self.get_local_blocks(worker)
+            .count_blocks(blocks, Some(Tier::Ssd))
+            > 0
+    }
+
+    /// Returns up to `count` candidates of `role` with the longest holdings in DRAM.
+    pub fn find_holders(&self, role: Role, count: usize) -> SmallVec<[WorkerIndex; 16]> {
+        let mut holders = SmallVec::<[(usize, WorkerIndex); 8]>::new();
+        for source in &self.sources.sources {
+            let position = holders.partition_point(|&(length, _)| length >= source.blocks.len());
+            if position < count
+                && source.tier == Tier::Dram
+                && self.is_candidate(source.worker, role)
+                && holders.iter().all(|&(_, worker)| worker != source.worker)
+            {
+                holders.truncate(count - 1);
+                holders.insert(position, (source.blocks.len(), source.worker));
+            }
+        }
+        holders.into_iter().map(|(_, worker)| worker).collect()
     }
 
     /// Returns whether `worker` may take part in this attempt in `role`.

@@ -7,6 +7,7 @@ mod baseline;
 mod book;
 mod bookings;
 mod context;
+mod kvfleet;
 mod load;
 
 use std::sync::Arc;
@@ -22,9 +23,11 @@ use serde::Serialize;
 
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
+use crate::pool::{HotPrefixSummary, Pool};
 use baseline::{CacheAwarePolicy, LeastLoadedPolicy};
 use bookings::Bookings;
 use context::{ChainSources, PlanContext};
+use kvfleet::KvfleetPolicy;
 use load::Fleet;
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;
@@ -83,11 +86,14 @@ pub struct WorkerSummary {
 
 pub struct Planner {
     policy: Box<dyn Policy>,
+    /// Only the `kvfleet` policy has one.
+    pool: Option<Pool>,
     block_tokens: u32,
     first_token_target: f64,
     fleet: Fleet,
     bookings: Bookings,
     sources: ChainSources,
+    last_report_time: Timestamp,
     rng: Random,
 }
 
@@ -99,7 +105,8 @@ impl Planner {
     pub fn new(config: &Config, seed: u64) -> Self {
         let mut rng = Random::seed_from_u64(seed);
         let policy: Box<dyn Policy> = match config.policy.name {
-            PolicyName::Kvfleet | PolicyName::Mooncake => Box::new(CacheAwarePolicy {
+            PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(&config.policy)),
+            PolicyName::Mooncake => Box::new(CacheAwarePolicy {
                 balancing_threshold: config.policy.balancing_threshold,
             }),
             PolicyName::LocalCache => Box::new(CacheAwarePolicy {
@@ -109,11 +116,14 @@ impl Planner {
         };
         Self {
             policy,
+            pool: (config.policy.name == PolicyName::Kvfleet)
+                .then(|| Pool::new(config, rng.random())),
             block_tokens: config.model.block_tokens,
             first_token_target: config.requests.first_token_target.as_secs_f64(),
             fleet: Fleet::new(config, rng.random()),
             bookings: Bookings::default(),
             sources: ChainSources::default(),
+            last_report_time: Timestamp::ZERO,
             rng,
         }
     }
@@ -129,16 +139,26 @@ impl Planner {
     ) {
         self.fleet
             .add_worker(now.as_secs_f64(), worker, id, role, profile);
+        if let Some(pool) = &mut self.pool {
+            pool.add_worker(now, worker, id, profile);
+        }
     }
 
+    /// Call it after the index has removed the worker.
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
         self.fleet.remove_worker(worker);
+        if let Some(pool) = &mut self.pool {
+            pool.remove_worker(self.last_report_time, worker);
+        }
     }
 
     /// A suspended worker is neither a participant nor a source.
     pub fn set_suspended(&mut self, now: Timestamp, worker: WorkerIndex, is_suspended: bool) {
         self.fleet
             .set_suspended(now.as_secs_f64(), worker, is_suspended);
+        if let Some(pool) = &mut self.pool {
+            pool.set_suspended(now, worker, is_suspended);
+        }
     }
 
     /// Applies the load, counters and updates of a report that was written `age` ago.
@@ -149,8 +169,12 @@ impl Planner {
         age: Duration,
         report: &WorkerReport,
     ) {
+        self.last_report_time = now;
         self.fleet
             .reconcile_report(now.as_secs_f64(), worker, (now - age).as_secs_f64(), report);
+        if let Some(pool) = &mut self.pool {
+            pool.handle_load(worker, &report.load);
+        }
         for update in &report.updates {
             if let AttemptUpdate::PrefillFinished { attempt }
             | AttemptUpdate::DecodeStarted { attempt, .. }
@@ -185,7 +209,10 @@ impl Planner {
         let result = self
             .policy
             .plan(&context, &mut self.rng, &mut explanation)
-            .map(|plan| {
+            .map(|mut plan| {
+                if let Some(pool) = &mut self.pool {
+                    pool.prepare_plan(now, request, &self.sources.lookup, &mut plan);
+                }
                 self.book_plan(now.as_secs_f64(), request, &plan, index, false);
                 Arc::new(plan)
             });
@@ -195,7 +222,10 @@ impl Planner {
         }
     }
 
-    pub fn handle_admitted(&mut self, _now: Timestamp, attempt: AttemptId) {
+    pub fn handle_admitted(&mut self, now: Timestamp, attempt: AttemptId) {
+        if let Some(pool) = &mut self.pool {
+            pool.handle_admitted(now, attempt);
+        }
         if let Some(booking) = self.bookings.get_mut(attempt) {
             booking.is_admitted = true;
         }
@@ -211,9 +241,19 @@ impl Planner {
     ) {
         self.prepare_attempt(now, request, index);
         self.book_plan(now.as_secs_f64(), request, plan, index, true);
+        if let Some(pool) = &mut self.pool {
+            pool.handle_shared(now, request, &self.sources.lookup);
+        }
     }
 
     pub fn handle_cancelled(&mut self, now: Timestamp, attempt: AttemptId) {
+        self.release_booking(now, attempt);
+        if let Some(pool) = &mut self.pool {
+            pool.handle_cancelled(attempt);
+        }
+    }
+
+    fn release_booking(&mut self, now: Timestamp, attempt: AttemptId) {
         let now = now.as_secs_f64();
         for participant in self
             .bookings
@@ -229,7 +269,10 @@ impl Planner {
         }
     }
 
-    pub fn handle_timeout(&mut self, now: Timestamp, _index: &BlockIndex) {
+    pub fn handle_timeout(&mut self, now: Timestamp, index: &BlockIndex) {
+        if let Some(pool) = &mut self.pool {
+            pool.handle_timeout(now, index);
+        }
         // Reports end the workers' side of an expired booking.
         while let Some(attempt) = self.bookings.poll_expired(now.as_secs_f64()) {
             self.bookings.remove(attempt);
@@ -237,12 +280,23 @@ impl Planner {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let check_time = self.bookings.get_next_check_time()?;
-        Some(Timestamp::ZERO + convert_to_duration(check_time + EXPIRY_BATCH_SECONDS))
+        let check_time = self.bookings.get_next_check_time();
+        let check_time = check_time
+            .map(|time| Timestamp::ZERO + convert_to_duration(time + EXPIRY_BATCH_SECONDS));
+        check_time
+            .into_iter()
+            .chain(self.pool.as_ref().and_then(Pool::poll_timeout))
+            .min()
     }
 
     pub fn poll_order(&mut self) -> Option<(WorkerIndex, PoolOrder)> {
-        None
+        self.pool.as_mut()?.poll_order()
+    }
+
+    pub fn list_hot_prefixes(&self, now: Timestamp) -> Vec<HotPrefixSummary> {
+        self.pool
+            .as_ref()
+            .map_or_else(Vec::new, |pool| pool.list_hot_prefixes(now))
     }
 
     pub fn get_booking_count(&self) -> u64 {
@@ -267,8 +321,10 @@ impl Planner {
     }
 
     fn prepare_attempt(&mut self, now: Timestamp, request: &PlanRequest, index: &BlockIndex) {
-        self.handle_cancelled(now, request.attempt);
+        self.release_booking(now, request.attempt);
+        // The baselines do not know of blocks in flight.
+        let bookings = self.pool.is_some().then_some(&self.bookings);
         self.sources
-            .find_sources(request, &self.fleet, index, None, self.rng.random());
+            .find_sources(request, &self.fleet, index, bookings, self.rng.random());
     }
 }

@@ -1,0 +1,367 @@
+//! The `kvfleet` policy. `docs/scheduling.md` describes it.
+
+mod budget;
+mod decode;
+mod demand;
+mod fetch;
+mod prefill;
+mod shedding;
+mod split;
+
+use kvfleet_config::{PolicyConfig, QueueOrder, Shedding, SplitMode};
+use kvfleet_protocol::{Assignment, FetchStep, Plan, RefusalReason, Retention, Role};
+use rand::Rng;
+use smallvec::smallvec;
+
+use super::context::{MESSAGE_DELAY_SECONDS, PlanContext};
+use super::load::predict_final_tokens;
+use super::{Explanation, Policy, Random, convert_to_duration};
+use crate::WorkerIndex;
+use budget::Budget;
+use decode::{DecodeChoice, DecodeWork};
+use demand::{Class, DECODE_POOL, PREFILL_POOL};
+use fetch::{Route, Router, Routes, append_fetch_steps, count_routed_blocks};
+use prefill::{EarliestWorkers, PrefillWork, Segment, Segments};
+use shedding::{Arrival, Shedder};
+
+/// The prefill pressure is 1 when the shortest queue is this share of the first-token target.
+const MAX_WAIT_SHARE: f64 = 0.25;
+/// The decode pressure rises from 0 to 1 between these forecast occupancies.
+const DECODE_PRESSURE_RANGE: (f64, f64) = (0.945, 1.0);
+const CREDIT_SMOOTHING: f64 = 0.01;
+/// A prompt is split for latency only if it computes this many times the shortest queue's wait,
+/// so that the overhead shrinks as queues grow.
+const SPLIT_WAIT_FACTOR: f64 = 4.0;
+/// A split must cut the prefill latency to this share.
+const SPLIT_GAIN_SHARE: f64 = 0.9;
+/// The accepted probability that an answer outlasts its deadline.
+const DEADLINE_MISS_PROBABILITY: f64 = 0.005;
+
+pub struct KvfleetPolicy {
+    config: PolicyConfig,
+    shedder: Shedder,
+    router: Router,
+    /// A moving average of the decode workers' forecast credit.
+    credit_tokens: f64,
+}
+
+impl KvfleetPolicy {
+    pub fn new(config: &PolicyConfig) -> Self {
+        Self {
+            config: config.clone(),
+            shedder: Shedder::default(),
+            router: Router::default(),
+            credit_tokens: 0.0,
+        }
+    }
+
+    fn shed_load(
+        &mut self,
+        context: &PlanContext,
+        wait_seconds: f64,
+        rng: &mut Random,
+        explanation: &mut Explanation,
+    ) -> Result<(), RefusalReason> {
+        let (request, fleet) = (context.request, context.fleet);
+        let credit_share = self.credit_tokens * fleet.decode_ranking.get_worker_count() as f64
+            / fleet.totals.decode_capacity_tokens;
+        let (low_occupancy, high_occupancy) = DECODE_PRESSURE_RANGE;
+        let pressure = [
+            wait_seconds / (context.first_token_target * MAX_WAIT_SHARE),
+            (decode::get_occupancy(context) - credit_share - low_occupancy)
+                / (high_occupancy - low_occupancy),
+        ];
+        explanation.prefill_pressure = pressure[PREFILL_POOL] as f32;
+        explanation.decode_pressure = pressure[DECODE_POOL].max(0.0) as f32;
+        // A request that a worker rejected has been counted and has passed before.
+        if request.is_resumed || !request.busy_workers.is_empty() {
+            return Ok(());
+        }
+        let output_tokens = fleet.output_lengths.predict_mean_tokens(request.limits);
+        let computed_tokens = context.count_uncached_tokens(explanation.cached_blocks);
+        let arrival = Arrival {
+            tenant: request.tenant,
+            class: Class {
+                priority: request.priority,
+                is_new_session: computed_tokens * 2.0 > f64::from(request.prompt_tokens),
+            },
+            cost: [
+                computed_tokens,
+                (f64::from(request.prompt_tokens) + output_tokens / 2.0) * output_tokens,
+            ],
+            capacity: [
+                fleet.totals.prefill_tokens_per_second,
+                fleet.totals.decode_token_steps_per_second,
+            ],
+            pressure,
+            draw: rng.random(),
+        };
+        self.shedder.record_arrival(context.now, &arrival);
+        match self.config.shedding {
+            Shedding::Fair => self.shedder.check_arrival(&arrival, explanation),
+            Shedding::Infeasible => Ok(()),
+        }
+    }
+
+    /// Drops the routes whose blocks are better computed again.
+    fn drop_slow_routes(
+        &self,
+        context: &PlanContext,
+        earliest: &EarliestWorkers,
+        budget: &Budget,
+        routes: &mut Routes,
+    ) {
+        let queue = &context.fleet[earliest.workers[0]].prefill;
+        let latest_time = budget.get_latest_prefill_time(context.now);
+        let target_time = latest_time.min(context.now + self.config.split_target.as_secs_f64());
+        let is_prefill_scarce = self.shedder.is_overloaded(PREFILL_POOL);
+        let mut cached_blocks = count_routed_blocks(&*routes);
+        routes.retain(|route| {
+            // Blocks in flight are being computed once for all of their readers.
+            let accepted_time = if route.is_in_flight || is_prefill_scarce {
+                latest_time
+            } else {
+                target_time
+            };
+            let remaining_blocks = cached_blocks - route.blocks.len() as u32;
+            let compute_time = queue.get_free_time(context.now)
+                + context.count_uncached_tokens(remaining_blocks) * queue.get_seconds_per_token();
+            let is_fetched = route.finish_time <= accepted_time.max(compute_time);
+            if !is_fetched {
+                cached_blocks = remaining_blocks;
+            }
+            is_fetched
+        });
+    }
+
+    fn place_prefill(
+        &self,
+        context: &PlanContext,
+        earliest: &EarliestWorkers,
+        work: &PrefillWork,
+        rng: &mut Random,
+    ) -> Segments {
+        let now = context.now;
+        let single = prefill::select_worker(context, &self.config, work, earliest, rng);
+        let target_time = work
+            .latest_finish_time
+            .min(now + self.config.split_target.as_secs_f64());
+        let compute_seconds =
+            work.computed_tokens * context.fleet[single.worker].prefill.get_seconds_per_token();
+        let is_needed = single.finish_time > work.latest_finish_time || context.request.is_resumed;
+        let is_affordable = match self.config.split_mode {
+            SplitMode::Adaptive => {
+                is_needed
+                    || (!self.shedder.is_overloaded(PREFILL_POOL)
+                        && compute_seconds > earliest.get_wait_seconds(context) * SPLIT_WAIT_FACTOR)
+            }
+            SplitMode::Always => true,
+            SplitMode::Never => false,
+        };
+        if single.finish_time > target_time
+            && is_affordable
+            && let Some(segments) =
+                split::split_prompt(context, work, &earliest.workers, target_time)
+            && segments[segments.len() - 1].finish_time - now
+                < (single.finish_time - now) * if is_needed { 1.0 } else { SPLIT_GAIN_SHARE }
+        {
+            return segments;
+        }
+        smallvec![single]
+    }
+
+    fn place_decode(
+        &mut self,
+        context: &PlanContext,
+        budget: &Budget,
+        ready_time: f64,
+        rng: &mut Random,
+    ) -> Result<DecodeChoice, RefusalReason> {
+        let (now, request, fleet) = (context.now, context.request, context.fleet);
+        let tail_tokens = fleet
+            .output_lengths
+            .predict_tail_tokens(request.limits, DEADLINE_MISS_PROBABILITY);
+        let decode_seconds =
+            request.deadline_after.as_secs_f64() - (ready_time - now) - budget.handoff_seconds;
+        let work = DecodeWork {
+            final_tokens: f64::from(predict_final_tokens(
+                request.prompt_tokens,
+                request.limits,
+                &fleet.output_lengths,
+            )),
+            ready_time,
+            latest_start_time: budget
+                .get_latest_prefill_time(now)
+                .min(now + context.first_token_target),
+            max_step_seconds: (decode_seconds / tail_tokens).max(1e-6),
+        };
+        if decode::get_occupancy(context) > DECODE_PRESSURE_RANGE.0
+            && let Some(worker) = fleet.decode_ranking.sample_worker(rng)
+        {
+            let credit_tokens = decode::forecast_credit_tokens(
+                context,
+                &self.config,
+                &fleet[worker].decode,
+                work.latest_start_time,
+            );
+            self.credit_tokens += (credit_tokens - self.credit_tokens) * CREDIT_SMOOTHING;
+        }
+        let choice = decode::select_worker(context, &self.config, &work, self.credit_tokens)
+            .ok_or(RefusalReason::DecodeOverload)?;
+        // In overload, a request that is likely to outlast its deadline yields to one that is not.
+        let is_too_slow =
+            choice.step_seconds > work.max_step_seconds && self.shedder.is_overloaded(DECODE_POOL);
+        if !request.is_resumed && (!choice.has_room || is_too_slow) {
+            return Err(RefusalReason::DecodeOverload);
+        }
+        Ok(choice)
+    }
+
+    fn create_assignment(
+        &self,
+        context: &PlanContext,
+        worker: WorkerIndex,
+        block_count: u32,
+        fetches: Vec<FetchStep>,
+        due_time: f64,
+    ) -> Assignment {
+        let due_seconds = if self.config.queue_order == QueueOrder::Fifo {
+            0.0
+        } else {
+            due_time - context.now
+        };
+        // The pool sets the retention.
+        Assignment {
+            worker: context.fleet[worker].id,
+            block_count,
+            fetches,
+            retention: Retention::Home,
+            home_ranges: Vec::new(),
+            due_after: convert_to_duration(due_seconds),
+        }
+    }
+
+    fn create_prefill_assignments(
+        &self,
+        context: &PlanContext,
+        segments: &[Segment],
+        routes: &[Route],
+    ) -> Vec<Assignment> {
+        let create_assignment = |(position, segment): (usize, &Segment)| {
+            let previous = segments[..position].last();
+            let mut fetches = Vec::from_iter(previous.map(|previous| FetchStep {
+                blocks: 0..previous.block_count,
+                sources: smallvec![context.fleet[previous.worker].id],
+            }));
+            let first_block = previous.map_or(0, |previous| previous.block_count);
+            append_fetch_steps(
+                context,
+                segment.worker,
+                routes,
+                first_block..segment.block_count,
+                &mut fetches,
+            );
+            self.create_assignment(
+                context,
+                segment.worker,
+                segment.block_count,
+                fetches,
+                segment.due_time,
+            )
+        };
+        segments.iter().enumerate().map(create_assignment).collect()
+    }
+}
+
+impl Policy for KvfleetPolicy {
+    fn plan(
+        &mut self,
+        context: &PlanContext,
+        rng: &mut Random,
+        explanation: &mut Explanation,
+    ) -> Result<Plan, RefusalReason> {
+        let (now, request) = (context.now, context.request);
+        let earliest = EarliestWorkers::find(context).ok_or(RefusalReason::PrefillOverload)?;
+        let emptiest = context
+            .iter_least_loaded(Role::Decode)
+            .next()
+            .ok_or(RefusalReason::DecodeOverload)?;
+        let mut routes = self.router.route_prefill_blocks(context);
+        explanation.cached_blocks = count_routed_blocks(&routes);
+        let budget = Budget::compute(context, &earliest, emptiest, &routes)?;
+        explanation.first_token_budget_seconds = budget.first_token_seconds as f32;
+        self.shed_load(
+            context,
+            earliest.get_wait_seconds(context),
+            rng,
+            explanation,
+        )?;
+
+        self.drop_slow_routes(context, &earliest, &budget, &mut routes);
+        explanation.cached_blocks = count_routed_blocks(&routes);
+        explanation.ssd_blocks =
+            count_routed_blocks(routes.iter().filter(|route| route.is_from_ssd));
+        explanation.in_flight_blocks =
+            count_routed_blocks(routes.iter().filter(|route| route.is_in_flight));
+        let work = PrefillWork {
+            routes: &routes,
+            fetched_blocks: explanation.cached_blocks,
+            computed_tokens: context.count_uncached_tokens(explanation.cached_blocks),
+            latest_finish_time: budget.get_latest_prefill_time(now),
+        };
+        let segments = self.place_prefill(context, &earliest, &work, rng);
+        let last = segments[segments.len() - 1];
+        explanation.predicted_first_token_seconds =
+            (last.finish_time - now + budget.handoff_seconds) as f32;
+        if last.finish_time - now > budget.first_token_seconds && !request.is_resumed {
+            return Err(RefusalReason::PrefillOverload);
+        }
+
+        let decode = self.place_decode(context, &budget, last.finish_time, rng)?;
+        let decode_routes = self.router.route_decode_blocks(
+            context,
+            decode.worker,
+            last.worker,
+            &routes,
+            last.finish_time,
+        );
+        let ready_time = decode_routes
+            .iter()
+            .map(|route| route.finish_time)
+            .fold(last.finish_time.max(decode.link_time), f64::max);
+        let predicted_seconds =
+            ready_time - now + 2.0 * decode.step_seconds + MESSAGE_DELAY_SECONDS;
+        explanation.predicted_first_token_seconds = predicted_seconds as f32;
+        if !request.is_resumed {
+            if predicted_seconds > budget.first_token_seconds {
+                return Err(RefusalReason::PrefillOverload);
+            }
+            if predicted_seconds > context.get_first_token_limit(decode.step_seconds) {
+                return Err(RefusalReason::DecodeOverload);
+            }
+        }
+
+        let block_count = context.get_block_count();
+        let mut decode_fetches = Vec::new();
+        append_fetch_steps(
+            context,
+            decode.worker,
+            &decode_routes,
+            0..block_count,
+            &mut decode_fetches,
+        );
+        Ok(Plan {
+            prefill: self.create_prefill_assignments(context, &segments, &routes),
+            decode: self.create_assignment(
+                context,
+                decode.worker,
+                block_count,
+                decode_fetches,
+                ready_time,
+            ),
+            is_admission_checked: true,
+            predicted_first_token_after: convert_to_duration(predicted_seconds),
+            first_token_limit: convert_to_duration(budget.limit_seconds),
+        })
+    }
+}

@@ -1,0 +1,171 @@
+//! Splits a prompt into segments that several prefill workers compute at the same time.
+//!
+//! Segment `k` fetches all earlier blocks from segment `k - 1`, and can send its own only once it
+//! has those. So each segment may finish later than the one before by its own transfer time, and
+//! later segments are longer. See journal/split-prefill.md.
+
+use kvfleet_model::SPLIT_OVERHEAD;
+use kvfleet_protocol::MAX_PREFILL_SEGMENTS;
+use smallvec::{SmallVec, smallvec};
+
+use super::fetch::Route;
+use super::prefill::{PrefillWork, Segment, Segments, compute_due_time};
+use crate::WorkerIndex;
+use crate::planner::context::PlanContext;
+
+/// A shorter segment is not worth another participant.
+const MIN_SEGMENT_BLOCKS: f64 = 4.0;
+/// The delay that each further segment adds by forwarding.
+const HOP_SECONDS: f64 = 0.005;
+
+/// A worker's speeds for a split prompt.
+#[derive(Clone, Copy)]
+struct Lane {
+    start_time: f64,
+    compute_seconds_per_block: f64,
+    link_seconds_per_block: f64,
+}
+
+type Lanes = SmallVec<[Lane; MAX_PREFILL_SEGMENTS]>;
+
+impl Lane {
+    fn new(context: &PlanContext, worker: WorkerIndex) -> Self {
+        let view = &context.fleet[worker];
+        Self {
+            start_time: view.prefill.get_free_time(context.now),
+            compute_seconds_per_block: view.prefill.get_seconds_per_token()
+                * f64::from(context.block_tokens)
+                * SPLIT_OVERHEAD,
+            link_seconds_per_block: view.egress.seconds_per_block,
+        }
+    }
+}
+
+/// Each lane's block count, and when it has passed its last block on.
+type Schedule = SmallVec<[(f64, f64); MAX_PREFILL_SEGMENTS]>;
+
+/// Returns the schedule in which the first lane ends at `first_end` and no lane waits.
+fn fill_lanes(lanes: &[Lane], first_end: f64) -> Schedule {
+    let mut end_time = first_end;
+    let fill_lane = |(position, lane): (usize, &Lane)| {
+        let link_seconds = if position == 0 {
+            0.0
+        } else {
+            lane.link_seconds_per_block
+        };
+        // Computing goes on while the first blocks are sent, unless the link is the slower one.
+        let net_seconds = (lane.compute_seconds_per_block - link_seconds)
+            .max(lane.compute_seconds_per_block / 2.0);
+        let block_count = (end_time - lane.start_time) / net_seconds;
+        end_time += block_count * link_seconds + HOP_SECONDS;
+        (block_count, end_time)
+    };
+    lanes.iter().enumerate().map(fill_lane).collect()
+}
+
+/// Returns the fastest schedule for `block_count` blocks that uses every lane, if there is one.
+fn solve_schedule(lanes: &[Lane], block_count: f64) -> Option<Schedule> {
+    // The total is linear in the first lane's end time.
+    let origin = lanes[0].start_time;
+    let count_blocks = |first_end| {
+        fill_lanes(lanes, first_end)
+            .iter()
+            .map(|(blocks, _)| blocks)
+            .sum::<f64>()
+    };
+    let blocks_at_origin = count_blocks(origin);
+    let blocks_per_second = count_blocks(origin + 1.0) - blocks_at_origin;
+    let schedule = fill_lanes(
+        lanes,
+        origin + (block_count - blocks_at_origin) / blocks_per_second,
+    );
+    schedule
+        .iter()
+        .all(|&(blocks, _)| blocks >= MIN_SEGMENT_BLOCKS)
+        .then_some(schedule)
+}
+
+/// Returns how long a split over `worker_count` idle workers like `worker` takes.
+pub fn predict_idle_seconds(
+    context: &PlanContext,
+    worker: WorkerIndex,
+    worker_count: usize,
+    computed_tokens: f64,
+) -> Option<f64> {
+    let lanes: Lanes =
+        smallvec![Lane { start_time: 0.0, ..Lane::new(context, worker) }; worker_count];
+    let schedule = solve_schedule(&lanes, computed_tokens / f64::from(context.block_tokens))?;
+    Some(schedule[worker_count - 1].1)
+}
+
+/// Returns the index after the `count`th block that no route covers.
+fn find_block_after_missing(routes: &[Route], count: u32) -> u32 {
+    routes.iter().fold(count, |end, route| {
+        if route.blocks.start < end {
+            end + route.blocks.len() as u32
+        } else {
+            end
+        }
+    })
+}
+
+/// Returns the split over the fewest of `workers` that ends by `target_time`, or else the fastest.
+pub fn split_prompt(
+    context: &PlanContext,
+    work: &PrefillWork,
+    workers: &[WorkerIndex],
+    target_time: f64,
+) -> Option<Segments> {
+    let lanes: Lanes = workers
+        .iter()
+        .map(|&worker| Lane::new(context, worker))
+        .collect();
+    let computed_blocks = work.computed_tokens / f64::from(context.block_tokens);
+    let mut best: Option<(f64, Schedule)> = None;
+    for lane_count in 2..=lanes.len() {
+        let Some(schedule) = solve_schedule(&lanes[..lane_count], computed_blocks) else {
+            break;
+        };
+        let end_time = schedule[lane_count - 1].1;
+        if best
+            .as_ref()
+            .is_some_and(|(best_time, _)| *best_time <= end_time)
+        {
+            break;
+        }
+        best = Some((end_time, schedule));
+        if end_time <= target_time {
+            break;
+        }
+    }
+
+    let (now, schedule) = (context.now, best?.1);
+    let fetch_time = work
+        .routes
+        .iter()
+        .map(|route| route.finish_time)
+        .fold(now, f64::max);
+    let mut summed_blocks = 0.0;
+    let create_segment = |(position, &(blocks, end_time)): (usize, &(f64, f64))| {
+        summed_blocks += blocks;
+        let is_last = position + 1 == schedule.len();
+        let block_count = if is_last {
+            context.get_block_count()
+        } else {
+            find_block_after_missing(work.routes, summed_blocks as u32)
+        };
+        let link_time = now + f64::from(block_count) * lanes[position].link_seconds_per_block;
+        let finish_time = end_time.max(link_time).max(fetch_time);
+        let previous = context.fleet[workers[position]]
+            .prefill
+            .get_unfinished_jobs(now)
+            .last();
+        Segment {
+            worker: workers[position],
+            block_count,
+            finish_time,
+            due_time: compute_due_time(now, finish_time, previous, None),
+        }
+    };
+    Some(schedule.iter().enumerate().map(create_segment).collect())
+}
