@@ -70,6 +70,7 @@ impl<C> RequestManager<C> {
             self.enter_phase(now, slot, Phase::Streaming, now + self.progress_timeout);
             let request = &mut self.requests[slot];
             request.placement = None;
+            request.first_token_at = request.first_token_at.min(now);
             request.starts_without_token = 0;
             request.busy_workers.clear();
             let capacity = max_tokens.min(INITIAL_OUTPUT_CAPACITY);
@@ -77,6 +78,10 @@ impl<C> RequestManager<C> {
         }
         let request = &mut self.requests[slot];
         request.output.extend_from_slice(tokens);
+        let gap = now
+            .0
+            .saturating_sub(std::mem::replace(&mut request.last_token_at, now).0);
+        request.max_token_gap = request.max_token_gap.max(gap);
         // The timer is not moved: when it fires, it finds the later time and is set again.
         request.phase_ends_at = now + self.progress_timeout;
         match run.finish_reason {

@@ -9,6 +9,7 @@ mod interface;
 mod placement;
 mod request;
 mod schedulers;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod workers;
@@ -23,6 +24,7 @@ use kvfleet_config::{Config, RequestsConfig};
 use kvfleet_protocol::{
     AttemptId, BlockKey, FinishReason, GatewayState, Message, Namespace, NetworkCommand,
     NetworkEvent, NodeId, OutputLimits, Prompt, RefusalReason, RequestId, Timestamp,
+    TrafficSummary,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -88,6 +90,9 @@ pub struct RequestManager<C> {
     resumed_at: Timestamp,
     is_draining: bool,
     counters: RequestCounters,
+    summary: TrafficSummary,
+    /// `None` while `summary` is empty.
+    summary_due_at: Option<Timestamp>,
 }
 
 impl<C> RequestManager<C> {
@@ -110,6 +115,8 @@ impl<C> RequestManager<C> {
             resumed_at: Timestamp::ZERO,
             is_draining: false,
             counters: RequestCounters::default(),
+            summary: TrafficSummary::default(),
+            summary_due_at: None,
         }
     }
 
@@ -212,6 +219,13 @@ impl<C> RequestManager<C> {
         if self.next_check_at.is_some_and(|due_at| due_at <= now) {
             self.check_workers(now);
         }
+        if self
+            .summary_due_at
+            .take_if(|due_at| *due_at <= now)
+            .is_some()
+        {
+            self.send_summary(now);
+        }
         while let Some(&Reverse((due_at, id))) = self.timers.peek()
             && due_at <= now
         {
@@ -226,7 +240,8 @@ impl<C> RequestManager<C> {
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let timer_at = self.timers.peek().map(|Reverse((due_at, _))| *due_at);
-        timer_at.into_iter().chain(self.next_check_at).min()
+        let timeouts = [timer_at, self.next_check_at, self.summary_due_at];
+        timeouts.into_iter().flatten().min()
     }
 
     #[inline]
@@ -249,15 +264,12 @@ impl<C> RequestManager<C> {
         let event = match event {
             QueuedEvent::Admitted(after) => RequestEvent::Admitted { after },
             QueuedEvent::Tokens(range) => RequestEvent::Tokens(&request.output[range]),
-            QueuedEvent::Completed(start, finish_reason) => {
-                let prompt_tokens = request.submission.prompt.get_token_count(self.block_tokens);
-                RequestEvent::Completed {
-                    tokens: &request.output[start..],
-                    finish_reason,
-                    cached_tokens: prompt_tokens.saturating_sub(request.computed_tokens),
-                    started_attempt_count: request.started_attempt_count,
-                }
-            }
+            QueuedEvent::Completed(start, finish_reason) => RequestEvent::Completed {
+                tokens: &request.output[start..],
+                finish_reason,
+                cached_tokens: request.get_cached_tokens(self.block_tokens),
+                started_attempt_count: request.started_attempt_count,
+            },
             QueuedEvent::Refused(refusal) => RequestEvent::Refused(refusal),
             QueuedEvent::Failed(failure) => RequestEvent::Failed(failure),
             QueuedEvent::Cancelled => unreachable!("the loop above consumes cancellations"),
@@ -279,10 +291,20 @@ impl<C> RequestManager<C> {
             && self.schedulers.iter().any(|link| link.heartbeat.is_ready)
     }
 
+    /// Returns whether a drain has finished, so that the process may exit.
+    pub fn is_drained(&self) -> bool {
+        self.is_draining && self.slots.is_empty()
+    }
+
     pub fn get_state(&self) -> GatewayState {
         GatewayState {
             open_request_count: self.slots.len() as u64,
         }
+    }
+
+    /// Counts the workers that are connected and answer.
+    pub fn get_connected_worker_count(&self) -> usize {
+        self.workers.len() - self.excluded_workers.len()
     }
 
     pub fn get_counters(&self) -> RequestCounters {
@@ -394,6 +416,7 @@ impl<C> RequestManager<C> {
 
     /// The one terminal transition.
     fn finish_request(&mut self, now: Timestamp, slot: usize, event: QueuedEvent) {
+        self.record_outcome(now, slot, &event);
         self.push_event(slot, event);
         self.abandon_attempt(now, slot);
         let request = &mut self.requests[slot];

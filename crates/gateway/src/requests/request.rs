@@ -52,6 +52,9 @@ pub(super) struct Request<C> {
     /// The length of `output` when the attempt began.
     pub attempt_offset: u32,
     pub phase_ends_at: Timestamp,
+    pub last_token_at: Timestamp,
+    /// The longest time between two token runs, in nanoseconds.
+    pub max_token_gap: u64,
     /// Every token passed to the driver.
     pub output: Vec<u32>,
     pub context: C,
@@ -76,6 +79,7 @@ pub(super) struct Request<C> {
     pub started_attempt_count: u32,
     pub starts_without_token: u32,
     pub computed_tokens: u32,
+    pub first_token_at: Timestamp,
 }
 
 impl<C> Request<C> {
@@ -88,6 +92,8 @@ impl<C> Request<C> {
             phase: Phase::Waiting,
             attempt_offset: 0,
             phase_ends_at: Timestamp::MAX,
+            last_token_at: Timestamp::MAX,
+            max_token_gap: 0,
             output: Vec::new(),
             context,
             is_estimate,
@@ -103,6 +109,7 @@ impl<C> Request<C> {
             started_attempt_count: 0,
             starts_without_token: 0,
             computed_tokens: 0,
+            first_token_at: Timestamp::MAX,
             submission,
         }
     }
@@ -121,6 +128,11 @@ impl<C> Request<C> {
             let window_end = self.submission.arrived_at + ADMISSION_TIMEOUT;
             window_end.min(self.get_failure_time())
         }
+    }
+
+    pub fn get_cached_tokens(&self, block_tokens: u32) -> u32 {
+        let prompt_tokens = self.submission.prompt.get_token_count(block_tokens);
+        prompt_tokens.saturating_sub(self.computed_tokens)
     }
 
     pub fn find_participant(&self, worker: NodeId) -> Option<usize> {

@@ -36,11 +36,7 @@ impl SchedulerSet {
         self.links.push(SchedulerLink {
             id,
             rank,
-            heartbeat: SchedulerHeartbeat {
-                is_ready: false,
-                is_index_complete: false,
-                active_worker_count: 0,
-            },
+            heartbeat: SchedulerHeartbeat::default(),
             last_received_at: now,
             is_reply_overdue: false,
             members: FxHashSet::default(),
@@ -68,11 +64,14 @@ impl SchedulerSet {
     /// then to one that reaches most of the fleet, then to a complete index, then to rank.
     pub fn select(&self, now: Timestamp, skipped: &[NodeId]) -> Option<NodeId> {
         let responsive = self.iter().filter(|link| !link.is_silent(now));
-        let fleet_size = responsive.map(|link| link.members.len()).max();
+        let fleet_size = responsive
+            .map(|link| link.heartbeat.active_worker_count)
+            .max();
         self.iter()
             .filter(|link| link.heartbeat.is_ready && !skipped.contains(&link.id))
             .min_by_key(|link| {
-                let is_partitioned = link.members.len() * 10 < fleet_size.unwrap_or(0) * 9;
+                let is_partitioned = u64::from(link.heartbeat.active_worker_count) * 10
+                    < u64::from(fleet_size.unwrap_or(0)) * 9;
                 (
                     link.is_silent(now),
                     is_partitioned,

@@ -56,7 +56,12 @@ fn prefers_a_complete_index_and_a_whole_fleet_to_rank() {
     harness.receive_heartbeat(0, false);
     harness.submit(REQUEST);
     assert_eq!(harness.get_last_plan_request().0, get_scheduler(1));
-    harness.receive_membership(1, Vec::new(), vec![get_decode(0)]);
+    let heartbeat = SchedulerHeartbeat {
+        is_ready: true,
+        is_index_complete: true,
+        active_worker_count: 3,
+    };
+    harness.receive(get_scheduler(1), Message::SchedulerHeartbeat(heartbeat));
     harness.submit(RequestId(8));
     assert_eq!(harness.get_last_plan_request().0, get_scheduler(2));
 }
@@ -90,7 +95,7 @@ fn replans_around_a_silent_worker_inside_the_window() {
     harness.receive(get_decode(0), Message::ReserveReply(get_attempt(1), Ok(())));
     harness.advance_milliseconds(15);
     assert_eq!(
-        harness.get_last_plan_request().1.busy_workers,
+        harness.get_last_plan_request().1.excluded_workers,
         [get_prefill(0)]
     );
     let released = harness.find_recipients(|message| *message == Message::Release(get_attempt(1)));

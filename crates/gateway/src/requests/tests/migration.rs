@@ -190,3 +190,20 @@ fn cancel_releases_the_worker_and_discards_queued_events() {
     assert_eq!(released, [get_decode(0)]);
     harness.assert_idle();
 }
+
+#[test]
+fn the_summary_counts_an_answer_with_a_long_gap_as_completed_but_not_good() {
+    for (gap, expected_good_count) in [(100, 1), (260, 0)] {
+        let mut harness = start_streaming();
+        harness.advance_milliseconds(gap);
+        harness.receive_tokens(0, get_attempt(1), 6, &[7], true);
+        harness.advance_milliseconds(900);
+        harness.receive_heartbeat(0, true);
+        harness.advance_milliseconds(100);
+        let is_expected = |message: &Message| {
+            matches!(message, Message::TrafficSummary(summary)
+                if summary.completed_count == 1 && summary.good_count == expected_good_count)
+        };
+        assert_eq!(harness.find_recipients(is_expected), [get_scheduler(0)]);
+    }
+}

@@ -149,7 +149,7 @@ impl Harness {
         let heartbeat = SchedulerHeartbeat {
             is_ready: true,
             is_index_complete,
-            active_worker_count: 0,
+            active_worker_count: 4,
         };
         self.receive(get_scheduler(rank), Message::SchedulerHeartbeat(heartbeat));
     }
