@@ -1,8 +1,327 @@
 //! `kvfleet simulate`.
 
-#[derive(clap::Args)]
-pub struct Args {}
+use std::ops::Range;
+use std::time::Duration;
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("`simulate` is not implemented")
+use anyhow::{Context, ensure};
+use clap::value_parser;
+use humantime::parse_duration;
+use indicatif::{ProgressBar, ProgressStyle};
+use kvfleet_bench::{Report, ReportOptions, WorkloadOptions};
+use kvfleet_config::{ConfigArgs, PolicyName};
+use kvfleet_sim::{
+    FaultTarget, Objective, Scenario, ScriptedFault, Topology, add_random_faults, check_fault_run,
+    find_capacity, find_fleet, generate_scenario, parse_share, run_simulation,
+};
+use rayon::prelude::*;
+use tracing::subscriber::NoSubscriber;
+
+/// The largest fleet whose fault runs use real payloads without `--real-payloads`.
+const MAX_REAL_PAYLOAD_WORKERS: u32 = 100;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Prefill workers
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u32).range(1..=10_000))]
+    prefill: u32,
+    /// Decode workers [default: 1.5 for each prefill worker]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=15_000))]
+    decode: Option<u32>,
+    /// Gateways [default: 1, or 2 if faults can strike one]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100))]
+    gateways: Option<u32>,
+    /// Scheduler replicas [default: 1, or 3 if faults can strike one]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=9))]
+    schedulers: Option<u32>,
+    /// One-way network latency
+    #[arg(long, value_name = "TIME", default_value = "200us", value_parser = parse_duration)]
+    latency: Duration,
+    /// Extra delay of the workers' reports to the schedulers
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = parse_duration)]
+    report_delay: Duration,
+    /// Each compute delay varies uniformly by up to this share, such as 10%
+    #[arg(long, value_name = "SHARE", value_parser = parse_share)]
+    jitter: Option<f64>,
+    /// Share of the workers that compute at --straggler-speed
+    #[arg(long, value_name = "SHARE", default_value = "0", value_parser = parse_share)]
+    stragglers: f64,
+    /// Speed of a straggler, as a share of the others'
+    #[arg(long, value_name = "SHARE", default_value = "0.5", value_parser = parse_share)]
+    straggler_speed: f64,
+    /// Use real tokens and block bytes [default: only in fault runs of up to 100 workers]
+    #[arg(long)]
+    real_payloads: bool,
+    #[command(flatten)]
+    faults: FaultArgs,
+    #[command(flatten)]
+    runs: RunArgs,
+    #[command(flatten)]
+    objective: Objective,
+    #[command(flatten)]
+    workload: WorkloadOptions,
+    #[command(flatten)]
+    config: ConfigArgs,
+    #[command(flatten)]
+    report: ReportOptions,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Faults")]
+struct FaultArgs {
+    /// One fault, such as 30s:pause:decode-3:5s. Kinds: kill, kill-old-disk, kill-empty-disk,
+    /// kill-damaged-disk, power-loss, pause, drain, partition, partition-outbound,
+    /// partition-inbound, reset, corrupt, full-disk, damage-disk. TARGET is node names joined by
+    /// +, or hot-holder [default duration: 10s]
+    #[arg(long = "fault", value_name = "WHEN:KIND:TARGET[:DURATION]")]
+    scripts: Vec<ScriptedFault>,
+    /// Random faults of every kind, drawn from --seed, and then a healed phase
+    #[arg(long = "faults")]
+    has_random_faults: bool,
+    /// Share of the workers that are killed and restarted each minute of the scored time
+    #[arg(long, value_name = "SHARE", default_value = "0", value_parser = parse_share)]
+    restarts_per_minute: f64,
+    /// Check the promises on one generated scenario for each seed. The seed chooses the cluster,
+    /// the workload and the faults, so flags that describe those are ignored. A single seed
+    /// prints its scenario and report
+    #[arg(long, value_name = "FIRST..END", value_parser = parse_seeds, conflicts_with_all = ["find", "loads", "policies"])]
+    seeds: Option<Range<u64>>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Several runs")]
+struct RunArgs {
+    /// Run at each of these loads
+    #[arg(long, value_name = "LOAD,...", value_delimiter = ',', conflicts_with_all = ["load", "rate", "trace", "find"])]
+    loads: Vec<f64>,
+    /// Run with each of these policies
+    #[arg(
+        long,
+        value_name = "NAME,...",
+        value_delimiter = ',',
+        conflicts_with = "policy"
+    )]
+    policies: Vec<PolicyName>,
+    /// Search for what meets the objective, starting from the given load and fleet
+    #[arg(long, value_name = "WHAT")]
+    find: Option<SearchTarget>,
+    /// Simulations at a time [default: one for each core]
+    #[arg(long, value_name = "N")]
+    jobs: Option<usize>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SearchTarget {
+    /// The highest load, or speed of a trace
+    Capacity,
+    /// The fewest prefill and decode workers for --rate or --trace
+    Fleet,
+}
+
+fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((first, end)) => first.parse()?..end.parse()?,
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
+    };
+    ensure!(
+        !seeds.is_empty(),
+        "the range is empty, because END is excluded"
+    );
+    Ok(seeds)
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let threads = rayon::ThreadPoolBuilder::new()
+        .num_threads(args.runs.jobs.unwrap_or(0))
+        .build()?;
+    threads.install(|| match args.faults.seeds.clone() {
+        Some(seeds) => check_seeds(seeds, &args.report),
+        None => run_scenarios(&args),
+    })
+}
+
+fn run_scenarios(args: &Args) -> anyhow::Result<()> {
+    let scenarios = create_scenarios(args)?;
+    let progress = ProgressBar::new_spinner().with_style(ProgressStyle::with_template(
+        "{spinner} {pos} s simulated in {elapsed}",
+    )?);
+    let has_several_runs = scenarios.len() > 1 || args.runs.find.is_some();
+    let run = |scenario: &Scenario| {
+        let report = run_quietly(scenario, &|_| progress.inc(1))?;
+        if has_several_runs {
+            progress.suspend(|| eprintln!("{}", summarize_run(&report)));
+        }
+        Ok(report)
+    };
+    let reports = scenarios.par_iter().map(|scenario| match args.runs.find {
+        Some(SearchTarget::Capacity) => find_capacity(scenario, &args.objective, &run),
+        Some(SearchTarget::Fleet) => find_fleet(scenario, &args.objective, &run),
+        None => run(scenario),
+    });
+    let reports = reports.collect::<anyhow::Result<Vec<_>>>()?;
+    progress.finish_and_clear();
+    match &reports[..] {
+        [report] => args.report.write_report(report)?,
+        reports => args.report.write_sweep(reports)?,
+    }
+    for report in &reports {
+        if args.runs.find.is_some() {
+            println!("found: {}", summarize_run(report));
+        }
+        if args.faults.has_random_faults {
+            check_fault_run(report)?;
+        }
+    }
+    reports.iter().try_for_each(Report::require_no_violations)
+}
+
+/// The nodes' own log lines carry no virtual time, so they appear only if RUST_LOG asks for them.
+fn run_quietly(scenario: &Scenario, report_progress: &dyn Fn(Duration)) -> anyhow::Result<Report> {
+    let is_quiet = std::env::var_os("RUST_LOG").is_none();
+    let _guard = is_quiet.then(|| tracing::subscriber::set_default(NoSubscriber::default()));
+    run_simulation(scenario, report_progress)
+}
+
+fn summarize_run(report: &Report) -> String {
+    let (plan, total) = (&report.plan, &report.total);
+    format!(
+        "{}, {}+{} workers, {:.1} requests/s: {:.2}% good, p99 TTFT of completed requests {:.3} s",
+        plan.policy,
+        plan.fleet.prefill_workers,
+        plan.fleet.decode_workers,
+        report.offered_requests_per_second,
+        total.good_share * 100.0,
+        total.completed_ttft.p99.unwrap_or(f64::NAN),
+    )
+}
+
+/// Returns one scenario for each pair of a policy and a load.
+fn create_scenarios(args: &Args) -> anyhow::Result<Vec<Scenario>> {
+    let base = create_base_scenario(args)?;
+    let RunArgs {
+        loads, policies, ..
+    } = &args.runs;
+    let loads = if loads.is_empty() {
+        &[base.workload.load][..]
+    } else {
+        loads
+    };
+    let policies = if policies.is_empty() {
+        &[base.config.policy.name][..]
+    } else {
+        policies
+    };
+    let mut scenarios = Vec::new();
+    for (&policy, &load) in policies
+        .iter()
+        .flat_map(|policy| loads.iter().map(move |load| (policy, load)))
+    {
+        ensure!(
+            (0.0..=1e6).contains(&load),
+            "--loads has {load}, but each must be from 0 to 1000000"
+        );
+        let mut scenario = base.clone();
+        (scenario.config.policy.name, scenario.workload.load) = (policy, load);
+        scenarios.push(scenario);
+    }
+    Ok(scenarios)
+}
+
+fn create_base_scenario(args: &Args) -> anyhow::Result<Scenario> {
+    let FaultArgs {
+        scripts,
+        has_random_faults,
+        restarts_per_minute,
+        ..
+    } = &args.faults;
+    let can_strike = |role: &str| {
+        let is_target = |script: &ScriptedFault| matches!(&script.target, FaultTarget::Nodes { names, .. } if names.iter().any(|name| name.starts_with(role)));
+        *has_random_faults || scripts.iter().any(is_target)
+    };
+    let topology = Topology {
+        schedulers: args
+            .schedulers
+            .unwrap_or(if can_strike("scheduler") { 3 } else { 1 }),
+        gateways: args
+            .gateways
+            .unwrap_or(if can_strike("gateway") { 2 } else { 1 }),
+        prefill_workers: args.prefill,
+        decode_workers: args.decode.unwrap_or((args.prefill * 3).div_ceil(2)),
+    };
+    let mut config = args.config.load_config()?;
+    config.worker.jitter = args.jitter.unwrap_or(config.worker.jitter);
+    config
+        .validate()
+        .map_err(anyhow::Error::msg)
+        .context("invalid --jitter")?;
+    ensure!(
+        args.straggler_speed >= 0.01,
+        "--straggler-speed is {}, but must be at least 0.01",
+        args.straggler_speed
+    );
+    let mut scenario = Scenario::new(config, args.workload.clone(), topology);
+    scenario.network.latency = args.latency;
+    scenario.network.report_delay = args.report_delay;
+    scenario.straggler_share = args.stragglers;
+    scenario.straggler_speed = args.straggler_speed;
+    scenario.faults = scripts.clone();
+    scenario.restart_share_per_minute = *restarts_per_minute;
+    if *has_random_faults {
+        add_random_faults(&mut scenario)?;
+    }
+    let is_small = topology.prefill_workers + topology.decode_workers <= MAX_REAL_PAYLOAD_WORKERS;
+    scenario.has_real_payloads = args.real_payloads || is_small && !scenario.faults.is_empty();
+    Ok(scenario)
+}
+
+fn check_seeds(seeds: Range<u64>, report_options: &ReportOptions) -> anyhow::Result<()> {
+    let seed_count = seeds.end - seeds.start;
+    if seed_count == 1 {
+        let scenario = generate_scenario(seeds.start);
+        println!("{scenario}");
+        let report = run_quietly(&scenario, &|_| {})?;
+        report_options.write_report(&report)?;
+        return check_fault_run(&report);
+    }
+    let progress = ProgressBar::new(seed_count);
+    let check_seed = |seed: u64| {
+        let mut totals = [0, 0, 0];
+        // The thread's name puts the seed in the message of a panic.
+        let thread = std::thread::Builder::new().name(format!("seed {seed}"));
+        let report = thread
+            .spawn(move || run_quietly(&generate_scenario(seed), &|_| {}))?
+            .join();
+        let result = report
+            .unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")))
+            .and_then(|report| {
+                totals[1] = report.check.verified_answer_count;
+                totals[2] = report
+                    .recovery
+                    .as_ref()
+                    .map_or(0, |recovery| recovery.faults.len() as u64);
+                check_fault_run(&report)
+            });
+        if let Err(error) = result {
+            totals[0] = 1;
+            progress.suspend(|| println!("seed {seed}: {error:#}"));
+        }
+        progress.inc(1);
+        anyhow::Ok(totals)
+    };
+    let add_totals = |first: [u64; 3], second: [u64; 3]| {
+        Ok(std::array::from_fn(|index| first[index] + second[index]))
+    };
+    let [failed_count, answer_count, fault_count] = seeds
+        .into_par_iter()
+        .map(check_seed)
+        .try_reduce(|| [0; 3], add_totals)?;
+    progress.finish_and_clear();
+    println!(
+        "{} of {seed_count} seeds passed, with {fault_count} node faults and {answer_count} verified answers",
+        seed_count - failed_count
+    );
+    ensure!(
+        failed_count == 0,
+        "{failed_count} seeds failed; `kvfleet simulate --seeds SEED` replays one"
+    );
+    Ok(())
 }

@@ -1,1 +1,40 @@
-//! Virtual time, network and faults around the node state machines.
+//! Virtual time, a network and faults around the real scheduler, gateway and worker logic.
+//!
+//! [`run_simulation`] turns a [`Scenario`] into the report that `kvfleet bench` gives for real
+//! processes. One thread runs every node, so the same scenario always gives the same history.
+
+mod clients;
+mod event;
+mod faults;
+mod fidelity;
+mod monitor;
+mod network;
+mod node;
+mod pipeline;
+mod queue;
+mod scenario;
+mod script;
+mod search;
+mod seeds;
+mod simulation;
+mod topology;
+mod worker;
+
+pub use network::NetworkConditions;
+pub use scenario::{PlantedBug, Scenario};
+pub use script::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};
+pub use search::{Objective, RunScenario, find_capacity, find_fleet};
+pub use seeds::{add_random_faults, check_fault_run, generate_scenario};
+pub use simulation::run_simulation;
+pub use topology::{NodeIndex, Topology};
+
+/// Parses a command-line share, as `0.05` or `5%`.
+pub fn parse_share(text: &str) -> Result<f64, String> {
+    let (number, divisor) = text
+        .strip_suffix('%')
+        .map_or((text, 1.0), |number| (number, 100.0));
+    let share = number.parse().ok().map(|number: f64| number / divisor);
+    share
+        .filter(|share| (0.0..=1.0).contains(share))
+        .ok_or_else(|| format!("{text:?} is not a share from 0 to 1 or 0% to 100%"))
+}

@@ -1,0 +1,116 @@
+//! Everything that defines one simulation. Equal scenarios give equal histories.
+
+use std::fmt;
+use std::time::Duration;
+
+use kvfleet_bench::{FleetSize, Workload, WorkloadOptions};
+use kvfleet_config::Config;
+
+use crate::{NetworkConditions, ScriptedFault, Topology};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Before [`WorkloadOptions::adjust_config`].
+    pub config: Config,
+    /// Its seed is the seed of the whole simulation.
+    pub workload: WorkloadOptions,
+    pub topology: Topology,
+    pub network: NetworkConditions,
+    /// The share of each role's workers that compute at `straggler_speed`.
+    pub straggler_share: f64,
+    pub straggler_speed: f64,
+    pub faults: Vec<ScriptedFault>,
+    /// The share of the workers that are killed and restarted in each minute.
+    pub restart_share_per_minute: f64,
+    /// Prompts are real tokens and blocks are real bytes. Otherwise keys are derived without
+    /// tokens and blocks have no bytes.
+    pub has_real_payloads: bool,
+    /// The most that an engine job or a disk access takes beyond its modelled time.
+    pub max_job_delay: Duration,
+    /// The share of requests that are admitted on an estimate of their length.
+    pub estimate_share: f64,
+    /// The share of requests that a second, unscored client sends too and then abandons.
+    pub disconnect_share: f64,
+    pub planted_bug: Option<PlantedBug>,
+}
+
+/// A deliberate defect in the simulator's drivers, to show that the checker detects it. No other
+/// crate contains any of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PlantedBug {
+    /// Breaks P1 when a transfer is corrupted.
+    SkipChecksum,
+    /// Breaks P2: the outcome of a request that migrated is not delivered.
+    DropMigratedOutcome,
+    /// Breaks P3: each reservation is followed by `Start` at once.
+    StartBeforeAdmission,
+    /// Breaks P4: blocks are unpinned while a slow reader has yet to take them.
+    UnpinBeforeFlush,
+}
+
+impl Scenario {
+    /// Returns a scenario with no faults, on a quick and steady network.
+    pub fn new(config: Config, workload: WorkloadOptions, topology: Topology) -> Self {
+        Self {
+            config,
+            workload,
+            topology,
+            network: NetworkConditions {
+                latency: Duration::from_micros(200),
+                latency_jitter: Duration::ZERO,
+                report_delay: Duration::ZERO,
+            },
+            straggler_share: 0.0,
+            straggler_speed: 1.0,
+            faults: Vec::new(),
+            restart_share_per_minute: 0.0,
+            has_real_payloads: false,
+            max_job_delay: Duration::ZERO,
+            estimate_share: 0.0,
+            disconnect_share: 0.0,
+            planted_bug: None,
+        }
+    }
+
+    /// Returns the workload, and the config as the workload adjusts it.
+    pub(crate) fn create_workload(&self) -> anyhow::Result<(Config, Workload)> {
+        let mut config = self.config.clone();
+        self.workload.adjust_config(&mut config);
+        let fleet = FleetSize {
+            prefill_workers: self.topology.prefill_workers,
+            decode_workers: self.topology.decode_workers,
+        };
+        let workload = Workload::new(&self.workload, &config, fleet)?;
+        Ok((config, workload))
+    }
+}
+
+/// Lists what a seed varies and a report does not show.
+impl fmt::Display for Scenario {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Config {
+            hardware,
+            model,
+            worker,
+            ..
+        } = &self.config;
+        writeln!(formatter, "{:?}\n{:?}", self.topology, self.network)?;
+        writeln!(
+            formatter,
+            "DRAM {}, SSD {}, mean output {} tokens, stream interval {:?}, job delay up to {:?}",
+            hardware.dram_capacity.display().si(),
+            hardware.ssd_capacity.display().si(),
+            model.mean_output_tokens,
+            worker.stream_interval,
+            self.max_job_delay
+        )?;
+        writeln!(
+            formatter,
+            "shares: stragglers {}, estimates {}, disconnects {}; burst of {}",
+            self.straggler_share, self.estimate_share, self.disconnect_share, self.workload.burst
+        )?;
+        self.faults
+            .iter()
+            .try_for_each(|fault| writeln!(formatter, "fault {fault}"))
+    }
+}

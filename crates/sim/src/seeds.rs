@@ -1,0 +1,186 @@
+//! Seeded fault runs: one seed chooses a small cluster, its traffic and a schedule of faults.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::ValueEnum;
+use kvfleet_bench::{Report, WorkloadName, WorkloadOptions};
+use kvfleet_config::{Config, PolicyName};
+use kvfleet_protocol::Role;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::topology::ROLES;
+use crate::{FaultKind, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology};
+
+/// Every fault of a seeded scenario starts in this time.
+const FAULT_PHASE: Duration = Duration::from_secs(12);
+const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
+/// The report allows 10 s for recovery, and scores the arrivals after that.
+const HEALED_PHASE: Duration = Duration::from_secs(16);
+/// A fleet of a few workers refuses some bursts of long prompts even without faults.
+const MIN_HEALED_COMPLETED_SHARE: f64 = 0.7;
+
+/// Returns the scenario of `seed`.
+pub fn generate_scenario(seed: u64) -> Scenario {
+    let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+    let prefill_workers = pick(random, &[1, 2, 2, 3, 3, 4, 8]);
+    let topology = Topology {
+        schedulers: pick(random, &[1, 2, 3, 3]),
+        gateways: pick(random, &[1, 2, 2, 3]),
+        prefill_workers,
+        decode_workers: prefill_workers + random.random_range(0..=2),
+    };
+    let workload = generate_workload(random, seed);
+    let mut scenario = Scenario::new(generate_config(random), workload, topology);
+    scenario.network.latency = Duration::from_micros(pick(random, &[50, 200, 1000]));
+    scenario.network.latency_jitter = Duration::from_micros(pick(random, &[0, 500, 4000]));
+    scenario.network.report_delay = Duration::from_millis(pick(random, &[0, 0, 50, 300]));
+    scenario.straggler_share = pick(random, &[0.0, 0.0, 0.25]);
+    scenario.straggler_speed = 0.7;
+    scenario.has_real_payloads = true;
+    scenario.max_job_delay = Duration::from_millis(pick(random, &[0, 1, 20]));
+    scenario.estimate_share = pick(random, &[0.0, 0.1]);
+    scenario.disconnect_share = pick(random, &[0.0, 0.1]);
+    let fault_count = pick(random, &[2, 5, 10, 20]);
+    scenario.faults = generate_faults(random, topology, Duration::ZERO..FAULT_PHASE, fault_count);
+    scenario
+}
+
+/// Adds about one fault for every two seconds to `scenario`, which keeps its own cluster and
+/// workload. The faults end early enough for the run to show a healed phase.
+pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
+    let scored_time = scenario.create_workload()?.1.get_plan().scored_time.clone();
+    let quiet_time = MAX_FAULT_DURATION + HEALED_PHASE;
+    let fault_time = scored_time.start..scored_time.end.saturating_sub(quiet_time);
+    anyhow::ensure!(
+        !fault_time.is_empty(),
+        "--faults needs a --duration over {quiet_time:?}"
+    );
+    let random = &mut Xoshiro256PlusPlus::seed_from_u64(scenario.workload.seed);
+    let fault_count = (fault_time.end - fault_time.start).as_secs().div_ceil(2) as usize;
+    let faults = generate_faults(random, scenario.topology, fault_time, fault_count);
+    scenario.faults.extend(faults);
+    Ok(())
+}
+
+/// Returns an error if a promise was broken, or if the healed cluster made too little progress.
+pub fn check_fault_run(report: &Report) -> anyhow::Result<()> {
+    if let Err(error) = report.require_no_violations() {
+        let summaries = report.check.violations.0.values();
+        let examples: Vec<_> = summaries
+            .flat_map(|summary| summary.examples.first())
+            .cloned()
+            .collect();
+        anyhow::bail!("{error}: {}", examples.join("; "));
+    }
+    let healed = report
+        .recovery
+        .as_ref()
+        .map_or(report.total.counts, |recovery| recovery.healed.counts);
+    anyhow::ensure!(
+        healed.completed > 0
+            && healed.get_failed_count() == 0
+            && healed.completed as f64 >= MIN_HEALED_COMPLETED_SHARE * healed.offered as f64,
+        "after healing, {} of {} requests completed and {} failed",
+        healed.completed,
+        healed.offered,
+        healed.get_failed_count()
+    );
+    Ok(())
+}
+
+fn pick<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
+    *choices
+        .choose(random)
+        .expect("there is at least one choice")
+}
+
+fn generate_config(random: &mut impl Rng) -> Config {
+    let mut config = Config::default();
+    let policy_index = random.random_range(0..2 * PolicyName::value_variants().len());
+    config.policy.name = *PolicyName::value_variants()
+        .get(policy_index)
+        .unwrap_or(&PolicyName::Kvfleet);
+    config.model.bytes_per_token = 1;
+    config.model.mean_output_tokens = pick(random, &[40, 100, 400]);
+    // A short run divides these by 10. The smallest DRAM then holds two of the longest prompts.
+    config.hardware.dram_capacity = ByteSize::gb(pick(random, &[160, 250, 500]));
+    config.hardware.ssd_capacity = ByteSize::gb(pick(random, &[0, 100, 400, 4000]));
+    config.worker.stream_interval = Duration::from_millis(pick(random, &[0, 30, 100]));
+    config.worker.jitter = pick(random, &[0.0, 0.1]);
+    config
+}
+
+fn generate_workload(random: &mut impl Rng, seed: u64) -> WorkloadOptions {
+    use WorkloadName::*;
+    let duration = FAULT_PHASE + MAX_FAULT_DURATION + HEALED_PHASE;
+    WorkloadOptions {
+        workload: pick(
+            random,
+            &[Rated, Rated, HotPrefix, SharedDocuments, TightDeadlines],
+        ),
+        load: pick(random, &[0.4, 0.8, 0.8, 2.0]),
+        load_steps: vec![kvfleet_bench::LoadStep {
+            at: FAULT_PHASE,
+            load: 0.4,
+        }],
+        duration: Some(duration),
+        warm_up: Some(Duration::ZERO),
+        short_run: true,
+        seed,
+        hot_start: Some(Duration::from_secs(3)),
+        hot_end: Some(FAULT_PHASE),
+        burst: pick(random, &[0, 0, 5, 20]),
+        burst_at: Some(random.random_range(Duration::ZERO..FAULT_PHASE)),
+        ..WorkloadOptions::default()
+    }
+}
+
+fn generate_faults(
+    random: &mut impl Rng,
+    topology: Topology,
+    time: std::ops::Range<Duration>,
+    fault_count: usize,
+) -> Vec<ScriptedFault> {
+    let mut generate_fault = || {
+        let kind = pick(random, FaultKind::value_variants());
+        let role = if kind.is_for_workers_only() {
+            pick(random, &[Role::Prefill, Role::Decode])
+        } else {
+            pick(random, &ROLES)
+        };
+        let node_count = pick(random, &[1, 1, 1, 2, 3]);
+        let nodes = topology.get_nodes(role).choose_multiple(random, node_count);
+        let peer_count = if kind.is_partition() {
+            pick(random, &[0, 0, 1, 3])
+        } else {
+            0
+        };
+        let peers = (0..topology.get_node_count()).filter(|node| !nodes.contains(node));
+        let peers = peers.choose_multiple(random, peer_count);
+        let get_names = |nodes: Vec<_>| {
+            nodes
+                .into_iter()
+                .map(|node| topology.get_name(node))
+                .collect()
+        };
+        let start = random.random_range(time.clone());
+        // The square gives both brief faults, which race with timeouts, and long ones.
+        let duration = MAX_FAULT_DURATION.mul_f64(random.random::<f64>().powi(2));
+        let round_down = |time: Duration| Duration::from_millis(time.as_millis() as u64);
+        ScriptedFault {
+            trigger: FaultTrigger::Time(round_down(start)),
+            kind,
+            target: FaultTarget::Nodes {
+                names: get_names(nodes),
+                peers: get_names(peers),
+            },
+            duration: round_down(duration),
+        }
+    };
+    let mut faults: Vec<_> = (0..fault_count).map(|_| generate_fault()).collect();
+    faults.sort_by_key(|fault| fault.trigger);
+    faults
+}

@@ -1,0 +1,69 @@
+//! The nodes of a simulated cluster, and their names and addresses.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use kvfleet_protocol::{NodeId, Role};
+
+/// Schedulers come first, then gateways, prefill workers and decode workers.
+pub type NodeIndex = usize;
+
+pub(crate) const ROLES: [Role; 4] = [Role::Scheduler, Role::Gateway, Role::Prefill, Role::Decode];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Topology {
+    pub schedulers: u32,
+    pub gateways: u32,
+    pub prefill_workers: u32,
+    pub decode_workers: u32,
+}
+
+impl Topology {
+    pub fn get_nodes(&self, role: Role) -> Range<NodeIndex> {
+        let gateway_start = self.schedulers as usize;
+        let prefill_start = gateway_start + self.gateways as usize;
+        let decode_start = prefill_start + self.prefill_workers as usize;
+        match role {
+            Role::Scheduler => 0..gateway_start,
+            Role::Gateway => gateway_start..prefill_start,
+            Role::Prefill => prefill_start..decode_start,
+            Role::Decode => decode_start..decode_start + self.decode_workers as usize,
+        }
+    }
+
+    pub fn get_workers(&self) -> Range<NodeIndex> {
+        self.get_nodes(Role::Prefill).start..self.get_node_count()
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.get_nodes(Role::Decode).end
+    }
+
+    pub fn get_role(&self, node: NodeIndex) -> Role {
+        let role = ROLES
+            .into_iter()
+            .find(|&role| self.get_nodes(role).contains(&node));
+        role.expect("the node index is below the node count")
+    }
+
+    /// Returns a name such as `prefill-0`.
+    pub fn get_name(&self, node: NodeIndex) -> String {
+        let role = self.get_role(node);
+        format!("{}-{}", role.as_str(), node - self.get_nodes(role).start)
+    }
+
+    pub fn find_node(&self, name: &str) -> Option<NodeIndex> {
+        (0..self.get_node_count()).find(|&node| self.get_name(node) == name)
+    }
+}
+
+/// The port carries the index. No socket is ever opened for the address.
+#[inline]
+pub(crate) fn to_node_id(node: NodeIndex) -> NodeId {
+    SocketAddr::from(([127, 0, 0, 1], node as u16)).into()
+}
+
+#[inline]
+pub(crate) fn to_node_index(id: NodeId) -> NodeIndex {
+    id.to_address().port().into()
+}
