@@ -129,7 +129,7 @@ impl LoadJob {
     }
 
     /// Returns time 0 on the monotonic clock.
-    pub(crate) fn get_origin(&self) -> anyhow::Result<Instant> {
+    pub fn get_origin(&self) -> anyhow::Result<Instant> {
         let now = Instant::now();
         let origin = match self.started_at.elapsed() {
             Ok(elapsed) => now.checked_sub(elapsed),

@@ -1,0 +1,323 @@
+//! The workloads match their definitions.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::Parser;
+use kvfleet_bench::{Arrival, Corpus, FleetSize, RequestClass, Workload, WorkloadOptions};
+use kvfleet_config::Config;
+use kvfleet_model::build_prompt;
+use kvfleet_protocol::{Namespace, Prompt};
+
+const FLEET: FleetSize = FleetSize {
+    prefill_workers: 40,
+    decode_workers: 60,
+};
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    options: WorkloadOptions,
+}
+
+fn create_arrivals_with(arguments: &str, mut config: Config) -> anyhow::Result<Vec<Arrival>> {
+    let options =
+        Command::try_parse_from([""].into_iter().chain(arguments.split_whitespace()))?.options;
+    options.adjust_config(&mut config);
+    Ok(Workload::new(&options, &config, FLEET)?.collect())
+}
+
+fn create_arrivals(arguments: &str) -> Vec<Arrival> {
+    create_arrivals_with(arguments, Config::default()).unwrap()
+}
+
+#[track_caller]
+fn assert_near(actual: f64, expected: f64, tolerance: f64) {
+    assert!(
+        (actual / expected - 1.0).abs() <= tolerance,
+        "expected {expected}, but got {actual}"
+    );
+}
+
+fn compute_share(arrivals: &[Arrival], is_counted: impl Fn(&Arrival) -> bool) -> f64 {
+    arrivals
+        .iter()
+        .filter(|arrival| is_counted(arrival))
+        .count() as f64
+        / arrivals.len() as f64
+}
+
+fn get_time_slice(arrivals: &[Arrival], start: u64, end: u64) -> &[Arrival] {
+    let find_index =
+        |seconds| arrivals.partition_point(|arrival| arrival.at < Duration::from_secs(seconds));
+    &arrivals[find_index(start)..find_index(end)]
+}
+
+#[test]
+fn rated_has_its_rate_mix_lengths_and_think_times() {
+    let arrivals = create_arrivals("--short-run --warm-up 0s --duration 1000s");
+    assert!(arrivals.is_sorted_by_key(|arrival| arrival.at));
+    assert_near(arrivals.len() as f64, 300_000.0, 0.01);
+    for slice in [get_time_slice(&arrivals, 0, 10), &arrivals] {
+        assert_near(
+            compute_share(slice, |arrival| arrival.class == RequestClass::FollowUp),
+            0.7,
+            0.03,
+        );
+    }
+    let (mut lengths, mut think_times, mut sessions) = (Vec::new(), Vec::new(), HashMap::new());
+    for arrival in &arrivals {
+        let segment = arrival.prompt.segments[0];
+        match sessions.insert(segment.content_id, (arrival.at, segment.token_count)) {
+            None => lengths.push(f64::from(segment.token_count)),
+            Some((previous_at, previous_tokens)) => {
+                assert_eq!(segment.token_count, previous_tokens + 500);
+                assert_eq!(arrival.reusable_tokens, previous_tokens / 512 * 512);
+                if arrival.at.as_secs() >= 500 {
+                    think_times.push((arrival.at - previous_at).as_secs_f64());
+                }
+            }
+        }
+    }
+    assert_near(
+        lengths.iter().sum::<f64>() / lengths.len() as f64,
+        60_000.0,
+        0.01,
+    );
+    assert!(
+        lengths
+            .iter()
+            .all(|length| (2000.0..=200_000.0).contains(length))
+    );
+    think_times.sort_by(f64::total_cmp);
+    for (quantile, sigma_count) in [(0.1587, -1.0), (0.5, 0.0), (0.8413, 1.0), (0.9772, 2.0)] {
+        let think_time = think_times[(quantile * think_times.len() as f64) as usize];
+        assert_near(think_time, 12.0 * f64::exp(sigma_count), 0.03);
+    }
+}
+
+#[test]
+fn seed_determines_the_arrivals() {
+    assert_eq!(
+        create_arrivals("--duration 5s"),
+        create_arrivals("--duration 5s")
+    );
+    assert_ne!(
+        create_arrivals("--duration 5s")[0].prompt,
+        create_arrivals("--duration 5s --seed 2")[0].prompt
+    );
+}
+
+#[test]
+fn hot_prefix_is_seeded_once_and_takes_a_quarter_of_its_window() {
+    let arrivals = create_arrivals("--workload hot-prefix --duration 80s");
+    let is_hot = |arrival: &Arrival| arrival.class == RequestClass::HotPrefix;
+    assert_near(
+        compute_share(get_time_slice(&arrivals, 20, 60), is_hot),
+        0.25,
+        0.05,
+    );
+    assert!(
+        !get_time_slice(&arrivals, 0, 20)
+            .iter()
+            .chain(get_time_slice(&arrivals, 60, 80))
+            .any(is_hot)
+    );
+    let seeds: Vec<_> = arrivals
+        .iter()
+        .filter(|arrival| arrival.class == RequestClass::HotPrefixSeed)
+        .collect();
+    assert_eq!(
+        (seeds.len(), seeds[0].at, seeds[0].prompt.get_token_count()),
+        (1, Duration::from_secs(15), 80_000)
+    );
+    for arrival in arrivals.iter().filter(|arrival| is_hot(arrival)) {
+        assert_eq!(arrival.prompt.segments[0], seeds[0].prompt.segments[0]);
+        assert_eq!(arrival.reference_cached_tokens, 80_000 / 512 * 512);
+    }
+}
+
+#[test]
+fn variants_set_their_rates_limits_and_deadlines() {
+    let arrivals = create_arrivals("--workload decode-bound --duration 100s");
+    assert_near(arrivals.len() as f64, 10_000.0, 0.03);
+    assert_eq!(
+        (arrivals[0].limits.max_tokens, arrivals[0].timeout),
+        (6144, Duration::from_millis(317_200))
+    );
+    let arrival = &create_arrivals("--workload tight-deadlines --duration 1s")[0];
+    assert_eq!(
+        (arrival.limits.max_tokens, arrival.timeout),
+        (1000, Duration::from_secs(30))
+    );
+    let arrivals = create_arrivals("--workload shared-documents");
+    assert_near(
+        compute_share(&arrivals, |arrival| {
+            arrival.class == RequestClass::SharedDocument
+        }),
+        0.15,
+        0.05,
+    );
+}
+
+#[test]
+fn load_steps_tenants_and_bursts_shape_the_traffic() {
+    let arrivals = create_arrivals("--load 0.5 --load-steps 40s:0,20s:3 --tenants a:1,b:9:5");
+    for (start, end, expected_count) in [(0, 20, 3000.0), (20, 40, 18_000.0)] {
+        assert_near(
+            get_time_slice(&arrivals, start, end).len() as f64,
+            expected_count,
+            0.05,
+        );
+    }
+    assert!(get_time_slice(&arrivals, 40, 60).is_empty());
+    assert_near(
+        compute_share(&arrivals, |arrival| arrival.tenant_index == 1),
+        0.9,
+        0.01,
+    );
+    let readers = create_arrivals("--load 0 --burst 100 --burst-at 2s");
+    assert_eq!(get_time_slice(&readers, 2, 3).len(), 100);
+    assert_eq!(
+        (readers[0].reusable_tokens, readers[99].reusable_tokens),
+        (0, 79_872)
+    );
+    let single = create_arrivals("--load 0 --burst 1 --burst-tokens 1000000");
+    assert_eq!(
+        (single.len(), single[0].prompt.get_token_count()),
+        (1, 1_000_000)
+    );
+}
+
+/// Returns each prompt's hit blocks in an LRU cache with one entry for each block.
+fn replay_lru(prompts: &[Prompt], capacity_blocks: usize) -> Vec<u32> {
+    let (mut last_accesses, mut accesses, mut time) = (HashMap::new(), VecDeque::new(), 0u64);
+    let hits = prompts.iter().map(|prompt| {
+        let hit_count = prompt
+            .chain
+            .iter()
+            .take_while(|key| last_accesses.contains_key(*key))
+            .count();
+        for &key in prompt.chain.iter().rev() {
+            time += 1;
+            last_accesses.insert(key, time);
+            accesses.push_back((key, time));
+        }
+        while last_accesses.len() > capacity_blocks {
+            let (key, time) = accesses.pop_front().unwrap();
+            if last_accesses[&key] == time {
+                last_accesses.remove(&key);
+            }
+        }
+        hit_count as u32
+    });
+    hits.collect()
+}
+
+#[test]
+fn reference_hits_equal_a_block_lru_on_real_and_synthetic_keys() {
+    let mut config = Config::default();
+    // 150 blocks on each of the 100 workers.
+    (config.hardware.dram_capacity, config.hardware.ssd_capacity) =
+        (ByteSize(150 * 512 * 35_840 + 9000), ByteSize(0));
+    let arguments =
+        "--workload shared-documents --rate 10 --duration 150s --burst 3 --burst-tokens 1000";
+    let arrivals = create_arrivals_with(arguments, config).unwrap();
+    let corpus = Corpus::new(50_000);
+    let build_real = |arrival: &Arrival| {
+        build_prompt(
+            Namespace::default(),
+            &corpus.create_tokens(&arrival.prompt),
+            512,
+        )
+    };
+    let build_synthetic = |arrival: &Arrival| {
+        arrival
+            .prompt
+            .build_synthetic_prompt(Namespace::default(), 512)
+    };
+    let reference_hits: Vec<_> = arrivals
+        .iter()
+        .map(|arrival| arrival.reference_cached_tokens / 512)
+        .collect();
+    let unlimited_hits: Vec<_> = arrivals
+        .iter()
+        .map(|arrival| arrival.reusable_tokens / 512)
+        .collect();
+    assert_ne!(reference_hits, unlimited_hits, "the cache must evict");
+    for prompts in [
+        arrivals.iter().map(build_real).collect::<Vec<_>>(),
+        arrivals.iter().map(build_synthetic).collect(),
+    ] {
+        assert_eq!(replay_lru(&prompts, 15_000), reference_hits);
+        assert_eq!(replay_lru(&prompts, usize::MAX), unlimited_hits);
+        for (prompt, arrival) in prompts.iter().zip(&arrivals) {
+            assert_eq!(
+                prompt.get_token_count(512),
+                arrival.prompt.get_token_count()
+            );
+        }
+    }
+}
+
+const TRACE_ROWS: [&str; 2] = [
+    r#"{"timestamp": 1000, "input_length": 1100, "output_length": 5, "hash_ids": [0, 1, 2]}"#,
+    r#"{"timestamp": 5000, "input_length": 1024, "output_length": 9, "hash_ids": [0, 1]}"#,
+];
+
+fn read_trace(text: &str) -> Result<Vec<Arrival>, String> {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("trace.jsonl");
+    std::fs::write(&path, text).unwrap();
+    create_arrivals_with(
+        &format!("--speed 4 --trace {}", path.display()),
+        Config::default(),
+    )
+    .map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn trace_gives_the_same_arrivals_however_it_was_saved() {
+    let [first, second] = TRACE_ROWS;
+    let arrivals = read_trace(&format!("{first}\n{second}\n")).unwrap();
+    assert_eq!(
+        (arrivals[0].at, arrivals[1].at),
+        (Duration::ZERO, Duration::from_secs(1))
+    );
+    assert_eq!(
+        (arrivals[1].limits.max_tokens, arrivals[1].limits.ignore_eos),
+        (9, true)
+    );
+    assert_eq!(arrivals[1].reference_cached_tokens, 1023);
+    for text in [
+        format!("\u{feff}{first}\r\n\r\n{second}"),
+        format!("\n {second} \n{first}\n\n"),
+    ] {
+        assert_eq!(read_trace(&text).unwrap(), arrivals);
+    }
+}
+
+#[test]
+fn trace_errors_name_the_file_the_line_and_the_cause() {
+    let [first, second] = TRACE_ROWS;
+    for (old, new, cause) in [
+        ("[0, 1]", "[0]", "hash_ids has 1 entries"),
+        (
+            "\"output_length\": 9",
+            "\"output_length\": 0",
+            "output_length is 0",
+        ),
+        ("5000", "-1", "timestamp is -1"),
+        ("1024", "2000000", "context limit"),
+        ("input_length", "length", "missing field `input_length`"),
+        ("}", "", "EOF"),
+    ] {
+        let message = read_trace(&format!("{first}\n\n{}", second.replace(old, new))).unwrap_err();
+        assert!(
+            message.contains("trace.jsonl, line 3: ") && message.contains(cause),
+            "{message}"
+        );
+    }
+    assert!(read_trace("\n").unwrap_err().contains("has no requests"));
+}
