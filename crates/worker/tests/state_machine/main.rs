@@ -7,6 +7,7 @@ mod faults;
 mod lifecycle;
 mod prefill;
 mod random_plans;
+mod requests;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -1,0 +1,47 @@
+# One mechanism for obtaining blocks
+
+## Problem
+
+A handoff, a cache hit on another worker, a split prompt, 100 first readers of one document and a
+replica order all need "these blocks of this chain in my DRAM". Five implementations would have five
+sets of failure handling. The simulator's budget (about 60 us for all that a request causes, with 117
+blocks) also rules out a map entry for each block in flight.
+
+## Design
+
+A task has a set of missing ranges, and claims those that no other task on the worker has claimed. An
+arriving range goes to every task and outgoing stream that misses it, whoever claimed it. There are no
+waiter lists: when a task goes away, the others with the same first key look for sources again.
+Related tasks are found by a scan of the unfinished ones, and their overlap by a binary search, because
+a key commits to its prefix.
+
+## Options
+
+**Cancelling shared work.** Reference-counted loads that outlive their request would need a second
+kind of owner for priorities, fallback sources and expiry. Instead a local waiter takes over, which
+loses at most the running chunk. Only remote waiters, who would each recompute, keep a cancelled
+prefill alive, cut down to the last block that one of them awaits.
+
+**Wait cycles.** The first idea was that only a worker with real progress originates `Pending`, so that a
+cycle goes silent and times out. But then a chain behind a paused root goes silent too, every waiter
+times out in the same 200 ms, and each recomputes. Now every holder sends `Pending`, with its upstream
+hop count plus one, at once when the count grows. A cycle counts up at network speed and the first
+worker over its limit answers `Missing`. On virtual time with 50 us latency:
+
+| Case | Result |
+| --- | --- |
+| Five waiters in a chain, root paused | The document is computed once more |
+| Cycles of 2 to 5 workers | Broken in under 50 ms |
+| Prefill worker fetches from its own request's decode worker, which has evicted the blocks | Broken by the decode worker (lower limit) in under 10 ms; no abort |
+
+Wrong guess: I expected a random offset on each worker's limit to give exactly one recomputation. The
+count that is already travelling can still trip a second worker: one of the test's cycles computed the
+document twice. Cycles need two stale plans, so this stays.
+
+**Serving from SSD.** At first a stream read any SSD block itself. A follow-up served from the prefill
+worker's own SSD then took 532 ms instead of about 275 ms, because the handoff and the request each
+read the document. A stream now waits for a local request that will read the block.
+
+**Slow sources.** A fixed timeout either fails split prompts, which legitimately wait for seconds, or
+is too long for follow-ups. The rule is rent-or-buy: once overdue, a source gets as long as
+recomputation would take, plus 200 ms for each hop so that the waiter nearest to the cause acts first.

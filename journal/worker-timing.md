@@ -1,0 +1,29 @@
+# Compute delays and rate limiters on late timers
+
+## Problem
+
+Tokio timers fire up to about 1 ms late. A prefill chunk takes 12.8 ms and a link slice 4.8 ms, so
+restarting the delay at each wake-up would lose 7% of prefill and 17% of a link, and processes would
+disagree with the simulator. Scheduling purely from the previous due time has the opposite fault: a
+process that was paused for a second would finish a second of work at once.
+
+## Decision
+
+Work starts when the previous work ended, but not before it became runnable and not more than 20 ms
+ago (limiters: 5 ms). On virtual time with every timer 1 ms late, 160,000 tokens reach their first
+token in under 1,018 ms against an ideal 1,013 ms, and a 300 ms pause gains under 35 ms.
+
+All four limiters are one type: a queue in due order whose head leaves once its bytes are paid for. A
+classic token bucket would cap an SSD job at one block (5 ms is 1.9 blocks), or 117 jobs for a
+document. Paying first allows any item size without ever running ahead of the device.
+
+Ingress is paced after receipt, with no flow control back to the sender. The blocks in that queue are
+covered by their task's DRAM reservation.
+
+## Decode steps
+
+Generating one token for each sequence in each step touches about 50 scattered sequences 24,000 times
+a second in a fleet of 600, and with 18 MB blocks a step that completes a block would stop the state
+machine for milliseconds. So a job generates up to 1,024 tokens ahead and a step only advances a
+counter. The length of an answer is therefore known inside the batch before it ends; neither admission
+nor reports read it.
