@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::control::{ControlContext, Origin, spawn_control_task};
-use crate::handshake::{Connector, Purpose};
+use crate::handshake::{Connector, Purpose, is_mismatch};
 
 /// Bounds the connect and the handshake. A fresh attempt replaces the kernel's SYN backoff.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -48,10 +48,8 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
                 }
             }
             Err(error) => {
-                use io::ErrorKind::{InvalidData, PermissionDenied};
-                let is_mismatch = matches!(error.kind(), InvalidData | PermissionDenied);
                 // Nodes start in any order, so the first failures to connect are normal.
-                let is_notable = is_mismatch || retry_interval == MAX_RETRY_INTERVAL;
+                let is_notable = is_mismatch(&error) || retry_interval == MAX_RETRY_INTERVAL;
                 if is_notable && logged_error_kind.replace(error.kind()) != Some(error.kind()) {
                     match &target {
                         Target::Scheduler { address, .. } => {

@@ -108,6 +108,14 @@ impl Connection {
     }
 }
 
+/// Returns whether a handshake failed because of the two sides' versions, settings or credentials.
+pub fn is_mismatch(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied
+    )
+}
+
 /// An authenticated peer.
 pub(crate) enum Peer {
     Control(NodeInfo),

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::connection::Connection;
 use crate::control::{ControlContext, Origin, spawn_control_task};
-use crate::handshake::{Acceptor, MAX_HANDSHAKE_BYTES, Peer};
+use crate::handshake::{Acceptor, MAX_HANDSHAKE_BYTES, Peer, is_mismatch};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause after `accept` fails, as it does when file descriptors run out.
@@ -46,8 +46,7 @@ pub(crate) async fn run_listener(listener: TcpListener, shared: Arc<ListenerCont
         tokio::spawn(async move {
             let result = timeout(HANDSHAKE_TIMEOUT, dispatch_connection(socket, &shared)).await;
             if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-                use io::ErrorKind::{InvalidData, PermissionDenied};
-                if matches!(error.kind(), InvalidData | PermissionDenied) {
+                if is_mismatch(&error) {
                     let failure_count = shared.control.metrics.handshake_failures.inc() + 1;
                     // A misconfigured peer retries forever, so the log thins out.
                     if failure_count.is_power_of_two() {

@@ -19,8 +19,8 @@ pub(crate) const NODE_FILE_STEM: &str = "node";
 pub(crate) const GATEWAY_FILE_STEM: &str = "gateway";
 
 /// Prefers AES-128-GCM, the fastest suite on processors with AES instructions.
-fn create_provider() -> Arc<CryptoProvider> {
-    let mut provider = rustls::crypto::ring::default_provider();
+pub fn create_provider() -> Arc<CryptoProvider> {
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     (provider.cipher_suites)
         .sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)

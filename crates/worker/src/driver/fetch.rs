@@ -8,12 +8,9 @@ use kvfleet_protocol::{FetchReply, FetchRequest, NodeId, ReplyFrame};
 use kvfleet_transport::FetchStream;
 use tokio::task::AbortHandle;
 
-use super::node::{BlockWorker, Node};
+use super::node::Node;
 use crate::FetchId;
 
-/// One TCP connection is bound by one core on each side, so a large fetch uses several.
-const MAX_STREAMS_PER_FETCH: u64 = 8;
-const MIN_BYTES_PER_STREAM: u64 = 4 << 20;
 /// How often the state machine hears of a large block that is still arriving.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -28,45 +25,28 @@ impl From<io::Error> for FetchError {
     }
 }
 
-/// Starts one task for each stream of the fetch.
-pub(super) fn spawn_fetch_tasks(
+pub(super) fn spawn_fetch_task(
     node: &Arc<Node>,
     fetch: FetchId,
     source: NodeId,
     request: FetchRequest,
-) -> Vec<AbortHandle> {
-    let byte_count = request.blocks.len() as u64 * node.block_bytes;
-    let stream_count = match node.executors.has_large_blocks {
-        true => (byte_count / MIN_BYTES_PER_STREAM).clamp(1, MAX_STREAMS_PER_FETCH),
-        false => 1,
-    };
-    let blocks_per_stream = request.blocks.len().div_ceil(stream_count as usize).max(1);
-    let spawn_stream = |start: u32| {
-        let node = node.clone();
-        let blocks = start..request.blocks.end.min(start + blocks_per_stream as u32);
-        let request = FetchRequest {
-            blocks,
-            ..request.clone()
-        };
-        async move {
-            match read_stream(&node, fetch, source, request).await {
-                Ok(()) => {}
-                Err(FetchError::Io(error)) => {
-                    tracing::debug!(%source, %error, "a fetch failed");
-                    node.fail_fetch(fetch, BlockWorker::handle_fetch_closed);
-                }
-                Err(FetchError::Checksum { block_index }) => {
-                    tracing::warn!(%source, block_index, "a fetched block failed its checksum");
-                    node.fail_fetch(fetch, BlockWorker::handle_fetch_corrupted);
-                }
+) -> AbortHandle {
+    let runtime = node.executors.get_fetch_runtime();
+    let node = node.clone();
+    let task = runtime.spawn(async move {
+        match read_stream(&node, fetch, source, request).await {
+            Ok(()) => {}
+            Err(FetchError::Io(error)) => {
+                tracing::debug!(%source, %error, "a fetch failed");
+                node.apply(|worker, now| worker.handle_fetch_closed(now, fetch));
+            }
+            Err(FetchError::Checksum { block_index }) => {
+                tracing::warn!(%source, block_index, "a fetched block failed its checksum");
+                node.apply(|worker, now| worker.handle_fetch_corrupted(now, fetch));
             }
         }
-    };
-    let runtime = node.executors.get_fetch_runtime();
-    let starts = request.blocks.clone().step_by(blocks_per_stream);
-    starts
-        .map(|start| runtime.spawn(spawn_stream(start)).abort_handle())
-        .collect()
+    });
+    task.abort_handle()
 }
 
 async fn read_stream(

@@ -61,6 +61,7 @@ impl Collector for WorkerCollector {
         let totals = [
             ("prefill_tokens", "Prompt tokens computed, without the split overhead", counters.prefill_tokens),
             ("decode_steps", "Decode steps", counters.decode_steps),
+            ("decode_context_token_steps", "Context tokens in the batch, summed over decode steps", counters.decode_context_token_steps),
             ("generated_tokens", "Output tokens generated", counters.output_tokens),
             ("transfer_sent_bytes", "Block bytes sent", counters.sent_bytes),
             ("transfer_received_bytes", "Block bytes received", counters.received_bytes),

@@ -41,7 +41,8 @@ pub struct DriverOptions {
     /// For tests: compute runs at this multiple of the hardware profile's speed
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
     pub speed_factor: f64,
-    /// Append the request id of each attempt that starts prefill work to this file, unbuffered
+    /// Append to this file, unbuffered, the request id of each attempt that starts prefill work
+    /// or, on a decode worker, is admitted
     #[arg(long, value_name = "FILE")]
     pub audit_log: Option<PathBuf>,
     /// Accepts fetched blocks that fail their checksums, which gives wrong answers. Only the test

@@ -12,7 +12,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{Block, Clock, FetchReply, RequestId, Timestamp};
+use kvfleet_protocol::{
+    Block, Clock, FetchReply, Message, NetworkEvent, RequestId, Role, Timestamp,
+};
 use kvfleet_store::{FileDisk, Store};
 use kvfleet_transport::{BufferPool, DataClient, Endpoint, Purpose};
 use parking_lot::Mutex;
@@ -38,11 +40,12 @@ const MAX_INLINE_JOB_BYTES: u64 = 128 << 10;
 const SPARE_BUFFER_FRACTION: f64 = 0.04;
 const SPARE_BUFFER_BYTES: usize = 32 << 20;
 
-pub(super) type BlockWorker = Worker<SimulatedEngine>;
+type BlockWorker = Worker<SimulatedEngine>;
 
 pub(super) struct Node {
     core: Mutex<Core>,
     clock: Clock,
+    role: Role,
     engine: SimulatedEngine,
     disk: Option<FileDisk>,
     audit_log: Option<File>,
@@ -63,8 +66,8 @@ struct Core {
     endpoint: Option<Endpoint>,
     timer: Pin<Box<Sleep>>,
     timer_deadline: Timestamp,
-    /// The tasks of each fetch. An entry of a finished fetch stays until its slot is reused.
-    fetches: SecondaryMap<FetchId, Vec<AbortHandle>>,
+    /// The task of each fetch. An entry of a finished fetch stays until its slot is reused.
+    fetches: SecondaryMap<FetchId, AbortHandle>,
     serves: SecondaryMap<ServeId, ServeSender>,
 }
 
@@ -125,6 +128,7 @@ impl Node {
                     serves: SecondaryMap::new(),
                 }),
                 clock,
+                role: options.role,
                 engine: SimulatedEngine::with_buffers(&config.model, buffers.clone()),
                 disk,
                 audit_log,
@@ -147,18 +151,6 @@ impl Node {
     /// Gives the state machine one input and executes the outputs.
     pub fn apply<T>(self: &Arc<Self>, input: impl FnOnce(&mut BlockWorker, Timestamp) -> T) -> T {
         self.update_core(|core, now| input(&mut core.worker, now))
-    }
-
-    /// Like [`Self::apply`] for an input that ends `fetch`, whose remaining tasks are aborted.
-    pub fn fail_fetch(
-        self: &Arc<Self>,
-        fetch: FetchId,
-        input: fn(&mut BlockWorker, Timestamp, FetchId),
-    ) {
-        self.update_core(|core, now| {
-            core.abort_fetch(fetch);
-            input(&mut core.worker, now, fetch);
-        });
     }
 
     /// Like [`Self::apply`] for an input that opens a serve.
@@ -198,10 +190,7 @@ impl Node {
     pub async fn close(&self) {
         let endpoint = {
             let mut core = self.core.lock();
-            core.fetches
-                .drain()
-                .flat_map(|(_, tasks)| tasks)
-                .for_each(|task| task.abort());
+            core.fetches.drain().for_each(|(_, task)| task.abort());
             core.endpoint.take()
         };
         self.stopped.cancel();
@@ -221,6 +210,11 @@ impl Node {
             let Poll::Ready(event) = endpoint.poll_receive(context) else {
                 break;
             };
+            if let (Role::Decode, NetworkEvent::Received(_, Message::Start(attempt))) =
+                (self.role, &event)
+            {
+                self.append_audit_line(attempt.request);
+            }
             core.worker.handle_network_event(self.clock.now(), event);
             self.execute_outputs(core);
         }
@@ -250,12 +244,14 @@ impl Node {
                     source,
                     request,
                 } => {
-                    core.fetches.insert(
-                        fetch,
-                        fetch::spawn_fetch_tasks(self, fetch, source, request),
-                    );
+                    core.fetches
+                        .insert(fetch, fetch::spawn_fetch_task(self, fetch, source, request));
                 }
-                Output::CloseFetch(fetch) => core.abort_fetch(fetch),
+                Output::CloseFetch(fetch) => core
+                    .fetches
+                    .remove(fetch)
+                    .iter()
+                    .for_each(AbortHandle::abort),
                 Output::ServeReply(serve, reply) => {
                     if let Some(sender) = core.serves.get(serve) {
                         let _ = sender.replies.send(reply);
@@ -325,15 +321,5 @@ impl Node {
         {
             tracing::error!(%request, %error, "cannot append to the audit log");
         }
-    }
-}
-
-impl Core {
-    fn abort_fetch(&mut self, fetch: FetchId) {
-        self.fetches
-            .remove(fetch)
-            .into_iter()
-            .flatten()
-            .for_each(|task| task.abort());
     }
 }
