@@ -1,0 +1,168 @@
+//! Invalid, oversized and slow requests.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
+use serde_json::json;
+
+use crate::client::*;
+use crate::start_cluster;
+
+fn read_status_line(stream: &TcpStream) -> String {
+    BufReader::new(stream).lines().next().unwrap().unwrap()
+}
+
+#[test]
+fn invalid_requests_get_an_error_that_names_the_cause() {
+    let (_cluster, mut client) =
+        start_cluster(&["model.context_limit=5000", "gateway.max_body_size=1MiB"]);
+    let cases = [
+        (
+            COMPLETIONS,
+            r#"{"prompt": "a"#.to_owned(),
+            400,
+            "not valid JSON",
+        ),
+        (
+            COMPLETIONS,
+            json!({"prompt": ""}).to_string(),
+            400,
+            "`prompt`",
+        ),
+        (
+            COMPLETIONS,
+            json!({"prompt": "a", "n": 2}).to_string(),
+            400,
+            "`n`",
+        ),
+        (
+            COMPLETIONS,
+            json!({"prompt": "a", "model": "gpt"}).to_string(),
+            404,
+            "gpt",
+        ),
+        (
+            COMPLETIONS,
+            json!({"prompt": vec![1; 4985]}).to_string(),
+            400,
+            "5000",
+        ),
+        (
+            COMPLETIONS,
+            json!({"prompt": "a ".repeat(20_000)}).to_string(),
+            400,
+            "5000",
+        ),
+        (
+            COMPLETIONS,
+            json!({"prompt": "a".repeat(30 << 20)}).to_string(),
+            413,
+            "1048576",
+        ),
+        (
+            CHAT,
+            format!(r#"{{"messages":{}"#, "[".repeat(1000)),
+            400,
+            "nested",
+        ),
+        ("/v1/embeddings", "{}".to_owned(), 404, "/v1/embeddings"),
+    ];
+    for (path, body, status, expected) in cases {
+        let reply = crate::common::wait_until("the request is not refused", || {
+            Some(client.send("POST", path, &body).unwrap()).filter(|reply| reply.status != 429)
+        });
+        let error = reply.read_error(status, "invalid_request_error");
+        assert!(
+            error["message"].as_str().unwrap().contains(expected),
+            "{error}"
+        );
+    }
+    client
+        .post(COMPLETIONS, &json!({"prompt": vec![1; 4984]}))
+        .read_json(200);
+    assert!(read_status_line(&client.start_upload(1 << 40)).contains("413"));
+
+    client
+        .headers
+        .push(("x-request-timeout-ms", "soon".to_owned()));
+    let error = client
+        .post(COMPLETIONS, &json!({"prompt": "a"}))
+        .read_error(400, "invalid_request_error");
+    assert!(
+        error["message"]
+            .as_str()
+            .unwrap()
+            .contains("x-request-timeout-ms")
+    );
+}
+
+#[test]
+fn slow_requests_are_disconnected() {
+    let (cluster, client) = start_cluster(&["gateway.client_timeout=300ms"]);
+    let mut slow_head = client.connect();
+    slow_head
+        .write_all(b"POST /v1/completions HTTP/1.1\r\nhost:")
+        .unwrap();
+    let mut slow_body = client.start_upload(1000);
+    slow_body.write_all(b"{").unwrap();
+    assert_eq!(read_text(slow_head), "");
+    let response = read_text(slow_body);
+    assert!(
+        response.starts_with("HTTP/1.1 408") && response.contains("gateway.client_timeout"),
+        "{response}"
+    );
+    wait_for_metric(&cluster, "connections 0");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn stalled_reader_is_disconnected_and_its_memory_released() {
+    let (cluster, client) = start_cluster(&["gateway.client_timeout=1s"]);
+    // The prompt's ids in the first chunk exceed the socket buffers.
+    let request = json!({
+        "prompt": " gateway".repeat(150_000), "return_token_ids": true, "stream": true,
+        "max_tokens": 100_000, "ignore_eos": true,
+    });
+    let _unread_reply = client.post(COMPLETIONS, &request);
+    wait_for_metric(
+        &cluster,
+        r#"requests_total{outcome="cancelled",reason="disconnect"} 1"#,
+    );
+    wait_for_metric(&cluster, "body_bytes 0");
+}
+
+#[test]
+fn memory_and_connection_limits_refuse_the_excess() {
+    let (cluster, client) = start_cluster(&[
+        "gateway.max_body_size=100KiB",
+        "gateway.body_memory_limit=200KiB",
+        "gateway.max_connections=3",
+        "gateway.client_timeout=1m",
+    ]);
+    let send_request = |prompt_bytes| {
+        let body = json!({"prompt": "a".repeat(prompt_bytes)}).to_string();
+        let reply = Client::new(&client.url)
+            .send("POST", COMPLETIONS, &body)
+            .unwrap();
+        reply.read_error(429, "request_refused")["message"].to_string()
+    };
+    let uploads = [(); 2].map(|()| {
+        let mut upload = client.start_upload(100_000);
+        upload.write_all(&[b' '; 90_000]).unwrap();
+        upload
+    });
+    wait_for_metric(&cluster, "body_bytes 180000");
+    assert!(send_request(50_000).contains("gateway.body_memory_limit"));
+    wait_for_metric(&cluster, "connections 2");
+
+    let third_connection = client.connect();
+    wait_for_metric(&cluster, "connections 3");
+    assert!(send_request(1).contains("gateway.max_connections"));
+
+    drop((uploads, third_connection));
+    wait_for_metric(&cluster, "connections 0");
+    wait_for_metric(&cluster, "body_bytes 0");
+    client
+        .post(COMPLETIONS, &json!({"prompt": "a".repeat(50_000)}))
+        .read_json(200);
+}

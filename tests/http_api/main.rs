@@ -1,0 +1,21 @@
+//! The HTTP API of a real cluster.
+
+mod answers;
+mod client;
+#[path = "../common/mod.rs"]
+mod common;
+mod failures;
+mod limits;
+mod security;
+
+use client::Client;
+use common::TestCluster;
+
+/// Starts one node of each role. `settings` are `section.key=value` overrides.
+fn start_cluster(settings: &[&str]) -> (TestCluster, Client) {
+    let mut flags = vec!["--prefill", "1", "--decode", "1", "--schedulers", "1"];
+    flags.extend(settings.iter().flat_map(|setting| ["--set", setting]));
+    let cluster = TestCluster::start(&flags);
+    let client = Client::new(cluster.get_gateway_url(0));
+    (cluster, client)
+}
