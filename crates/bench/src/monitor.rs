@@ -50,7 +50,7 @@ impl FleetMonitor {
         let processes: Vec<_> = nodes.chain(generators).collect();
         let measure_processes = async {
             let wait_until =
-                |time| finished.run_until_cancelled(sleep_until((origin + time).into()));
+                |time: Duration| finished.run_until_cancelled(sleep_until((origin + time).into()));
             wait_until(job.plan.scored_time.start).await;
             let first = ProcessSnapshot::new(&processes);
             wait_until(job.plan.scored_time.end).await;

@@ -438,6 +438,7 @@ fn files_round_trip_and_names_stay_text() {
     let options = ReportOptions {
         json: Some(json_path.clone()),
         html: Some(html_path.clone()),
+        svg: None,
     };
     options.write_report(&report).unwrap();
     assert_eq!(

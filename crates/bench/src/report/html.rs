@@ -11,9 +11,6 @@ const STYLE: &str = "
 body { font: 14px/1.4 system-ui, sans-serif; color: #1a1a1a; background: #fff; max-width: 1160px; margin: 24px auto; padding: 0 16px }
 h1 { font-size: 20px }
 main { display: flex; flex-wrap: wrap; gap: 20px 36px; align-items: flex-start; margin-bottom: 24px }
-figure { margin: 0; width: 560px }
-figcaption b { display: block }
-figcaption span { margin-right: 14px; white-space: nowrap }
 table { border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #e4e4e4; text-align: left }
 .numeric :is(th, td):not(:first-child) { text-align: right }
@@ -46,17 +43,7 @@ fn render_page(
                     }
                 }
                 main {
-                    @for plot in plots {
-                        figure {
-                            figcaption {
-                                b { (plot.title) }
-                                @for (name, color) in plot.get_legend() {
-                                    span { i style={ "font-style: normal; color: " (color) } { "\u{25a0} " } (name) }
-                                }
-                            }
-                            (PreEscaped(plot.render_svg()?))
-                        }
-                    }
+                    @for plot in plots { (PreEscaped(plot.render_svg()?)) }
                 }
             }
         }
@@ -71,7 +58,8 @@ fn create_series(name: &str, points: impl Iterator<Item = (f64, f64)>) -> Series
     }
 }
 
-fn create_timeline_plots(report: &Report) -> Vec<Plot> {
+/// The first plot is the main one.
+pub(super) fn create_report_plots(report: &Report) -> Vec<Plot> {
     let faults = report.recovery.iter().flat_map(|recovery| &recovery.faults);
     let mut bands = faults.map(|fault| fault.start..fault.end).collect_vec();
     bands.push(0.0..report.plan.scored_time.start.as_secs_f64());
@@ -151,11 +139,6 @@ fn create_timeline_plots(report: &Report) -> Vec<Plot> {
             vec![create_series("all workers", points)],
         ));
     }
-    plots
-}
-
-pub(super) fn render_report_html(report: &Report) -> anyhow::Result<String> {
-    let mut plots = create_timeline_plots(report);
     let curve = report
         .ttft_curve
         .iter()
@@ -170,18 +153,23 @@ pub(super) fn render_report_html(report: &Report) -> anyhow::Result<String> {
         )],
         bands: Vec::new(),
     });
+    plots
+}
+
+pub(super) fn render_report_html(report: &Report) -> anyhow::Result<String> {
     let mut tables = create_tables(report);
     // The terminal shows the summary and the checks last; a page shows them first.
     tables.rotate_right(2);
     render_page(
         &format_title(report),
         report.require_no_violations().err(),
-        &plots,
+        &create_report_plots(report),
         &tables,
     )
 }
 
-pub(super) fn render_sweep_html(reports: &[Report]) -> anyhow::Result<String> {
+/// The first plot is the main one.
+pub(super) fn create_sweep_plots(reports: &[Report]) -> Vec<Plot> {
     let has_loads = reports.iter().all(|report| report.plan.load.is_some());
     let get_x = |report: &Report| {
         report
@@ -212,7 +200,7 @@ pub(super) fn render_sweep_html(reports: &[Report]) -> anyhow::Result<String> {
             bands: Vec::new(),
         }
     };
-    let plots = [
+    vec![
         create_plot("Good input tokens, % of the ceiling", |report| {
             Some(report.ceiling_share * 100.0)
         }),
@@ -225,14 +213,17 @@ pub(super) fn render_sweep_html(reports: &[Report]) -> anyhow::Result<String> {
         create_plot("p99 TTFT of completed requests, s", |report| {
             report.total.completed_ttft.p99
         }),
-    ];
+    ]
+}
+
+pub(super) fn render_sweep_html(reports: &[Report]) -> anyhow::Result<String> {
     let error = reports
         .iter()
         .find_map(|report| report.require_no_violations().err());
     render_page(
         "Goodput against load",
         error,
-        &plots,
+        &create_sweep_plots(reports),
         &[create_sweep_table(reports)],
     )
 }

@@ -131,21 +131,31 @@ pub struct ReportOptions {
     /// Also write the report as one HTML page with plots
     #[arg(long, value_name = "FILE")]
     pub html: Option<PathBuf>,
+    /// Also write the main plot as SVG: requests over time, or goodput against load for
+    /// several runs
+    #[arg(long, value_name = "FILE")]
+    pub svg: Option<PathBuf>,
 }
 
 impl ReportOptions {
     /// Prints the text form and writes the requested files.
     pub fn write_report(&self, report: &Report) -> anyhow::Result<()> {
-        self.write_forms(&report.to_string(), report, || {
-            html::render_report_html(report)
-        })
+        self.write_forms(
+            &report.to_string(),
+            report,
+            || html::render_report_html(report),
+            || html::create_report_plots(report)[0].render_svg(),
+        )
     }
 
     /// The same for several runs, with goodput plotted against load. The JSON is an array.
     pub fn write_sweep(&self, reports: &[Report]) -> anyhow::Result<()> {
-        self.write_forms(&tables::render_sweep_text(reports), &reports, || {
-            html::render_sweep_html(reports)
-        })
+        self.write_forms(
+            &tables::render_sweep_text(reports),
+            &reports,
+            || html::render_sweep_html(reports),
+            || html::create_sweep_plots(reports)[0].render_svg(),
+        )
     }
 
     fn write_forms(
@@ -153,6 +163,7 @@ impl ReportOptions {
         text: &str,
         value: &impl Serialize,
         render_html: impl FnOnce() -> anyhow::Result<String>,
+        render_svg: impl FnOnce() -> anyhow::Result<String>,
     ) -> anyhow::Result<()> {
         let write_file = |path: &Path, content: String| {
             std::fs::write(path, content)
@@ -164,6 +175,9 @@ impl ReportOptions {
         }
         if let Some(path) = &self.html {
             write_file(path, render_html()?)?;
+        }
+        if let Some(path) = &self.svg {
+            write_file(path, render_svg()?)?;
         }
         Ok(())
     }

@@ -16,6 +16,9 @@ const COLORS: [RGBColor; 7] = [
 ];
 /// A series with at most this many points gets a marker on each.
 const MAX_MARKER_COUNT: usize = 20;
+const WIDTH: u32 = 560;
+const CHART_HEIGHT: u32 = 260;
+const LINE_HEIGHT: i32 = 20;
 
 pub(super) struct Series {
     pub name: String,
@@ -32,13 +35,19 @@ pub(super) struct Plot {
 }
 
 impl Plot {
-    /// Returns each series' name and CSS color.
-    pub fn get_legend(&self) -> impl Iterator<Item = (&str, String)> {
-        (self.series.iter().zip(COLORS.iter().cycle())).map(
-            |(series, RGBColor(red, green, blue))| {
-                (&*series.name, format!("rgb({red},{green},{blue})"))
-            },
-        )
+    /// Returns the top left corner of each legend entry. The backend has no font metrics, so
+    /// widths are estimated.
+    fn lay_out_legend(&self) -> Vec<(i32, i32)> {
+        let (mut x, mut y) = (0, LINE_HEIGHT + 4);
+        let positions = self.series.iter().map(|series| {
+            let width = 28 + 7 * series.name.chars().count() as i32;
+            if x > 0 && x + width > WIDTH as i32 {
+                (x, y) = (0, y + LINE_HEIGHT);
+            }
+            x += width;
+            (x - width, y)
+        });
+        positions.collect()
     }
 
     pub fn render_svg(&self) -> anyhow::Result<String> {
@@ -47,10 +56,27 @@ impl Plot {
         let max_y = points().map(|point| point.1).fold(1e-3, f64::max) * 1.05;
         let mut svg = String::new();
         {
-            let area = SVGBackend::with_string(&mut svg, (560, 260)).into_drawing_area();
+            let legend = self.lay_out_legend();
+            let heading_height =
+                (legend.last().map_or(0, |position| position.1) + LINE_HEIGHT) as u32;
+            let area = SVGBackend::with_string(&mut svg, (WIDTH, heading_height + CHART_HEIGHT))
+                .into_drawing_area();
+            area.fill(&WHITE)?;
+            area.draw(&Text::new(
+                self.title,
+                (0, 4),
+                ("sans-serif", 18, FontStyle::Bold),
+            ))?;
+            for ((series, color), (x, y)) in
+                self.series.iter().zip(COLORS.iter().cycle()).zip(legend)
+            {
+                area.draw(&Rectangle::new([(x, y), (x + 10, y + 10)], color.filled()))?;
+                area.draw(&Text::new(&*series.name, (x + 14, y), ("sans-serif", 16)))?;
+            }
             let mut chart = ChartBuilder::on(&area)
                 .margin(8)
                 .margin_right(24)
+                .margin_top(heading_height)
                 .x_label_area_size(40)
                 .y_label_area_size(48)
                 .build_cartesian_2d(0.0..max_x, 0.0..max_y)?;

@@ -36,12 +36,10 @@ pub(super) fn create_tls_connector(ca_file: &Path) -> anyhow::Result<TlsConnecto
         roots.add(certificate?)?;
     }
     anyhow::ensure!(!roots.is_empty(), "the file has no PEM certificate");
-    let config = rustls::ClientConfig::builder_with_provider(
-        rustls::crypto::ring::default_provider().into(),
-    )
-    .with_safe_default_protocol_versions()?
-    .with_root_certificates(roots)
-    .with_no_client_auth();
+    let config = rustls::ClientConfig::builder_with_provider(kvfleet_transport::create_provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
     Ok(Arc::new(config).into())
 }
 

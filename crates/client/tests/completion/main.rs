@@ -241,12 +241,10 @@ async fn tls_trusts_only_the_ca_file() {
     let create_identity = || rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let (identity, other_identity) = (create_identity(), create_identity());
     let key = rustls::pki_types::PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
-    let config = rustls::ServerConfig::builder_with_provider(
-        rustls::crypto::ring::default_provider().into(),
-    )
-    .with_safe_default_protocol_versions()
-    .unwrap()
-    .with_no_client_auth();
+    let config = rustls::ServerConfig::builder_with_provider(kvfleet_transport::create_provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth();
     let config = config
         .with_single_cert(vec![identity.cert.der().clone()], key)
         .unwrap();
