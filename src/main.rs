@@ -54,6 +54,7 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     process::initialize_logging(cli.log_format);
     process::raise_descriptor_limit();
+    process::ignore_file_size_signal();
     let result = match cli.command {
         Command::Demo(args) => commands::demo::run(args),
         Command::Up(args) => commands::up::run(args),

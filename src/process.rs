@@ -33,6 +33,15 @@ pub fn raise_descriptor_limit() {
     }
 }
 
+/// Makes a write past the file size limit fail like one to a full disk, not end the process.
+pub fn ignore_file_size_signal() {
+    use nix::sys::signal::{SigHandler, Signal, signal};
+    // SAFETY: ignoring a signal installs no handler.
+    if let Err(error) = unsafe { signal(Signal::SIGXFSZ, SigHandler::SigIgn) } {
+        tracing::warn!(%error, "cannot ignore SIGXFSZ");
+    }
+}
+
 /// Returns a token that the next SIGINT or SIGTERM cancels. Needs a Tokio runtime.
 pub fn watch_shutdown_signals() -> anyhow::Result<CancellationToken> {
     let mut interrupt = signal(SignalKind::interrupt())?;

@@ -53,7 +53,7 @@ pub struct LayoutOptions {
     /// The HTTP port of the first gateway. Others follow it, and any free port replaces one
     /// that is in use.
     pub preferred_http_port: Option<u16>,
-    /// Prefill workers record each request that they start in [`get_audit_log_path`].
+    /// Workers record each request that they start in [`get_audit_log_path`].
     pub has_audit_logs: bool,
     /// Each node advertises a second address, where the caller must run a proxy to the node.
     pub has_proxies: bool,
@@ -120,7 +120,7 @@ pub fn build_layout(
                 advertised_address = reservations.reserve_any_port(host)?;
                 add_flag("--advertise", &advertised_address);
             }
-            if role == Role::Prefill && options.has_audit_logs {
+            if role.is_worker() && options.has_audit_logs {
                 add_flag(
                     "--audit-log",
                     &get_audit_log_path(state_directory, &name).display(),

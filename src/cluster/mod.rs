@@ -71,9 +71,7 @@ impl LocalCluster {
         }
         let deadline = Instant::now() + START_TIMEOUT;
         while let Err(error) = self.check_readiness().await {
-            if let Some(&(index, status)) = self.collect_exits().first() {
-                bail!("{}", self.describe_exit(index, status));
-            }
+            self.require_all_running()?;
             if Instant::now() > deadline {
                 return Err(error.context(format!("not ready after {START_TIMEOUT:?}")));
             }
@@ -158,9 +156,30 @@ impl LocalCluster {
         self.layout.manifest.write(&self.state_directory.path)
     }
 
+    /// Returns `None` once the node's exit has been collected.
+    pub fn get_pid(&self, index: usize) -> Option<u32> {
+        self.children[index].as_ref()?.id()
+    }
+
+    /// Fails, with the end of the node's log, if the node has exited.
+    pub fn require_running(&mut self, index: usize) -> anyhow::Result<()> {
+        let name = &self.layout.manifest.processes[index].name;
+        let child = self.children[index]
+            .as_mut()
+            .with_context(|| format!("{name} is down"))?;
+        match child.try_wait()? {
+            Some(status) => bail!("{}", self.describe_exit(index, status)),
+            None => Ok(()),
+        }
+    }
+
+    pub fn require_all_running(&mut self) -> anyhow::Result<()> {
+        (0..self.children.len()).try_for_each(|index| self.require_running(index))
+    }
+
     /// Does nothing once the node's exit has been collected, so a reused process id is safe.
     pub fn send_signal(&self, index: usize, signal: Signal) {
-        if let Some(pid) = self.children[index].as_ref().and_then(Child::id) {
+        if let Some(pid) = self.get_pid(index) {
             // The only possible error is that the child has exited.
             let _ = kill(Pid::from_raw(pid as i32), signal);
         }

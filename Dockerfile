@@ -1,0 +1,12 @@
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN cargo build --release --locked
+
+FROM debian:bookworm-slim
+COPY --from=build /source/target/release/kvfleet /usr/local/bin/kvfleet
+RUN useradd --system --uid 10001 --create-home --home-dir /var/lib/kvfleet kvfleet
+USER 10001
+WORKDIR /var/lib/kvfleet
+ENTRYPOINT ["kvfleet"]
+CMD ["demo"]

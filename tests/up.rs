@@ -1,0 +1,124 @@
+//! The process management of `kvfleet up`.
+
+mod common;
+
+use std::path::Path;
+use std::process::Command;
+
+use common::{BINARY, TestCluster, wait_until};
+use kvfleet_admin::AdminClient;
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+const SMALL_CLUSTER: [&str; 6] = ["--prefill", "1", "--decode", "1", "--schedulers", "1"];
+
+fn list_pids(manifest: &Value) -> Vec<u64> {
+    let processes = manifest["processes"].as_array().unwrap();
+    processes
+        .iter()
+        .map(|process| process["pid"].as_u64().unwrap())
+        .collect()
+}
+
+fn is_running(pid: u64) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"));
+    status.is_ok_and(|status| !status.contains("zombie"))
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn get_admin_text(process: &Value, path: &str) -> Option<String> {
+    AdminClient::new(None)
+        .get_text(process["admin_url"].as_str().unwrap(), path)
+        .await
+        .ok()
+}
+
+#[test]
+fn every_node_serves_health_and_metrics_and_stops_with_up() {
+    let mut cluster = TestCluster::start(&["--distinct-addresses"]);
+    let processes = cluster.manifest["processes"].as_array().unwrap();
+    let hosts: std::collections::HashSet<_> = processes.iter().map(|node| &node["host"]).collect();
+    assert_eq!((processes.len(), hosts.len()), (9, 9));
+    for process in processes {
+        assert!(get_admin_text(process, "/health").is_some(), "{process}");
+        assert!(
+            get_admin_text(process, "/metrics")
+                .unwrap()
+                .contains("kvfleet_"),
+            "{process}"
+        );
+    }
+    let metrics = get_admin_text(cluster.get_process("decode-0"), "/metrics").unwrap();
+    for name in ["prefill_tokens", "transfer_sent_bytes", "evicted_blocks"] {
+        assert!(
+            metrics.contains(&format!("\nkvfleet_{name}_total")),
+            "{name}"
+        );
+    }
+    cluster.send_signal("decode-1", Signal::SIGSTOP);
+    assert!(cluster.stop().success());
+    assert!(!list_pids(&cluster.manifest).into_iter().any(is_running));
+    assert!(cluster.read_manifest().is_none());
+}
+
+#[test]
+fn killing_up_leaves_no_child() {
+    let mut cluster = TestCluster::start(&SMALL_CLUSTER);
+    let pids = list_pids(&cluster.manifest);
+    assert!(pids.iter().copied().all(is_running));
+    cluster.up.kill().unwrap();
+    wait_until("every child has exited", || {
+        (!pids.iter().copied().any(is_running)).then_some(())
+    });
+}
+
+#[test]
+fn argv_restarts_a_node_at_the_same_addresses() {
+    let cluster = TestCluster::start(&SMALL_CLUSTER);
+    let process = cluster.get_process("prefill-0");
+    assert!(Path::new(process["data_dir"].as_str().unwrap()).is_dir());
+    cluster.send_signal("prefill-0", Signal::SIGKILL);
+    let pid = process["pid"].as_u64().unwrap();
+    wait_until("the node has exited", || {
+        (!Path::new(&format!("/proc/{pid}")).exists()).then_some(())
+    });
+    let argv: Vec<String> = serde_json::from_value(process["argv"].clone()).unwrap();
+    let mut child = Command::new(&argv[0])
+        .args(&argv[1..])
+        .current_dir("/")
+        .spawn()
+        .unwrap();
+    wait_until("the node is healthy", || get_admin_text(process, "/health"));
+    assert_eq!(child.try_wait().unwrap(), None);
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
+#[test]
+fn restart_flag_replaces_a_dead_node() {
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..], &["--restart"]].concat());
+    cluster.send_signal("decode-0", Signal::SIGKILL);
+    let old_pids = list_pids(&cluster.manifest);
+    wait_until("cluster.json has a new pid", || {
+        cluster
+            .read_manifest()
+            .filter(|manifest| list_pids(manifest) != old_pids)
+    });
+    wait_until("the node is healthy", || {
+        get_admin_text(cluster.get_process("decode-0"), "/health")
+    });
+}
+
+#[test]
+fn a_state_directory_holds_one_cluster() {
+    let cluster = TestCluster::start(&SMALL_CLUSTER);
+    let state_directory = cluster.state_directory.path();
+    let output = Command::new(BINARY)
+        .args(["up", "--state-dir"])
+        .arg(state_directory)
+        .output()
+        .unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("another cluster uses"));
+    assert_eq!(cluster.read_manifest().as_ref(), Some(&cluster.manifest));
+}
