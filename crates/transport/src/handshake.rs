@@ -156,12 +156,18 @@ impl Acceptor {
             }
         };
         let mut connection = Connection::new(stream);
-        if let Err(error) = connection.read_preamble().await {
-            // This node's preamble lets the dialer name the mismatch too.
-            connection.flush().await?;
-            return Err(error);
-        }
-        let purpose = connection.read_frame(MAX_HANDSHAKE_BYTES).await?;
+        let read_purpose = async {
+            connection.read_preamble().await?;
+            connection.read_frame(MAX_HANDSHAKE_BYTES).await
+        };
+        let purpose = match read_purpose.await {
+            Ok(purpose) => purpose,
+            Err(error) => {
+                // This node's preamble lets the dialer name the mismatch too.
+                let _ = connection.flush().await;
+                return Err(error);
+            }
+        };
         match self.authorize(purpose, is_member) {
             Ok(peer) => {
                 let tenant = match &peer {

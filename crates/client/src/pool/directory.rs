@@ -1,0 +1,213 @@
+//! Where values are and where they go, according to the schedulers.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use kvfleet_protocol::{BlockRange, Chain, FetchStep, NodeId, PoolAnswer, PoolKey, PoolQuery};
+use kvfleet_transport::{Connector, DataClient, Purpose};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::net::lookup_host;
+use tokio::time::timeout;
+
+use super::{HashedKeys, PoolError};
+
+/// A put reaches the schedulers with the worker's next report. Until then the client remembers it,
+/// so that it reads its own writes.
+const RECENT_PUT_AGE: Duration = Duration::from_secs(1);
+
+/// The workers that hold one value, best first.
+pub(super) type Holders = SmallVec<[NodeId; 2]>;
+
+struct RecentPut {
+    time: Instant,
+    chain: Chain,
+    steps: Vec<FetchStep>,
+}
+
+pub(super) struct Directory {
+    schedulers: Vec<String>,
+    timeout: Duration,
+    /// The rank and address of the scheduler that answered last.
+    current: Mutex<Option<(usize, SocketAddr)>>,
+    recent_puts: Mutex<VecDeque<RecentPut>>,
+}
+
+impl Directory {
+    pub fn new(schedulers: Vec<String>, timeout: Duration) -> Self {
+        Self {
+            schedulers,
+            timeout,
+            current: Mutex::default(),
+            recent_puts: Mutex::default(),
+        }
+    }
+
+    /// Returns the client's tenant.
+    pub async fn authenticate(
+        &self,
+        connector: &Connector,
+        purpose: &Purpose,
+    ) -> Result<String, PoolError> {
+        self.call_scheduler(async |address| {
+            let welcome = connector
+                .connect(address, purpose)
+                .await?
+                .read_welcome()
+                .await?;
+            welcome
+                .tenant
+                .ok_or_else(|| io::Error::other("the welcome names no tenant"))
+        })
+        .await
+    }
+
+    /// Returns the holders of each key.
+    pub async fn locate(
+        &self,
+        client: &DataClient,
+        keys: &HashedKeys,
+    ) -> Result<Vec<Holders>, PoolError> {
+        let mut holders = vec![Holders::new(); keys.wire.len()];
+        if holders.is_empty() {
+            return Ok(holders);
+        }
+        // Puts come first, so that a value that was evicted and put again is found at once.
+        for put in self
+            .recent_puts
+            .lock()
+            .iter()
+            .rev()
+            .take_while(|put| put.time.elapsed() < RECENT_PUT_AGE)
+        {
+            let shared_count = count_shared_keys(&put.chain, &keys.chain);
+            add_holders(&mut holders[..shared_count], &put.steps);
+        }
+        let steps = self
+            .query(client, PoolQuery::Locate { chain: &keys.wire })
+            .await?;
+        add_holders(&mut holders, &steps);
+        Ok(holders)
+    }
+
+    /// Returns the worker for each of `blocks`.
+    pub async fn place(
+        &self,
+        client: &DataClient,
+        keys: &HashedKeys,
+        blocks: BlockRange,
+        byte_count: u64,
+    ) -> Result<Vec<NodeId>, PoolError> {
+        let mut holders = vec![Holders::new(); blocks.end as usize];
+        let first_index = blocks.start as usize;
+        let query = PoolQuery::Place {
+            chain: &keys.wire[..],
+            blocks,
+            byte_count,
+        };
+        add_holders(&mut holders, &self.query(client, query).await?);
+        let workers: Option<_> = holders[first_index..]
+            .iter()
+            .map(|holders| holders.first().copied())
+            .collect();
+        workers.ok_or_else(|| {
+            PoolError::Unavailable("the scheduler has no worker for the values".to_owned())
+        })
+    }
+
+    pub fn record_put(&self, chain: &Chain, steps: Vec<FetchStep>) {
+        let mut recent_puts = self.recent_puts.lock();
+        let time = Instant::now();
+        while recent_puts
+            .pop_front_if(|put| time - put.time >= RECENT_PUT_AGE)
+            .is_some()
+        {}
+        recent_puts.push_back(RecentPut {
+            time,
+            chain: chain.clone(),
+            steps,
+        });
+    }
+
+    async fn query(
+        &self,
+        client: &DataClient,
+        query: PoolQuery<&[PoolKey]>,
+    ) -> Result<Vec<FetchStep>, PoolError> {
+        self.call_scheduler(async |address| {
+            let (connection, answer): (_, PoolAnswer) =
+                client.exchange(address.into(), &query).await?;
+            client.release(address.into(), connection);
+            answer.ok_or_else(|| io::Error::other("it is not ready"))
+        })
+        .await
+    }
+
+    /// Tries the current scheduler, then every address of every scheduler, that one last.
+    async fn call_scheduler<T>(
+        &self,
+        call: impl AsyncFn(SocketAddr) -> io::Result<T>,
+    ) -> Result<T, PoolError> {
+        let call = async |address| timeout(self.timeout, call(address)).await?;
+        let mut first_rank = 0;
+        let current = *self.current.lock();
+        if let Some((rank, address)) = current {
+            match call(address).await {
+                Ok(result) => return Ok(result),
+                Err(_) => first_rank = rank + 1,
+            }
+        }
+        let mut failures = Vec::new();
+        for rank in (first_rank..self.schedulers.len()).chain(0..first_rank) {
+            let name = &self.schedulers[rank];
+            let addresses = lookup_host(name)
+                .await
+                .map_err(|error| failures.push(format!("{name}: {error}")));
+            for address in addresses.into_iter().flatten() {
+                match call(address).await {
+                    Ok(result) => {
+                        *self.current.lock() = Some((rank, address));
+                        return Ok(result);
+                    }
+                    Err(error) if kvfleet_transport::is_mismatch(&error) => {
+                        return Err(PoolError::Rejected {
+                            address: name.clone(),
+                            reason: error.to_string(),
+                        });
+                    }
+                    Err(error) => failures.push(format!("{name}: {error}")),
+                }
+            }
+        }
+        Err(match failures.is_empty() {
+            true => PoolError::InvalidArgument("options.schedulers is empty".to_owned()),
+            false => PoolError::Unavailable(failures.join("; ")),
+        })
+    }
+}
+
+/// Equal keys imply equal earlier keys, so the first keys decide most comparisons.
+fn count_shared_keys(left: &Chain, right: &Chain) -> usize {
+    left.iter()
+        .zip(right.iter())
+        .take_while(|(left, right)| left == right)
+        .count()
+}
+
+fn add_holders(holders: &mut [Holders], steps: &[FetchStep]) {
+    for step in steps {
+        for holders in holders
+            .iter_mut()
+            .take(step.blocks.end as usize)
+            .skip(step.blocks.start as usize)
+        {
+            for source in &step.sources {
+                if !holders.contains(source) {
+                    holders.push(*source);
+                }
+            }
+        }
+    }
+}

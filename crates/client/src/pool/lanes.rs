@@ -1,0 +1,81 @@
+//! Threads that each have their own event loop and connections.
+//!
+//! Scoped tasks on these threads can borrow the caller's buffers, and a socket wakes the thread
+//! that reads it directly.
+
+use std::io;
+
+use kvfleet_transport::{Connector, DataClient, Purpose};
+use rayon::ThreadPool;
+use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
+use tokio::runtime::{Builder, Runtime};
+
+const MAX_IDLE_CONNECTIONS_PER_LANE: usize = 32;
+
+pub(super) struct Lanes {
+    threads: ThreadPool,
+    /// One for each thread.
+    lanes: Vec<(DataClient, Runtime)>,
+}
+
+impl Lanes {
+    pub fn start(
+        thread_count: usize,
+        connector: &Connector,
+        purpose: &Purpose,
+    ) -> io::Result<Self> {
+        let threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .thread_name(|index| format!("kvfleet-pool-{index}"))
+            .build()
+            .map_err(io::Error::other)?;
+        let create_lane = |_| {
+            let client = DataClient::new(
+                connector.clone(),
+                purpose.clone(),
+                MAX_IDLE_CONNECTIONS_PER_LANE,
+            );
+            Ok((client, Builder::new_current_thread().enable_all().build()?))
+        };
+        let lanes = (0..thread_count)
+            .map(create_lane)
+            .collect::<io::Result<_>>()?;
+        Ok(Self { threads, lanes })
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.lanes.len()
+    }
+
+    /// Runs `operation` on a free lane.
+    pub fn run<T: Send>(&self, operation: impl AsyncFnOnce(&DataClient) -> T + Send) -> T {
+        self.threads.install(|| {
+            let index = self
+                .threads
+                .current_thread_index()
+                .expect("this is a thread of the pool");
+            let (client, runtime) = &self.lanes[index];
+            runtime.block_on(operation(client))
+        })
+    }
+
+    /// Runs `operation` for all `items` in parallel, and returns the first error.
+    pub fn run_all<I: Send, E: Send>(
+        &self,
+        items: Vec<I>,
+        operation: impl AsyncFn(&DataClient, I) -> Result<(), E> + Sync,
+    ) -> Result<(), E> {
+        let run_item = |item| self.run(async |client| operation(client, item).await);
+        self.threads
+            .install(|| items.into_par_iter().with_max_len(1).try_for_each(run_item))
+    }
+}
+
+impl Drop for Lanes {
+    fn drop(&mut self) {
+        // Dropping a runtime would panic if the caller is in async code.
+        self.lanes
+            .drain(..)
+            .for_each(|(_, runtime)| runtime.shutdown_background());
+    }
+}

@@ -1,0 +1,192 @@
+//! A client for programs that keep their own KV bytes in the pool. See `docs/pool-client.md`.
+
+mod directory;
+mod lanes;
+mod transfer;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    BlockRange, Chain, MAX_POOL_KEYS, MAX_POOL_VALUE_BYTES, NodeId, PoolKey, derive_pool_chain,
+};
+use kvfleet_transport::{Connector, Purpose};
+
+use directory::Directory;
+use lanes::Lanes;
+
+/// More connections than this gain nothing on any one link.
+const MAX_DEFAULT_THREADS: usize = 16;
+
+#[derive(Clone)]
+pub struct PoolClientOptions {
+    /// `HOST:PORT` of each scheduler, in rank order.
+    pub schedulers: Vec<String>,
+    /// Selects the tenant. Required if the cluster has API keys.
+    pub api_key: Option<String>,
+    /// A directory with the cluster's `ca.pem`. Required if the cluster uses TLS.
+    pub certificate_directory: Option<PathBuf>,
+    /// The threads, and so the connections, that transfer values in parallel.
+    pub thread_count: NonZeroUsize,
+    /// The time for a node to answer, in addition to 100 ms for each MB that it transfers.
+    pub timeout: Duration,
+}
+
+impl PoolClientOptions {
+    pub fn new(schedulers: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        Self {
+            schedulers: schedulers.into_iter().map(Into::into).collect(),
+            api_key: None,
+            certificate_directory: None,
+            thread_count: NonZeroUsize::new(core_count.min(MAX_DEFAULT_THREADS))
+                .unwrap_or(NonZeroUsize::MIN),
+            timeout: Duration::from_secs(1),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PoolError {
+    #[error("invalid argument: {0}")]
+    InvalidArgument(String),
+    #[error("cannot set up the client: {0}")]
+    Setup(String),
+    /// A wrong API key, certificate or protocol version. A retry does not help.
+    #[error("scheduler {address} rejected the client: {reason}")]
+    Rejected { address: String, reason: String },
+    #[error("no scheduler is available: {0}")]
+    Unavailable(String),
+    /// Other values of the same call may have been stored.
+    #[error("worker {worker} did not store the values {blocks:?}: {reason}")]
+    NotStored {
+        worker: NodeId,
+        blocks: BlockRange,
+        reason: String,
+    },
+    #[error("value {index} has {value_bytes} bytes, but its buffer has {buffer_bytes}")]
+    BufferTooSmall {
+        index: usize,
+        value_bytes: usize,
+        buffer_bytes: usize,
+    },
+}
+
+/// Stores and reads chains of values. A value is identified by its key and all keys before it.
+///
+/// Calls block, and may come from several threads at once. In async code, use `spawn_blocking`.
+pub struct PoolClient {
+    lanes: Lanes,
+    directory: Directory,
+    tenant: String,
+    timeout: Duration,
+}
+
+/// The first keys of a caller's chain, as they travel and as they are stored.
+struct HashedKeys {
+    wire: Vec<PoolKey>,
+    chain: Chain,
+}
+
+impl PoolClient {
+    /// Authenticates with the first scheduler that answers.
+    pub fn connect(options: PoolClientOptions) -> Result<Self, PoolError> {
+        let setup_error = |error: &dyn std::fmt::Display| PoolError::Setup(format!("{error:#}"));
+        let connector = Connector::for_pool_client(options.certificate_directory.as_deref())
+            .map_err(|error| setup_error(&error))?;
+        let purpose = Purpose::Pool {
+            api_key: options.api_key,
+        };
+        let lanes = Lanes::start(options.thread_count.get(), &connector, &purpose)
+            .map_err(|error| setup_error(&error))?;
+        let directory = Directory::new(options.schedulers, options.timeout);
+        let tenant = lanes.run(async |_| directory.authenticate(&connector, &purpose).await)?;
+        Ok(Self {
+            lanes,
+            directory,
+            tenant,
+            timeout: options.timeout,
+        })
+    }
+
+    pub fn get_tenant(&self) -> &str {
+        &self.tenant
+    }
+
+    /// Stores `values` for the keys from `first_index`. A key that is already stored keeps its
+    /// value. The pool is a cache, so any value may be evicted at any time.
+    pub fn put(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        first_index: usize,
+        values: &[impl AsRef<[u8]>],
+    ) -> Result<(), PoolError> {
+        let hashed = self.hash_keys(keys, first_index, values.len())?;
+        let values: Vec<&[u8]> = values.iter().map(AsRef::as_ref).collect();
+        if let Some(offset) = values
+            .iter()
+            .position(|value| value.len() > MAX_POOL_VALUE_BYTES)
+        {
+            return Err(PoolError::InvalidArgument(format!(
+                "values[{offset}] has {} bytes, but the limit is {MAX_POOL_VALUE_BYTES}",
+                values[offset].len()
+            )));
+        }
+        self.put_values(&hashed, first_index, &values)
+    }
+
+    /// Returns the number of leading `keys` whose values are cached. It is a hint: a value may be
+    /// gone by the time of the [`get`](Self::get).
+    pub fn lookup(&self, keys: &[impl AsRef<[u8]>]) -> Result<usize, PoolError> {
+        let hashed = self.hash_keys(keys, 0, keys.len())?;
+        let holders = self
+            .lanes
+            .run(async |client| self.directory.locate(client, &hashed).await)?;
+        Ok(holders
+            .iter()
+            .take_while(|holders| !holders.is_empty())
+            .count())
+    }
+
+    /// Reads the values for the keys from `first_index` into `buffers`, and returns each value's
+    /// length, or `None` for a miss. A value that is evicted, unreachable or fails its checksum is
+    /// a miss, after which its buffer has unspecified contents.
+    pub fn get(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        first_index: usize,
+        buffers: &mut [impl AsMut<[u8]>],
+    ) -> Result<Vec<Option<usize>>, PoolError> {
+        let hashed = self.hash_keys(keys, first_index, buffers.len())?;
+        self.get_values(
+            &hashed,
+            first_index,
+            buffers.iter_mut().map(AsMut::as_mut).collect(),
+        )
+    }
+
+    fn hash_keys(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        first_index: usize,
+        value_count: usize,
+    ) -> Result<HashedKeys, PoolError> {
+        let end = first_index.saturating_add(value_count);
+        if end > keys.len().min(MAX_POOL_KEYS) {
+            return Err(PoolError::InvalidArgument(format!(
+                "{value_count} values from first_index {first_index} need {end} keys, but there \
+                 are {} and the limit is {MAX_POOL_KEYS}",
+                keys.len()
+            )));
+        }
+        let wire: Vec<_> = keys[..end]
+            .iter()
+            .map(|key| PoolKey::from_bytes(key.as_ref()))
+            .collect();
+        Ok(HashedKeys {
+            chain: derive_pool_chain(&self.tenant, &wire),
+            wire,
+        })
+    }
+}

@@ -1,0 +1,168 @@
+//! The control network on real sockets.
+
+mod common;
+
+use std::time::Duration;
+
+use common::*;
+use kvfleet_config::Config;
+use kvfleet_protocol::{MembershipUpdate, Message, NetworkCommand, NetworkEvent, Role};
+use kvfleet_transport::{Endpoint, Purpose, bind_listener};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+/// Returns a scheduler and a worker that have both seen the connection.
+async fn connect_pair(config: &Config) -> (Endpoint, Endpoint) {
+    let mut scheduler = bind_endpoint(config, Role::Scheduler, &[]).await;
+    let mut worker = bind_endpoint(config, Role::Prefill, &[scheduler.get_listen_address()]).await;
+    assert_eq!(expect_connected(&mut worker).await, (scheduler.info().clone(), Some(0)));
+    assert_eq!(expect_connected(&mut scheduler).await, (worker.info().clone(), None));
+    (scheduler, worker)
+}
+
+async fn expect_ping(endpoint: &mut Endpoint, expected: u64) {
+    match receive_event(endpoint).await {
+        NetworkEvent::Received(_, message) => assert_eq!(message, Message::Ping(expected)),
+        event => panic!("expected a ping, got {event:?}"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn messages_arrive_in_order_and_close_delivers_the_rest() {
+    let (tls_config, _directory) = create_tls_config();
+    for config in [Config::default(), tls_config] {
+        let (mut scheduler, mut worker) = connect_pair(&config).await;
+        let (scheduler_id, worker_id) = (scheduler.info().id, worker.info().id);
+        for value in 0..20_000 {
+            scheduler.execute(NetworkCommand::Send(worker_id, Message::Ping(value)));
+            worker.execute(NetworkCommand::Send(scheduler_id, Message::Ping(value)));
+        }
+        worker.close().await;
+        for value in 0..20_000 {
+            expect_ping(&mut scheduler, value).await;
+        }
+        expect_disconnected(&mut scheduler, worker_id).await;
+    }
+}
+
+#[tokio::test]
+async fn a_restarted_scheduler_is_dialed_again_by_host_name() {
+    let config = Config::default();
+    let scheduler = bind_endpoint(&config, Role::Scheduler, &[]).await;
+    let (address, first_info) = (scheduler.get_listen_address(), scheduler.info().clone());
+    let mut options = build_options("127.0.0.1:0", &[]);
+    options.schedulers = vec![format!("localhost:{}", address.port())];
+    let mut worker = Endpoint::bind(&config, &options, Role::Decode).await.unwrap();
+    expect_connected(&mut worker).await;
+    scheduler.close().await;
+    expect_disconnected(&mut worker, first_info.id).await;
+    let options = build_options(&address.to_string(), &[]);
+    let _restarted = Endpoint::bind(&config, &options, Role::Scheduler).await.unwrap();
+    let (info, _) = expect_connected(&mut worker).await;
+    assert_eq!(info.id, first_info.id);
+    assert_ne!(info.incarnation, first_info.incarnation);
+}
+
+#[tokio::test]
+async fn reset_reconnects_and_forget_does_not() {
+    let config = Config::default();
+    let mut gateway = bind_endpoint(&config, Role::Gateway, &[]).await;
+    let mut worker = bind_endpoint(&config, Role::Decode, &[]).await;
+    let (gateway_id, worker_id) = (gateway.info().id, worker.info().id);
+    gateway.execute(NetworkCommand::Send(worker_id, Message::Ping(1)));
+    gateway.execute(NetworkCommand::Dial(worker_id));
+    for is_last_round in [false, true] {
+        expect_connected(&mut gateway).await;
+        expect_connected(&mut worker).await;
+        gateway.execute(NetworkCommand::Send(worker_id, Message::Ping(2)));
+        expect_ping(&mut worker, 2).await;
+        match is_last_round {
+            false => worker.execute(NetworkCommand::Reset(gateway_id)),
+            true => gateway.execute(NetworkCommand::Forget(worker_id)),
+        }
+        expect_disconnected(&mut gateway, worker_id).await;
+        expect_disconnected(&mut worker, gateway_id).await;
+    }
+    assert!(timeout(Duration::from_millis(700), worker.receive()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_silent_handshake_is_retried_through_a_proxy_from_the_listen_ip() {
+    let config = Config::default();
+    let proxy = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let proxy_address = proxy.local_addr().unwrap();
+    let mut options = build_options("127.0.0.1:0", &[]);
+    options.advertise = Some(proxy_address.to_string());
+    let scheduler = Endpoint::bind(&config, &options, Role::Scheduler).await.unwrap();
+    let options = build_options("127.0.0.9:0", &[proxy_address]);
+    let mut worker = Endpoint::bind(&config, &options, Role::Prefill).await.unwrap();
+
+    let (_blackholed, source) = proxy.accept().await.unwrap();
+    assert_eq!(source.ip(), worker.get_listen_address().ip());
+    let (mut incoming, _) = timeout(TEST_TIMEOUT, proxy.accept()).await.unwrap().unwrap();
+    let mut outgoing = TcpStream::connect(scheduler.get_listen_address()).await.unwrap();
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut incoming, &mut outgoing).await });
+    assert_eq!(expect_connected(&mut worker).await.0.id, proxy_address.into());
+}
+
+#[tokio::test]
+async fn only_a_confirmed_connection_replaces_the_current_one() {
+    let config = Config::default();
+    let (mut scheduler, mut worker) = connect_pair(&config).await;
+    let mut node = worker.info().clone();
+    node.incarnation ^= 1;
+    let purpose = Purpose::Control { node: node.clone(), model: config.model.clone() };
+    let mut connection = worker.get_connector().connect(scheduler.get_listen_address(), &purpose).await.unwrap();
+    connection.read_welcome().await.unwrap();
+    worker.execute(NetworkCommand::Send(scheduler.info().id, Message::Ping(1)));
+    expect_ping(&mut scheduler, 1).await;
+
+    connection.queue_frame(&()).unwrap();
+    connection.flush().await.unwrap();
+    expect_disconnected(&mut scheduler, node.id).await;
+    assert_eq!(expect_connected(&mut scheduler).await.0, node);
+}
+
+#[tokio::test]
+async fn a_peer_that_does_not_read_is_disconnected() {
+    let config = Config::default();
+    let mut scheduler = bind_endpoint(&config, Role::Scheduler, &[]).await;
+    let gateway = bind_endpoint(&config, Role::Gateway, &[]).await;
+    let peer = gateway.info().id;
+    let purpose = Purpose::Control { node: gateway.info().clone(), model: config.model.clone() };
+    let mut connection = gateway.get_connector().connect(scheduler.get_listen_address(), &purpose).await.unwrap();
+    connection.read_welcome().await.unwrap();
+    connection.queue_frame(&()).unwrap();
+    connection.flush().await.unwrap();
+    expect_connected(&mut scheduler).await;
+
+    // Each message has about 1 MB.
+    let update = MembershipUpdate { added: vec![peer; 90_000], removed: Vec::new() };
+    for _ in 0..100 {
+        scheduler.execute(NetworkCommand::Send(peer, Message::Membership(update.clone())));
+        tokio::task::yield_now().await;
+        if let Some(event) = scheduler.try_receive() {
+            return assert!(matches!(event, NetworkEvent::Disconnected(_)), "{event:?}");
+        }
+    }
+    panic!("100 MB were queued for a peer that does not read");
+}
+
+#[tokio::test]
+async fn invalid_options_name_their_cause() {
+    let get_error = async |config: &Config, options| {
+        format!("{:#}", Endpoint::bind(config, &options, Role::Prefill).await.err().unwrap())
+    };
+    let mut config = Config::default();
+    let error = get_error(&config, build_options("0.0.0.0:0", &[])).await;
+    assert!(error.contains("beyond loopback") && error.contains("kvfleet certs"), "{error}");
+    let mut options = build_options("127.0.0.1:0", &[]);
+    options.schedulers = vec!["localhost".to_owned()];
+    assert!(get_error(&config, options).await.contains("\"localhost\" is not HOST:PORT"));
+    let mut options = build_options("127.0.0.1:0", &[]);
+    options.advertise = Some("0.0.0.0:7000".to_owned());
+    assert!(get_error(&config, options).await.contains("set --advertise"));
+    let empty_directory = tempfile::tempdir().unwrap();
+    config.security.certificate_directory = Some(empty_directory.path().to_owned());
+    assert!(get_error(&config, build_options("127.0.0.1:0", &[])).await.contains("ca.pem"));
+}

@@ -1,0 +1,112 @@
+//! Who may connect, and what a refused peer is told.
+
+mod common;
+
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use common::*;
+use kvfleet_config::{ApiKey, Config};
+use kvfleet_protocol::Role;
+use kvfleet_transport::{Connector, Endpoint, Purpose, Welcome, is_mismatch, load_https_config, write_certificates};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+async fn shake_hands(connector: &Connector, listener: &Endpoint, purpose: Purpose) -> Result<Welcome, String> {
+    let handshake = async { connector.connect(listener.get_listen_address(), &purpose).await?.read_welcome().await };
+    handshake.await.map_err(|error| {
+        assert!(is_mismatch(&error), "{error:?}");
+        error.to_string()
+    })
+}
+
+/// Returns the error of a node with `dialer_config` that fetches from one with `listener_config`.
+async fn get_fetch_error(dialer_config: &Config, listener_config: &Config) -> String {
+    let dialer = bind_endpoint(dialer_config, Role::Prefill, &[]).await;
+    let listener = bind_endpoint(listener_config, Role::Decode, &[]).await;
+    let purpose = Purpose::Fetch { model: dialer_config.model.clone() };
+    shake_hands(dialer.get_connector(), &listener, purpose).await.err().unwrap()
+}
+
+#[tokio::test]
+async fn different_models_are_refused_with_both_values() {
+    let mut other = Config::default();
+    other.model.block_tokens = 16;
+    let error = get_fetch_error(&other, &Config::default()).await;
+    assert!(error.contains("block_tokens: 16") && error.contains("block_tokens: 512"), "{error}");
+}
+
+#[tokio::test]
+async fn different_tls_settings_are_refused() {
+    let ((first, _first_directory), (second, _second_directory)) = (create_tls_config(), create_tls_config());
+    let plain = Config::default();
+    assert!(get_fetch_error(&plain, &first).await.contains("the peer uses TLS"));
+    assert!(get_fetch_error(&first, &plain).await.contains("TLS handshake failed"));
+    assert!(get_fetch_error(&first, &second).await.contains("TLS handshake failed"));
+}
+
+#[tokio::test]
+async fn a_node_needs_the_node_certificate_of_the_same_authority() {
+    let (config, directory) = create_tls_config();
+    let listener = bind_endpoint(&config, Role::Decode, &[]).await;
+    let anonymous = Connector::for_pool_client(Some(directory.path())).unwrap();
+    let (node, model) = (listener.info().clone(), config.model.clone());
+    for purpose in [Purpose::Fetch { model: model.clone() }, Purpose::Control { node, model }] {
+        let error = shake_hands(&anonymous, &listener, purpose).await.err().unwrap();
+        assert!(error.contains("node certificate"), "{error}");
+    }
+
+    // Both dialers trust the listener. One has a foreign node certificate, one the gateway's.
+    let (foreign_config, foreign_directory) = create_tls_config();
+    let copy_file = |from: &str, to: &str| std::fs::copy(directory.path().join(from), foreign_directory.path().join(to)).unwrap();
+    copy_file("ca.pem", "ca.pem");
+    assert!(get_fetch_error(&foreign_config, &config).await.contains("alert"));
+    copy_file("gateway.pem", "node.pem");
+    copy_file("gateway.key", "node.key");
+    assert!(get_fetch_error(&foreign_config, &config).await.contains("alert"));
+}
+
+#[tokio::test]
+async fn an_api_key_selects_the_tenant() {
+    let (mut config, directory) = create_tls_config();
+    config.security.api_keys = vec![ApiKey { key: "key-1".to_owned(), tenant: "first".to_owned() }];
+    let listener = bind_endpoint(&config, Role::Scheduler, &[]).await;
+    let _queries = listener.accept_pool_queries();
+    let connector = Connector::for_pool_client(Some(directory.path())).unwrap();
+    let present = async |key: Option<&str>| {
+        let purpose = Purpose::Pool { api_key: key.map(str::to_owned) };
+        shake_hands(&connector, &listener, purpose).await.map(|welcome| welcome.tenant)
+    };
+    assert_eq!(present(Some("key-1")).await, Ok(Some("first".to_owned())));
+    for key in [None, Some(""), Some("key-"), Some("key-11")] {
+        assert!(present(key).await.unwrap_err().contains("API key"));
+    }
+}
+
+#[tokio::test]
+async fn other_versions_and_oversized_handshakes_get_only_the_preamble() {
+    let listener = bind_endpoint(&Config::default(), Role::Scheduler, &[]).await;
+    let mut preamble = Vec::new();
+    kvfleet_protocol::encode_preamble(&mut preamble);
+    let oversized = [&preamble[..], &100_000u32.to_le_bytes()].concat();
+    for input in [&b"KVFL\xff\xff\0\0"[..], b"GET / HTTP/1.1\r\n\r\n", &oversized] {
+        let mut socket = tokio::net::TcpStream::connect(listener.get_listen_address()).await.unwrap();
+        socket.write_all(input).await.unwrap();
+        let mut output = Vec::new();
+        socket.read_to_end(&mut output).await.unwrap();
+        assert_eq!(output, preamble);
+    }
+}
+
+#[test]
+fn certificates_are_private_and_never_overwritten() {
+    let (_, directory) = create_tls_config();
+    load_https_config(directory.path()).unwrap();
+    let key_path = directory.path().join("node.key");
+    assert_eq!(key_path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    let key = std::fs::read(&key_path).unwrap();
+    let write = |name: &str| write_certificates(directory.path(), &[name.to_owned()], Duration::from_secs(60)).unwrap_err().to_string();
+    assert!(write("localhost").contains("already exists"));
+    assert!(write("not a name").contains("\"not a name\""));
+    assert!(write("*.kvfleet.invalid").contains("not a usable"));
+    assert_eq!(std::fs::read(&key_path).unwrap(), key);
+}
