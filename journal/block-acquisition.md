@@ -32,7 +32,7 @@ worker over its limit answers `Missing`. On virtual time with 50 us latency:
 | --- | --- |
 | Five waiters in a chain, root paused | The document is computed once more |
 | Cycles of 2 to 5 workers | Broken in under 50 ms |
-| Prefill worker fetches from its own request's decode worker, which has evicted the blocks | Broken by the decode worker (lower limit) in under 10 ms; no abort |
+| Prefill worker fetches from its own request's decode worker, which has evicted the blocks | Broken by the decode worker (lower limit) in under 15 ms; no abort |
 
 Wrong guess: I expected a random offset on each worker's limit to give exactly one recomputation. The
 count that is already travelling can still trip a second worker: one of the test's cycles computed the

@@ -11,7 +11,7 @@ process that was paused for a second would finish a second of work at once.
 
 Work starts when the previous work ended, but not before it became runnable and not more than 20 ms
 ago (limiters: 5 ms). On virtual time with every timer 1 ms late, 160,000 tokens reach their first
-token in under 1,018 ms against an ideal 1,013 ms, and a 300 ms pause gains under 35 ms.
+token in under 1,018 ms against an ideal 1,013 ms, and a 300 ms pause gains under 40 ms.
 
 All four limiters are one type: a queue in due order whose head leaves once its bytes are paid for. A
 classic token bucket would cap an SSD job at one block (5 ms is 1.9 blocks), or 117 jobs for a
