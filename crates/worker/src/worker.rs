@@ -213,7 +213,8 @@ impl<E: Engine> Worker<E> {
         WorkerState {
             reservation_count: (self.tasks.len() + self.batch.sequences.len()) as u64
                 + u64::from(has_leaked_bytes),
-            pin_count: self.store.get_pin_count(),
+            // Demotion continues on an idle worker.
+            pin_count: self.store.get_pin_count() - u64::from(self.ssd.outstanding_write_count),
             transfer_count: (self.fetches.len() + self.serves.len()) as u64,
             pin_violation_count: self.store.get_counters().pin_violation_count,
             store: self.store.get_digest(),
