@@ -150,17 +150,20 @@ impl<P: Payload> Store<P> {
     /// returns whether the snapshot is complete.
     ///
     /// The events belong after those of the last [`Store::take_events`]. Call this directly after
-    /// that, because a snapshot pauses at an extent that has changed since.
+    /// that, because a snapshot does not advance while there are unreported changes.
     pub fn read_snapshot(
         &self,
         cursor: &mut SnapshotCursor,
         max_blocks: u32,
         events: &mut Vec<ExtentEvent>,
     ) -> bool {
+        if !self.changes.changed_ids.is_empty() {
+            return cursor.next_id == usize::MAX;
+        }
         let mut block_count = 0;
         while cursor.next_id < self.table.extents.capacity() {
             if let Some(extent) = self.table.extents.get(cursor.next_id) {
-                if extent.has_unreported_changes || block_count >= max_blocks {
+                if block_count >= max_blocks {
                     return false;
                 }
                 for run in &extent.reported_runs {

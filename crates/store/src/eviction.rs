@@ -8,8 +8,8 @@ use crate::extent::{DramState, Extent, Span, SsdState, count_blocks};
 use crate::store::{Store, StoreFull};
 use crate::table::{ExtentId, Piece};
 
-/// Unexpired surplus copies beyond this fraction of DRAM are evicted before any home copy.
-const SURPLUS_SHARE: f64 = 0.15;
+/// Unexpired surplus copies beyond this share of DRAM are evicted before any home copy.
+const SURPLUS_PERCENT: u64 = 15;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Queue {
@@ -157,16 +157,28 @@ impl<P: Payload> Store<P> {
         }
     }
 
-    fn select_dram_victim(&mut self, now: Timestamp) -> Option<Candidate> {
-        let surplus_limit = (self.options.dram_bytes as f64 * SURPLUS_SHARE) as u64;
-        let is_over_share = self.ledger.get_surplus_bytes() > surplus_limit;
-        match self.peek_queue(Queue::Surplus) {
-            Some(surplus) if surplus.time <= now || is_over_share => Some(surplus),
+    /// Returns the next span to evict, and how many of the `excess_bytes` it should provide.
+    fn select_dram_victim(
+        &mut self,
+        now: Timestamp,
+        excess_bytes: u64,
+    ) -> Option<(Candidate, u64)> {
+        let surplus_limit = self.options.dram_bytes * SURPLUS_PERCENT / 100;
+        let over_share_bytes = self
+            .ledger
+            .get_surplus_bytes()
+            .saturating_sub(surplus_limit);
+        let victim = match self.peek_queue(Queue::Surplus) {
+            Some(surplus) if surplus.time <= now => surplus,
+            Some(surplus) if over_share_bytes > 0 => {
+                return Some((surplus, excess_bytes.min(over_share_bytes)));
+            }
             surplus => self
                 .peek_queue(Queue::CleanHome)
                 .or(surplus)
-                .or_else(|| self.peek_queue(Queue::DirtyHome)),
-        }
+                .or_else(|| self.peek_queue(Queue::DirtyHome))?,
+        };
+        Some((victim, excess_bytes))
     }
 
     /// Evicts until `byte_count` more bytes fit in DRAM. Evicts nothing if they cannot fit.
@@ -181,8 +193,8 @@ impl<P: Payload> Store<P> {
         }
         while self.ledger.dram_bytes + byte_count > limit {
             let excess_bytes = self.ledger.dram_bytes + byte_count - limit;
-            let victim = self.select_dram_victim(now).ok_or(error)?;
-            let block_count = excess_bytes.div_ceil(victim.block_bytes.into());
+            let (victim, victim_bytes) = self.select_dram_victim(now, excess_bytes).ok_or(error)?;
+            let block_count = victim_bytes.div_ceil(victim.block_bytes.into());
             let piece = victim.take_tail(block_count);
             self.ledger.counters.evicted_dram_blocks += u64::from(count_blocks(&piece.blocks));
             self.update_spans(&piece, |span| span.dram = DramState::Absent);
@@ -190,11 +202,17 @@ impl<P: Payload> Store<P> {
         Ok(())
     }
 
-    /// Evicts until `slot_count` slots are free, if it can. It frees up to `overshoot_count` more
-    /// where that takes a span whole.
-    pub(crate) fn evict_ssd(&mut self, slot_count: u32, overshoot_count: u32) {
+    /// Evicts copies last used before `used_before` until `slot_count` slots are free, if it can.
+    /// It frees up to `overshoot_count` more where that takes a span whole.
+    pub(crate) fn evict_ssd(
+        &mut self,
+        used_before: Timestamp,
+        slot_count: u32,
+        overshoot_count: u32,
+    ) {
         while self.free_slots.get_free_count() < slot_count
             && let Some(victim) = self.peek_queue(Queue::Ssd)
+            && victim.time < used_before
         {
             let missing_count = slot_count - self.free_slots.get_free_count();
             let piece = victim.take_tail((missing_count + overshoot_count).into());

@@ -110,6 +110,8 @@ pub(crate) struct Extent<P> {
     pub root: u32,
     pub start: u32,
     pub keys: Vec<BlockKey>,
+    /// The keys came from a disk, which is not trusted to have chained them correctly.
+    pub is_recovered: bool,
     /// Parallel to a prefix of `keys`, and empty when no block is in DRAM.
     pub payloads: Vec<Option<P>>,
     pub spans: SmallVec<[Span; 2]>,
@@ -127,6 +129,7 @@ impl<P> Extent<P> {
             root,
             start,
             keys: Vec::new(),
+            is_recovered: false,
             payloads: Vec::new(),
             spans: SmallVec::new(),
             queue_positions: QueuePositions::new(start),

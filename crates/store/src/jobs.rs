@@ -151,7 +151,9 @@ impl<P: Payload> Store<P> {
         }
         let mut piece = candidate.piece;
         let block_count = count_blocks(&piece.blocks).min(max_blocks.max(1));
-        self.evict_ssd(block_count + spare_count, spare_count);
+        // An evicted copy that is also in DRAM becomes due again. Displacing only older copies keeps
+        // two such blocks from replacing each other forever.
+        self.evict_ssd(candidate.time, block_count + spare_count, spare_count);
         let slots = self.free_slots.allocate(block_count)?;
         piece.blocks.end = piece.blocks.start + count_blocks(&slots);
         self.change_spans(&piece, |span| {
@@ -210,6 +212,7 @@ impl<P: Payload> Store<P> {
             let id = self
                 .table
                 .create_extent(extent.root, extent.first_index, &extent.keys);
+            self.table.get_mut(id).is_recovered = true;
             let mut start = extent.first_index;
             for slots in extent.slots {
                 let blocks = start..start + count_blocks(&slots);

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::disk::RecoveredExtent;
 use crate::events::ChangeLog;
-use crate::eviction::{Queue, Queues};
+use crate::eviction::{Queue, QueuePositions, Queues};
 use crate::extent::{DramState, Span, SsdState, count_blocks, intersect_ranges};
 use crate::jobs::WriteBackoff;
 use crate::ledger::{Ledger, StoreCounters};
@@ -451,6 +451,10 @@ impl<P: Payload> Store<P> {
             self.changes.record_removal(&extent);
             return;
         };
+        if occupied.start != extent.start {
+            self.queues.remove_extent(id, &mut extent.queue_positions);
+            extent.queue_positions = QueuePositions::new(occupied.start);
+        }
         self.queues
             .enqueue_extent(id, extent, self.options.block_bytes);
         if occupied != (extent.start..extent.get_end()) {

@@ -70,7 +70,12 @@ impl<P> ExtentTable<P> {
                 continue;
             };
             let extent = self.get(id);
-            let matched_count = count_common_keys(&extent.keys, keys);
+            let matched_count = if extent.is_recovered {
+                let pairs = extent.keys.iter().zip(keys);
+                pairs.take_while(|(left, right)| left == right).count() as u32
+            } else {
+                count_common_keys(&extent.keys, keys)
+            };
             if extent.start == start && matched_count > 0 {
                 matched_end = start + matched_count;
                 let blocks = start..matched_end;
