@@ -9,6 +9,9 @@ use crate::{
     RejectionReason, Reservation, SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
 };
 
+/// The blocks of a snapshot that the first report of a stream carries.
+pub const INITIAL_SNAPSHOT_BLOCKS: u32 = 512;
+
 /// A node ignores a message that its sender's role does not send.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -61,5 +64,8 @@ pub enum Message {
     Ping(u64),
     /// Asks for a new stream of reports.
     Resync,
+    /// Lets the next report carry about this many more blocks of the stream's snapshot. The first
+    /// report needs no credit for [`INITIAL_SNAPSHOT_BLOCKS`]. Credits do not add up.
+    SnapshotCredit(u32),
     PoolOrder(Box<PoolOrder>),
 }

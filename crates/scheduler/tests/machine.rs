@@ -296,3 +296,22 @@ fn messages_from_the_wrong_role_or_an_unknown_peer_are_ignored() {
     assert!(harness.outputs.is_empty());
     assert_eq!(harness.scheduler.get_state().booking_count, 0);
 }
+
+#[test]
+fn a_snapshot_gets_credit_only_while_the_workers_backlog_is_empty() {
+    let mut harness = start_fleet();
+    let count_credits = |harness: &Harness| {
+        harness
+            .get_messages_to(1)
+            .filter(|message| matches!(message, Message::SnapshotCredit(_)))
+            .count()
+    };
+    harness.get_worker_mut(1).is_snapshot_complete = false;
+    for _ in 0..5 {
+        harness.send_report(1, store_many_chains(500));
+    }
+    assert_eq!(count_credits(&harness), 1);
+    harness.run_due_timeouts();
+    harness.send_report(1, Vec::new());
+    assert_eq!(count_credits(&harness), 2);
+}

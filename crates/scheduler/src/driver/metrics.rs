@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{PlanReply, RefusalReason};
+use kvfleet_protocol::PlanReply;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -53,14 +53,10 @@ impl DecisionMetrics {
     }
 
     pub fn record_reply(&self, reply: &PlanReply) {
-        let result = match reply.result {
-            Ok(_) => "placed",
-            Err(RefusalReason::Unavailable) => "unavailable",
-            Err(RefusalReason::PrefillOverload) => "prefill_overload",
-            Err(RefusalReason::DecodeOverload) => "decode_overload",
-            Err(RefusalReason::OverFairShare) => "over_fair_share",
-            Err(RefusalReason::DeadlineTooShort) => "deadline_too_short",
-        };
+        let result = reply
+            .result
+            .as_ref()
+            .map_or_else(|reason| reason.as_str(), |_| "placed");
         self.decisions.get_or_create(&[("result", result)]).inc();
     }
 }

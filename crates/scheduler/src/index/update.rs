@@ -28,6 +28,12 @@ fn sum_fingerprints(fingerprints: &[u32]) -> u64 {
 }
 
 impl BlockIndex {
+    pub fn apply_events(&mut self, worker: WorkerIndex, events: &[ExtentEvent]) {
+        events
+            .iter()
+            .for_each(|event| self.apply_event(worker, event));
+    }
+
     /// Ignores an event of an unknown worker, and one that continues blocks that the index lacks.
     pub fn apply_event(&mut self, worker: WorkerIndex, event: &ExtentEvent) {
         let Some(owner) = self.get_owner(worker) else {

@@ -9,6 +9,8 @@ use crate::index::BlockIndex;
 
 /// The most events that one call applies, which takes about 50 us at full size.
 const SLICE_EVENTS: usize = 128;
+/// Enough for the live events of a report, and too few for a part of a snapshot.
+const IMMEDIATE_EVENTS: usize = 16;
 
 #[derive(Default)]
 struct WorkerQueue {
@@ -27,7 +29,7 @@ pub(super) struct EventBacklog {
 }
 
 impl EventBacklog {
-    /// Applies one slice of the worker's events at once, and queues the rest.
+    /// Applies a few events at once, and queues a larger batch.
     pub fn submit(
         &mut self,
         worker: WorkerIndex,
@@ -42,37 +44,38 @@ impl EventBacklog {
                 .resize_with(worker as usize + 1, WorkerQueue::default);
         }
         let queue = &mut self.queues[worker as usize];
+        if queue.event_count == 0 && events.len() <= IMMEDIATE_EVENTS {
+            return index.apply_events(worker, &events);
+        }
         queue.event_count += events.len();
         self.event_count += events.len();
         queue.batches.push_back(events.into_iter());
-        self.apply_worker_slice(worker, index);
-    }
-
-    pub fn apply_slice(&mut self, index: &mut BlockIndex) {
-        if let Some(worker) = self.scheduled_workers.pop_front() {
-            self.queues[worker as usize].is_scheduled = false;
-            self.apply_worker_slice(worker, index);
+        if !std::mem::replace(&mut queue.is_scheduled, true) {
+            self.scheduled_workers.push_back(worker);
         }
     }
 
-    fn apply_worker_slice(&mut self, worker: WorkerIndex, index: &mut BlockIndex) {
+    pub fn apply_slice(&mut self, index: &mut BlockIndex) {
+        let Some(worker) = self.scheduled_workers.pop_front() else {
+            return;
+        };
         let queue = &mut self.queues[worker as usize];
         let mut applied_count = 0;
         while applied_count < SLICE_EVENTS
             && let Some(batch) = queue.batches.front_mut()
         {
-            for event in batch.by_ref().take(SLICE_EVENTS - applied_count) {
-                index.apply_event(worker, &event);
-                applied_count += 1;
-            }
+            let count = batch.len().min(SLICE_EVENTS - applied_count);
+            index.apply_events(worker, &batch.as_slice()[..count]);
+            batch.by_ref().take(count).for_each(drop);
+            applied_count += count;
             if batch.len() == 0 {
                 queue.batches.pop_front();
             }
         }
         queue.event_count -= applied_count;
         self.event_count -= applied_count;
-        if queue.event_count > 0 && !queue.is_scheduled {
-            queue.is_scheduled = true;
+        queue.is_scheduled = queue.event_count > 0;
+        if queue.is_scheduled {
             self.scheduled_workers.push_back(worker);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Message, PingEcho, Role, Timestamp, WorkerReport};
+use kvfleet_protocol::{INITIAL_SNAPSHOT_BLOCKS, Message, PingEcho, Role, Timestamp, WorkerReport};
 
 use super::Scheduler;
 use crate::WorkerIndex;
@@ -14,8 +14,12 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const SLOW_PING_INTERVAL: Duration = Duration::from_millis(200);
 /// The time after which a `Resync` that started no stream is sent again.
 const RESYNC_TIMEOUT: Duration = Duration::from_secs(2);
-/// Far above the snapshot of a full worker. Beyond it, a resync is cheaper than the backlog.
-const MAX_QUEUED_EVENTS: usize = 4_000_000;
+/// Beyond this backlog of one worker, a resync is cheaper than catching up.
+const MAX_QUEUED_EVENTS: usize = 200_000;
+/// The snapshot credit of all workers together. Without a limit, a
+/// fleet's snapshots arrive faster than they apply, and the backlog outgrows the index.
+const FLEET_SNAPSHOT_CREDIT_BLOCKS: u32 = 4 << 20;
+const MAX_SNAPSHOT_CREDIT_BLOCKS: u32 = 16_384;
 
 #[derive(Default)]
 pub(super) struct ReportStream {
@@ -87,6 +91,7 @@ impl Scheduler {
             self.traffic.current.ssd_hit_tokens += ssd_hit_blocks * block_tokens;
         }
 
+        let is_backlog_empty = self.backlog.get_worker_event_count(index) == 0;
         let (id, stream) = (worker.id, &mut worker.stream);
         stream.next_sequence_number = Some(report.sequence_number + 1);
         let events = std::mem::take(&mut report.events);
@@ -100,6 +105,11 @@ impl Scheduler {
         if stream.is_ping_due(now) {
             stream.ping_sent_at = Some(now);
             self.send(id, Message::Ping(now.0));
+        }
+        if !report.is_snapshot_complete && is_backlog_empty {
+            let share = FLEET_SNAPSHOT_CREDIT_BLOCKS / self.workers.len() as u32;
+            let block_count = share.clamp(INITIAL_SNAPSHOT_BLOCKS, MAX_SNAPSHOT_CREDIT_BLOCKS);
+            self.send(id, Message::SnapshotCredit(block_count));
         }
         if !self.workers[index as usize].is_active {
             self.activate_worker(now, index);

@@ -1,0 +1,361 @@
+//! Loads one `kvfleet scheduler` process with synthetic workers and gateways over loopback TCP.
+//!
+//! It fills the index, then measures plan latency in steady state, while 100 workers are lost at
+//! once, and while every worker resyncs. Memory and CPU figures need Linux.
+//!
+//! ```sh
+//! cargo build --release
+//! cargo run --release -p kvfleet-scheduler --example load -- --workers 10000 --rate 30000
+//! ```
+
+mod documents;
+mod gateway;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use gateway::{FakeGateway, Samples};
+use kvfleet_admin::AdminClient;
+use kvfleet_model::ModelConfig;
+use kvfleet_protocol::{NodeInfo, Role};
+use kvfleet_transport::{Connection, Connector, Purpose};
+use rustc_hash::FxHashMap;
+use worker::{FakeWorker, Inbox};
+
+const GATEWAY_COUNT: usize = 4;
+const LOST_WORKER_COUNT: usize = 100;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Parser)]
+struct Args {
+    /// The kvfleet binary
+    #[arg(long, default_value = "target/release/kvfleet")]
+    kvfleet: PathBuf,
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(200..=20_000))]
+    workers: u16,
+    /// Plan requests per second
+    #[arg(long, default_value_t = 3000.0)]
+    rate: f64,
+    /// Stored or removed chains of 117 blocks per second
+    #[arg(long, default_value_t = 100_000.0)]
+    event_rate: f64,
+    /// Blocks in the index
+    #[arg(long, default_value_t = 246_000_000)]
+    blocks: u64,
+    /// The time of the steady phase, and of the warm-up before it
+    #[arg(long, default_value_t = 15)]
+    seconds: u64,
+    /// Further flags for `kvfleet scheduler`
+    #[arg(last = true)]
+    scheduler_flags: Vec<String>,
+}
+
+/// The scheduler process, and what the gateways have measured of it.
+struct Target {
+    process: tokio::process::Child,
+    address: SocketAddr,
+    admin_url: String,
+    client: AdminClient,
+    samples: Arc<Mutex<Samples>>,
+}
+
+type Metrics = BTreeMap<String, f64>;
+
+impl Target {
+    fn start(args: &Args) -> Result<Self> {
+        let [address, admin_address] = [(); 2]
+            .map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap())
+            .map(|listener| listener.local_addr().unwrap());
+        let process = tokio::process::Command::new(&args.kvfleet)
+            .args(["scheduler", "--listen", &address.to_string()])
+            .args(["--admin-listen", &admin_address.to_string()])
+            .args(&args.scheduler_flags)
+            .env("RUST_LOG", "warn")
+            .kill_on_drop(true)
+            .spawn()
+            .with_context(|| format!("cannot run --kvfleet {}", args.kvfleet.display()))?;
+        Ok(Self {
+            process,
+            address,
+            admin_url: format!("http://{admin_address}"),
+            client: AdminClient::new(None),
+            samples: Arc::default(),
+        })
+    }
+
+    /// The node's address only names it: nothing listens there.
+    async fn connect(&self, role: Role, port: u16) -> Result<(NodeInfo, Connection)> {
+        let id = SocketAddr::from(([127, 0, 0, 2], port)).into();
+        let node = NodeInfo {
+            id,
+            role,
+            name: format!("{}-{port}", role.as_str()),
+            incarnation: 1,
+        };
+        let purpose = Purpose::Control {
+            node: node.clone(),
+            model: ModelConfig::default(),
+        };
+        let mut connection = Connector::for_pool_client(None)?
+            .connect(self.address, &purpose)
+            .await?;
+        connection.read_welcome().await?;
+        connection.queue_frame(&())?;
+        connection.flush().await?;
+        Ok((node, connection))
+    }
+
+    async fn read_metrics(&self) -> Result<Metrics> {
+        let text = self.client.get_text(&self.admin_url, "/metrics").await?;
+        let series = text
+            .lines()
+            .filter_map(|line| line.strip_prefix("kvfleet_scheduler_")?.rsplit_once(' '));
+        series
+            .map(|(name, value)| Ok((name.to_owned(), value.parse()?)))
+            .collect()
+    }
+
+    async fn wait_until(&self, condition: &str, is_met: impl Fn(&Metrics) -> bool) -> Result<()> {
+        let started_at = Instant::now();
+        while !self
+            .read_metrics()
+            .await
+            .is_ok_and(|metrics| is_met(&metrics))
+        {
+            ensure!(
+                started_at.elapsed() < WAIT_TIMEOUT,
+                "timeout while waiting until {condition}"
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn get_process_directory(&self) -> PathBuf {
+        format!("/proc/{}", self.process.id().unwrap_or_default()).into()
+    }
+
+    fn read_memory_bytes(&self, field: &str) -> Result<f64> {
+        let status = std::fs::read_to_string(self.get_process_directory().join("status"))?;
+        let line = status
+            .lines()
+            .find(|line| line.starts_with(field))
+            .context("no memory field")?;
+        Ok(line
+            .split_whitespace()
+            .nth(1)
+            .context("no memory value")?
+            .parse::<f64>()?
+            * 1024.0)
+    }
+
+    /// Returns the CPU seconds of the decision thread and of the other threads.
+    fn read_cpu_seconds(&self) -> Result<[f64; 2]> {
+        let mut seconds = [0.0; 2];
+        for task in std::fs::read_dir(self.get_process_directory().join("task"))? {
+            let path = task?.path();
+            let is_other = std::fs::read_to_string(path.join("comm"))?.trim() != "decisions";
+            let statistics = std::fs::read_to_string(path.join("schedstat"))?;
+            let nanoseconds = statistics.split(' ').next().context("no CPU time")?;
+            seconds[usize::from(is_other)] += nanoseconds.parse::<f64>()? * 1e-9;
+        }
+        Ok(seconds)
+    }
+
+    /// Prints what happened while `phase` ran.
+    async fn measure_phase(
+        &self,
+        name: &str,
+        phase: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (before, cpu_before) = (self.read_metrics().await?, self.read_cpu_seconds()?);
+        *self.samples.lock().unwrap() = Samples::default();
+        let started_at = Instant::now();
+        phase.await?;
+        let seconds = started_at.elapsed().as_secs_f64();
+        let Samples {
+            mut latencies,
+            refusal_count,
+        } = std::mem::take(&mut *self.samples.lock().unwrap());
+        let (after, cpu_after) = (self.read_metrics().await?, self.read_cpu_seconds()?);
+        ensure!(!latencies.is_empty(), "the scheduler answered no request");
+        latencies.sort_unstable();
+        let get_increase = |name: &str| after[name] - before[name];
+        let get_latency =
+            |quantile: f64| latencies[((latencies.len() - 1) as f64 * quantile) as usize];
+        let decision_count = get_increase("decision_duration_seconds_count");
+        let mut buckets: Vec<(f64, f64)> = (after.keys())
+            .filter_map(|name| {
+                let limit = name.strip_prefix("decision_duration_seconds_bucket{le=\"")?;
+                Some((limit.strip_suffix("\"}")?.parse().ok()?, get_increase(name)))
+            })
+            .collect();
+        buckets.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let get_decision_limit = |quantile: f64| {
+            let bucket = buckets
+                .iter()
+                .find(|bucket| bucket.1 >= quantile * decision_count);
+            bucket.map_or(f64::INFINITY, |bucket| bucket.0 * 1e6)
+        };
+        println!(
+            "{name} ({seconds:.1} s)\n  \
+             per second: {:.0} admitted, {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
+             round trip: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
+             decision: mean {:.1} us, p50 <= {:.0} us, p99 <= {:.0} us, maximum <= {:.0} us\n  \
+             cores: {:.2} for decisions and the index, {:.2} for sockets; {} suspensions",
+            (latencies.len() - refusal_count) as f64 / seconds,
+            refusal_count as f64 / seconds,
+            get_increase("reports_total") / seconds,
+            get_increase("events_total") / seconds,
+            get_increase("pool_orders_total") / seconds,
+            get_latency(0.5),
+            get_latency(0.99),
+            get_latency(0.999),
+            get_latency(1.0),
+            get_increase("decision_duration_seconds_sum") / decision_count * 1e6,
+            get_decision_limit(0.5),
+            get_decision_limit(0.99),
+            get_decision_limit(1.0),
+            (cpu_after[0] - cpu_before[0]) / seconds,
+            (cpu_after[1] - cpu_before[1]) / seconds,
+            get_increase("suspensions_total"),
+        );
+        Ok(())
+    }
+
+    fn print_memory(&self, label: &str, block_count: f64) -> Result<()> {
+        let [resident, peak] = [
+            self.read_memory_bytes("VmRSS")?,
+            self.read_memory_bytes("VmHWM")?,
+        ];
+        println!(
+            "{label}: {block_count:.0} blocks, whole process {:.0} MB = {:.2} bytes per block (peak {:.2})",
+            resident / 1e6,
+            resident / block_count,
+            peak / block_count,
+        );
+        Ok(())
+    }
+}
+
+/// Gives each gateway a thread, so that the workers' tasks do not add to the measured latency.
+fn spawn_gateway(gateway: FakeGateway, seed: u64, mut connection: Connection) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    std::thread::spawn(move || {
+        runtime.block_on(async {
+            connection.move_to_current_runtime()?;
+            gateway.run(seed, connection).await
+        })
+    });
+    Ok(())
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> Result<()> {
+    let args = Args::parse();
+    let target = Target::start(&args)?;
+    let (document_count, extents) =
+        documents::distribute_documents(args.blocks, args.workers.into());
+    let extent_count: usize = extents.iter().map(Vec::len).sum();
+    println!(
+        "{document_count} documents in {extent_count} extents on {} workers",
+        args.workers
+    );
+    target.wait_until("the scheduler listens", |_| true).await?;
+
+    let started_at = Instant::now();
+    let (mut inboxes, mut tasks) = (FxHashMap::default(), Vec::new());
+    for (port, extents) in (1..).zip(extents) {
+        let role = if port % 5 < 2 {
+            Role::Prefill
+        } else {
+            Role::Decode
+        };
+        let (node, connection) = target.connect(role, port).await?;
+        let inbox = Arc::<Mutex<Inbox>>::default();
+        inboxes.insert(node.id, inbox.clone());
+        let worker = FakeWorker::new(
+            role,
+            extents,
+            args.event_rate / f64::from(args.workers),
+            inbox,
+        );
+        tasks.push(tokio::spawn(worker.run(connection)));
+    }
+    let is_settled = |metrics: &Metrics| {
+        metrics["index_garbage_entries"] == 0.0
+            && metrics["queued_events"] < 1000.0
+            && metrics["index_complete"] == 1.0
+    };
+    let is_full =
+        |metrics: &Metrics| is_settled(metrics) && metrics["index_blocks"] >= args.blocks as f64;
+    target.wait_until("the index is full", is_full).await?;
+    println!("the index was complete after {:.1?}", started_at.elapsed());
+
+    let inboxes = Arc::new(inboxes);
+    for seed in 0..GATEWAY_COUNT as u16 {
+        let (_, connection) = target.connect(Role::Gateway, u16::MAX - seed).await?;
+        let rate = args.rate / GATEWAY_COUNT as f64;
+        let gateway = FakeGateway {
+            rate,
+            document_count,
+            inboxes: inboxes.clone(),
+            samples: target.samples.clone(),
+        };
+        spawn_gateway(gateway, seed.into(), connection)?;
+    }
+    let sleep = async |seconds| {
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        Ok(())
+    };
+    sleep(args.seconds).await?;
+    target
+        .measure_phase("steady state", sleep(args.seconds))
+        .await?;
+    target.print_memory("memory", target.read_metrics().await?["index_blocks"])?;
+
+    let lose_workers = async {
+        tasks
+            .drain(..LOST_WORKER_COUNT)
+            .for_each(|task| task.abort());
+        sleep(1).await?;
+        target
+            .wait_until("the garbage is collected", is_settled)
+            .await
+    };
+    target
+        .measure_phase("100 workers lost", lose_workers)
+        .await?;
+
+    let block_count = target.read_metrics().await?["index_blocks"];
+    let resync_workers = async {
+        inboxes
+            .values()
+            .for_each(|inbox| inbox.lock().unwrap().should_lose_report = true);
+        sleep(1).await?;
+        let is_refilled =
+            |metrics: &Metrics| is_settled(metrics) && metrics["index_blocks"] > block_count * 0.99;
+        target.wait_until("the index is rebuilt", is_refilled).await
+    };
+    target
+        .measure_phase("all workers resync", resync_workers)
+        .await?;
+    target.print_memory(
+        "memory after the resync",
+        target.read_metrics().await?["index_blocks"],
+    )?;
+    ensure!(
+        !tasks.iter().any(|task| task.is_finished()),
+        "the scheduler disconnected a worker"
+    );
+    Ok(())
+}

@@ -1,0 +1,300 @@
+//! A worker that only reports: a queueing model of the plans that name it, and synthetic extents.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use kvfleet_model::{HardwareProfile, ModelConfig};
+use kvfleet_protocol::{
+    AttemptId, AttemptUpdate, INITIAL_SNAPSHOT_BLOCKS, MAX_FRAME_BYTES, Message, OutputLimits,
+    PingEcho, QueuedPrefill, Role, Tier, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
+};
+use kvfleet_transport::Connection;
+use tokio::time::MissedTickBehavior;
+
+use crate::documents::Extent;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(50);
+const CHURN_CHAIN_BLOCKS: u32 = 117;
+const CHURN_CHAIN_COUNT: usize = 8;
+pub const LIMITS: OutputLimits = OutputLimits {
+    max_tokens: 2048,
+    min_tokens: 0,
+    ignore_eos: false,
+};
+
+/// Documents from this number on are new.
+pub static NEXT_DOCUMENT: AtomicU64 = AtomicU64::new(1 << 32);
+
+pub struct Job {
+    pub attempt: AttemptId,
+    pub prompt_tokens: u32,
+    /// Tokens to compute, or to generate.
+    pub token_count: u32,
+    /// When the prefill is due, or when the sequence starts.
+    pub time: Instant,
+}
+
+/// What the gateways and the main task tell a worker.
+#[derive(Default)]
+pub struct Inbox {
+    pub jobs: Vec<Job>,
+    /// Makes the worker skip a sequence number, to which the scheduler answers with `Resync`.
+    pub should_lose_report: bool,
+}
+
+pub struct FakeWorker {
+    role: Role,
+    profile: WorkerProfile,
+    inbox: Arc<Mutex<Inbox>>,
+    extents: Vec<Extent>,
+    snapshot_position: usize,
+    snapshot_credit: u32,
+    churn_extents: VecDeque<Extent>,
+    events_per_second: f64,
+    event_credit: f64,
+    sequence_number: u64,
+    ping: Option<(u64, Instant)>,
+    counters: WorkerCounters,
+    /// Sorted by time.
+    waiting: VecDeque<Job>,
+    /// Each with the step at which it started.
+    running: Vec<(Job, u64)>,
+    advanced_to: Instant,
+}
+
+fn create_profile() -> WorkerProfile {
+    let (hardware, model) = (HardwareProfile::default(), ModelConfig::default());
+    let scale = f64::from(model.bytes_per_token) / f64::from(hardware.full_bytes_per_token);
+    WorkerProfile {
+        dram_bytes: (hardware.dram_capacity.0 as f64 * scale) as u64,
+        ssd_bytes: (hardware.ssd_capacity.0 as f64 * scale) as u64,
+        decode_memory_tokens: hardware.decode_memory_tokens,
+        prefill_tokens_per_second: hardware.prefill_tokens_per_second,
+        decode_step_base: hardware.decode_step_base,
+        decode_step_seconds_per_token: hardware.decode_step_nanoseconds_per_token * 1e-9,
+        link_bytes_per_second: Some(hardware.link_rate.0 as f64 * scale),
+        ssd_read_bytes_per_second: Some(hardware.ssd_read_rate.0 as f64 * scale),
+        ssd_write_bytes_per_second: Some(hardware.ssd_write_rate.0 as f64 * scale),
+    }
+}
+
+impl Job {
+    fn create_reserved_update(&self) -> AttemptUpdate {
+        AttemptUpdate::Reserved {
+            attempt: self.attempt,
+            prompt_tokens: self.prompt_tokens,
+            limits: LIMITS,
+        }
+    }
+}
+
+impl FakeWorker {
+    pub fn new(
+        role: Role,
+        extents: Vec<Extent>,
+        events_per_second: f64,
+        inbox: Arc<Mutex<Inbox>>,
+    ) -> Self {
+        Self {
+            role,
+            profile: create_profile(),
+            inbox,
+            extents,
+            snapshot_position: 0,
+            snapshot_credit: 0,
+            churn_extents: VecDeque::new(),
+            events_per_second,
+            event_credit: rand::random(),
+            sequence_number: 0,
+            ping: None,
+            counters: WorkerCounters::default(),
+            waiting: VecDeque::new(),
+            running: Vec::new(),
+            advanced_to: Instant::now(),
+        }
+    }
+
+    pub async fn run(mut self, mut connection: Connection) -> std::io::Result<()> {
+        let start = tokio::time::Instant::now() + REPORT_INTERVAL.mul_f64(rand::random());
+        let mut interval = tokio::time::interval_at(start, REPORT_INTERVAL);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            tokio::select! {
+                _ = interval.tick() => {
+                    connection.queue_frame(&Message::Report(Box::new(self.create_report())))?;
+                    connection.flush().await?;
+                }
+                message = connection.read_frame(MAX_FRAME_BYTES) => match message? {
+                    Message::Ping(value) => self.ping = Some((value, Instant::now())),
+                    Message::Resync => self.sequence_number = 0,
+                    Message::SnapshotCredit(block_count) => self.snapshot_credit = block_count,
+                    _ => {}
+                },
+            }
+        }
+    }
+
+    fn create_report(&mut self) -> WorkerReport {
+        let now = Instant::now();
+        let mut report = WorkerReport::default();
+        let inbox = std::mem::take(&mut *self.inbox.lock().unwrap());
+        for job in inbox.jobs {
+            report.updates.push(job.create_reserved_update());
+            let position = self.waiting.partition_point(|other| other.time <= job.time);
+            self.waiting.insert(position, job);
+        }
+        match self.role {
+            Role::Prefill => self.advance_prefill(now, &mut report),
+            _ => self.advance_decode(now, &mut report),
+        }
+        self.sequence_number += u64::from(inbox.should_lose_report);
+        if self.sequence_number == 0 {
+            self.start_stream(&mut report);
+        }
+        self.add_events(&mut report);
+        report.sequence_number = self.sequence_number;
+        self.sequence_number += 1;
+        report.counters = self.counters;
+        report.echo = self.ping.map(|(value, at)| PingEcho {
+            value,
+            held_for: now - at,
+        });
+        report.load.ssd_usable_bytes = self.profile.ssd_bytes;
+        report
+    }
+
+    fn start_stream(&mut self, report: &mut WorkerReport) {
+        report.profile = Some(self.profile.clone());
+        report.updates = self
+            .waiting
+            .iter()
+            .map(Job::create_reserved_update)
+            .collect();
+        for &(ref job, at_step) in &self.running {
+            report.updates.push(job.create_reserved_update());
+            report.updates.push(AttemptUpdate::DecodeStarted {
+                attempt: job.attempt,
+                at_step,
+            });
+        }
+        (self.snapshot_position, self.snapshot_credit) = (0, INITIAL_SNAPSHOT_BLOCKS);
+        self.churn_extents.clear();
+    }
+
+    /// Continues the snapshot, and stores and removes whole chains in turn.
+    fn add_events(&mut self, report: &mut WorkerReport) {
+        while self.snapshot_credit > 0
+            && let Some(extent) = self.extents.get(self.snapshot_position)
+        {
+            report.events.push(extent.create_stored_event());
+            self.snapshot_credit = self
+                .snapshot_credit
+                .saturating_sub(extent.blocks.len() as u32);
+            self.snapshot_position += 1;
+        }
+        report.is_snapshot_complete = self.snapshot_position == self.extents.len();
+        self.event_credit += self.events_per_second * REPORT_INTERVAL.as_secs_f64();
+        while self.event_credit >= 1.0 {
+            self.event_credit -= 1.0;
+            if self.churn_extents.len() == CHURN_CHAIN_COUNT {
+                let oldest = self.churn_extents.pop_front();
+                report
+                    .events
+                    .extend(oldest.map(|extent| extent.create_removed_event()));
+            } else {
+                let document = NEXT_DOCUMENT.fetch_add(1, Ordering::Relaxed);
+                let extent = Extent {
+                    document,
+                    blocks: 0..CHURN_CHAIN_BLOCKS,
+                    tier: Tier::Dram,
+                };
+                report.events.push(extent.create_stored_event());
+                self.churn_extents.push_back(extent);
+            }
+        }
+    }
+
+    fn advance_prefill(&mut self, now: Instant, report: &mut WorkerReport) {
+        let rate = self.profile.prefill_tokens_per_second;
+        let elapsed = now - std::mem::replace(&mut self.advanced_to, now);
+        let mut token_budget = (elapsed.as_secs_f64() * rate) as u32;
+        while token_budget > 0
+            && let Some(job) = self.waiting.front_mut()
+        {
+            let token_count = job.token_count.min(token_budget);
+            job.token_count -= token_count;
+            token_budget -= token_count;
+            self.counters.prefill_charged_tokens += u64::from(token_count);
+            self.counters.busy_time += Duration::from_secs_f64(f64::from(token_count) / rate);
+            if job.token_count == 0 {
+                let attempt = job.attempt;
+                report
+                    .updates
+                    .push(AttemptUpdate::PrefillFinished { attempt });
+                report.updates.push(AttemptUpdate::Ended {
+                    attempt,
+                    output_tokens: 0,
+                    is_end_of_sequence: false,
+                });
+                self.waiting.pop_front();
+            }
+        }
+        let queue = self.waiting.iter().map(|job| QueuedPrefill {
+            attempt: job.attempt,
+            remaining_tokens: job.token_count,
+            due_after: job.time - now,
+        });
+        report.load.prefill_queue = queue.collect();
+    }
+
+    fn advance_decode(&mut self, now: Instant, report: &mut WorkerReport) {
+        while self.advanced_to < now {
+            let context_tokens = self.count_context_tokens();
+            let step = self.profile.decode_step_base
+                + Duration::from_secs_f64(
+                    self.profile.decode_step_seconds_per_token * context_tokens as f64,
+                );
+            self.advanced_to += step;
+            if !self.running.is_empty() {
+                self.counters.decode_steps += 1;
+                self.counters.decode_context_token_steps += context_tokens;
+                self.counters.busy_time += step;
+            }
+        }
+        let at_step = self.counters.decode_steps;
+        let is_finished =
+            |(job, start): &mut (Job, u64)| at_step - *start >= job.token_count.into();
+        for (job, _) in self.running.extract_if(.., is_finished) {
+            report.updates.push(AttemptUpdate::Ended {
+                attempt: job.attempt,
+                output_tokens: job.token_count,
+                is_end_of_sequence: job.token_count < LIMITS.max_tokens,
+            });
+        }
+        while let Some(job) = self.waiting.pop_front_if(|job| job.time <= now) {
+            report.updates.push(AttemptUpdate::DecodeStarted {
+                attempt: job.attempt,
+                at_step,
+            });
+            self.running.push((job, at_step));
+        }
+        report.load = WorkerLoad {
+            running_sequences: self.running.len() as u32,
+            running_context_tokens: self.count_context_tokens(),
+            reserved_context_tokens: self
+                .waiting
+                .iter()
+                .map(|job| u64::from(job.prompt_tokens))
+                .sum(),
+            ..WorkerLoad::default()
+        };
+    }
+
+    fn count_context_tokens(&self) -> u64 {
+        (self.running.iter())
+            .map(|(job, start)| u64::from(job.prompt_tokens) + self.counters.decode_steps - start)
+            .sum()
+    }
+}
