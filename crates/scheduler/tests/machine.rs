@@ -131,7 +131,9 @@ fn a_worker_that_stays_silent_is_removed_with_its_entries() {
 fn a_worker_that_restarts_empty_loses_its_old_entries() {
     let chain = extend_chain(&[], 1, 100);
     let mut harness = start_fleet();
-    harness.send_report(1, [store_chain(&chain), store_many_chains(1000)].concat());
+    harness.send_report(1, store_chain(&chain));
+    // These are still queued when the worker restarts.
+    harness.send_report(1, store_many_chains(1000));
     assert_eq!(harness.plan_cached_blocks(&chain), 100);
     harness.disconnect(1);
     harness.start_worker(1, Role::Prefill);
