@@ -9,6 +9,8 @@ mod bookings;
 mod context;
 mod kvfleet;
 mod load;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,168 @@
+//! Tests of the planner against a real index and hand-made reports.
+
+mod admission;
+mod baselines;
+mod load_view;
+mod placement;
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_config::{Config, PolicyName};
+use kvfleet_model::mix;
+use kvfleet_protocol::{
+    AttemptId, BlockKey, BlockRange, ExtentEvent, NodeId, OutputLimits, Plan, PlanRequest, RefusalReason, RequestId, Role, TenantId, Tier, Timestamp, WorkerLoad, WorkerReport,
+};
+
+use super::{Planner, WorkerSummary};
+use crate::WorkerIndex;
+use crate::index::BlockIndex;
+
+const LIMITS: OutputLimits = OutputLimits { max_tokens: 2048, min_tokens: 0, ignore_eos: false };
+
+/// Prefill workers have the first indices.
+struct Harness {
+    planner: Planner,
+    index: BlockIndex,
+    now: Timestamp,
+    request_count: u64,
+}
+
+fn get_id(worker: WorkerIndex) -> NodeId {
+    SocketAddr::from(([127, 0, 0, 1], 1000 + worker as u16)).into()
+}
+
+fn get_index(id: NodeId) -> WorkerIndex {
+    u32::from(id.to_address().port()) - 1000
+}
+
+fn create_config(name: PolicyName) -> Config {
+    let mut config = Config::default();
+    config.policy.name = name;
+    config
+}
+
+impl Harness {
+    fn new(name: PolicyName, prefill_count: u32, decode_count: u32) -> Self {
+        Self::with_config(&create_config(name), prefill_count, decode_count)
+    }
+
+    fn with_config(config: &Config, prefill_count: u32, decode_count: u32) -> Self {
+        let mut harness = Self { planner: Planner::new(config, 1), index: BlockIndex::default(), now: Timestamp::ZERO + Duration::from_secs(100), request_count: 0 };
+        harness.add_workers(config, prefill_count, decode_count);
+harness
+}
+
+fn add_workers(&mut self, config: &Config, prefill_count: u32, decode_count: u32) {
+let profile = config.hardware.scale_to(&config.model);
+        for worker in 0..prefill_count + decode_count {
+            let role = if worker < prefill_count { Role::Prefill } else { Role::Decode };
+            self.index.add_worker(worker);
+            self.planner.add_worker(self.now, worker, get_id(worker), role, &profile);
+        }
+    }
+
+    /// Requests for one `document` share their blocks.
+    fn create_request(&mut self, document: u64, prompt_tokens: u32) -> PlanRequest {
+        self.request_count += 1;
+        let create_key = |block: u32| {
+            let low = mix(mix(document) ^ u64::from(block));
+            BlockKey::from_bits(u128::from(mix(low)) << 64 | u128::from(low))
+        };
+        PlanRequest {
+            attempt: AttemptId { request: RequestId(self.request_count), number: 0 },
+            tenant: TenantId(0),
+            priority: 0,
+            chain: (0..prompt_tokens / 512).map(create_key).collect(),
+            prompt_tokens,
+            limits: LIMITS,
+            first_token_budget: Duration::from_secs(2),
+            deadline_after: Duration::from_secs(112),
+            is_resumed: false,
+            excluded_workers: Vec::new(),
+            busy_workers: Vec::new(),
+        }
+    }
+
+    fn store_blocks(&mut self, worker: WorkerIndex, request: &PlanRequest, blocks: BlockRange, tier: Tier) {
+        let keys = &request.chain[blocks.start as usize..blocks.end as usize];
+        let event = ExtentEvent::Stored {
+            tier,
+            head: keys[0].to_head_fingerprint(),
+            root: request.chain[0].to_fingerprint(),
+            first_index: blocks.start,
+            offset: 0,
+            fingerprints: keys.iter().map(|key| key.to_fingerprint()).collect(),
+            is_home: true,
+        };
+        self.index.apply_event(worker, &event);
+    }
+
+    fn plan(&mut self, request: &PlanRequest) -> Result<Arc<Plan>, RefusalReason> {
+        let plan = self.planner.plan(self.now, request, &self.index).result?;
+        self.planner.handle_admitted(self.now, request.attempt);
+        assert_valid_plan(request, &plan);
+        Ok(plan)
+    }
+
+    fn plan_document(&mut self, document: u64, prompt_tokens: u32) -> Result<Arc<Plan>, RefusalReason> {
+        let request = self.create_request(document, prompt_tokens);
+        self.plan(&request)
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        self.now += duration;
+        self.planner.handle_timeout(self.now, &self.index);
+    }
+
+    fn send_report(&mut self, worker: WorkerIndex, age: Duration, report: &WorkerReport) {
+        self.planner.handle_report(self.now, worker, age, report);
+    }
+
+    fn report_decode_tokens(&mut self, worker: WorkerIndex, running_context_tokens: u64) {
+        let attempt = AttemptId { request: RequestId(u64::MAX), number: 0 };
+        let report = WorkerReport {
+            load: WorkerLoad { running_context_tokens, ..WorkerLoad::default() },
+            updates: vec![kvfleet_protocol::AttemptUpdate::Reserved { attempt, prompt_tokens: 1, limits: LIMITS }],
+            ..WorkerReport::default()
+        };
+        self.send_report(worker, Duration::ZERO, &report);
+    }
+
+    fn get_summary(&self, worker: WorkerIndex) -> WorkerSummary {
+        self.planner.get_worker_summary(self.now, worker).unwrap()
+    }
+}
+
+/// Checks what `Plan` and `Assignment` document.
+fn assert_valid_plan(request: &PlanRequest, plan: &Plan) {
+    let block_count = request.chain.len() as u32;
+    assert!((1..=kvfleet_protocol::MAX_PREFILL_SEGMENTS).contains(&plan.prefill.len()));
+    assert!(plan.prefill.is_sorted_by(|first, second| first.block_count < second.block_count));
+    assert_eq!(plan.prefill.last().unwrap().block_count, block_count);
+    assert_eq!(plan.decode.block_count, block_count);
+    let mut participants = Vec::new();
+    for assignment in plan.prefill.iter().chain([&plan.decode]) {
+        assert!(!participants.contains(&assignment.worker));
+        assert!(!request.excluded_workers.contains(&assignment.worker));
+        assert!(!request.busy_workers.contains(&assignment.worker));
+        participants.push(assignment.worker);
+        assert!(assignment.fetches.is_sorted_by(|first, second| first.blocks.end <= second.blocks.start));
+        for step in &assignment.fetches {
+            assert!(!step.blocks.is_empty() && step.blocks.end <= assignment.block_count);
+            assert!(step.sources.iter().all(|source| !request.excluded_workers.contains(source)));
+        }
+    }
+}
+
+/// Returns the range and the first source of each of the assignment's steps.
+fn list_first_sources(assignment: &kvfleet_protocol::Assignment) -> Vec<(BlockRange, WorkerIndex)> {
+    assignment.fetches.iter().map(|step| (step.blocks.clone(), get_index(step.sources[0]))).collect()
+}
+
+#[track_caller]
+fn assert_close(actual: f64, expected: f64, tolerance: f64) {
+    assert!((actual - expected).abs() <= tolerance, "{actual} is not within {tolerance} of {expected}");
+}

@@ -1,0 +1,134 @@
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::*;
+
+fn create_harness(prefill_count: u32, decode_count: u32) -> Harness {
+    Harness::new(PolicyName::Kvfleet, prefill_count, decode_count)
+}
+
+#[test]
+fn stripes_are_fetched_in_parallel_and_a_hole_costs_only_the_hole() {
+    let mut harness = create_harness(1, 5);
+    let request = harness.create_request(1, 192 * 512 + 100);
+    harness.store_blocks(1, &request, 0..64, Tier::Dram);
+    harness.store_blocks(2, &request, 128..192, Tier::Ssd);
+    let plan = harness.plan(&request).unwrap();
+    assert_eq!(list_first_sources(&plan.prefill[0]), [(0..64, 1), (128..192, 2)]);
+    assert_close(harness.get_summary(0).prefill_backlog_seconds, (64.0 * 512.0 + 100.0) / 160_000.0, 1e-6);
+    assert_close(harness.get_summary(2).ssd_read_load, 64.0 * 512.0 * 35_840.0 / 7e9, 1e-3);
+    assert_eq!(plan.decode.worker, get_id(1), "the decode worker reuses the blocks in its DRAM");
+}
+
+#[test]
+fn blocks_behind_a_long_ssd_queue_are_recomputed() {
+    let mut harness = create_harness(1, 2);
+    let request = harness.create_request(1, 20_000);
+    harness.store_blocks(1, &request, 0..39, Tier::Ssd);
+    let load = WorkerLoad { ssd_read_backlog_bytes: 1_000_000, ..WorkerLoad::default() };
+    harness.send_report(1, Duration::ZERO, &WorkerReport { load, ..WorkerReport::default() });
+    assert_eq!(harness.plan(&request).unwrap().prefill[0].fetches, []);
+}
+
+#[test]
+fn follow_up_overtakes_an_upload() {
+    let mut harness = create_harness(1, 2);
+    let upload = harness.plan_document(1, 200_000).unwrap();
+    let request = harness.create_request(2, 52_000);
+    harness.store_blocks(1, &request, 0..100, Tier::Dram);
+    let follow_up = harness.plan(&request).unwrap();
+    assert!(follow_up.prefill[0].due_after < upload.prefill[0].due_after);
+    assert!(follow_up.predicted_first_token_after < Duration::from_millis(150));
+}
+
+#[test]
+fn only_long_prompts_are_split_and_later_segments_are_longer() {
+    let mut harness = create_harness(8, 2);
+    let plan = harness.plan_document(1, 1_000_000).unwrap();
+    assert_eq!(plan.prefill.len(), 8);
+    assert!(plan.predicted_first_token_after < Duration::from_secs(2));
+    for pair in plan.prefill.windows(2) {
+        assert_eq!(list_first_sources(&pair[1]), [(0..pair[0].block_count, get_index(pair[0].worker))]);
+    }
+    assert!(plan.prefill[7].block_count - plan.prefill[6].block_count > plan.prefill[0].block_count * 3 / 2);
+
+    harness.advance_time(Duration::from_secs(5));
+    assert_eq!(harness.plan_document(2, 40_000).unwrap().prefill.len(), 1);
+    assert!((2..8).contains(&harness.plan_document(3, 150_000).unwrap().prefill.len()));
+}
+
+#[test]
+fn simultaneous_first_readers_share_one_computation_through_a_tree() {
+    let mut harness = create_harness(40, 60);
+    let mut readers = vec![BTreeSet::new(); 100];
+    for _ in 0..100 {
+        let plan = harness.plan_document(1, 80_000).unwrap();
+        for assignment in plan.prefill.iter().chain([&plan.decode]) {
+    for (_, source) in list_first_sources(assignment) {
+        readers[source as usize].insert(assignment.worker);
+    }
+}
+    }
+    let booked_seconds: f64 = (0..40).map(|worker| harness.get_summary(worker).prefill_backlog_seconds).sum();
+    assert!(booked_seconds < 0.5 * 1.1 + 100.0 * 0.001, "{booked_seconds} s are booked");
+    assert!(readers.iter().all(|readers| readers.len() <= 8), "{readers:?}");
+}
+
+#[test]
+fn readers_of_a_hot_prefix_relieve_its_only_holder() {
+    let mut harness = create_harness(400, 600);
+    let request = harness.create_request(1, 80_000);
+    harness.store_blocks(400, &request, 0..156, Tier::Dram);
+    for _ in 0..250 {
+        let plan = harness.plan_document(1, 80_300).unwrap();
+        assert!(plan.predicted_first_token_after < Duration::from_secs(1));
+        harness.advance_time(Duration::from_micros(1333));
+    }
+    assert!((0..1000).all(|worker| harness.get_summary(worker).egress_load < 0.6));
+}
+
+#[test]
+fn busy_worker_is_a_source_and_excluded_worker_is_not() {
+    let mut harness = create_harness(3, 2);
+    let mut request = harness.create_request(1, 52_000);
+    harness.store_blocks(0, &request, 0..100, Tier::Dram);
+    harness.store_blocks(1, &request, 0..50, Tier::Dram);
+    (request.excluded_workers, request.busy_workers) = (vec![get_id(0)], vec![get_id(1)]);
+    assert_eq!(list_first_sources(&harness.plan(&request).unwrap().prefill[0]), [(0..50, 1)]);
+}
+
+#[test]
+fn second_copy_is_the_fallback_source() {
+    let mut harness = create_harness(1, 2);
+    let request = harness.create_request(1, 52_000);
+    harness.store_blocks(1, &request, 0..100, Tier::Ssd);
+    harness.store_blocks(2, &request, 0..100, Tier::Dram);
+    assert_eq!(harness.plan(&request).unwrap().prefill[0].fetches[0].sources[..], [get_id(2), get_id(1)]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 200, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+
+    /// `Harness::plan` checks each plan's structure.
+    #[test]
+    fn plans_are_valid_for_any_holdings(
+        prefill_count in 1..10u32,
+        holdings in prop::collection::vec((0..12u32, 0..6u32, 1..300u32, any::<bool>()), 0..8),
+        prompts in prop::collection::vec((0..2u64, prop_oneof![1..2000u32, 1..400_000u32], any::<bool>()), 1..12),
+    ) {
+        let mut harness = create_harness(prefill_count, 12 - prefill_count);
+        let stored = harness.create_request(0, 400_000);
+        let mut holders = BTreeSet::new();
+        for (worker, stripe, length, is_on_ssd) in holdings {
+            if holders.insert(worker) {
+                let tier = if is_on_ssd { Tier::Ssd } else { Tier::Dram };
+                harness.store_blocks(worker, &stored, stripe * 64..stripe * 64 + length, tier);
+            }
+        }
+        for (position, (document, prompt_tokens, is_resumed)) in prompts.into_iter().enumerate() {
+            let request = PlanRequest { is_resumed, ..harness.create_request(document, prompt_tokens) };
+            let result = harness.plan(&request);
+            prop_assert!(result.is_ok() || (position > 0 && !is_resumed), "{result:?}");
+        }
+    }
+}
