@@ -3,7 +3,7 @@
 //! Everything is derived from the plan, so a standby books a shared plan as its author did.
 
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{Assignment, BlockRange, Plan, PlanRequest, Tier};
+use kvfleet_protocol::{Assignment, Plan, PlanRequest, Tier};
 use smallvec::SmallVec;
 
 use super::Planner;
@@ -22,8 +22,8 @@ const EXPIRY_SLACK_SECONDS: f64 = 2.0;
 struct PlanProgress {
     participants: SmallVec<[Participant; 2]>,
     computed_blocks: u32,
-    /// Readers of the same blocks share one SSD read.
-    ssd_reads: SmallVec<[(WorkerIndex, BlockRange); 8]>,
+    /// A participant's own read also serves the others.
+    ssd_sources: SmallVec<[WorkerIndex; 8]>,
 }
 
 impl Planner {
@@ -82,7 +82,7 @@ impl Planner {
                 generation: self.fleet[worker].generation,
                 block_count: assignment.block_count,
                 ready_time: due_time,
-                reader_count: 0,
+
                 is_finished: false,
             });
         }
@@ -136,35 +136,33 @@ impl Planner {
                 .any(|participant| participant.worker == source)
             {
                 queued_blocks = block_count.saturating_sub(progress.computed_blocks);
-            } else if !progress
-                .ssd_reads
-                .iter()
-                .any(|(reader, blocks)| *reader == source && blocks.contains(&step.blocks.start))
-            {
+            } else {
                 let held = self.sources.get_local_blocks(index, source);
                 ssd_blocks = held.count_blocks(&step.blocks, None)
                     - held.count_blocks(&step.blocks, Some(Tier::Dram));
-                self.count_reader(source);
             }
             if ssd_blocks > 0 {
-                progress.ssd_reads.push((source, step.blocks.clone()));
+                progress.ssd_sources.push(source);
                 self.book_ssd_read(now, source, ssd_blocks);
             }
             if let Some(view) = self.fleet.get_worker_mut(source) {
                 view.egress
                     .book_transfer(now, end_time, block_count, queued_blocks);
+                if self
+                    .sources
+                    .get_in_flight_sources()
+                    .iter()
+                    .any(|in_flight| in_flight.worker == source)
+                {
+                    view.forward_free_time = view.forward_free_time.max(end_time);
+                }
             }
             if let Some(view) = self.fleet.get_worker_mut(worker) {
                 view.ingress
                     .book_transfer(now, end_time, block_count, queued_blocks);
             }
         }
-        if local_ssd_blocks > 0
-            && progress
-                .ssd_reads
-                .iter()
-                .all(|(reader, _)| *reader != worker)
-        {
+        if local_ssd_blocks > 0 && !progress.ssd_sources.contains(&worker) {
             self.book_ssd_read(now, worker, local_ssd_blocks);
         }
         missing_blocks
@@ -173,26 +171,6 @@ impl Planner {
     fn book_ssd_read(&mut self, now: f64, worker: WorkerIndex, block_count: u32) {
         if let Some(view) = self.fleet.get_worker_mut(worker) {
             view.ssd.book_transfer(now, now, block_count, block_count);
-        }
-    }
-
-    /// Counts a fetch from `worker` against the fan-out of the blocks that are in flight to it.
-    fn count_reader(&mut self, worker: WorkerIndex) {
-        for source in self
-            .sources
-            .get_in_flight_sources()
-            .iter()
-            .filter(|source| source.worker == worker)
-        {
-            let booking = source
-                .in_flight
-                .and_then(|in_flight| self.bookings.get_mut(in_flight.attempt));
-            for participant in booking
-                .into_iter()
-                .flat_map(|booking| &mut booking.participants)
-            {
-                participant.reader_count += u32::from(participant.worker == worker);
-            }
         }
     }
 }

@@ -20,8 +20,7 @@ pub struct Participant {
     pub block_count: u32,
     /// When it is expected to hold `0..block_count`.
     pub ready_time: f64,
-    /// Other attempts' fetches that were planned with it as their source.
-    pub reader_count: u32,
+
     /// Its reports have taken over: the index lists whatever it holds.
     pub is_finished: bool,
 }

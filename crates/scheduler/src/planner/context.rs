@@ -1,6 +1,6 @@
 //! What a policy sees of one request.
 
-use kvfleet_protocol::{AttemptId, BlockRange, PlanRequest, Role, Tier};
+use kvfleet_protocol::{BlockRange, PlanRequest, Role, Tier};
 use smallvec::SmallVec;
 
 use super::bookings::Bookings;
@@ -20,15 +20,8 @@ pub struct Source {
     pub blocks: BlockRange,
     pub tier: Tier,
     pub is_home: bool,
-    pub in_flight: Option<InFlight>,
-}
-
-/// How blocks that a worker does not hold yet will arrive there.
-#[derive(Clone, Copy, Debug)]
-pub struct InFlight {
-    pub attempt: AttemptId,
-    pub ready_time: f64,
-    pub reader_count: u32,
+    /// For blocks in flight: when the worker will have them.
+    pub ready_time: Option<f64>,
 }
 
 /// The holdings of one worker.
@@ -99,7 +92,7 @@ impl ChainSources {
                     blocks: holding.blocks.clone(),
                     tier: holding.tier,
                     is_home: holding.is_home,
-                    in_flight: None,
+                    ready_time: None,
                 }),
         );
         self.first_in_flight = self.sources.len();
@@ -121,11 +114,7 @@ impl ChainSources {
                         blocks: 0..common_blocks.min(participant.block_count),
                         tier: Tier::Dram,
                         is_home: false,
-                        in_flight: Some(InFlight {
-                            attempt,
-                            ready_time: participant.ready_time,
-                            reader_count: participant.reader_count,
-                        }),
+                        ready_time: Some(participant.ready_time),
                     });
                 }
             }
@@ -175,12 +164,6 @@ impl PlanContext<'_> {
 
     pub fn get_local_blocks(&self, worker: WorkerIndex) -> LocalBlocks {
         self.sources.get_local_blocks(self.index, worker)
-    }
-
-    pub fn holds_on_ssd(&self, worker: WorkerIndex, blocks: &BlockRange) -> bool {
-        self.get_local_blocks(worker)
-            .count_blocks(blocks, Some(Tier::Ssd))
-            > 0
     }
 
     /// Returns up to `count` candidates of `role` with the longest holdings in DRAM.

@@ -67,8 +67,8 @@ struct Sender {
     ssd: Option<(f64, f64)>,
     /// When the last block arrives at the sender.
     ready_time: f64,
-    /// Earlier readers of blocks in flight, with which the link is shared when those arrive.
-    reader_count: u32,
+    /// For blocks in flight: when the sender's earlier readers have them.
+    forward_free_time: f64,
 }
 
 impl Sender {
@@ -78,18 +78,14 @@ impl Sender {
             worker: source.worker,
             blocks: source.blocks.clone(),
             is_home: source.is_home,
-            is_in_flight: source.in_flight.is_some(),
+            is_in_flight: source.ready_time.is_some(),
             link_seconds_per_block: view.egress.seconds_per_block,
             link_free_time: view.egress.get_free_time(now),
             link_load: view.egress.get_load(now),
             ssd: (source.tier == Tier::Ssd)
                 .then(|| (view.ssd.get_free_time(now), view.ssd.seconds_per_block)),
-            ready_time: source
-                .in_flight
-                .map_or(now - HOP_SECONDS, |in_flight| in_flight.ready_time),
-            reader_count: source
-                .in_flight
-                .map_or(0, |in_flight| in_flight.reader_count),
+            ready_time: source.ready_time.unwrap_or(now - HOP_SECONDS),
+            forward_free_time: source.ready_time.map_or(0.0, |_| view.forward_free_time),
         }
     }
 
@@ -99,7 +95,7 @@ impl Sender {
             free_time + block_count * seconds_per_block
         });
         let forward_time =
-            self.ready_time + HOP_SECONDS + f64::from(self.reader_count) * link_seconds;
+            (self.ready_time + HOP_SECONDS).max(self.forward_free_time + link_seconds);
         (self.link_free_time + link_seconds)
             .max(ssd_time)
             .max(forward_time)
@@ -152,38 +148,36 @@ impl Router {
         prefill_routes: &[Route],
         prefill_time: f64,
     ) -> Routes {
-        let is_fetched = |sender: &Sender, route: &Route| {
-            sender.blocks.start < route.blocks.end && route.blocks.start < sender.blocks.end
-        };
-        // An SSD is read only for prefill, and its worker forwards those blocks to both readers.
+        // Blocks on an SSD are read once, and come through the prefill worker.
         self.senders.retain(|sender| {
-            sender.ssd.is_none() && prefill_routes.iter().any(|route| is_fetched(sender, route))
+            prefill_routes.iter().any(|route| {
+                let is_overlapping = sender.blocks.start < route.blocks.end
+                    && route.blocks.start < sender.blocks.end;
+                is_overlapping
+                    && (sender.ssd.is_none()
+                        || (route.is_from_ssd && sender.worker == decode && route.source == decode))
+            })
         });
-        let create_forwarder = |worker, blocks, ready_time| Sender {
-            ready_time,
-            ..Sender::new(
-                context,
-                &Source {
-                    worker,
-                    blocks,
-                    tier: Tier::Dram,
-                    is_home: true,
-                    in_flight: None,
-                },
-            )
+        let source = Source {
+            worker: last_prefill,
+            blocks: 0..context.get_block_count(),
+            tier: Tier::Dram,
+            is_home: true,
+            ready_time: None,
         };
-        let forwarder = create_forwarder(last_prefill, 0..context.get_block_count(), prefill_time);
+        let forwarder = Sender {
+            ready_time: prefill_time,
+            ..Sender::new(context, &source)
+        };
         for route in prefill_routes {
-            if route.is_from_ssd {
-                self.senders.push(create_forwarder(
-                    route.source,
-                    route.blocks.clone(),
-                    route.finish_time - HOP_SECONDS,
-                ));
-            }
             self.senders.push(Sender {
                 blocks: route.blocks.clone(),
                 ready_time: route.finish_time,
+                forward_free_time: if route.is_in_flight {
+                    context.fleet[last_prefill].forward_free_time
+                } else {
+                    0.0
+                },
                 ..forwarder.clone()
             });
         }
@@ -308,9 +302,7 @@ pub fn append_fetch_steps(
     for route in routes {
         let blocks = route.blocks.start.max(blocks.start)..route.blocks.end.min(blocks.end);
         // As a source, the reader's own id means its SSD. Its DRAM needs no step.
-        let source = Some(route.source).filter(|&source| {
-            source != reader || route.is_from_ssd || context.holds_on_ssd(reader, &blocks)
-        });
+        let source = Some(route.source).filter(|&source| source != reader || route.is_from_ssd);
         let sources = source
             .into_iter()
             .chain(route.fallback.filter(|&fallback| fallback != reader));

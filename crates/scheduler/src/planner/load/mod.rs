@@ -69,6 +69,8 @@ pub struct WorkerView {
     pub egress: Channel,
     pub ingress: Channel,
     pub ssd: Channel,
+    /// When the booked readers of blocks that are in flight to this worker have received them.
+    pub forward_free_time: f64,
 }
 
 impl WorkerView {
@@ -175,6 +177,7 @@ impl Fleet {
             decode: DecodeLoad::new(profile, self.token_interval_target),
             egress: link.clone(),
             ingress: link,
+            forward_free_time: 0.0,
             ssd: Channel::new(ssd_rate, self.block_bytes),
         });
         self.update_worker(now, worker, |_, _| {});

@@ -14,10 +14,25 @@ fn stripes_are_fetched_in_parallel_and_a_hole_costs_only_the_hole() {
     harness.store_blocks(1, &request, 0..64, Tier::Dram);
     harness.store_blocks(2, &request, 128..192, Tier::Ssd);
     let plan = harness.plan(&request).unwrap();
-    assert_eq!(list_first_sources(&plan.prefill[0]), [(0..64, 1), (128..192, 2)]);
-    assert_close(harness.get_summary(0).prefill_backlog_seconds, (64.0 * 512.0 + 100.0) / 160_000.0, 1e-6);
-    assert_close(harness.get_summary(2).ssd_read_load, 64.0 * 512.0 * 35_840.0 / 7e9, 1e-3);
-    assert_eq!(plan.decode.worker, get_id(1), "the decode worker reuses the blocks in its DRAM");
+    assert_eq!(
+        list_first_sources(&plan.prefill[0]),
+        [(0..64, 1), (128..192, 2)]
+    );
+    assert_close(
+        harness.get_summary(0).prefill_backlog_seconds,
+        (64.0 * 512.0 + 100.0) / 160_000.0,
+        1e-6,
+    );
+    assert_close(
+        harness.get_summary(2).ssd_read_load,
+        64.0 * 512.0 * 35_840.0 / 7e9,
+        1e-3,
+    );
+    assert_eq!(
+        plan.decode.worker,
+        get_id(1),
+        "the decode worker reuses the blocks in its DRAM"
+    );
 }
 
 #[test]
@@ -25,8 +40,18 @@ fn blocks_behind_a_long_ssd_queue_are_recomputed() {
     let mut harness = create_harness(1, 2);
     let request = harness.create_request(1, 20_000);
     harness.store_blocks(1, &request, 0..39, Tier::Ssd);
-    let load = WorkerLoad { ssd_read_backlog_bytes: 1_000_000, ..WorkerLoad::default() };
-    harness.send_report(1, Duration::ZERO, &WorkerReport { load, ..WorkerReport::default() });
+    let load = WorkerLoad {
+        ssd_read_backlog_bytes: 1_000_000,
+        ..WorkerLoad::default()
+    };
+    harness.send_report(
+        1,
+        Duration::ZERO,
+        &WorkerReport {
+            load,
+            ..WorkerReport::default()
+        },
+    );
     assert_eq!(harness.plan(&request).unwrap().prefill[0].fetches, []);
 }
 
@@ -48,9 +73,15 @@ fn only_long_prompts_are_split_and_later_segments_are_longer() {
     assert_eq!(plan.prefill.len(), 8);
     assert!(plan.predicted_first_token_after < Duration::from_secs(2));
     for pair in plan.prefill.windows(2) {
-        assert_eq!(list_first_sources(&pair[1]), [(0..pair[0].block_count, get_index(pair[0].worker))]);
+        assert_eq!(
+            list_first_sources(&pair[1]),
+            [(0..pair[0].block_count, get_index(pair[0].worker))]
+        );
     }
-    assert!(plan.prefill[7].block_count - plan.prefill[6].block_count > plan.prefill[0].block_count * 3 / 2);
+    assert!(
+        plan.prefill[7].block_count - plan.prefill[6].block_count
+            > plan.prefill[0].block_count * 3 / 2
+    );
 
     harness.advance_time(Duration::from_secs(5));
     assert_eq!(harness.plan_document(2, 40_000).unwrap().prefill.len(), 1);
@@ -61,17 +92,28 @@ fn only_long_prompts_are_split_and_later_segments_are_longer() {
 fn simultaneous_first_readers_share_one_computation_through_a_tree() {
     let mut harness = create_harness(40, 60);
     let mut readers = vec![BTreeSet::new(); 100];
+    let mut participants = BTreeSet::new();
     for _ in 0..100 {
         let plan = harness.plan_document(1, 80_000).unwrap();
-        for assignment in plan.prefill.iter().chain([&plan.decode]) {
-    for (_, source) in list_first_sources(assignment) {
-        readers[source as usize].insert(assignment.worker);
+        // A worker's later steps are only fallbacks for the blocks that it already receives.
+        let assignments = plan.prefill.iter().chain([&plan.decode]);
+        for assignment in assignments.filter(|assignment| participants.insert(assignment.worker)) {
+            for (_, source) in list_first_sources(assignment) {
+                readers[source as usize].insert(assignment.worker);
+            }
+        }
     }
-}
-    }
-    let booked_seconds: f64 = (0..40).map(|worker| harness.get_summary(worker).prefill_backlog_seconds).sum();
-    assert!(booked_seconds < 0.5 * 1.1 + 100.0 * 0.001, "{booked_seconds} s are booked");
-    assert!(readers.iter().all(|readers| readers.len() <= 8), "{readers:?}");
+    let booked_seconds: f64 = (0..40)
+        .map(|worker| harness.get_summary(worker).prefill_backlog_seconds)
+        .sum();
+    assert!(
+        booked_seconds < 0.5 * 1.1 + 100.0 * 0.001,
+        "{booked_seconds} s are booked"
+    );
+    assert!(
+        readers.iter().all(|readers| readers.len() <= 3),
+        "{readers:?}"
+    );
 }
 
 #[test]
@@ -94,7 +136,10 @@ fn busy_worker_is_a_source_and_excluded_worker_is_not() {
     harness.store_blocks(0, &request, 0..100, Tier::Dram);
     harness.store_blocks(1, &request, 0..50, Tier::Dram);
     (request.excluded_workers, request.busy_workers) = (vec![get_id(0)], vec![get_id(1)]);
-    assert_eq!(list_first_sources(&harness.plan(&request).unwrap().prefill[0]), [(0..50, 1)]);
+    assert_eq!(
+        list_first_sources(&harness.plan(&request).unwrap().prefill[0]),
+        [(0..50, 1)]
+    );
 }
 
 #[test]
@@ -103,7 +148,10 @@ fn second_copy_is_the_fallback_source() {
     let request = harness.create_request(1, 52_000);
     harness.store_blocks(1, &request, 0..100, Tier::Ssd);
     harness.store_blocks(2, &request, 0..100, Tier::Dram);
-    assert_eq!(harness.plan(&request).unwrap().prefill[0].fetches[0].sources[..], [get_id(2), get_id(1)]);
+    assert_eq!(
+        harness.plan(&request).unwrap().prefill[0].fetches[0].sources[..],
+        [get_id(2), get_id(1)]
+    );
 }
 
 proptest! {
