@@ -1,5 +1,6 @@
 //! The `kvfleet` command line.
 
+mod chaos;
 mod cluster;
 mod commands;
 mod process;

@@ -1,8 +1,169 @@
-//! `kvfleet chaos`.
+//! `kvfleet chaos`: load and faults on real processes, checked against each promise.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use humantime::parse_duration;
+use kvfleet_bench::{
+    HistoryWriter, LoadJob, Recorder, Report, ReportOptions, WorkloadOptions, read_audit_log,
+    run_load,
+};
+use kvfleet_config::ConfigArgs;
+use kvfleet_protocol::Role;
+use kvfleet_sim::{ScriptedFault, Topology};
+
+use super::bench::{create_client_options, create_monitor, get_fleet_size, prepare_config};
+use crate::chaos::{Injector, generate_faults};
+use crate::cluster::{ClusterArgs, LayoutOptions, LocalCluster, get_audit_log_path};
+use crate::process::watch_shutdown_signals;
+
+/// The end of a run has no seeded fault: 10 s to recover, then the time in which recovery is scored.
+const HEALED_TIME: Duration = Duration::from_secs(25);
 
 #[derive(clap::Args)]
-pub struct Args {}
+#[command(
+    mut_arg("load", |arg| arg.default_value("0.8")),
+    mut_arg("warm_up", |arg| arg.default_value("10s").help("Unscored time at the start")),
+    mut_arg("short_run", |arg| arg.hide(true)),
+    mut_arg("gateways", |arg| arg.default_value("3").help("Gateways")),
+    after_help = "Every run is a short run: think time, DRAM and SSD are divided by 10, so that \
+                  eviction races transfers."
+)]
+pub struct Args {
+    /// Inject this fault instead of seeded ones, as in 20s:pause:decode-3:5s. May repeat
+    #[arg(long = "fault", value_name = "WHEN:KIND:NODES[:DURATION]")]
+    faults: Vec<ScriptedFault>,
+    /// Mean time between seeded faults
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = parse_duration)]
+    fault_gap: Duration,
+    /// Partition with nftables, which needs root, instead of with proxies
+    #[arg(long)]
+    packet_filter: bool,
+    /// Write what the clients sent and received as JSONL
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    #[command(flatten)]
+    workload: WorkloadOptions,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+    #[command(flatten)]
+    config: ConfigArgs,
+    #[command(flatten)]
+    report: ReportOptions,
+}
 
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("`chaos` is not implemented")
+#[tokio::main(worker_threads = 4)]
+pub async fn run(mut args: Args) -> anyhow::Result<()> {
+    ensure!(
+        args.fault_gap >= Duration::from_millis(100),
+        "--fault-gap must be at least 100ms"
+    );
+    args.workload.short_run = true;
+    args.cluster.distinct_addresses = true;
+    let shutdown = watch_shutdown_signals()?;
+    let report = shutdown
+        .run_until_cancelled(record_run(&args))
+        .await
+        .context("interrupted")??;
+    args.report.write_report(&report)?;
+    report.require_no_violations()?;
+    ensure!(
+        report
+            .recovery
+            .context("the run had no fault")?
+            .meets_targets(),
+        "fewer than 95% of requests completed, or fewer than 99% were good from 10 s after healing"
+    );
+    Ok(())
+}
+
+fn select_faults(args: &Args, job: &LoadJob) -> anyhow::Result<Vec<ScriptedFault>> {
+    if !args.faults.is_empty() {
+        return Ok(args.faults.clone());
+    }
+    let topology = Topology {
+        schedulers: args.cluster.get_count(Role::Scheduler),
+        gateways: args.cluster.get_count(Role::Gateway),
+        prefill_workers: args.cluster.get_count(Role::Prefill),
+        decode_workers: args.cluster.get_count(Role::Decode),
+    };
+    let period = job.plan.scored_time.start..job.plan.scored_time.end.saturating_sub(HEALED_TIME);
+    let mut faults = generate_faults(topology, args.workload.seed, period, args.fault_gap);
+    faults.retain(|fault| !(args.packet_filter && crate::chaos::needs_proxies(fault.kind)));
+    ensure!(
+        !faults.is_empty(),
+        "--duration leaves no time for a fault before the last {HEALED_TIME:?}"
+    );
+    Ok(faults)
+}
+
+async fn record_run(args: &Args) -> anyhow::Result<Report> {
+    let mut config = args.config.load_config()?;
+    let fleet = get_fleet_size(&args.cluster);
+    prepare_config(&mut config, &args.workload, fleet)?;
+    let has_proxies = !args.packet_filter;
+    let layout = LayoutOptions {
+        has_audit_logs: true,
+        has_proxies,
+        ..LayoutOptions::default()
+    };
+    let mut cluster = LocalCluster::prepare(&args.cluster, &config, layout)?;
+    let client = create_client_options(&cluster.get_manifest().gateway_urls, &config);
+
+    let injector = Injector::launch_cluster(&mut cluster).await?;
+    let job = LoadJob::new(&args.workload, &config, fleet, client)?;
+    let faults = select_faults(args, &job)?
+        .into_iter()
+        .map(|script| injector.resolve_fault(script));
+    let faults = faults.collect::<anyhow::Result<Vec<_>>>()?;
+    eprintln!(
+        "injecting {} faults in {:?} of load",
+        faults.len(),
+        job.plan.scored_time.end
+    );
+    let mut records = Vec::new();
+    let (mut observations, mut faults) = tokio::try_join!(
+        run_load(&job, None, |record| records.push(record)),
+        injector.inject_faults(&faults, job.get_origin()?.into()),
+    )?;
+    let _proxies = injector.into_proxies();
+
+    cluster.require_all_running()?;
+    let manifest = cluster.get_manifest();
+    observations.state = Some(
+        create_monitor(manifest, &config)
+            .collect_idle_state()
+            .await?,
+    );
+    for (node, process) in manifest.processes.iter().enumerate() {
+        if process.role.is_worker() {
+            let path = get_audit_log_path(cluster.get_state_directory(), &process.name);
+            let request_ids = read_audit_log(&path)?;
+            for (_, fault) in faults
+                .iter_mut()
+                .filter(|(faulty_node, _)| *faulty_node == node)
+            {
+                fault.request_ids = Some(request_ids.iter().copied().collect());
+            }
+            if process.role == Role::Prefill {
+                observations.prefilled_requests.extend(request_ids);
+            }
+        }
+    }
+    cluster.stop().await;
+
+    if let Some(path) = &args.history {
+        let mut history = HistoryWriter::create(path, &job)?;
+        records
+            .iter()
+            .for_each(|record| history.write_record(record));
+        history.finish_history()?;
+    }
+    let faults = faults.into_iter().map(|(_, fault)| fault).collect();
+    let mut recorder = Recorder::new(job.plan, faults, true);
+    records
+        .iter()
+        .for_each(|record| recorder.add_record(record));
+    Ok(recorder.create_report(observations))
 }

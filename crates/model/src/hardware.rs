@@ -45,8 +45,11 @@ pub struct HardwareProfile {
     pub rate_limiters: bool,
 }
 
-/// `ByteSize` rounds when it serializes itself as text.
-fn serialize_exact_size<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
+/// For `serialize_with`: `ByteSize` rounds when it serializes itself as text.
+pub fn serialize_exact_size<S: Serializer>(
+    size: &ByteSize,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     serializer.serialize_u64(size.as_u64())
 }
 

@@ -1,0 +1,321 @@
+//! Applies and heals scripted faults on real processes.
+
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use kvfleet_bench::Fault;
+use kvfleet_protocol::Role;
+use kvfleet_sim::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};
+use nix::sys::signal::Signal;
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::disk;
+use super::packet_filter::PacketFilter;
+use super::proxy::{Link, LinkFaults, Proxies};
+use crate::cluster::{LocalCluster, ProcessEntry};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a node may take to drain, or to become healthy after a restart.
+const NODE_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// A scripted fault with its names resolved to process indices.
+pub struct ResolvedFault {
+    script: ScriptedFault,
+    start: Duration,
+    nodes: Vec<usize>,
+    peers: Vec<usize>,
+}
+
+pub struct Injector<'a> {
+    cluster: RefCell<&'a mut LocalCluster>,
+    /// `None` if partitions use the packet filter.
+    proxies: Option<Proxies>,
+    /// The fields that a restart does not change.
+    processes: Vec<ProcessEntry>,
+}
+
+impl<'a> Injector<'a> {
+    /// Starts the proxies, if the cluster's layout has them, and then the cluster.
+    pub async fn launch_cluster(cluster: &'a mut LocalCluster) -> anyhow::Result<Self> {
+        let processes = cluster.get_manifest().processes.clone();
+        let routes: Vec<_> = (processes.iter().enumerate())
+            .map(|(index, process)| (cluster.get_advertised_address(index), process.address))
+            .filter(|(advertised_address, address)| advertised_address != address)
+            .collect();
+        let proxies = if routes.is_empty() {
+            None
+        } else {
+            Some(Proxies::start(routes).await?)
+        };
+        cluster.launch().await?;
+        Ok(Self {
+            cluster: RefCell::new(cluster),
+            proxies,
+            processes,
+        })
+    }
+
+    /// Releases the cluster. Its nodes stay connected for as long as the result lives.
+    pub fn into_proxies(self) -> Option<Proxies> {
+        self.proxies
+    }
+
+    pub fn resolve_fault(&self, script: ScriptedFault) -> anyhow::Result<ResolvedFault> {
+        let (FaultTrigger::Time(start), FaultTarget::Nodes { names, peers }) =
+            (script.trigger, &script.target)
+        else {
+            bail!("--fault {script}: frame triggers and hot-holder need `kvfleet simulate`");
+        };
+        let find_nodes = |names: &[String]| -> anyhow::Result<Vec<usize>> {
+            let find_node = |name: &String| {
+                let index = self
+                    .processes
+                    .iter()
+                    .position(|process| process.name == *name);
+                index.with_context(|| format!("--fault {script}: the cluster has no node {name}"))
+            };
+            names.iter().map(find_node).collect()
+        };
+        let (nodes, mut peers) = (find_nodes(names)?, find_nodes(peers)?);
+        if peers.is_empty() {
+            peers.extend(0..self.processes.len());
+        }
+        peers.retain(|peer| !nodes.contains(peer));
+        ensure!(
+            self.proxies.is_some() || !needs_proxies(script.kind),
+            "--fault {script} does not work with --packet-filter"
+        );
+        Ok(ResolvedFault {
+            script,
+            start,
+            nodes,
+            peers,
+        })
+    }
+
+    /// Injects `faults` at their times from `origin`. Returns one record for each fault and node,
+    /// with the node's process index.
+    pub async fn inject_faults(
+        &self,
+        faults: &[ResolvedFault],
+        origin: Instant,
+    ) -> anyhow::Result<Vec<(usize, Fault)>> {
+        let tasks = faults.iter().enumerate().map(async |(fault_index, fault)| {
+            let result = self.inject_fault(fault_index, fault, origin).await;
+            result.with_context(|| format!("fault {}", fault.script))
+        });
+        Ok(futures::future::try_join_all(tasks).await?.concat())
+    }
+
+    async fn inject_fault(
+        &self,
+        fault_index: usize,
+        fault: &ResolvedFault,
+        origin: Instant,
+    ) -> anyhow::Result<Vec<(usize, Fault)>> {
+        let ScriptedFault { kind, duration, .. } = fault.script;
+        let mut old_disks = Vec::new();
+        if kind == FaultKind::KillOldDisk {
+            sleep_until(origin + fault.start / 2).await;
+            for &node in &fault.nodes {
+                old_disks.push(self.copy_disk(node).await?);
+            }
+        }
+        sleep_until(origin + fault.start).await;
+        tracing::debug!(fault = %fault.script, "fault starts");
+        let start = origin.elapsed().as_secs_f64();
+        let links = self.list_links(fault);
+        let mut packet_filter = None;
+        match &self.proxies {
+            _ if links.is_empty() => {}
+            Some(proxies) => proxies.modify_faults(|all| select_links(all, kind).extend(&links)),
+            None => packet_filter = Some(PacketFilter::block_links(fault_index, &links)?),
+        }
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(fault_index as u64);
+        for &node in &fault.nodes {
+            self.start_node_fault(node, kind, &mut random)?;
+        }
+        sleep(duration).await;
+        drop(packet_filter);
+        if let Some(proxies) = &self.proxies {
+            proxies.modify_faults(|all| remove_links(select_links(all, kind), &links));
+        }
+        let heal_tasks =
+            fault.nodes.iter().enumerate().map(|(index, &node)| {
+                self.heal_node(node, kind, old_disks.get(index), random.clone())
+            });
+        futures::future::try_join_all(heal_tasks).await?;
+        let end = origin.elapsed().as_secs_f64();
+        let create_record = |&node: &usize| {
+            let ProcessEntry { name, role, .. } = &self.processes[node];
+            let earlier_peers = self.processes[..node]
+                .iter()
+                .filter(|other| other.role == *role);
+            let is_gateway_down = *role == Role::Gateway && kind.is_process_fault();
+            let record = Fault {
+                description: format!("{kind} {name}"),
+                start,
+                end,
+                gateway_index: is_gateway_down.then_some(earlier_peers.count() as u16),
+                request_ids: None,
+                is_prefill_worker: *role == Role::Prefill,
+            };
+            (node, record)
+        };
+        Ok(fault.nodes.iter().map(create_record).collect())
+    }
+
+    /// Returns the directions that `fault` blocks or corrupts.
+    fn list_links(&self, fault: &ResolvedFault) -> Vec<Link> {
+        let mut links = Vec::new();
+        for node in fault.nodes.iter().map(|&node| &self.processes[node]) {
+            for peer in fault.peers.iter().map(|&peer| &self.processes[peer]) {
+                let (outbound, inbound) = ((node.host, peer.host), (peer.host, node.host));
+                match fault.script.kind {
+                    FaultKind::Partition | FaultKind::PowerLoss => {
+                        links.extend([outbound, inbound])
+                    }
+                    FaultKind::PartitionOutbound => links.push(outbound),
+                    FaultKind::PartitionInbound => links.push(inbound),
+                    FaultKind::Corrupt if node.role.is_worker() && peer.role.is_worker() => {
+                        links.push(outbound);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        links
+    }
+
+    fn get_data_directory(&self, node: usize) -> anyhow::Result<PathBuf> {
+        let ProcessEntry { name, data_dir, .. } = &self.processes[node];
+        data_dir
+            .clone()
+            .with_context(|| format!("{name} has no disk"))
+    }
+
+    async fn copy_disk(&self, node: usize) -> anyhow::Result<TempDir> {
+        let directory = self.get_data_directory(node)?;
+        let copy = TempDir::new_in(self.cluster.borrow().get_state_directory())?;
+        let task = move || disk::copy_files(&directory, copy.path()).map(|()| copy);
+        Ok(tokio::task::spawn_blocking(task).await??)
+    }
+
+    fn set_disk_full(&self, node: usize, is_full: bool) -> anyhow::Result<()> {
+        let pid = self
+            .cluster
+            .borrow()
+            .get_pid(node)
+            .context("the node is not running")?;
+        Ok(disk::set_disk_full(pid, is_full)?)
+    }
+
+    fn start_node_fault(
+        &self,
+        node: usize,
+        kind: FaultKind,
+        random: &mut Xoshiro256PlusPlus,
+    ) -> anyhow::Result<()> {
+        self.cluster.borrow_mut().require_running(node)?;
+        let send_signal = |signal| self.cluster.borrow().send_signal(node, signal);
+        match (kind, &self.proxies) {
+            (FaultKind::Pause, _) => send_signal(Signal::SIGSTOP),
+            (FaultKind::Drain, _) => send_signal(Signal::SIGTERM),
+            (FaultKind::Reset, Some(proxies)) => {
+                proxies.reset_connections(self.processes[node].host)
+            }
+            (FaultKind::FullDisk, _) => self.set_disk_full(node, true)?,
+            (FaultKind::DamageDisk, _) => {
+                disk::damage_files(&self.get_data_directory(node)?, random)?
+            }
+            _ if ends_process(kind) => send_signal(Signal::SIGKILL),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    async fn heal_node(
+        &self,
+        node: usize,
+        kind: FaultKind,
+        old_disk: Option<&TempDir>,
+        mut random: Xoshiro256PlusPlus,
+    ) -> anyhow::Result<()> {
+        let ProcessEntry {
+            name, admin_url, ..
+        } = &self.processes[node];
+        if ends_process(kind) {
+            let wait_for_exit = async {
+                while self.cluster.borrow_mut().require_running(node).is_ok() {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            timeout(NODE_TIMEOUT, wait_for_exit)
+                .await
+                .with_context(|| format!("{name} did not exit"))?;
+        }
+        match kind {
+            FaultKind::Pause => self.cluster.borrow().send_signal(node, Signal::SIGCONT),
+            FaultKind::FullDisk => self.set_disk_full(node, false)?,
+            FaultKind::KillDamagedDisk => {
+                disk::damage_files(&self.get_data_directory(node)?, &mut random)?
+            }
+            FaultKind::KillEmptyDisk | FaultKind::KillOldDisk => {
+                let directory = self.get_data_directory(node)?;
+                disk::remove_files(&directory)?;
+                if let Some(old_disk) = old_disk {
+                    disk::move_files(old_disk.path(), &directory)?;
+                }
+            }
+            _ => {}
+        }
+        if ends_process(kind) {
+            self.cluster.borrow_mut().restart_node(node)?;
+            let client = self.cluster.borrow().admin_client.clone();
+            let wait_for_health = async {
+                while client.get_text(admin_url, "/health").await.is_err() {
+                    self.cluster.borrow_mut().require_running(node)?;
+                    sleep(POLL_INTERVAL).await;
+                }
+                anyhow::Ok(())
+            };
+            let result = timeout(NODE_TIMEOUT, wait_for_health).await;
+            result.with_context(|| format!("{name} did not become healthy"))??;
+        }
+        Ok(())
+    }
+}
+
+pub fn needs_proxies(kind: FaultKind) -> bool {
+    matches!(kind, FaultKind::Reset | FaultKind::Corrupt)
+}
+
+fn ends_process(kind: FaultKind) -> bool {
+    use FaultKind::*;
+    matches!(
+        kind,
+        Kill | KillOldDisk | KillEmptyDisk | KillDamagedDisk | PowerLoss | Drain
+    )
+}
+
+fn select_links(faults: &mut LinkFaults, kind: FaultKind) -> &mut Vec<Link> {
+    if kind == FaultKind::Corrupt {
+        &mut faults.corrupting
+    } else {
+        &mut faults.blocked
+    }
+}
+
+/// Removes one occurrence of each of `links`.
+fn remove_links(all_links: &mut Vec<Link>, links: &[Link]) {
+    for link in links {
+        if let Some(index) = all_links.iter().position(|other| other == link) {
+            all_links.swap_remove(index);
+        }
+    }
+}

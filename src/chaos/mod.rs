@@ -1,0 +1,10 @@
+//! Fault injection into a local cluster.
+
+mod disk;
+mod injector;
+mod packet_filter;
+mod proxy;
+mod schedule;
+
+pub use injector::{Injector, needs_proxies};
+pub use schedule::generate_faults;
