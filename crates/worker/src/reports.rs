@@ -1,22 +1,21 @@
 //! The streams of reports to the schedulers.
 
 use kvfleet_protocol::{
-    AttemptUpdate, Message, NetworkCommand, NodeId, PingEcho, Timestamp, WorkerCounters,
-    WorkerLoad, WorkerReport,
+    AttemptUpdate, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, PingEcho, Timestamp,
+    WorkerCounters, WorkerLoad, WorkerReport,
 };
 use kvfleet_store::SnapshotCursor;
 
 use crate::task::Purpose;
 use crate::{Engine, Output, Worker};
 
-/// The snapshot of full tiers takes about 30 reports, so that a fleet's resync is spread out.
-const SNAPSHOT_BLOCKS_PER_REPORT: u32 = 8192;
-
 struct ReportStream {
     scheduler: NodeId,
     next_sequence_number: u64,
     /// `None` once every extent has been sent.
     snapshot: Option<SnapshotCursor>,
+    /// How many blocks of the snapshot the next report may carry.
+    snapshot_credit: u32,
     /// The last ping's value and arrival time.
     ping: Option<(u64, Timestamp)>,
 }
@@ -34,12 +33,6 @@ impl Reporter {
 
     pub fn is_connected(&self) -> bool {
         !self.streams.is_empty()
-    }
-
-    pub fn has_stream(&self, scheduler: NodeId) -> bool {
-        self.streams
-            .iter()
-            .any(|stream| stream.scheduler == scheduler)
     }
 
     pub fn remove_stream(&mut self, scheduler: NodeId) {
@@ -90,17 +83,16 @@ impl<E: Engine> Worker<E> {
         scheduler: NodeId,
         message: Message,
     ) {
+        let streams = &mut self.reporter.streams;
+        let Some(stream) = streams
+            .iter_mut()
+            .find(|stream| stream.scheduler == scheduler)
+        else {
+            return;
+        };
         match message {
-            Message::Ping(value) => {
-                if let Some(stream) = self
-                    .reporter
-                    .streams
-                    .iter_mut()
-                    .find(|stream| stream.scheduler == scheduler)
-                {
-                    stream.ping = Some((value, now));
-                }
-            }
+            Message::Ping(value) => stream.ping = Some((value, now)),
+            Message::SnapshotCredit(block_count) => stream.snapshot_credit = block_count,
             Message::Resync => self.start_report_stream(now, scheduler),
             Message::PoolOrder(order) => self.handle_pool_order(now, *order),
             _ => {}
@@ -117,6 +109,7 @@ impl<E: Engine> Worker<E> {
             scheduler,
             next_sequence_number: 0,
             snapshot: Some(SnapshotCursor::default()),
+            snapshot_credit: INITIAL_SNAPSHOT_BLOCKS,
             ping: previous.and_then(|stream| stream.ping),
         });
         self.send_reports(now);
@@ -138,9 +131,9 @@ impl<E: Engine> Worker<E> {
                 report.events.clear();
             }
             let stream = &mut self.reporter.streams[index];
+            let credit = std::mem::take(&mut stream.snapshot_credit);
             stream.snapshot.take_if(|cursor| {
-                self.store
-                    .read_snapshot(cursor, SNAPSHOT_BLOCKS_PER_REPORT, &mut report.events)
+                credit > 0 && self.store.read_snapshot(cursor, credit, &mut report.events)
             });
             report.is_snapshot_complete = stream.snapshot.is_none();
             report.echo = stream.ping.map(|(value, received_at)| PingEcho {

@@ -128,7 +128,7 @@ impl<E: Engine> Worker<E> {
             NetworkEvent::Received(node, message) => {
                 if let Some(gateway) = self.gateways.find(node) {
                     self.handle_gateway_message(now, gateway, message);
-                } else if self.reporter.has_stream(node) {
+                } else {
                     self.handle_scheduler_message(now, node, message);
                 }
             }
