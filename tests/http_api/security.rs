@@ -34,9 +34,7 @@ fn keys_are_required_over_tls_and_tenants_share_no_blocks() {
         Certificate::from_pem(&std::fs::read(certificates.join("ca.pem")).unwrap()).unwrap();
     let tls_config = TlsConfig::builder()
         .root_certs(RootCerts::new_with_certs(&[authority]))
-        .unversioned_rustls_crypto_provider(std::sync::Arc::new(
-            rustls::crypto::ring::default_provider(),
-        ));
+        .unversioned_rustls_crypto_provider(kvfleet_transport::create_provider());
     let mut client = Client::with_tls(&plain_client.url, tls_config.build());
     assert!(
         Client::new(&client.url.replace("https", "http"))

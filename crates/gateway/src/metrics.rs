@@ -32,6 +32,7 @@ pub(crate) struct Metrics {
     pub connections: Gauge,
     pub body_bytes: Gauge,
     pub open_requests: Gauge,
+    pub connected_workers: Gauge,
     pub ready: Gauge,
     hedges: Counter,
     failed_reservations: Counter,
@@ -99,6 +100,11 @@ impl Metrics {
                 "open_requests",
                 "Submitted requests without an outcome",
             ),
+            connected_workers: add_metric(
+                registry,
+                "connected_workers",
+                "Workers with a control connection",
+            ),
             ready: add_metric(
                 registry,
                 "ready",
@@ -143,8 +149,10 @@ impl Metrics {
         ] {
             counter.inner().store(total, Ordering::Relaxed);
         }
-        self.open_requests
-            .set(manager.get_state().open_request_count as i64);
+        let state = manager.get_state();
+        self.open_requests.set(state.open_request_count as i64);
+        self.connected_workers
+            .set(state.connected_worker_count as i64);
         self.ready.set(manager.is_ready().into());
     }
 }

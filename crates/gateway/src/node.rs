@@ -68,6 +68,7 @@ pub async fn run_gateway(
     let get_state = async move || {
         Json(GatewayState {
             open_request_count: metrics.open_requests.get() as u64,
+            connected_worker_count: metrics.connected_workers.get() as u64,
         })
     };
     let routes = Router::new().route("/state", get(get_state));

@@ -34,4 +34,5 @@ pub struct SchedulerState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayState {
     pub open_request_count: u64,
+    pub connected_worker_count: u64,
 }

@@ -24,12 +24,13 @@ fn get_error(api: Api, body: &str) -> ApiError {
 
 fn generate_id_list(random: &mut impl Rng) -> String {
     let separators = &[",", ", ", " ,\n\t"][..random.random_range(1..=3)];
+    let min_shift = random.random_range(0..16);
     let mut list = String::new();
     for index in 0..random.random_range(1..60) {
         if index > 0 {
             list += separators.choose(random).unwrap();
         }
-        list += &(random.random::<u32>() >> random.random_range(0..32)).to_string();
+        list += &(random.random::<u32>() >> random.random_range(min_shift..32)).to_string();
     }
     list
 }

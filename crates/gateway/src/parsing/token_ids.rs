@@ -3,7 +3,7 @@
 use wide::u8x16;
 
 const WINDOW_BYTES: usize = 64;
-/// The digits of one id that the fast path converts at once.
+/// The longest element that the fast path converts.
 const WORD_BYTES: usize = 8;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -17,24 +17,15 @@ pub(super) enum TokenIdError {
 pub(super) fn parse_token_ids(elements: &[u8], max_count: usize) -> Result<Vec<u32>, TokenIdError> {
     let mut ids = Vec::with_capacity((elements.len() / 4).min(max_count));
     let mut start = 0;
-    let (windows, _) = elements.as_chunks::<WINDOW_BYTES>();
-    for (window_index, window) in windows.iter().enumerate() {
-        // Locating all commas first removes the dependency of each element on the previous one.
-        let mut commas = find_commas(window);
-        while commas != 0 {
-            let end = window_index * WINDOW_BYTES + commas.trailing_zeros() as usize;
-            commas &= commas - 1;
-            let id = parse_short_element(elements, start, end)
-                .or_else(|| parse_element(&elements[start..end]));
-            ids.push(id.ok_or(TokenIdError::InvalidElement(ids.len()))?);
-            start = end + 1;
-        }
-        if ids.len() > max_count {
-            return Err(TokenIdError::TooMany);
-        }
-    }
-    for element in elements[start..].split(|&byte| byte == b',') {
-        ids.push(parse_element(element).ok_or(TokenIdError::InvalidElement(ids.len()))?);
+    while ids.len() <= max_count && start <= elements.len() {
+        let rest = &elements[start..];
+        start += match rest
+            .first_chunk()
+            .and_then(|window| parse_window(window, &mut ids))
+        {
+            Some(byte_count) => byte_count,
+            None => parse_general_elements(rest, &mut ids)?,
+        };
     }
     match ids.len() > max_count {
         true => Err(TokenIdError::TooMany),
@@ -42,43 +33,69 @@ pub(super) fn parse_token_ids(elements: &[u8], max_count: usize) -> Result<Vec<u
     }
 }
 
-fn find_commas(window: &[u8; WINDOW_BYTES]) -> u64 {
-    let (vectors, _) = window.as_chunks::<16>();
-    vectors.iter().rev().fold(0, |mask, &vector| {
-        mask << 16
-            | u64::from(
-                u8x16::from_array(vector)
-                    .simd_eq(u8x16::splat(b','))
-                    .to_bitmask(),
-            )
-    })
+/// Appends the elements up to the last comma in the first `WINDOW_BYTES` of `window`, and returns
+/// their length. Returns `None` unless each is an optional space and digits, in `WORD_BYTES`.
+#[inline(always)]
+fn parse_window(window: &[u8; WINDOW_BYTES + WORD_BYTES], ids: &mut Vec<u32>) -> Option<usize> {
+    // Bit `i` of each mask describes byte `i`.
+    let find_bytes = |first: u8, last: u8| {
+        let (vectors, _) = window.as_chunks::<16>();
+        vectors.iter().rev().fold(0, |mask, &vector| {
+            let offsets = u8x16::from_array(vector) - u8x16::splat(first);
+            let matches = offsets.min(u8x16::splat(last - first)).simd_eq(offsets);
+            mask << 16 | u64::from(matches.to_bitmask())
+        })
+    };
+    let mut commas = find_bytes(b',', b',');
+    let digits = find_bytes(b'0', b'9');
+    let leading_spaces = find_bytes(b' ', b' ') & (commas << 1 | 1);
+    let leading_zeros = find_bytes(b'0', b'0') & !(digits << 1) & digits >> 1;
+    let long_runs = [1, 2, 4, 1]
+        .iter()
+        .fold(!commas, |runs, shift| runs & runs >> shift);
+    let violations = !(commas & digits << 1 | digits | leading_spaces) | leading_zeros | long_runs;
+    let last_comma = commas.checked_ilog2()?;
+    if violations.trailing_zeros() <= last_comma {
+        return None;
+    }
+    let mut start = 0;
+    ids.extend((0..commas.count_ones()).map(|_| {
+        let end = commas.trailing_zeros() as usize;
+        commas &= commas - 1;
+        let word = window[start % WINDOW_BYTES..]
+            .first_chunk()
+            .expect("a word follows the window");
+        // The shift drops the bytes after the element and pads it with zeros.
+        let word = u64::from_le_bytes(*word) << (8 * (WORD_BYTES + start - end));
+        start = end + 1;
+        convert_digits(word)
+    }));
+    Some(last_comma as usize + 1)
 }
 
-/// Converts `elements[start..end]` if it is an optional space and 1 to 7 digits. Returns `None`
-/// for anything else, valid or not.
+/// Converts 8 ASCII digits, the first in the lowest byte. A space counts as a zero.
 #[inline(always)]
-fn parse_short_element(elements: &[u8], start: usize, end: usize) -> Option<u32> {
-    const EACH_BYTE: u64 = 0x0101_0101_0101_0101;
-    let word = u64::from_le_bytes(*elements.get(start..)?.first_chunk::<WORD_BYTES>()?);
-    let has_space = word as u8 == b' ';
-    let digit_count = (end - start).wrapping_sub(usize::from(has_space));
-    if !(1..WORD_BYTES).contains(&digit_count) {
-        return None;
-    }
-    let word = (word >> (8 * u32::from(has_space))) ^ (EACH_BYTE * u64::from(b'0'));
-    // The shift drops the bytes after the element and pads it with leading zeros.
-    let digits = word << (8 * (WORD_BYTES - digit_count));
-    let has_non_digit = (digits.wrapping_add(EACH_BYTE * 0x76) | digits) & (EACH_BYTE * 0x80) != 0;
-    let has_leading_zero = (word as u8 == 0) & (digit_count > 1);
-    if has_non_digit | has_leading_zero {
-        return None;
-    }
+fn convert_digits(word: u64) -> u32 {
+    let digits = word & 0x0F0F_0F0F_0F0F_0F0F;
     let pairs = (digits.wrapping_mul(10 << 8 | 1) >> 8) & 0x00FF_00FF_00FF_00FF;
     let quads = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_FFFF_0000_FFFF;
-    Some((quads.wrapping_mul(10_000 << 32 | 1) >> 32) as u32)
+    (quads.wrapping_mul(10_000 << 32 | 1) >> 32) as u32
 }
 
+/// Appends the elements that start within a window, and returns their length with a comma each.
 #[inline(never)]
+fn parse_general_elements(text: &[u8], ids: &mut Vec<u32>) -> Result<usize, TokenIdError> {
+    let mut byte_count = 0;
+    for element in text.split(|&byte| byte == b',') {
+        ids.push(parse_element(element).ok_or(TokenIdError::InvalidElement(ids.len()))?);
+        byte_count += element.len() + 1;
+        if byte_count >= WINDOW_BYTES {
+            break;
+        }
+    }
+    Ok(byte_count)
+}
+
 fn parse_element(element: &[u8]) -> Option<u32> {
     let start = element.iter().position(|&byte| !is_json_whitespace(byte))?;
     let end = element

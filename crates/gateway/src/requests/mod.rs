@@ -299,6 +299,7 @@ impl<C> RequestManager<C> {
     pub fn get_state(&self) -> GatewayState {
         GatewayState {
             open_request_count: self.slots.len() as u64,
+            connected_worker_count: self.get_connected_worker_count() as u64,
         }
     }
 

@@ -2,7 +2,6 @@
 
 use std::io::{ErrorKind, read_to_string};
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -89,7 +88,7 @@ fn download_file(model_name: &str, file_name: &str) -> anyhow::Result<Option<Str
     );
     let tls_config = TlsConfig::builder()
         .root_certs(RootCerts::PlatformVerifier)
-        .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        .unversioned_rustls_crypto_provider(kvfleet_transport::create_provider())
         .build();
     let config = ureq::config::Config::builder().tls_config(tls_config);
     let mut request = config
