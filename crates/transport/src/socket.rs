@@ -21,7 +21,20 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
     socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    select_congestion_control(&socket);
     Ok(socket)
+}
+
+/// BBR, the default of some distributions, paces with a timer for each burst and so halves the
+/// throughput of a core (journal/bulk-transfer.md). It must be replaced before the socket connects.
+/// Reno is the fallback because every user may select it.
+#[cfg(target_os = "linux")]
+fn select_congestion_control(socket: &TcpSocket) {
+    let socket = SockRef::from(socket);
+    if socket.set_tcp_congestion(b"cubic").is_err() {
+        let _ = socket.set_tcp_congestion(b"reno");
+    }
 }
 
 /// Listens with `SO_REUSEADDR`, so that a restarted node gets its address back. Accepted sockets

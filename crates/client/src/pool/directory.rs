@@ -64,7 +64,7 @@ impl Directory {
         .await
     }
 
-    /// Returns the holders of each key.
+    /// Returns the holders of each key. Without a scheduler, only recent puts have any.
     pub async fn locate(
         &self,
         client: &DataClient,
@@ -74,7 +74,7 @@ impl Directory {
         if holders.is_empty() {
             return Ok(holders);
         }
-        // Puts come first, so that a value that was evicted and put again is found at once.
+        // Puts come first, because the index may still name a holder that has evicted the value.
         for put in self
             .recent_puts
             .lock()
@@ -85,10 +85,16 @@ impl Directory {
             let shared_count = count_shared_keys(&put.chain, &keys.chain);
             add_holders(&mut holders[..shared_count], &put.steps);
         }
-        let steps = self
+        match self
             .query(client, PoolQuery::Locate { chain: &keys.wire })
-            .await?;
-        add_holders(&mut holders, &steps);
+            .await
+        {
+            Ok(steps) => add_holders(&mut holders, &steps),
+            Err(error @ PoolError::Unavailable(_)) => {
+                tracing::warn!(%error, "a lookup counts as a miss")
+            }
+            Err(error) => return Err(error),
+        }
         Ok(holders)
     }
 

@@ -1,0 +1,263 @@
+//! The pool client and `bench-pool` against real processes.
+
+mod common;
+
+use std::num::NonZeroUsize;
+use std::process::Command;
+use std::time::Duration;
+
+use common::{BINARY, TestCluster, wait_until};
+use kvfleet_client::{PoolClient, PoolClientOptions, PoolError};
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+const SMALL_CLUSTER: [&str; 8] = [
+    "--prefill",
+    "1",
+    "--decode",
+    "1",
+    "--schedulers",
+    "2",
+    "--set",
+    "gateway.drain_delay=0s",
+];
+
+fn build_options(cluster: &TestCluster) -> PoolClientOptions {
+    let addresses = ["scheduler-0", "scheduler-1"]
+        .map(|name| cluster.get_process(name)["address"].as_str().unwrap());
+    PoolClientOptions {
+        thread_count: NonZeroUsize::new(3).unwrap(),
+        ..PoolClientOptions::new(addresses)
+    }
+}
+
+fn build_value(seed: usize, length: usize) -> Vec<u8> {
+    (0..length)
+        .map(|offset| (offset % 251 + seed) as u8)
+        .collect()
+}
+
+fn get_values(
+    client: &PoolClient,
+    keys: &[impl AsRef<[u8]>],
+    first_index: usize,
+    buffer_bytes: usize,
+) -> Vec<Option<Vec<u8>>> {
+    let mut buffers = vec![vec![0; buffer_bytes]; keys.len() - first_index];
+    let lengths = client.get(keys, first_index, &mut buffers).unwrap();
+    lengths
+        .into_iter()
+        .zip(buffers)
+        .map(|(length, buffer)| Some(buffer[..length?].to_vec()))
+        .collect()
+}
+
+#[test]
+fn values_round_trip_and_faults_become_misses() {
+    let cluster = TestCluster::start(&SMALL_CLUSTER);
+    let client = PoolClient::connect(build_options(&cluster)).unwrap();
+    let keys = ["a", "b", "c", "d", "e", "f"];
+    let lengths = [0, 1, 2048, 70_000, 5_000_001, 1 << 20];
+    let values: Vec<_> = lengths
+        .iter()
+        .enumerate()
+        .map(|(seed, &length)| build_value(seed, length))
+        .collect();
+    let expected: Vec<_> = values.iter().cloned().map(Some).collect();
+    assert_eq!(client.lookup(&keys).unwrap(), 0);
+    client.put(&keys, 3, &values[3..]).unwrap();
+    assert_eq!(client.lookup(&keys).unwrap(), 0);
+    client.put(&keys, 0, &values[..3]).unwrap();
+    assert_eq!(client.lookup(&keys).unwrap(), 6);
+    assert!(get_values(&client, &keys, 0, 6 << 20) == expected);
+    assert!(get_values(&client, &keys, 4, 6 << 20) == expected[4..]);
+    assert_eq!(
+        get_values(&client, &["a", "b", "x", "d"], 1, 1 << 20),
+        [expected[1].clone(), None, None]
+    );
+
+    let error = client.get(&keys, 2, &mut [[0; 2047]]).unwrap_err();
+    assert!(
+        matches!(
+            error,
+            PoolError::BufferTooSmall {
+                index: 2,
+                value_bytes: 2048,
+                ..
+            }
+        ),
+        "{error}"
+    );
+    assert!(matches!(
+        client.put(&keys, 6, &[[1]]),
+        Err(PoolError::InvalidArgument(_))
+    ));
+    let error = client
+        .put(&["too large for DRAM"], 0, &[vec![0; 100 << 20]])
+        .unwrap_err();
+    assert!(error.to_string().contains("DRAM"), "{error}");
+
+    let other_client = PoolClient::connect(build_options(&cluster)).unwrap();
+    cluster.send_signal("scheduler-0", Signal::SIGKILL);
+    wait_until("the standby has the chain", || {
+        (other_client.lookup(&keys).unwrap() == 6).then_some(())
+    });
+    assert!(get_values(&other_client, &keys, 0, 6 << 20) == expected);
+    for signal in [Signal::SIGSTOP, Signal::SIGKILL] {
+        cluster.send_signal("prefill-0", signal);
+        cluster.send_signal("decode-0", signal);
+        assert_eq!(
+            get_values(&client, &keys[..4], 0, 70_000),
+            [None, None, None, None]
+        );
+    }
+}
+
+#[test]
+fn eviction_never_returns_a_wrong_value() {
+    // Each worker has 7 MB of DRAM and no SSD.
+    let cluster = TestCluster::start(
+        &[
+            &SMALL_CLUSTER[..],
+            &["--dram-capacity", "64GB", "--ssd-capacity", "0"],
+        ]
+        .concat(),
+    );
+    let client = PoolClient::connect(build_options(&cluster)).unwrap();
+    let build_chain = |seed: usize| {
+        (
+            [format!("{seed}"), "next".to_owned()],
+            [build_value(seed, 300_000), build_value(seed + 1, 300_000)],
+        )
+    };
+    let (mut hit_count, mut miss_count) = (0, 0);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            (0..200)
+                .map(build_chain)
+                .for_each(|(keys, values)| client.put(&keys, 0, &values).unwrap())
+        });
+        let mut is_last_pass = false;
+        while !is_last_pass {
+            is_last_pass = writer.is_finished();
+            for (keys, values) in (0..200).map(build_chain) {
+                for (received, expected) in get_values(&client, &keys, 0, 300_000)
+                    .into_iter()
+                    .zip(values)
+                {
+                    assert!(
+                        received
+                            .as_ref()
+                            .is_none_or(|received| *received == expected)
+                    );
+                    *if received.is_some() {
+                        &mut hit_count
+                    } else {
+                        &mut miss_count
+                    } += 1;
+                }
+            }
+        }
+    });
+    assert!(
+        hit_count > 0 && miss_count > 300,
+        "{hit_count} hits, {miss_count} misses"
+    );
+}
+
+#[test]
+fn tenants_are_authenticated_and_isolated_over_tls() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(
+        Command::new(BINARY)
+            .arg("certs")
+            .arg(directory.path())
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    let config_path = directory.path().join("kvfleet.toml");
+    let api_keys = r#"[{ key = "key-1", tenant = "first" }, { key = "key-2", tenant = "second" }]"#;
+    std::fs::write(
+        &config_path,
+        format!(
+            "[security]\ncertificate_directory = {:?}\napi_keys = {api_keys}",
+            directory.path()
+        ),
+    )
+    .unwrap();
+    let cluster = TestCluster::start(
+        &[
+            &SMALL_CLUSTER[..],
+            &["--config", config_path.to_str().unwrap()],
+        ]
+        .concat(),
+    );
+    let client_directory = tempfile::tempdir().unwrap();
+    std::fs::copy(
+        directory.path().join("ca.pem"),
+        client_directory.path().join("ca.pem"),
+    )
+    .unwrap();
+    let connect = |api_key: &str| {
+        PoolClient::connect(PoolClientOptions {
+            api_key: Some(api_key.to_owned()),
+            certificate_directory: Some(client_directory.path().to_owned()),
+            timeout: Duration::from_secs(10),
+            ..build_options(&cluster)
+        })
+    };
+    assert!(matches!(connect("key-3"), Err(PoolError::Rejected { .. })));
+    assert!(matches!(
+        PoolClient::connect(build_options(&cluster)),
+        Err(PoolError::Rejected { .. })
+    ));
+
+    let [first, first_again, second] = ["key-1", "key-1", "key-2"].map(|key| connect(key).unwrap());
+    let values = [1, 2].map(|seed| build_value(seed, 1 << 20));
+    first.put(&["key"], 0, &values[..1]).unwrap();
+    wait_until("the put is indexed", || {
+        (first_again.lookup(&["key"]).unwrap() == 1).then_some(())
+    });
+    assert_eq!(get_values(&second, &["key"], 0, 1 << 20), [None]);
+    second.put(&["key"], 0, &values[1..]).unwrap();
+    for (client, expected) in [first_again, second].iter().zip(values) {
+        assert!(get_values(client, &["key"], 0, 1 << 20) == [Some(expected)]);
+    }
+}
+
+#[test]
+fn bench_pool_ends_with_its_json_report() {
+    let flags = [
+        "--value-size",
+        "65536",
+        "--clients",
+        "2",
+        "--seconds",
+        "0.2",
+        "--working-set",
+        "16MiB",
+        "--probe",
+    ];
+    let output = Command::new(BINARY)
+        .arg("bench-pool")
+        .args(flags)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_str(
+        str::from_utf8(&output.stdout)
+            .unwrap()
+            .lines()
+            .last()
+            .unwrap(),
+    )
+    .unwrap();
+    assert!(
+        ["put", "get"]
+            .iter()
+            .all(|phase| report[phase]["gb_per_second"].as_f64().unwrap() > 0.0)
+    );
+    assert_eq!(report["compared_value_count"], 256);
+}
