@@ -19,6 +19,8 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
 const SCRAPE_CONCURRENCY: usize = 8;
 /// Covers the expiry of abandoned reservations and bookings.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Covers writing all of a worker's DRAM to its SSD, which pins blocks and changes the index.
+const DEMOTION_TIMEOUT: Duration = Duration::from_secs(300);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
@@ -118,13 +120,24 @@ impl FleetMonitor {
         }
     }
 
-    /// Polls every node's `/state` until it is clean or 30 s pass, and returns the last one.
-    /// Every node must be up.
+    /// Polls every node's `/state` until it is clean or the stores have not changed for 30 s, and
+    /// returns the last one. Every node must be up.
     pub async fn collect_idle_state(&self) -> anyhow::Result<FleetState> {
-        let deadline = Instant::now() + IDLE_TIMEOUT;
+        let started_at = Instant::now();
+        let (mut stores, mut changed_at) = (Vec::new(), started_at);
         loop {
             let result = self.collect_state().await;
-            if result.as_ref().is_ok_and(FleetState::is_clean) || Instant::now() > deadline {
+            if let Ok(state) = &result {
+                if state.is_clean() {
+                    return result;
+                }
+                let new_stores: Vec<_> =
+                    state.workers.values().map(|worker| worker.store).collect();
+                if new_stores != stores {
+                    (stores, changed_at) = (new_stores, Instant::now());
+                }
+            }
+            if changed_at.elapsed() > IDLE_TIMEOUT || started_at.elapsed() > DEMOTION_TIMEOUT {
                 return result;
             }
             sleep(IDLE_POLL_INTERVAL).await;

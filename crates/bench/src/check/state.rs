@@ -81,7 +81,9 @@ impl FleetState {
                     .unwrap_or_default();
                 if indexed != stored {
                     violations.add_violation(ViolationKind::IndexMismatch, || {
-                        format!("{scheduler_name} indexes {indexed:?} for {name}, which stores {stored:?}")
+                        format!(
+"{scheduler_name} indexes {}+{} DRAM+SSD blocks for {name}, which stores {}+{} with another digest",
+indexed.dram.block_count, indexed.ssd.block_count, stored.dram.block_count, stored.ssd.block_count)
                     });
                 }
             }

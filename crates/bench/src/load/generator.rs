@@ -84,16 +84,19 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
         let mut record = RequestRecord::new(&arrival);
         // The streamed tokens are what a caller acts on, so they are the ones to verify.
         let mut tokens = Vec::new();
+        let mut refused_at = None;
         let handle_event = |event: CompletionEvent<'_>| match event {
             CompletionEvent::Tokens(new_tokens) => {
                 record.record_tokens(self.origin.elapsed(), new_tokens.len());
                 tokens.extend_from_slice(new_tokens);
             }
             CompletionEvent::AttemptStarted { gateway_index } => {
+                refused_at = None;
                 record.record_attempt(self.origin.elapsed(), gateway_index)
             }
             CompletionEvent::Sent(sent_at) => record.record_sent(sent_at - self.origin),
             CompletionEvent::Response(head) => {
+                refused_at = head.is_refusal().then_some(head.received_at);
                 record.record_response(head.request_id, head.admitted_after, head.is_refusal())
             }
             CompletionEvent::Interrupted { cause } => {
@@ -104,7 +107,7 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
         };
         let result = self.client.complete_prompt(&request, handle_event).await;
         record.record_outcome(
-            self.origin.elapsed(),
+            refused_at.unwrap_or_else(Instant::now) - self.origin,
             result
                 .as_ref()
                 .map_or_else(Outcome::from, |_| Outcome::Completed),

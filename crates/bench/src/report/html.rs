@@ -14,6 +14,7 @@ main { display: flex; flex-wrap: wrap; gap: 20px 36px; align-items: flex-start; 
 table { border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #e4e4e4; text-align: left }
 .numeric :is(th, td):not(:first-child) { text-align: right }
+td:first-child { white-space: nowrap }
 .violated { color: #b00020; font-weight: bold }
 ";
 

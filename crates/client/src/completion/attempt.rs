@@ -10,9 +10,9 @@ use kvfleet_protocol::{Clock, FinishReason};
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
-use super::connection::Upload;
 use super::gateway::Gateway;
 use super::response::{Chunk, ChunkDecoder, MAX_MESSAGE_BYTES, ResponseHead};
+use super::timed_stream::ExchangeTimer;
 use super::{CompletionError, CompletionEvent, CompletionRequest, CompletionState, GatewayAttempt};
 
 pub(super) enum AttemptEnd {
@@ -86,8 +86,8 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
     }
 
     /// Returns whether the last byte was sent since the previous call.
-    fn update_sent_time(&mut self, upload: &Upload) -> bool {
-        let Some(sent_at) = upload.take_sent_time() else {
+    fn update_sent_time(&mut self, timer: &ExchangeTimer) -> bool {
+        let Some(sent_at) = timer.take_sent_time() else {
             return false;
         };
         self.state.handle_sent(self.clock.to_timestamp(sent_at));
@@ -130,7 +130,7 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
         // Boxed, so that a TLS handshake's state does not enlarge every open stream's future.
         let connect = Box::pin(gateway.take_connection());
         let mut connection = wait_within_limits(connect, &silent, self.get_expiry()).await?;
-        let upload = connection.upload.clone();
+        let timer = connection.timer.clone();
         let response = {
             let body = self
                 .request
@@ -139,14 +139,17 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
             loop {
                 let result = wait_within_limits(&mut pending, &silent, self.get_expiry()).await;
                 // The last byte moves the deadline.
-                if !(self.update_sent_time(&upload) && matches!(result, Err(AttemptEnd::Error(_))))
-                {
+                if !(self.update_sent_time(&timer) && matches!(result, Err(AttemptEnd::Error(_)))) {
                     break result?;
                 }
             }
         };
         gateway.mark_received();
-        let head = ResponseHead::new(response.status(), response.headers());
+        let head = ResponseHead::new(
+            response.status(),
+            response.headers(),
+            timer.take_received_time(),
+        );
         (self.handle_event)(CompletionEvent::Response(head));
         let (expiry, body) = (self.get_expiry(), response.into_body());
         // The gateway's outcome stands, whatever its connection does next.

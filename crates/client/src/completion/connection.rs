@@ -1,9 +1,9 @@
-//! HTTP/1.1 connections that know when a request's last byte was written.
+//! HTTP/1.1 connections to a gateway.
 
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
@@ -12,15 +12,15 @@ use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
-use tokio_util::io::InspectWriter;
 use tokio_util::task::AbortOnDropHandle;
+
+use super::timed_stream::{ExchangeTimer, TimedStream};
 
 /// Detects a half-open connection to a gateway that has since restarted and answers probes.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
@@ -87,6 +87,8 @@ impl Endpoint {
             .with_context(|| format!("cannot connect to {}:{}", self.host, self.port))?;
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+        let stream = TimedStream::new(stream)?;
+        let timer = stream.timer.clone();
         let stream = match &self.tls {
             Some(tls) => {
                 let server_name = ServerName::try_from(self.host.clone())?;
@@ -94,51 +96,19 @@ impl Endpoint {
             }
             None => Either::Right(stream),
         };
-        let upload = Upload::default();
-        let writer_upload = upload.clone();
-        let stream = InspectWriter::new(stream, move |bytes: &[u8]| {
-            writer_upload.add_written_bytes(bytes.len())
-        });
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
         Ok(Connection {
             sender,
-            upload,
+            timer,
             _driver: AbortOnDropHandle::new(tokio::spawn(driver)),
         })
-    }
-}
-
-/// The progress of a connection's current request.
-#[derive(Clone, Default)]
-pub(super) struct Upload(Arc<Mutex<UploadState>>);
-
-#[derive(Default)]
-struct UploadState {
-    /// Headers count as body bytes, so this reaches 0 just before the end. Later writes still
-    /// move `sent_at`.
-    remaining_bytes: usize,
-    sent_at: Option<Instant>,
-}
-
-impl Upload {
-    fn add_written_bytes(&self, byte_count: usize) {
-        let mut state = self.0.lock();
-        state.remaining_bytes = state.remaining_bytes.saturating_sub(byte_count);
-        if state.remaining_bytes == 0 {
-            state.sent_at = Some(Instant::now());
-        }
-    }
-
-    /// Returns when the last byte was written, once.
-    pub fn take_sent_time(&self) -> Option<Instant> {
-        self.0.lock().sent_at.take()
     }
 }
 
 /// Dropping it closes the socket, which cancels its request.
 pub(super) struct Connection {
     sender: http1::SendRequest<Body>,
-    pub upload: Upload,
+    pub timer: ExchangeTimer,
     _driver: AbortOnDropHandle<hyper::Result<()>>,
 }
 
@@ -157,16 +127,13 @@ impl Connection {
         builder: http::request::Builder,
         pieces: Vec<Bytes>,
     ) -> anyhow::Result<Response<Incoming>> {
-        let remaining_bytes = pieces.iter().map(Bytes::len).sum();
-        *self.upload.0.lock() = UploadState {
-            remaining_bytes,
-            sent_at: None,
-        };
+        let body_bytes = pieces.iter().map(Bytes::len).sum();
+        self.timer.start_exchange(body_bytes);
         let frames: Vec<_> = pieces
             .into_iter()
             .map(|piece| Ok(Frame::data(piece)))
             .collect();
-        let request = (builder.header(header::CONTENT_LENGTH, remaining_bytes))
+        let request = (builder.header(header::CONTENT_LENGTH, body_bytes))
             .body(StreamBody::new(futures::stream::iter(frames)))?;
         self.sender.ready().await?;
         Ok(self.sender.send_request(request).await?)

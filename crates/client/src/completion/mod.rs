@@ -7,6 +7,7 @@ mod gateway;
 mod request;
 mod response;
 mod resume;
+mod timed_stream;
 
 use std::path::PathBuf;
 use std::sync::Arc;

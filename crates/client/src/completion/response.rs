@@ -1,6 +1,6 @@
 //! What a gateway sends: headers, error bodies and stream chunks.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use http::{HeaderMap, StatusCode};
 use kvfleet_protocol::{FinishReason, RequestId};
@@ -16,6 +16,8 @@ pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResponseHead {
     pub status: StatusCode,
+    /// When the response reached this machine, which may be before the client read it.
+    pub received_at: Instant,
     pub request_id: Option<RequestId>,
     /// Absent if the request was not admitted.
     pub admitted_after: Option<Duration>,
@@ -23,12 +25,13 @@ pub struct ResponseHead {
 }
 
 impl ResponseHead {
-    pub(super) fn new(status: StatusCode, headers: &HeaderMap) -> Self {
+    pub(super) fn new(status: StatusCode, headers: &HeaderMap, received_at: Instant) -> Self {
         let get_text = |name| headers.get(name)?.to_str().ok();
         let get_milliseconds =
             |name| Duration::try_from_secs_f64(get_text(name)?.parse::<f64>().ok()? / 1e3).ok();
         Self {
             status,
+            received_at,
             request_id: get_text("x-request-id").and_then(|text| text.parse().ok()),
             admitted_after: get_milliseconds("x-admitted-after-ms"),
             retry_after: get_milliseconds("retry-after-ms"),

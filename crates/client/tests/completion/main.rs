@@ -267,6 +267,46 @@ async fn tls_trusts_only_the_ca_file() {
     );
 }
 
+#[tokio::test]
+async fn response_time_excludes_the_clients_own_delay() {
+    use std::io::{Read, Write};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let options = ClientOptions::new(vec![format!("http://{}", listener.local_addr().unwrap())]);
+    // Runs on the client's only thread, and blocks it after writing the refusal.
+    let refuse_and_block = async {
+        loop {
+            let stream = listener.accept().await.unwrap().0;
+            stream.peek(&mut [0]).await.unwrap();
+            let mut stream = stream.into_std().unwrap();
+            let mut buffer = [0; 8192];
+            let byte_count = stream.read(&mut buffer).unwrap();
+            if buffer[..byte_count].starts_with(b"POST") {
+                // The kernel enables timestamps shortly after the first socket asks for them.
+                std::thread::sleep(Duration::from_millis(100));
+                stream
+                    .write_all(
+                        create_response(&json!({}), Behavior::Reject(429, "overloaded")).as_bytes(),
+                    )
+                    .unwrap();
+                std::thread::sleep(Duration::from_millis(200));
+                return stream;
+            }
+        }
+    };
+    let mut response_age = Duration::ZERO;
+    let (client, request) = (CompletionClient::new(&options).unwrap(), create_request());
+    let complete = client.complete_prompt(&request, |event| {
+        if let CompletionEvent::Response(head) = event {
+            response_age = head.received_at.elapsed();
+        }
+    });
+    let (result, _stream) = tokio::join!(complete, refuse_and_block);
+    assert!(
+        result.is_err() && response_age >= Duration::from_millis(100),
+        "{response_age:?}"
+    );
+}
+
 #[test]
 fn resumed_attempt_keeps_the_first_deadline_and_reduces_the_limits() {
     let at = |milliseconds| Timestamp::ZERO + Duration::from_millis(milliseconds);

@@ -1,0 +1,152 @@
+//! A TCP stream that times a request's last byte and its response's arrival.
+//!
+//! The arrival is the kernel's receive timestamp, so a busy client does not count its own delay
+//! against the gateway.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use nix::sys::time::{TimeVal, TimeValLike};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::net::TcpStream;
+
+#[derive(Default)]
+struct Times {
+    /// Headers and TLS records count as body bytes, so this reaches 0 just before the end. Later
+    /// writes still move `sent_at`.
+    unsent_bytes: usize,
+    sent_at: Option<Instant>,
+    is_awaiting_response: bool,
+    received_at: Option<Instant>,
+}
+
+/// The times of a stream's current exchange.
+#[derive(Clone, Default)]
+pub(super) struct ExchangeTimer(Arc<Mutex<Times>>);
+
+impl ExchangeTimer {
+    pub fn start_exchange(&self, body_bytes: usize) {
+        *self.0.lock() = Times {
+            unsent_bytes: body_bytes,
+            is_awaiting_response: true,
+            ..Times::default()
+        };
+    }
+
+    /// Returns when the last byte was written, once.
+    pub fn take_sent_time(&self) -> Option<Instant> {
+        self.0.lock().sent_at.take()
+    }
+
+    /// Returns when the bytes that were read last reached this machine, and stops timing reads.
+    pub fn take_received_time(&self) -> Instant {
+        let mut times = self.0.lock();
+        times.is_awaiting_response = false;
+        times.received_at.take().unwrap_or_else(Instant::now)
+    }
+}
+
+pub(super) struct TimedStream {
+    stream: TcpStream,
+    pub timer: ExchangeTimer,
+}
+
+impl TimedStream {
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
+        setsockopt(&stream, sockopt::ReceiveTimestamp, &true)?;
+        Ok(Self {
+            stream,
+            timer: ExchangeTimer::default(),
+        })
+    }
+
+    /// Returns the byte count and the time since the bytes arrived.
+    fn receive_with_age(&self, buffer: &mut [u8]) -> io::Result<(usize, Duration)> {
+        let mut control = nix::cmsg_space!(TimeVal);
+        let mut slices = [IoSliceMut::new(buffer)];
+        let message = recvmsg::<()>(
+            self.stream.as_raw_fd(),
+            &mut slices,
+            Some(&mut control),
+            MsgFlags::empty(),
+        )?;
+        let age = message.cmsgs()?.find_map(|control| match control {
+            ControlMessageOwned::ScmTimestamp(time) => (UNIX_EPOCH
+                + Duration::from_micros(time.num_microseconds() as u64))
+            .elapsed()
+            .ok(),
+            _ => None,
+        });
+        Ok((message.bytes, age.unwrap_or_default()))
+    }
+}
+
+impl AsyncRead for TimedStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if !self.timer.0.lock().is_awaiting_response {
+            return Pin::new(&mut self.stream).poll_read(context, buffer);
+        }
+        loop {
+            ready!(self.stream.poll_read_ready(context))?;
+            match self.stream.try_io(Interest::READABLE, || {
+                self.receive_with_age(buffer.initialize_unfilled())
+            }) {
+                Ok((byte_count, age)) => {
+                    buffer.advance(byte_count);
+                    self.timer.0.lock().received_at = Instant::now().checked_sub(age);
+                    return Poll::Ready(Ok(()));
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => return Poll::Ready(Err(error)),
+            }
+        }
+    }
+}
+
+impl AsyncWrite for TimedStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        // Taken first, because the receiver's wake-up can preempt this thread inside the call.
+        let now = Instant::now();
+        let byte_count = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        let mut times = self.timer.0.lock();
+        times.unsent_bytes = times.unsent_bytes.saturating_sub(byte_count);
+        if times.unsent_bytes == 0 {
+            times.sent_at = Some(now);
+        }
+        Poll::Ready(Ok(byte_count))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
