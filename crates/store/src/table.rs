@@ -55,7 +55,7 @@ impl<P> ExtentTable<P> {
         let chain = &chain[..chain.len().min(end as usize)];
         let mut pieces = Pieces::new();
         let root = chain.first().map(|key| key.to_fingerprint());
-        let Some(starts) = root.and_then(|root| self.starts.get(&root)) else {
+        let Some((&root, starts)) = root.and_then(|root| self.starts.get_key_value(&root)) else {
             return pieces;
         };
         let mut matched_end = 0;
@@ -76,7 +76,7 @@ impl<P> ExtentTable<P> {
             } else {
                 count_common_keys(&extent.keys, keys)
             };
-            if extent.start == start && matched_count > 0 {
+            if (extent.root, extent.start) == (root, start) && matched_count > 0 {
                 matched_end = start + matched_count;
                 let blocks = start..matched_end;
                 pieces.push(Piece { id, blocks });

@@ -101,6 +101,37 @@ impl Model {
             .collect()
     }
 
+    /// Searches for an order of `keys` in which each is a tail of the lowest priority in its turn.
+    /// Ties matter, because a victim's size decides when surplus copies are back within their share.
+    fn evict_in_permitted_order(&mut self, now: Timestamp, keys: &[BlockKey]) -> bool {
+        let surplus_bytes = self.sum_dram_bytes(|block| block.dram != Some(Retention::Home));
+        let is_over_share = surplus_bytes > self.options.dram_bytes * 15 / 100;
+        let get_priority = |key: &BlockKey| self.blocks[key].get_priority(now, is_over_share);
+        let lowest = self.blocks.keys().filter_map(get_priority).min();
+        let has_equal_descendant = |key: &BlockKey| {
+            let mut tails = CHAINS
+                .iter()
+                .map(|chain| chain.iter().skip_while(|other| *other != key).skip(1));
+            tails.any(|mut tail| tail.any(|other| get_priority(other) == lowest))
+        };
+        let mut victims = keys.to_vec();
+        victims.retain(|key| {
+            lowest.is_some() && get_priority(key) == lowest && !has_equal_descendant(key)
+        });
+        keys.is_empty()
+            || victims.into_iter().any(|victim| {
+                let retention = self.blocks[&victim].dram;
+                self.update_blocks(&[victim], |block| block.dram = None);
+                let remaining_keys: Vec<_> =
+                    keys.iter().copied().filter(|&key| key != victim).collect();
+                let is_permitted = self.evict_in_permitted_order(now, &remaining_keys);
+                self.update_blocks(&[victim], |block| {
+                    block.dram = retention.filter(|_| !is_permitted)
+                });
+                is_permitted
+            })
+    }
+
     /// Checks that the blocks which `copies` lacks were evicted in a permitted order, tail first
     /// and only while needed. Returns whether `byte_count` bytes could be reserved.
     fn reserve_bytes(&mut self, now: Timestamp, byte_count: u64, copies: &Copies) -> bool {
@@ -108,26 +139,12 @@ impl Model {
         if self.sum_dram_bytes(|block| block.pin_count > 0) + byte_count > limit {
             return false;
         }
-        let mut evicted_keys = self.list_missing_keys(Tier::Dram, copies);
+        let evicted_keys = self.list_missing_keys(Tier::Dram, copies);
         let largest_bytes = evicted_keys.iter().map(|&key| get_block_bytes(key)).max();
-        while !evicted_keys.is_empty() {
-            let surplus_bytes = self.sum_dram_bytes(|block| block.dram != Some(Retention::Home));
-            let is_over_share = surplus_bytes > self.options.dram_bytes * 15 / 100;
-            let get_priority = |key: &BlockKey| self.blocks[key].get_priority(now, is_over_share);
-            let lowest = self.blocks.keys().filter_map(get_priority).min();
-            let has_equal_descendant = |key: &BlockKey| {
-                let mut tails = CHAINS
-                    .iter()
-                    .map(|chain| chain.iter().skip_while(|other| *other != key).skip(1));
-                tails.any(|mut tail| tail.any(|other| get_priority(other) == lowest))
-            };
-            let position = (evicted_keys.iter())
-                .position(|key| get_priority(key) == lowest && !has_equal_descendant(key))
-                .expect("an evicted block has the lowest priority");
-            self.update_blocks(&[evicted_keys.swap_remove(position)], |block| {
-                block.dram = None
-            });
-        }
+        assert!(
+            self.evict_in_permitted_order(now, &evicted_keys),
+            "wrong victims"
+        );
         let free_bytes = limit - self.sum_dram_bytes(|_| true) - byte_count;
         assert!(largest_bytes.is_none_or(|largest_bytes| free_bytes < largest_bytes));
         self.reserved_bytes += byte_count;
