@@ -314,6 +314,9 @@ fn format_hot_prefixes(status: &SchedulerStatus) -> String {
             prefix.token_count.to_string(),
             format_ratio(prefix.request_ratio),
             prefix.dram_replica_count.to_string(),
+            prefix
+                .target_replica_count
+                .map_or("-".to_owned(), |count| count.to_string()),
             prefix.ssd_replica_count.to_string(),
         ]
     });
@@ -323,6 +326,7 @@ fn format_hot_prefixes(status: &SchedulerStatus) -> String {
             "TOKENS",
             "REQUESTS",
             "DRAM REPLICAS",
+            "TARGET",
             "SSD REPLICAS",
         ],
         1,

@@ -51,6 +51,8 @@ pub struct Totals {
     pub suspension_count: u64,
     pub pool_order_count: u64,
     pub pool_query_count: u64,
+    /// From the summaries of all gateways.
+    pub good_request_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +109,8 @@ pub struct HotPrefix {
     /// Copies of its last block.
     pub dram_replica_count: u32,
     pub ssd_replica_count: u32,
+    /// The DRAM copies that the pool is aiming for, while it replicates the prefix.
+    pub target_replica_count: Option<u32>,
 }
 
 /// The whole fleet's traffic. Rates are per second, and ratios are shares of prompt tokens. A

@@ -115,6 +115,11 @@ impl Collector for OverviewCollector {
             ConstGauge::new(value).encode(metric)?;
         }
         let counters = [
+            (
+                "good_requests",
+                "Requests that met their latency targets, on all gateways.",
+                totals.good_request_count,
+            ),
             ("reports", "Worker reports applied.", totals.report_count),
             ("events", "Extent events received.", totals.event_count),
             (

@@ -102,15 +102,21 @@ impl Scheduler {
 
     fn find_hot_prefixes(&self, now: Timestamp) -> Vec<HotPrefix> {
         let mut lookup = ChainLookup::default();
+        let replicated = self.planner.list_hot_prefixes(now);
         let mut hot_prefixes = Vec::new();
         for (prefix, request_ratio) in self.prefix_sampler.find_hot_prefixes(now) {
             let last_index = prefix.len() - 1;
+            let fingerprint = prefix[last_index].to_fingerprint();
             let mut hot_prefix = HotPrefix {
-                id: format!("{:08x}", prefix[last_index].to_fingerprint()),
+                id: format!("{fingerprint:08x}"),
                 token_count: prefix.len() as u64 * u64::from(self.config.model.block_tokens),
                 request_ratio,
                 dram_replica_count: 0,
                 ssd_replica_count: 0,
+                target_replica_count: replicated
+                    .iter()
+                    .find(|summary| summary.fingerprint == fingerprint)
+                    .map(|summary| summary.target_copy_count),
             };
             self.index.find_holdings(prefix, 0, &mut lookup);
             self.index

@@ -157,7 +157,10 @@ impl Scheduler {
                 self.planner.handle_cancelled(now, attempt);
                 self.decisions.set_plan_state(attempt, PlanState::Cancelled);
             }
-            Message::TrafficSummary(summary) => self.traffic.current.summary.add_summary(&summary),
+            Message::TrafficSummary(summary) => {
+                self.totals.good_request_count += summary.good_count;
+                self.traffic.current.summary.add_summary(&summary);
+            }
             _ => {}
         }
     }

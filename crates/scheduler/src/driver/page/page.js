@@ -76,6 +76,7 @@ const PREFIX_COLUMNS = {
   Tokens: (prefix) => formatCount(prefix.token_count),
   "Share of requests": (prefix) => formatRatio(prefix.request_ratio),
   "DRAM replicas": (prefix) => formatCount(prefix.dram_replica_count),
+  Target: (prefix) => String(prefix.target_replica_count ?? "–"),
   "SSD replicas": (prefix) => formatCount(prefix.ssd_replica_count),
 };
 
