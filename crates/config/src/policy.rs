@@ -66,6 +66,8 @@ pub struct PolicyConfig {
     pub name: PolicyName,
     /// `mooncake` fetches when the best prefix is this many times the local one.
     pub balancing_threshold: f64,
+    /// Whether `mooncake` writes a prefix to SSD once, instead of on every worker that used it.
+    pub deduplicate_ssd_writes: bool,
     /// `kvfleet` splits a prompt whose prefill would end later than this, while capacity is spare.
     #[serde(with = "humantime_serde")]
     pub split_target: Duration,
@@ -88,8 +90,9 @@ pub struct PolicyConfig {
 impl Default for PolicyConfig {
     fn default() -> Self {
         Self {
-            name: PolicyName::Mooncake,
+            name: PolicyName::Kvfleet,
             balancing_threshold: 1.0,
+            deduplicate_ssd_writes: true,
             split_target: Duration::from_millis(450),
             split_mode: SplitMode::Adaptive,
             queue_order: QueueOrder::Slack,

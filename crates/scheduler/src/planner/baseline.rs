@@ -17,11 +17,15 @@ use crate::WorkerIndex;
 
 /// The first entries of the ranking that are compared, because their speeds may differ.
 const LEAST_LOADED_CANDIDATES: usize = 4;
+/// A prefix gets a new home when it has grown by more than this.
+const MAX_HOMELESS_BLOCKS: u32 = 4;
+const REPLICA_KEEP_FOR: Duration = Duration::from_secs(1);
 
 /// Mooncake's Algorithm 1: the least predicted sum of queue, transfer and compute time, with
 /// prediction-based early rejection. An infinite threshold never fetches, which is `local-cache`.
 pub struct CacheAwarePolicy {
     pub balancing_threshold: f64,
+    pub deduplicate_ssd_writes: bool,
 }
 
 /// The shortest prefill queue, with no cache awareness and no admission control.
@@ -150,7 +154,10 @@ impl Policy for CacheAwarePolicy {
         let prefill = self
             .select_prefill(context, rng)
             .ok_or(RefusalReason::PrefillOverload)?;
-        let plan = build_plan(context, &prefill, explanation)?;
+        let mut plan = build_plan(context, &prefill, explanation)?;
+        if self.deduplicate_ssd_writes {
+            keep_one_home(context, &mut plan, rng);
+        }
         let request = context.request;
         if request.is_resumed {
             return Ok(plan);
@@ -212,6 +219,31 @@ impl Policy for LeastLoadedPolicy {
             },
             explanation,
         )
+    }
+}
+
+/// Every copy is kept in DRAM, but only one may go to SSD, and only if the prefix has none that is
+/// nearly as long. Writing them all exceeds the SSDs' rate, which loses blocks at random.
+fn keep_one_home(context: &PlanContext, plan: &mut Plan, rng: &mut Random) {
+    let block_count = context.get_block_count();
+    let has_home = context.sources.sources.iter().any(|source| {
+        source.is_home
+            && source.blocks.start == 0
+            && source.blocks.end + MAX_HOMELESS_BLOCKS >= block_count
+    });
+    let prefill_count = context.fleet.prefill_ranking.get_worker_count();
+    let is_home_on_prefill = rng
+        .random_range(0..prefill_count + context.fleet.decode_ranking.get_worker_count())
+        < prefill_count;
+    for (assignment, is_home) in [
+        (&mut plan.prefill[0], is_home_on_prefill),
+        (&mut plan.decode, !is_home_on_prefill),
+    ] {
+        if has_home || !is_home {
+            assignment.retention = Retention::Surplus {
+                keep_for: REPLICA_KEEP_FOR,
+            };
+        }
     }
 }
 

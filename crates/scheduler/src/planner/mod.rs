@@ -110,9 +110,11 @@ impl Planner {
             PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(&config.policy)),
             PolicyName::Mooncake => Box::new(CacheAwarePolicy {
                 balancing_threshold: config.policy.balancing_threshold,
+                deduplicate_ssd_writes: config.policy.deduplicate_ssd_writes,
             }),
             PolicyName::LocalCache => Box::new(CacheAwarePolicy {
                 balancing_threshold: f64::INFINITY,
+                deduplicate_ssd_writes: false,
             }),
             PolicyName::LeastLoaded => Box::new(LeastLoadedPolicy),
         };

@@ -5,6 +5,7 @@ use kvfleet_protocol::{Role, Tier};
 
 use super::fetch::price_link_time;
 use crate::WorkerIndex;
+use crate::planner::Random;
 use crate::planner::context::PlanContext;
 use crate::planner::load::DecodeLoad;
 
@@ -15,8 +16,14 @@ const BEST_FIT_CANDIDATES: usize = 3;
 const FILL_COST_SECONDS: f64 = 0.25;
 /// While packing: what leaving a worker's whole capacity free costs.
 const GAP_COST_SECONDS: f64 = 2.0;
-/// Above this committed share of the pool, spreading evenly would leave no room for long prompts.
-const PACKING_OCCUPANCY: f64 = 0.92;
+/// Packing starts when the emptiest worker has less free than this many of the longest prompts...
+const PACKING_PROMPT_COUNT: f64 = 1.5;
+/// ...and less than this share of its memory. Until then, even batches give the most throughput.
+const PACKING_FREE_SHARE: f64 = 0.35;
+/// The weight of one sample in the mean credit.
+const CREDIT_SMOOTHING: f64 = 0.01;
+/// The share of the longest prompt's length that is remembered at each further request.
+const LONGEST_PROMPT_RETENTION: f64 = 0.9995;
 /// The memory that a worker keeps free for each running sequence before it starts another.
 const GROWTH_TOKENS_PER_SEQUENCE: f64 = 256.0;
 /// The forecast counts on this many standard deviations less than the mean.
@@ -47,13 +54,8 @@ pub struct DecodeChoice {
     cost: f64,
 }
 
-/// Returns the committed share of the pool's capacity.
-pub fn get_occupancy(context: &PlanContext) -> f64 {
-    context.fleet.totals.decode_committed_tokens / context.fleet.totals.decode_capacity_tokens
-}
-
 /// Returns the memory beyond its free memory that `decode` can promise for `time`.
-pub fn forecast_credit_tokens(
+fn forecast_credit_tokens(
     context: &PlanContext,
     config: &PolicyConfig,
     decode: &DecodeLoad,
@@ -129,42 +131,74 @@ fn evaluate_worker(
     }
 }
 
-/// Compares the least loaded workers, those that hold the most, and in a nearly full pool those
-/// that the sequence fits most tightly. `credit_tokens` is a typical worker's forecast credit.
-pub fn select_worker(
-    context: &PlanContext,
-    config: &PolicyConfig,
-    work: &DecodeWork,
+#[derive(Debug, Default)]
+pub struct DecodePlacer {
+    /// A moving average of the workers' forecast credit while the pool is nearly full.
     credit_tokens: f64,
-) -> Option<DecodeChoice> {
-    let is_packing = config.decode_packing == DecodePacking::BestFit
-        && get_occupancy(context) > PACKING_OCCUPANCY;
-    let mut candidates = context.find_holders(Role::Decode, HOLDER_CANDIDATES);
-    candidates.extend(
-        context
-            .iter_least_loaded(Role::Decode)
-            .take(LEAST_LOADED_CANDIDATES),
-    );
-    if is_packing {
-        let needed_tokens = count_needed_tokens(&context.fleet[*candidates.last()?].decode, work);
-        for free_tokens in [needed_tokens - credit_tokens, needed_tokens] {
-            let fits = context.fleet.iter_decode_fits(free_tokens);
-            candidates.extend(
-                fits.filter(|&worker| context.is_candidate(worker, Role::Decode))
-                    .take(BEST_FIT_CANDIDATES),
-            );
-        }
+    longest_prompt_tokens: f64,
+}
+
+impl DecodePlacer {
+    /// Returns the share of the pool's capacity that is committed beyond what will be freed in time.
+    pub fn forecast_occupancy(&self, context: &PlanContext) -> f64 {
+        let fleet = context.fleet;
+        let credit_tokens = self.credit_tokens * fleet.decode_ranking.get_worker_count() as f64;
+        (fleet.totals.decode_committed_tokens - credit_tokens) / fleet.totals.decode_capacity_tokens
     }
-    candidates
-        .into_iter()
-        .filter(|&worker| {
-            context.fleet[worker].decode.memory_tokens > f64::from(context.request.prompt_tokens)
-        })
-        .map(|worker| evaluate_worker(context, config, work, worker, is_packing))
-        .min_by(|first, second| {
-            second
-                .has_room
-                .cmp(&first.has_room)
-                .then(first.cost.total_cmp(&second.cost))
-        })
+
+    /// Compares the least loaded workers, those that hold the most, and in a nearly full pool
+    /// those that the sequence fits most tightly.
+    pub fn select_worker(
+        &mut self,
+        context: &PlanContext,
+        config: &PolicyConfig,
+        work: &DecodeWork,
+        rng: &mut Random,
+    ) -> Option<DecodeChoice> {
+        let fleet = context.fleet;
+        let emptiest = &fleet[context.iter_least_loaded(Role::Decode).next()?].decode;
+        self.longest_prompt_tokens =
+            (self.longest_prompt_tokens * LONGEST_PROMPT_RETENTION).max(work.final_tokens);
+        let kept_tokens = (self.longest_prompt_tokens * PACKING_PROMPT_COUNT)
+            .min(emptiest.memory_tokens * PACKING_FREE_SHARE);
+        let is_nearly_full = emptiest.get_free_tokens() + self.credit_tokens < kept_tokens;
+        if is_nearly_full && let Some(worker) = fleet.decode_ranking.sample_worker(rng) {
+            let credit_tokens = forecast_credit_tokens(
+                context,
+                config,
+                &fleet[worker].decode,
+                work.latest_start_time,
+            );
+            self.credit_tokens += (credit_tokens - self.credit_tokens) * CREDIT_SMOOTHING;
+        }
+
+        let is_packing = is_nearly_full && config.decode_packing == DecodePacking::BestFit;
+        let mut candidates = context.find_holders(Role::Decode, HOLDER_CANDIDATES);
+        candidates.extend(
+            context
+                .iter_least_loaded(Role::Decode)
+                .take(LEAST_LOADED_CANDIDATES),
+        );
+        if is_packing {
+            let needed_tokens = count_needed_tokens(emptiest, work);
+            for free_tokens in [needed_tokens - self.credit_tokens, needed_tokens] {
+                let fits = fleet
+                    .iter_decode_fits(free_tokens)
+                    .filter(|&worker| context.is_candidate(worker, Role::Decode));
+                candidates.extend(fits.take(BEST_FIT_CANDIDATES));
+            }
+        }
+        candidates
+            .into_iter()
+            .filter(|&worker| {
+                fleet[worker].decode.memory_tokens > f64::from(context.request.prompt_tokens)
+            })
+            .map(|worker| evaluate_worker(context, config, work, worker, is_packing))
+            .min_by(|first, second| {
+                second
+                    .has_room
+                    .cmp(&first.has_room)
+                    .then(first.cost.total_cmp(&second.cost))
+            })
+    }
 }

@@ -4,15 +4,16 @@ use kvfleet_protocol::TenantId;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-/// The time over which an arrival loses a factor of e in weight.
-const WINDOW_SECONDS: f64 = 3.0;
+/// Bounds the time over which an arrival loses a factor of e in weight.
+const MIN_WINDOW_SECONDS: f64 = 0.4;
+const MAX_WINDOW_SECONDS: f64 = 5.0;
 const REFRESH_SECONDS: f64 = 0.1;
 /// A refresh visits every tenant, so it is rarer when there are many.
 const REFRESH_SECONDS_PER_TENANT: f64 = 1e-3;
 /// Clients choose priorities freely. Further ones count with the next worse class.
 const MAX_CLASSES_PER_TENANT: usize = 16;
 /// A class is forgotten this long after its last request.
-const IDLE_CLASS_SECONDS: f64 = 6.0 * WINDOW_SECONDS;
+const IDLE_CLASS_SECONDS: f64 = 4.0 * MAX_WINDOW_SECONDS;
 
 /// One value for each pool: prefill tokens, and decode context tokens times steps.
 pub type PerPool = [f64; 2];
@@ -57,11 +58,22 @@ fn sum_rates(classes: &[ClassDemand], pool: usize) -> f64 {
 }
 
 impl DemandTable {
-    pub fn record_request(&mut self, now: f64, tenant: TenantId, class: Class, cost: PerPool) {
+    /// `window_seconds` is the time in which the fleet serves enough requests for a steady estimate.
+    pub fn record_request(
+        &mut self,
+        now: f64,
+        window_seconds: f64,
+        tenant: TenantId,
+        class: Class,
+        cost: PerPool,
+    ) {
         let interval = (self.tenants.len() as f64 * REFRESH_SECONDS_PER_TENANT)
-            .clamp(REFRESH_SECONDS, WINDOW_SECONDS);
+            .clamp(REFRESH_SECONDS, MAX_WINDOW_SECONDS);
         if now - self.refresh_time >= interval {
-            self.refresh_rates(now);
+            self.refresh_rates(
+                now,
+                window_seconds.clamp(MIN_WINDOW_SECONDS, MAX_WINDOW_SECONDS),
+            );
         }
         let classes = self.tenants.entry(tenant).or_default();
         let position = match classes.binary_search_by_key(&class, |demand| demand.class) {
@@ -115,9 +127,9 @@ impl DemandTable {
         lower_sum + cap * (rates.len() - position) as f64
     }
 
-    fn refresh_rates(&mut self, now: f64) {
+    fn refresh_rates(&mut self, now: f64, window_seconds: f64) {
         let elapsed = now - self.refresh_time;
-        let retained = (-elapsed / WINDOW_SECONDS).exp();
+        let retained = (-elapsed / window_seconds).exp();
         self.refresh_time = now;
         self.tenants.retain(|_, classes| {
             classes.retain(|demand| {

@@ -18,7 +18,7 @@ use super::load::predict_final_tokens;
 use super::{Explanation, Policy, Random, convert_to_duration};
 use crate::WorkerIndex;
 use budget::Budget;
-use decode::{DecodeChoice, DecodeWork};
+use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::{Class, DECODE_POOL, PREFILL_POOL};
 use fetch::{Route, Router, Routes, append_fetch_steps, count_routed_blocks};
 use prefill::{EarliestWorkers, PrefillWork, Segment, Segments};
@@ -26,9 +26,14 @@ use shedding::{Arrival, Shedder};
 
 /// The prefill pressure is 1 when the shortest queue is this share of the first-token target.
 const MAX_WAIT_SHARE: f64 = 0.25;
+/// Few workers need longer queues to stay busy: this share is added, over the worker count.
+const SMALL_FLEET_WAIT_SHARE: f64 = 1.5;
 /// The decode pressure rises from 0 to 1 between these forecast occupancies.
 const DECODE_PRESSURE_RANGE: (f64, f64) = (0.945, 1.0);
-const CREDIT_SMOOTHING: f64 = 0.01;
+/// A range is computed again only if its fetch would take this share of the first-token target...
+const SLOW_FETCH_SHARE: f64 = 0.25;
+/// ...and computing takes at most this share of the fetch's time.
+const RECOMPUTE_GAIN_SHARE: f64 = 0.8;
 /// A prompt is split for latency only if it computes this many times the shortest queue's wait,
 /// so that the overhead shrinks as queues grow.
 const SPLIT_WAIT_FACTOR: f64 = 4.0;
@@ -41,8 +46,7 @@ pub struct KvfleetPolicy {
     config: PolicyConfig,
     shedder: Shedder,
     router: Router,
-    /// A moving average of the decode workers' forecast credit.
-    credit_tokens: f64,
+    decode_placer: DecodePlacer,
 }
 
 impl KvfleetPolicy {
@@ -51,7 +55,7 @@ impl KvfleetPolicy {
             config: config.clone(),
             shedder: Shedder::default(),
             router: Router::default(),
-            credit_tokens: 0.0,
+            decode_placer: DecodePlacer::default(),
         }
     }
 
@@ -63,12 +67,12 @@ impl KvfleetPolicy {
         explanation: &mut Explanation,
     ) -> Result<(), RefusalReason> {
         let (request, fleet) = (context.request, context.fleet);
-        let credit_share = self.credit_tokens * fleet.decode_ranking.get_worker_count() as f64
-            / fleet.totals.decode_capacity_tokens;
         let (low_occupancy, high_occupancy) = DECODE_PRESSURE_RANGE;
+        let wait_share = MAX_WAIT_SHARE
+            + SMALL_FLEET_WAIT_SHARE / fleet.prefill_ranking.get_worker_count() as f64;
         let pressure = [
-            wait_seconds / (context.first_token_target * MAX_WAIT_SHARE),
-            (decode::get_occupancy(context) - credit_share - low_occupancy)
+            wait_seconds / (context.first_token_target * wait_share),
+            (self.decode_placer.forecast_occupancy(context) - low_occupancy)
                 / (high_occupancy - low_occupancy),
         ];
         explanation.prefill_pressure = pressure[PREFILL_POOL] as f32;
@@ -103,6 +107,11 @@ impl KvfleetPolicy {
         }
     }
 
+    /// While decode limits admission, prefill has idle workers whatever the offered demand.
+    fn is_prefill_overloaded(&self, context: &PlanContext, earliest: &EarliestWorkers) -> bool {
+        self.shedder.is_overloaded(PREFILL_POOL) && !earliest.are_all_idle(context)
+    }
+
     /// Drops the routes whose blocks are better computed again.
     fn drop_slow_routes(
         &self,
@@ -113,8 +122,10 @@ impl KvfleetPolicy {
     ) {
         let queue = &context.fleet[earliest.workers[0]].prefill;
         let latest_time = budget.get_latest_prefill_time(context.now);
-        let target_time = latest_time.min(context.now + self.config.split_target.as_secs_f64());
-        let is_prefill_scarce = self.shedder.is_overloaded(PREFILL_POOL);
+        let target_time =
+            latest_time.min(context.now + context.first_token_target * SLOW_FETCH_SHARE);
+        let is_prefill_scarce = self.is_prefill_overloaded(context, earliest)
+            || earliest.get_wait_seconds(context) > 0.0;
         let mut cached_blocks = count_routed_blocks(&*routes);
         routes.retain(|route| {
             // Blocks in flight are being computed once for all of their readers.
@@ -126,7 +137,10 @@ impl KvfleetPolicy {
             let remaining_blocks = cached_blocks - route.blocks.len() as u32;
             let compute_time = queue.get_free_time(context.now)
                 + context.count_uncached_tokens(remaining_blocks) * queue.get_seconds_per_token();
-            let is_fetched = route.finish_time <= accepted_time.max(compute_time);
+            let is_quicker = compute_time - context.now
+                < (route.finish_time - context.now) * RECOMPUTE_GAIN_SHARE
+                || (compute_time..route.finish_time).contains(&latest_time);
+            let is_fetched = route.finish_time <= accepted_time || !is_quicker;
             if !is_fetched {
                 cached_blocks = remaining_blocks;
             }
@@ -152,7 +166,7 @@ impl KvfleetPolicy {
         let is_affordable = match self.config.split_mode {
             SplitMode::Adaptive => {
                 is_needed
-                    || (!self.shedder.is_overloaded(PREFILL_POOL)
+                    || (!self.is_prefill_overloaded(context, earliest)
                         && compute_seconds > earliest.get_wait_seconds(context) * SPLIT_WAIT_FACTOR)
             }
             SplitMode::Always => true,
@@ -195,18 +209,9 @@ impl KvfleetPolicy {
                 .min(now + context.first_token_target),
             max_step_seconds: (decode_seconds / tail_tokens).max(1e-6),
         };
-        if decode::get_occupancy(context) > DECODE_PRESSURE_RANGE.0
-            && let Some(worker) = fleet.decode_ranking.sample_worker(rng)
-        {
-            let credit_tokens = decode::forecast_credit_tokens(
-                context,
-                &self.config,
-                &fleet[worker].decode,
-                work.latest_start_time,
-            );
-            self.credit_tokens += (credit_tokens - self.credit_tokens) * CREDIT_SMOOTHING;
-        }
-        let choice = decode::select_worker(context, &self.config, &work, self.credit_tokens)
+        let choice = self
+            .decode_placer
+            .select_worker(context, &self.config, &work, rng)
             .ok_or(RefusalReason::DecodeOverload)?;
         // In overload, a request that is likely to outlast its deadline yields to one that is not.
         let is_too_slow =

@@ -63,6 +63,12 @@ impl EarliestWorkers {
         Some(found)
     }
 
+    pub fn are_all_idle(&self, context: &PlanContext) -> bool {
+        self.workers
+            .iter()
+            .all(|&worker| context.fleet[worker].prefill.get_free_time(context.now) <= context.now)
+    }
+
     /// Returns how long a job at the end of the shortest queue waits.
     pub fn get_wait_seconds(&self, context: &PlanContext) -> f64 {
         context.fleet[self.workers[0]]

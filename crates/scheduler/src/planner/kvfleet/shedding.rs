@@ -19,6 +19,10 @@ const MAX_EXCESS_FACTOR: f64 = 1.5;
 const COST_SMOOTHING: f64 = 0.002;
 /// A tenant whose whole demand ranks within this share of the capacity is never shed.
 const PROTECTED_RANK: f64 = 0.95;
+/// Up to this rank it is not shed while the backlog is below its limit, which absorbs the excess.
+const TOLERATED_RANK: f64 = 1.1;
+/// The demand is averaged over the service time of this many typical requests.
+const DEMAND_WINDOW_REQUESTS: f64 = 80.0;
 
 /// Tells sustained overload from a burst, by the backlog that admitting everything would cause.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,6 +31,8 @@ struct OverloadDetector {
     update_time: f64,
     mean_cost: f64,
     mean_squared_cost: f64,
+    /// The time in which the whole pool serves a request of the cost-weighted mean size.
+    typical_seconds: f64,
     is_overloaded: bool,
 }
 
@@ -34,8 +40,8 @@ impl OverloadDetector {
     fn record_request(&mut self, now: f64, cost: f64, capacity: f64) {
         self.mean_cost += (cost - self.mean_cost) * COST_SMOOTHING;
         self.mean_squared_cost += (cost * cost - self.mean_squared_cost) * COST_SMOOTHING;
-        let typical_seconds = self.mean_squared_cost / self.mean_cost / capacity;
-        let threshold = (MIN_EXCESS_REQUESTS * typical_seconds).max(MIN_EXCESS_SECONDS);
+        self.typical_seconds = self.mean_squared_cost / self.mean_cost / capacity;
+        let threshold = (MIN_EXCESS_REQUESTS * self.typical_seconds).max(MIN_EXCESS_SECONDS);
         let remaining_seconds =
             (self.excess_seconds - (now - self.update_time) * SUSTAINABLE_SHARE).max(0.0);
         self.excess_seconds =
@@ -70,8 +76,16 @@ impl Shedder {
     }
 
     pub fn record_arrival(&mut self, now: f64, arrival: &Arrival) {
-        self.demand
-            .record_request(now, arrival.tenant, arrival.class, arrival.cost);
+        let typical_seconds = self.detectors[PREFILL_POOL]
+            .typical_seconds
+            .max(self.detectors[DECODE_POOL].typical_seconds);
+        self.demand.record_request(
+            now,
+            DEMAND_WINDOW_REQUESTS * typical_seconds,
+            arrival.tenant,
+            arrival.class,
+            arrival.cost,
+        );
         for (pool, detector) in self.detectors.iter_mut().enumerate() {
             detector.record_request(now, arrival.cost[pool], arrival.capacity[pool]);
         }
@@ -98,7 +112,12 @@ impl Shedder {
             let admitted_rank = ((1.0 - pressure).max(0.0) / pressure).sqrt();
             explanation.demand_rank = (rank.request / capacity) as f32;
             explanation.admitted_rank = admitted_rank as f32;
-            if rank.tenant > PROTECTED_RANK * capacity && rank.request > admitted_rank * capacity {
+            let protected_rank = if pressure < 1.0 {
+                TOLERATED_RANK
+            } else {
+                PROTECTED_RANK
+            };
+            if rank.tenant > protected_rank * capacity && rank.request > admitted_rank * capacity {
                 return Err(if rank.request > capacity {
                     RefusalReason::OverFairShare
                 } else {

@@ -9,6 +9,8 @@ use super::speed::Slowdown;
 
 /// The share of the token interval target that a predicted step may take. The rest covers jitter.
 const STEP_TARGET_SHARE: f64 = 0.9;
+/// The number of steps between visits of all running sequences, to record their tokens.
+const RECORDING_STEPS: u64 = 32;
 
 #[derive(Clone, Copy, Debug)]
 struct Sequence {
@@ -17,6 +19,8 @@ struct Sequence {
     final_tokens: u32,
     limits: OutputLimits,
     start_step: Option<u64>,
+    /// The output tokens that the distribution of lengths has counted.
+    recorded_tokens: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +53,8 @@ pub struct DecodeLoad {
     /// The context of running and reserved sequences.
     reported_tokens: u64,
     reported_steps: u64,
+    /// The step at which the running sequences' tokens were last recorded.
+    recorded_steps: u64,
     report_time: f64,
 }
 
@@ -169,6 +175,7 @@ impl DecodeLoad {
                         final_tokens,
                         limits,
                         start_step: None,
+                        recorded_tokens: 0,
                     };
                     let replaced = self.sequences.insert(attempt, sequence);
                     self.final_tokens += u64::from(final_tokens);
@@ -187,15 +194,37 @@ impl DecodeLoad {
                 } => {
                     if let Some(sequence) = self.sequences.remove(&attempt) {
                         self.final_tokens -= u64::from(sequence.final_tokens);
-                        lengths.record_sequence(sequence.limits, output_tokens, is_end_of_sequence);
+                        lengths.record_tokens(
+                            sequence.limits,
+                            sequence.recorded_tokens..output_tokens,
+                            is_end_of_sequence,
+                        );
                     }
                 }
                 AttemptUpdate::PrefillFinished { .. } => {}
             }
         }
+        if self.reported_steps >= self.recorded_steps + RECORDING_STEPS {
+            self.record_running_tokens(lengths);
+        }
         self.retain_unreported(|sequence| {
             report_time - sequence.booking_time < UNCLAIMED_TIMEOUT_SECONDS
         });
+    }
+
+    fn record_running_tokens(&mut self, lengths: &mut OutputLengths) {
+        self.recorded_steps = self.reported_steps;
+        for sequence in self.sequences.values_mut() {
+            if let Some(start_step) = sequence.start_step {
+                let output_tokens = self.reported_steps.saturating_sub(start_step) as u32;
+                lengths.record_tokens(
+                    sequence.limits,
+                    sequence.recorded_tokens..output_tokens,
+                    false,
+                );
+                sequence.recorded_tokens = output_tokens;
+            }
+        }
     }
 
     fn retain_unreported(&mut self, is_retained: impl Fn(&UnreportedSequence) -> bool) {

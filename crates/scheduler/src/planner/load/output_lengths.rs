@@ -1,4 +1,6 @@
-//! The distribution of output lengths, learned from sequences that have ended.
+//! The distribution of output lengths, learned from running and ended sequences.
+
+use std::ops::Range;
 
 use kvfleet_protocol::OutputLimits;
 
@@ -7,7 +9,8 @@ const BUCKET_COUNT: usize = 22;
 const PRIOR_MEAN_TOKENS: f64 = 500.0;
 /// The weight of a prior hazard, as a number of ends.
 const PRIOR_END_COUNT: f64 = 4.0;
-const SEQUENCES_PER_REFRESH: u32 = 32;
+/// Estimates are refreshed after the tokens of this many mean sequences.
+const SEQUENCES_PER_REFRESH: f64 = 32.0;
 /// Applied at each refresh, so that about the last 4,000 sequences count.
 const RETAINED_WEIGHT: f64 = 0.992;
 
@@ -24,11 +27,12 @@ struct Bucket {
     truncated_mean: f64,
 }
 
-/// A piecewise-constant hazard. Sequences that a limit or a cancellation cuts count as censored.
+/// A piecewise-constant hazard. Sequences that still run, or that a limit or a cancellation
+/// cuts, count as censored. Without them, a new scheduler would see only the short answers.
 #[derive(Clone, Debug)]
 pub struct OutputLengths {
     buckets: [Bucket; BUCKET_COUNT],
-    sequences_since_refresh: u32,
+    tokens_until_refresh: f64,
 }
 
 fn find_bucket(token_count: u32) -> usize {
@@ -52,7 +56,7 @@ impl Default for OutputLengths {
     fn default() -> Self {
         let mut lengths = Self {
             buckets: Default::default(),
-            sequences_since_refresh: 0,
+            tokens_until_refresh: 0.0,
         };
         lengths.refresh_estimates();
         lengths
@@ -60,25 +64,28 @@ impl Default for OutputLengths {
 }
 
 impl OutputLengths {
-    pub fn record_sequence(
+    /// Records that a sequence generated `tokens`, and whether it ended naturally at the last.
+    pub fn record_tokens(
         &mut self,
         limits: OutputLimits,
-        output_tokens: u32,
+        tokens: Range<u32>,
         is_end_of_sequence: bool,
     ) {
-        let first_exposed = get_certain_tokens(limits).saturating_sub(1);
-        if limits.ignore_eos || output_tokens <= first_exposed {
+        let first_exposed = tokens
+            .start
+            .max(get_certain_tokens(limits).saturating_sub(1));
+        if limits.ignore_eos || tokens.end == 0 {
             return;
         }
-        let last_bucket = find_bucket(output_tokens - 1);
+        let last_bucket = find_bucket(tokens.end - 1);
         for bucket in find_bucket(first_exposed)..=last_bucket {
             let start = get_bucket_start(bucket).max(first_exposed);
-            let end = get_bucket_start(bucket + 1).min(output_tokens);
+            let end = get_bucket_start(bucket + 1).min(tokens.end);
             self.buckets[bucket].exposed_tokens += f64::from(end.saturating_sub(start));
         }
         self.buckets[last_bucket].end_count += f64::from(is_end_of_sequence);
-        self.sequences_since_refresh += 1;
-        if self.sequences_since_refresh == SEQUENCES_PER_REFRESH {
+        self.tokens_until_refresh -= f64::from(tokens.end.saturating_sub(first_exposed));
+        if self.tokens_until_refresh < 0.0 {
             self.refresh_estimates();
         }
     }
@@ -119,7 +126,6 @@ impl OutputLengths {
     }
 
     fn refresh_estimates(&mut self) {
-        self.sequences_since_refresh = 0;
         let end_count: f64 = self.buckets.iter().map(|bucket| bucket.end_count).sum();
         let exposed_tokens: f64 = self
             .buckets
@@ -128,6 +134,7 @@ impl OutputLengths {
             .sum();
         let mean_tokens =
             (exposed_tokens + PRIOR_END_COUNT * PRIOR_MEAN_TOKENS) / (end_count + PRIOR_END_COUNT);
+        self.tokens_until_refresh = SEQUENCES_PER_REFRESH * mean_tokens;
         let (mut survival, mut truncated_mean) = (1.0, 0.0);
         for (position, bucket) in self.buckets.iter_mut().enumerate() {
             bucket.hazard = (bucket.end_count + PRIOR_END_COUNT)
