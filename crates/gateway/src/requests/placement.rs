@@ -27,9 +27,9 @@ const RESUMED_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 /// Attempts that follow each other without a backoff, which is also the limit before admission.
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 4;
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_millis(200);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// How long an admitted request may stay without workers.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time-to-first-token budget of an admitted request that is planned again.
 const RESUMED_FIRST_TOKEN_BUDGET: Duration = Duration::from_millis(500);
 /// Added to the plan's `first_token_limit`, so that a live worker's own abort comes first.
@@ -147,16 +147,31 @@ impl<C> RequestManager<C> {
         }
     }
 
+    /// A scheduler never sheds an admitted request, so on the small side of a partition it queues
+    /// them all on a few workers, where they would stay after healing. Such a request waits here
+    /// instead, and accepts a slower plan the longer it has waited.
+    fn is_plan_too_slow(&self, now: Timestamp, slot: usize, plan: &Plan) -> bool {
+        let request = &self.requests[slot];
+        let waited = now - request.unplaced_since;
+        !request.output.is_empty()
+            && waited < RECOVERY_TIMEOUT
+            && plan.predicted_first_token_after > self.config.first_token_target + waited / 4
+    }
+
     fn reserve_workers(&mut self, now: Timestamp, slot: usize, scheduler: NodeId, plan: Arc<Plan>) {
         let assignments = std::iter::once(&plan.decode).chain(&plan.prefill);
         let workers = assignments.map(|assignment| assignment.worker);
         let is_usable = workers.clone().all(|worker| self.is_worker_usable(worker));
+        let is_too_slow = self.is_plan_too_slow(now, slot, &plan);
         let request = &mut self.requests[slot];
         let deadline_after = request.get_failure_time() - now;
         let Some(placement) = &mut request.placement else {
             return;
         };
         placement.booking_schedulers.push(scheduler);
+        if is_too_slow {
+            return self.handle_refusal(now, slot, Refusal::WorkersBusy);
+        }
         if !is_usable {
             return self.retry_placement(now, slot);
         }

@@ -115,7 +115,7 @@ fn a_stream_finishes_with_every_scheduler_down() {
 fn retries_without_capacity_are_spaced_and_bounded() {
     let mut harness = start_streaming();
     harness.handle_event(NetworkEvent::Disconnected(get_decode(0)));
-    for _ in 0..5000 {
+    for _ in 0..11_000 {
         let (scheduler, request) = harness.get_last_plan_request();
         let rank = scheduler.to_address().port() - 1;
         harness.receive_refusal(rank, request.attempt, RefusalReason::DecodeOverload);
@@ -125,7 +125,7 @@ fn retries_without_capacity_are_spaced_and_bounded() {
         harness.events,
         [Observed::Failed(Failure::RetriesExhausted)]
     );
-    assert!(harness.last_event_at.as_secs_f64() > 2.0);
+    assert!(harness.last_event_at.as_secs_f64() > 10.0);
     assert!(get_attempt_number(&harness) < 40);
     harness.assert_idle();
 }
