@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=9))]
     schedulers: Option<u32>,
     /// One-way network latency
-    #[arg(long, value_name = "TIME", default_value = "200us", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "500us", value_parser = parse_duration)]
     latency: Duration,
     /// Extra delay of the workers' reports to the schedulers
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = parse_duration)]
@@ -51,6 +51,10 @@ pub struct Args {
     /// Use real tokens and block bytes [default: only in fault runs of up to 100 workers]
     #[arg(long)]
     real_payloads: bool,
+    /// Threads for one simulation, up to about one for each 100 workers. Each needs a core to
+    /// itself. The history does not depend on it
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u8).range(1..=64))]
+    threads: u8,
     #[command(flatten)]
     faults: FaultArgs,
     #[command(flatten)]
@@ -146,7 +150,7 @@ fn run_scenarios(args: &Args) -> anyhow::Result<()> {
     )?);
     let has_several_runs = scenarios.len() > 1 || args.runs.find.is_some();
     let run = |scenario: &Scenario| {
-        let report = run_quietly(scenario, &|_| progress.inc(1))?;
+        let report = run_quietly(scenario, &|| progress.inc(1))?;
         if has_several_runs {
             progress.suspend(|| eprintln!("{}", summarize_run(&report)));
         }
@@ -175,7 +179,7 @@ fn run_scenarios(args: &Args) -> anyhow::Result<()> {
 }
 
 /// The nodes' own log lines carry no virtual time, so they appear only if RUST_LOG asks for them.
-fn run_quietly(scenario: &Scenario, report_progress: &dyn Fn(Duration)) -> anyhow::Result<Report> {
+fn run_quietly(scenario: &Scenario, report_progress: &dyn Fn()) -> anyhow::Result<Report> {
     let is_quiet = std::env::var_os("RUST_LOG").is_none();
     let _guard = is_quiet.then(|| tracing::subscriber::set_default(NoSubscriber::default()));
     run_simulation(scenario, report_progress)
@@ -259,6 +263,7 @@ fn create_base_scenario(args: &Args) -> anyhow::Result<Scenario> {
         args.straggler_speed
     );
     let mut scenario = Scenario::new(config, args.workload.clone(), topology);
+    scenario.thread_count = args.threads.into();
     scenario.network.latency = args.latency;
     scenario.network.report_delay = args.report_delay;
     scenario.straggler_share = args.stragglers;
@@ -278,7 +283,7 @@ fn check_seeds(seeds: Range<u64>, report_options: &ReportOptions) -> anyhow::Res
     if seed_count == 1 {
         let scenario = generate_scenario(seeds.start);
         println!("{scenario}");
-        let report = run_quietly(&scenario, &|_| {})?;
+        let report = run_quietly(&scenario, &|| {})?;
         report_options.write_report(&report)?;
         return check_fault_run(&report);
     }
@@ -288,7 +293,7 @@ fn check_seeds(seeds: Range<u64>, report_options: &ReportOptions) -> anyhow::Res
         // The thread's name puts the seed in the message of a panic.
         let thread = std::thread::Builder::new().name(format!("seed {seed}"));
         let report = thread
-            .spawn(move || run_quietly(&generate_scenario(seed), &|_| {}))?
+            .spawn(move || run_quietly(&generate_scenario(seed), &|| {}))?
             .join();
         let result = report
             .unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")))

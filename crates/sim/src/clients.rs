@@ -1,28 +1,32 @@
 //! Simulated clients. Each resumes on another gateway with the real client's [`CompletionState`].
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_bench::{Arrival, Outcome, RequestRecord, ViolationKind};
+use kvfleet_bench::{Arrival, Outcome, RequestRecord, RunPlan, ViolationKind, Violations};
 use kvfleet_client::{CompletionError, CompletionState};
 use kvfleet_gateway::requests::{RequestEvent, Submission};
 use kvfleet_model::extend_prompt;
 use kvfleet_protocol::{
-    FinishReason, OutputLimits, Plan, Prompt, RequestId, Role, TenantId, Timestamp,
+    BlockKey, FinishReason, NodeId, OutputLimits, Plan, Prompt, RequestId, Reservation, Role,
+    TenantId, Timestamp,
 };
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use rustc_hash::FxHashSet;
+use slab::Slab;
 
-use crate::PlantedBug;
-use crate::event::{ClientEvent, Event, Input};
-use crate::fidelity::Fidelity;
-use crate::pipeline::Answer;
-use crate::simulation::Simulation;
+use crate::event::ClientInput;
+use crate::pipeline::{Answer, AnswerChecker, Arrivals};
 use crate::topology::NodeIndex;
+use crate::{PlantedBug, Scenario};
 
 /// A request id is a serial number followed by its client's slot in this many bits.
 const SLOT_BITS: u32 = 24;
 const MAX_TOKENIZING_TIME: Duration = Duration::from_millis(60);
 const MAX_TIME_TO_DISCONNECT: Duration = Duration::from_secs(2);
+const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A client's slot, and a serial number that tells it from later clients in that slot.
 #[derive(Clone, Copy)]
@@ -31,90 +35,172 @@ pub(crate) struct ClientKey {
     serial_number: u64,
 }
 
-pub(crate) struct Client {
-    /// The request that is open on `gateway`.
-    pub request_id: Option<RequestId>,
-    pub record: RequestRecord,
+#[derive(Clone, Copy)]
+pub(crate) enum ClientEvent {
+    Arrival,
+    /// Gives a timer to each client that expires before the next scan. A timer for every client
+    /// would fill the event heap with entries that never fire.
+    ExpiryScan,
+    Retry(ClientKey),
+    /// The client has expired, or leaves by its own choice.
+    Leave(ClientKey),
+}
+
+pub(crate) enum ClientAction {
+    /// To a gateway, after a delay.
+    Send(NodeIndex, Duration, ClientInput),
+    Schedule(Timestamp, ClientEvent),
+}
+
+/// What a client's health check finds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum GatewayStatus {
+    Healthy,
+    Unhealthy,
+    /// Stopped, or silent for longer than clients wait.
+    Unreachable,
+}
+
+struct Client {
+    /// The request that is open on the gateway.
+    request_id: Option<RequestId>,
+    record: RequestRecord,
     state: CompletionState,
-    gateway: NodeIndex,
+    gateway_index: usize,
     serial_number: u64,
     prompt: Arc<Prompt>,
     limits: OutputLimits,
     is_scored: bool,
-    /// The plan of the latest attempt that started.
-    pub plan: Option<Arc<Plan>>,
+    /// The plan of the latest attempt.
+    plan: Option<Arc<Plan>>,
 }
 
-pub(crate) fn get_client_slot(id: RequestId) -> usize {
+pub(crate) struct Clients {
+    pub actions: VecDeque<ClientAction>,
+    pub checker: AnswerChecker,
+    /// Refusals and failures by their code.
+    pub error_counts: BTreeMap<&'static str, u64>,
+    pub violations: Violations,
+    clients: Slab<Client>,
+    scenario: Scenario,
+    plan: RunPlan,
+    origin: Timestamp,
+    random: Xoshiro256PlusPlus,
+    arrivals: Arrivals,
+    next_arrival: Option<(Arrival, Arc<Prompt>)>,
+    serial_number: u64,
+    first_gateway: NodeIndex,
+    gateway_statuses: Vec<GatewayStatus>,
+    /// Requests whose clients have left, so that their events mean nothing.
+    abandoned_requests: FxHashSet<RequestId>,
+    /// The last keys of the open prompts that needed an SSD read.
+    ssd_hits: FxHashSet<BlockKey>,
+}
+
+fn get_slot(id: RequestId) -> usize {
     (id.0 & ((1 << SLOT_BITS) - 1)) as usize
 }
 
-impl<E: Fidelity> Simulation<E> {
-    pub(crate) fn schedule_next_arrival(&mut self) {
-        self.next_arrival = self.arrivals.next();
-        if let Some((arrival, _)) = &self.next_arrival {
-            self.network
-                .queue
-                .push(self.origin + arrival.at, None, Event::Arrival);
-        }
-    }
-
-    pub(crate) fn handle_arrival(&mut self) {
-        let Some((arrival, prompt)) = self.next_arrival.take() else {
-            return;
+impl Clients {
+    pub fn new(
+        scenario: &Scenario,
+        plan: &RunPlan,
+        origin: Timestamp,
+        arrivals: Arrivals,
+        checker: AnswerChecker,
+    ) -> Self {
+        let gateways = scenario.topology.get_nodes(Role::Gateway);
+        let mut clients = Self {
+            actions: [ClientAction::Schedule(origin, ClientEvent::ExpiryScan)].into(),
+            checker,
+            error_counts: BTreeMap::new(),
+            violations: Violations::default(),
+            clients: Slab::new(),
+            scenario: scenario.clone(),
+            plan: plan.clone(),
+            origin,
+            random: Xoshiro256PlusPlus::seed_from_u64(!plan.seed),
+            arrivals,
+            next_arrival: None,
+            serial_number: 0,
+            first_gateway: gateways.start,
+            gateway_statuses: vec![GatewayStatus::Unreachable; gateways.len()],
+            abandoned_requests: FxHashSet::default(),
+            ssd_hits: FxHashSet::default(),
         };
-        if self.random.random_bool(self.scenario.disconnect_share) {
-            let key = self.open_client(&arrival, prompt.clone(), false);
-            let delay = MAX_TIME_TO_DISCONNECT.mul_f64(self.random.random::<f64>().powi(4));
-            self.schedule_client_event(self.now + delay, key, ClientEvent::Disconnect);
-        }
-        self.open_client(&arrival, prompt, true);
-        self.schedule_next_arrival();
+        clients.schedule_next_arrival();
+        clients
     }
 
-    pub(crate) fn handle_client_event(&mut self, key: ClientKey, event: ClientEvent) {
-        let Some(client) = self.clients.get(key.slot) else {
-            return;
+    pub fn is_finished(&self) -> bool {
+        self.clients.is_empty() && self.next_arrival.is_none()
+    }
+
+    pub fn handle_event(&mut self, now: Timestamp, event: ClientEvent) {
+        let is_live = |key: ClientKey| {
+            self.clients
+                .get(key.slot)
+                .is_some_and(|client| client.serial_number == key.serial_number)
         };
         match event {
-            _ if client.serial_number != key.serial_number => {}
-            ClientEvent::Retry => self.start_client_attempt(key.slot),
-            ClientEvent::Expiry if self.now < client.state.get_expiry() => {}
-            ClientEvent::Expiry | ClientEvent::Disconnect => {
+            ClientEvent::Arrival => self.handle_arrival(now),
+            ClientEvent::ExpiryScan => {
+                let next_scan_at = now + EXPIRY_SCAN_INTERVAL;
+                for (slot, client) in self
+                    .clients
+                    .iter()
+                    .filter(|(_, client)| client.state.get_expiry() < next_scan_at)
+                {
+                    let event = ClientEvent::Leave(ClientKey {
+                        slot,
+                        serial_number: client.serial_number,
+                    });
+                    self.actions.push_back(ClientAction::Schedule(
+                        client.state.get_expiry().max(now),
+                        event,
+                    ));
+                }
+                self.actions.push_back(ClientAction::Schedule(
+                    next_scan_at,
+                    ClientEvent::ExpiryScan,
+                ));
+            }
+            ClientEvent::Retry(key) if is_live(key) => self.start_attempt(now, key.slot),
+            ClientEvent::Leave(key) if is_live(key) => {
                 self.close_connection(key.slot);
-                self.fail_client(key.slot, CompletionError::TimedOut);
+                self.fail_client(now, key.slot, CompletionError::TimedOut);
             }
-        }
-    }
-
-    /// Gives an exact timer to each client that expires before `limit`. A timer for every client
-    /// would fill the event heap with entries that never fire.
-    pub(crate) fn schedule_client_expiries(&mut self, limit: Timestamp) {
-        for (slot, client) in &self.clients {
-            let expiry = client.state.get_expiry();
-            if expiry <= limit {
-                let key = ClientKey {
-                    slot,
-                    serial_number: client.serial_number,
-                };
-                let event = Event::Client(key, ClientEvent::Expiry);
-                self.network.queue.push(expiry.max(self.now), None, event);
-            }
-        }
-    }
-
-    /// The clients of `gateway` have lost their connections, or have given up on its silence.
-    pub(crate) fn interrupt_clients(&mut self, gateway: NodeIndex) {
-        let is_open = |client: &Client| client.gateway == gateway && client.request_id.is_some();
-        let clients = self.clients.iter().filter(|(_, client)| is_open(client));
-        for slot in clients.map(|(slot, _)| slot).collect::<Vec<_>>() {
-            self.interrupt_client(slot);
+            ClientEvent::Retry(_) | ClientEvent::Leave(_) => {}
         }
     }
 
     #[inline]
-    pub(crate) fn handle_request_event(&mut self, id: RequestId, event: RequestEvent) {
-        let (slot, elapsed) = (get_client_slot(id), self.now - self.origin);
+    pub fn set_gateway_status(
+        &mut self,
+        now: Timestamp,
+        gateway: NodeIndex,
+        status: GatewayStatus,
+    ) {
+        let gateway_index = gateway - self.first_gateway;
+        self.gateway_statuses[gateway_index] = status;
+        if status == GatewayStatus::Unreachable {
+            let is_open = |client: &Client| {
+                client.gateway_index == gateway_index && client.request_id.is_some()
+            };
+            let slots = self
+                .clients
+                .iter()
+                .filter(|(_, client)| is_open(client))
+                .map(|(slot, _)| slot);
+            for slot in slots.collect::<Vec<_>>() {
+                self.interrupt_client(now, slot);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn handle_request_event(&mut self, now: Timestamp, id: RequestId, event: RequestEvent) {
+        let (slot, elapsed) = (get_slot(id), now - self.origin);
         let Some(client) = self
             .clients
             .get_mut(slot)
@@ -148,95 +234,140 @@ impl<E: Fidelity> Simulation<E> {
                 client.state.handle_tokens(tokens);
                 client.record.record_tokens(elapsed, tokens.len());
                 client.record.cached_tokens = cached_tokens.min(client.record.prompt_tokens);
-                return self.finish_client(slot, Outcome::Completed, Some(finish_reason));
+                return self.finish_client(now, slot, Outcome::Completed, Some(finish_reason));
             }
             RequestEvent::Refused(refusal) => {
                 client.record.record_response(Some(id), None, true);
-                *self
-                    .monitor
-                    .error_counts
-                    .entry(refusal.as_str())
-                    .or_default() += 1;
+                *self.error_counts.entry(refusal.as_str()).or_default() += 1;
                 CompletionError::Refused {
                     message: refusal.as_str().to_owned(),
                     retry_after: None,
                 }
             }
             RequestEvent::Failed(failure) => {
-                *self
-                    .monitor
-                    .error_counts
-                    .entry(failure.as_str())
-                    .or_default() += 1;
+                *self.error_counts.entry(failure.as_str()).or_default() += 1;
                 CompletionError::Failed {
                     message: failure.as_str().to_owned(),
                 }
             }
         };
         let error = client.state.handle_error(error);
-        self.fail_client(slot, error);
+        self.fail_client(now, slot, error);
+    }
+
+    pub fn record_plan(&mut self, reservation: &Reservation) {
+        let id = reservation.attempt.request;
+        if let Some(client) = self
+            .clients
+            .get_mut(get_slot(id))
+            .filter(|client| client.request_id == Some(id))
+        {
+            client.plan = Some(reservation.plan.clone());
+        }
+    }
+
+    pub fn record_ssd_hit(&mut self, last_key: BlockKey) {
+        self.ssd_hits.insert(last_key);
+    }
+
+    /// Returns the open requests whose latest plan includes `worker`.
+    pub fn find_requests_on(&self, worker: NodeId) -> FxHashSet<RequestId> {
+        let is_on_worker = |client: &&Client| {
+            let mut assignments = client
+                .plan
+                .iter()
+                .flat_map(|plan| plan.prefill.iter().chain([&plan.decode]));
+            assignments.any(|assignment| assignment.worker == worker)
+        };
+        let clients = self.clients.iter().map(|(_, client)| client);
+        clients
+            .filter(is_on_worker)
+            .filter_map(|client| client.request_id)
+            .collect()
+    }
+
+    fn schedule_next_arrival(&mut self) {
+        self.next_arrival = self.arrivals.next();
+        if let Some((arrival, _)) = &self.next_arrival {
+            self.actions.push_back(ClientAction::Schedule(
+                self.origin + arrival.at,
+                ClientEvent::Arrival,
+            ));
+        }
+    }
+
+    fn handle_arrival(&mut self, now: Timestamp) {
+        let Some((arrival, prompt)) = self.next_arrival.take() else {
+            return;
+        };
+        if self.random.random_bool(self.scenario.disconnect_share) {
+            let key = self.open_client(now, &arrival, prompt.clone(), false);
+            let delay = MAX_TIME_TO_DISCONNECT.mul_f64(self.random.random::<f64>().powi(4));
+            self.actions
+                .push_back(ClientAction::Schedule(now + delay, ClientEvent::Leave(key)));
+        }
+        self.open_client(now, &arrival, prompt, true);
+        self.schedule_next_arrival();
     }
 
     fn open_client(
         &mut self,
+        now: Timestamp,
         arrival: &Arrival,
         prompt: Arc<Prompt>,
         is_scored: bool,
     ) -> ClientKey {
-        let gateway_count = self.scenario.topology.gateways as usize;
-        let first_gateway = arrival.index as usize % gateway_count;
+        let gateway_count = self.gateway_statuses.len();
+        let gateway_index = arrival.index as usize % gateway_count;
         self.serial_number += 1;
         let serial_number = self.serial_number;
         let slot = self.clients.insert(Client {
             request_id: None,
             record: RequestRecord::new(arrival),
             state: CompletionState::new(
-                self.now,
+                now,
                 arrival.limits,
                 arrival.timeout,
-                first_gateway,
+                gateway_index,
                 gateway_count,
             ),
-            gateway: 0,
+            gateway_index,
             serial_number,
             prompt,
             limits: arrival.limits,
             is_scored,
             plan: None,
         });
-        self.start_client_attempt(slot);
+        self.start_attempt(now, slot);
         ClientKey {
             slot,
             serial_number,
         }
     }
 
-    fn start_client_attempt(&mut self, slot: usize) {
-        let (now, elapsed) = (self.now, self.now - self.origin);
-        let first_gateway = self.scenario.topology.get_nodes(Role::Gateway).start;
+    fn start_attempt(&mut self, now: Timestamp, slot: usize) {
         let client = &mut self.clients[slot];
-        let attempt = client
-            .state
-            .start_attempt(now, |index| self.nodes[first_gateway + index].is_healthy());
-        client.gateway = first_gateway + attempt.gateway_index;
-        client.record.record_attempt(elapsed, attempt.gateway_index);
-        if !self.network.hosts[client.gateway].is_running
-            || self.nodes[client.gateway].is_known_silent
-        {
-            return self.interrupt_client(slot);
+        let attempt = client.state.start_attempt(now, |index| {
+            self.gateway_statuses[index] == GatewayStatus::Healthy
+        });
+        client.gateway_index = attempt.gateway_index;
+        client
+            .record
+            .record_attempt(now - self.origin, attempt.gateway_index);
+        if self.gateway_statuses[attempt.gateway_index] == GatewayStatus::Unreachable {
+            return self.interrupt_client(now, slot);
         }
         self.serial_number += 1;
         let id = RequestId(self.serial_number << SLOT_BITS | slot as u64);
-        client.request_id = Some(id);
-        client.plan = None;
+        (client.request_id, client.plan) = (Some(id), None);
         client.state.handle_sent(now);
-        client.record.record_sent(elapsed);
+        client.record.record_sent(now - self.origin);
         let prompt = match client.state.get_tokens() {
             [] => client.prompt.clone(),
             tokens => Arc::new(extend_prompt(
                 &client.prompt,
                 tokens,
-                self.config.model.block_tokens,
+                self.plan.model.block_tokens,
             )),
         };
         let tenant = &self.plan.tenants[usize::from(client.record.tenant_index)];
@@ -249,32 +380,45 @@ impl<E: Fidelity> Simulation<E> {
             priority: tenant.priority.into(),
             timeout: attempt.timeout,
         });
-        let (gateway, prompt_tokens) = (client.gateway, client.record.prompt_tokens);
-        let input = if self.random.random_bool(self.scenario.estimate_share) {
-            let prompt = Input::ProvidePrompt(id, submission.prompt.clone(), submission.limits);
-            let delay = MAX_TOKENIZING_TIME.mul_f64(self.random.random::<f64>().powi(3));
-            self.delay_input(gateway, delay, prompt);
-            Input::SubmitEstimate(submission, prompt_tokens)
-        } else {
-            Input::Submit(submission)
+        let mut send = |delay, input| {
+            self.actions.push_back(ClientAction::Send(
+                self.first_gateway + attempt.gateway_index,
+                delay,
+                input,
+            ));
         };
-        self.network.ready_inputs.push_back((gateway, input));
+        if self.random.random_bool(self.scenario.estimate_share) {
+            let prompt =
+                ClientInput::ProvidePrompt(id, submission.prompt.clone(), submission.limits);
+            send(
+                Duration::ZERO,
+                ClientInput::SubmitEstimate(submission, client.record.prompt_tokens),
+            );
+            send(
+                MAX_TOKENIZING_TIME.mul_f64(self.random.random::<f64>().powi(3)),
+                prompt,
+            );
+        } else {
+            send(Duration::ZERO, ClientInput::Submit(submission));
+        }
     }
 
-    fn interrupt_client(&mut self, slot: usize) {
+    fn interrupt_client(&mut self, now: Timestamp, slot: usize) {
         self.close_connection(slot);
         let client = &mut self.clients[slot];
         client.record.record_interruption();
-        let key = ClientKey {
+        let retry = ClientEvent::Retry(ClientKey {
             slot,
             serial_number: client.serial_number,
-        };
+        });
         match client
             .state
             .handle_interruption("the gateway is down or silent")
         {
-            Ok(delay) => self.schedule_client_event(self.now + delay, key, ClientEvent::Retry),
-            Err(error) => self.fail_client(slot, error),
+            Ok(delay) => self
+                .actions
+                .push_back(ClientAction::Schedule(now + delay, retry)),
+            Err(error) => self.fail_client(now, slot, error),
         }
     }
 
@@ -282,22 +426,27 @@ impl<E: Fidelity> Simulation<E> {
         let client = &mut self.clients[slot];
         if let Some(id) = client.request_id.take() {
             self.abandoned_requests.insert(id);
-            self.network
-                .ready_inputs
-                .push_back((client.gateway, Input::Cancel(id)));
+            let gateway = self.first_gateway + client.gateway_index;
+            self.actions.push_back(ClientAction::Send(
+                gateway,
+                Duration::ZERO,
+                ClientInput::Cancel(id),
+            ));
         }
     }
 
-    fn fail_client(&mut self, slot: usize, error: CompletionError) {
-        if !matches!(error, CompletionError::Refused { .. }) {
-            tracing::debug!(time = ?self.now - self.origin, index = self.clients[slot].record.index, %error);
-            self.clients[slot].record.message = Some(error.to_string());
+    fn fail_client(&mut self, now: Timestamp, slot: usize, error: CompletionError) {
+        let client = &mut self.clients[slot];
+        if client.is_scored && !matches!(error, CompletionError::Refused { .. }) {
+            tracing::debug!(time = ?now - self.origin, request_id = ?client.request_id, %error);
+            client.record.message = Some(error.to_string());
         }
-        self.finish_client(slot, Outcome::from(&error), None);
+        self.finish_client(now, slot, Outcome::from(&error), None);
     }
 
     fn finish_client(
         &mut self,
+        now: Timestamp,
         slot: usize,
         outcome: Outcome,
         finish_reason: Option<FinishReason>,
@@ -311,7 +460,11 @@ impl<E: Fidelity> Simulation<E> {
             ..
         } = self.clients.remove(slot);
         if is_scored {
-            record.record_outcome(self.now - self.origin, outcome);
+            record.is_served_from_ssd = prompt
+                .chain
+                .last()
+                .is_some_and(|key| self.ssd_hits.remove(key));
+            record.record_outcome(now - self.origin, outcome);
             let tokens = state.into_tokens();
             self.checker.add_answer(Answer {
                 record,
@@ -321,9 +474,5 @@ impl<E: Fidelity> Simulation<E> {
                 finish_reason,
             });
         }
-    }
-
-    fn schedule_client_event(&mut self, at: Timestamp, key: ClientKey, event: ClientEvent) {
-        self.network.queue.push(at, None, Event::Client(key, event));
     }
 }

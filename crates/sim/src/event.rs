@@ -1,27 +1,59 @@
-//! What happens at a point in virtual time, and what a node's process receives.
+//! What travels between nodes, what a shard schedules, and what a node's process receives.
 
 use std::sync::Arc;
 
 use kvfleet_gateway::requests::Submission;
-use kvfleet_protocol::{FetchReply, FetchRequest, NetworkEvent, OutputLimits, Prompt, RequestId};
+use kvfleet_protocol::{
+    BlockKey, FetchReply, FetchRequest, Message, NetworkEvent, OutputLimits, Prompt, RequestId,
+};
 use kvfleet_store::SsdWrite;
 use kvfleet_worker::{EngineResult, FetchId, ServeId, SsdReadJob};
 
-use crate::clients::ClientKey;
-use crate::network::{ChannelKey, Packet};
+use crate::clients::ClientEvent;
 use crate::topology::NodeIndex;
 
+/// Names a fetch stream among those of one reader, across its restarts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct StreamId {
+    pub reader_incarnation: u32,
+    pub fetch: FetchId,
+}
+
+/// Names a control connection among those that one node has dialed.
+pub(crate) type ConnectionId = u32;
+
+/// Packets from one node to another arrive in order.
+pub(crate) enum Packet<P> {
+    Dial {
+        connection: ConnectionId,
+        incarnation: u32,
+    },
+    Accept {
+        connection: ConnectionId,
+        incarnation: u32,
+    },
+    Control(ConnectionId, Message),
+    CloseControl(ConnectionId),
+    FetchRequest(StreamId, FetchRequest),
+    FetchReply(StreamId, FetchReply<P>),
+    /// From the reader.
+    CloseFetch(StreamId),
+    /// From the holder.
+    CloseServe(StreamId),
+    /// The sender's process has ended, and all of its connections with it.
+    ProcessExit,
+}
+
 pub(crate) enum Event<P> {
-    /// A packet reaches `side` of a channel.
     Packet {
-        key: ChannelKey,
-        side: usize,
+        sender: u16,
+        receiver: u16,
         packet: Packet<P>,
     },
-    /// The oldest held packet of `side` may pass.
-    HeldPacket {
-        key: ChannelKey,
-        side: usize,
+    /// The packets that `receiver` holds from `sender` may pass.
+    ReleasePackets {
+        sender: NodeIndex,
+        receiver: NodeIndex,
     },
     Redial {
         node: NodeIndex,
@@ -30,52 +62,34 @@ pub(crate) enum Event<P> {
     /// Dropped if the node has restarted since.
     DelayedInput {
         node: NodeIndex,
-        incarnation: u64,
+        incarnation: u32,
         input: Box<Input<P>>,
     },
-    Arrival,
-    Client(ClientKey, ClientEvent),
-    /// Once a second.
-    Sample,
-    Fault(usize, FaultStage),
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum ClientEvent {
-    Retry,
-    Expiry,
-    Disconnect,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum FaultStage {
-    /// The disks are copied, to restart from later.
-    Snapshot,
-    Start,
-    /// Clients give up on a silent gateway.
-    ClientTimeout,
-    /// The kernels give up on connections whose packets are not acknowledged.
-    ConnectionTimeout,
-    End,
+    Client(ClientEvent),
+    /// For the clients' records: the prompt with this last key needed blocks from an SSD.
+    SsdHit(BlockKey),
 }
 
 pub(crate) enum Input<P> {
     Timeout,
     Network(NetworkEvent),
     Drain,
+    Client(ClientInput),
+    FetchReply(FetchId, FetchReply<P>),
+    FetchClosed(FetchId),
+    ServeRequest(NodeIndex, StreamId, FetchRequest),
+    ServeClosed(ServeId),
+    /// A fault has ended, so readers that were blocked may take their replies.
+    FlushServes,
+    EngineResult(EngineResult<P>),
+    SsdRead(Box<SsdReadJob>),
+    SsdWrite(Box<SsdWrite<P>>),
+}
 
+/// What a gateway's HTTP side passes to its state machine.
+pub(crate) enum ClientInput {
     Submit(Box<Submission>),
     SubmitEstimate(Box<Submission>, u32),
     ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits),
     Cancel(RequestId),
-
-    FetchReply(ChannelKey, FetchReply<P>),
-    UnflushedBlocks(ChannelKey, FetchReply<P>),
-    FetchClosed(FetchId),
-    ServeRequest(ChannelKey, FetchRequest),
-    ServeFlushed(ServeId),
-    ServeClosed(ServeId),
-    EngineResult(EngineResult<P>),
-    SsdRead(Box<SsdReadJob>),
-    SsdWrite(Box<SsdWrite<P>>),
 }

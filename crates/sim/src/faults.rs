@@ -9,10 +9,11 @@ use kvfleet_protocol::Role;
 use kvfleet_store::MemoryDisk;
 use rand::Rng;
 
-use crate::event::{Event, FaultStage, Input};
+use crate::clients::GatewayStatus;
+use crate::event::Input;
 use crate::fidelity::Fidelity;
-use crate::network::{ACCEPTOR, OPENER, Partition};
-use crate::simulation::Simulation;
+use crate::network::Partition;
+use crate::simulation::{GlobalEvent, Simulation};
 use crate::topology::{NodeIndex, to_node_id};
 use crate::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};
 
@@ -22,6 +23,18 @@ const CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECTION_TIMEOUT: Duration = Duration::from_millis(2500);
 const RESTART_DOWNTIME: Duration = Duration::from_secs(2);
 const DAMAGED_SLOT_SHARE: f64 = 0.05;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FaultStage {
+    /// The disks are copied, to restart from later.
+    Snapshot,
+    Start,
+    /// Clients give up on a silent gateway.
+    ClientTimeout,
+    /// The kernels give up on connections whose packets are not acknowledged.
+    ConnectionTimeout,
+    End,
+}
 
 pub(crate) struct FaultState<P> {
     script: ScriptedFault,
@@ -34,7 +47,7 @@ pub(crate) struct FaultState<P> {
 
 impl<E: Fidelity> Simulation<E> {
     pub(crate) fn schedule_faults(&mut self) -> anyhow::Result<()> {
-        let topology = self.scenario.topology;
+        let topology = self.setup.scenario.topology;
         let find_nodes = |names: &[String]| -> anyhow::Result<Vec<_>> {
             let find_node = |name: &String| {
                 topology.find_node(name).with_context(|| {
@@ -43,12 +56,12 @@ impl<E: Fidelity> Simulation<E> {
             };
             names.iter().map(find_node).collect()
         };
-        for script in self.scenario.faults.clone() {
+        for script in self.setup.scenario.faults.clone() {
             let (nodes, peers) = match &script.target {
                 FaultTarget::Nodes { names, peers } => (find_nodes(names)?, find_nodes(peers)?),
                 FaultTarget::HotHolder => {
                     anyhow::ensure!(
-                        self.plan.hot_time.is_some(),
+                        self.setup.plan.hot_time.is_some(),
                         "--fault names hot-holder, which needs --workload hot-prefix"
                     );
                     Default::default()
@@ -58,8 +71,8 @@ impl<E: Fidelity> Simulation<E> {
         }
         let workers = topology.get_workers();
         let restarts_per_second =
-            self.scenario.restart_share_per_minute * workers.len() as f64 / 60.0;
-        let scored_time = self.plan.scored_time.clone();
+            self.setup.scenario.restart_share_per_minute * workers.len() as f64 / 60.0;
+        let scored_time = self.setup.plan.scored_time.clone();
         let restart_count =
             restarts_per_second * (scored_time.end - scored_time.start).as_secs_f64();
         for _ in 0..restart_count.round() as u64 {
@@ -88,17 +101,17 @@ impl<E: Fidelity> Simulation<E> {
         match script.trigger {
             FaultTrigger::Time(time) => {
                 if script.kind == FaultKind::KillOldDisk {
-                    let event = Event::Fault(index, FaultStage::Snapshot);
-                    self.network.queue.push(self.origin + time / 2, None, event);
+                    self.schedule_event(
+                        self.setup.origin + time / 2,
+                        GlobalEvent::Fault(index, FaultStage::Snapshot),
+                    );
                 }
-                self.network.queue.push(
-                    self.origin + time,
-                    None,
-                    Event::Fault(index, FaultStage::Start),
+                self.schedule_event(
+                    self.setup.origin + time,
+                    GlobalEvent::Fault(index, FaultStage::Start),
                 );
-                self.unhealed_fault_count += 1;
             }
-            FaultTrigger::Frame(count) => self.frame_triggers.push((count, index)),
+            FaultTrigger::Frame(count) => _ = self.frame_triggers.insert((count, index)),
         }
         self.faults.push(FaultState {
             script,
@@ -109,47 +122,43 @@ impl<E: Fidelity> Simulation<E> {
         });
     }
 
-    /// Counts one message about a request, and starts the faults that wait for it.
-    #[inline]
-    pub(crate) fn count_frame(&mut self) {
-        self.frame_count += 1;
-        for &(count, index) in &self.frame_triggers {
-            if count == self.frame_count {
-                self.network
-                    .queue
-                    .push(self.now, None, Event::Fault(index, FaultStage::Start));
-                self.unhealed_fault_count += 1;
-            }
-        }
-    }
-
     pub(crate) fn handle_fault_stage(&mut self, index: usize, stage: FaultStage) {
+        let nodes = self.faults[index].nodes.clone();
         match stage {
             _ if self.faults[index].is_healed => {}
             FaultStage::Snapshot => {
-                let fault = &mut self.faults[index];
-                fault.old_disks = fault
-                    .nodes
+                self.faults[index].old_disks = nodes
                     .iter()
-                    .map(|&node| self.nodes[node].disk.clone())
+                    .map(|&node| self.get_node(node).disk.clone())
                     .collect();
             }
             FaultStage::Start => self.start_fault(index),
             FaultStage::ClientTimeout => {
-                for node in self.faults[index].nodes.clone() {
-                    if self.network.hosts[node].is_paused {
-                        self.nodes[node].is_known_silent = true;
-                        self.interrupt_clients(node);
+                let (now, gateways) = (
+                    self.now,
+                    self.setup.scenario.topology.get_nodes(Role::Gateway),
+                );
+                for node in nodes {
+                    if gateways.contains(&node) && self.network_faults.paused_nodes.contains(&node)
+                    {
+                        self.get_clients().set_gateway_status(
+                            now,
+                            node,
+                            GatewayStatus::Unreachable,
+                        );
                     }
                 }
             }
             FaultStage::ConnectionTimeout => {
-                self.network.break_channels(self.now, |network, channel| {
-                    network.is_partitioned(channel, OPENER)
-                        || network.is_partitioned(channel, ACCEPTOR)
-                })
+                let faults = self.network_faults.clone();
+                self.break_connections(&nodes, |node, peer| {
+                    faults.is_partitioned(node, peer) || faults.is_partitioned(peer, node)
+                });
             }
             FaultStage::End => self.heal_fault(index),
+        }
+        for shard in &mut self.shards {
+            shard.faults = self.network_faults.clone();
         }
     }
 
@@ -161,20 +170,18 @@ impl<E: Fidelity> Simulation<E> {
             ..
         } = self.faults[index].script;
         if *target == FaultTarget::HotHolder {
-            let workers = self.scenario.topology.get_workers();
+            let workers = self.setup.scenario.topology.get_workers();
             self.faults[index].nodes = workers
                 .max_by_key(|&node| self.count_hot_blocks(node))
                 .into_iter()
                 .collect();
         }
-        tracing::debug!(time = ?self.now - self.origin, fault = %self.faults[index].script, "fault starts");
+        tracing::debug!(time = ?self.now - self.setup.origin, fault = %self.faults[index].script, "fault starts");
         self.record_fault(index);
-        let mut schedule_stage = |delay, stage| {
-            self.network
-                .queue
-                .push(self.now + delay, None, Event::Fault(index, stage));
-        };
-        schedule_stage(duration, FaultStage::End);
+        self.schedule_event(
+            self.now + duration,
+            GlobalEvent::Fault(index, FaultStage::End),
+        );
         let is_outbound = matches!(
             kind,
             FaultKind::Partition | FaultKind::PowerLoss | FaultKind::PartitionOutbound
@@ -184,38 +191,126 @@ impl<E: Fidelity> Simulation<E> {
             FaultKind::Partition | FaultKind::PowerLoss | FaultKind::PartitionInbound
         );
         if kind == FaultKind::Pause {
-            schedule_stage(CLIENT_TIMEOUT, FaultStage::ClientTimeout);
+            self.schedule_event(
+                self.now + CLIENT_TIMEOUT,
+                GlobalEvent::Fault(index, FaultStage::ClientTimeout),
+            );
         } else if is_outbound || is_inbound {
-            schedule_stage(CONNECTION_TIMEOUT, FaultStage::ConnectionTimeout);
+            self.schedule_event(
+                self.now + CONNECTION_TIMEOUT,
+                GlobalEvent::Fault(index, FaultStage::ConnectionTimeout),
+            );
             self.add_partition(index, is_outbound, is_inbound);
         }
         for node in self.faults[index].nodes.clone() {
+            let seed = self.random.random();
+            let shard = self.get_shard(node);
             match kind {
                 FaultKind::Kill
                 | FaultKind::KillOldDisk
                 | FaultKind::KillEmptyDisk
                 | FaultKind::KillDamagedDisk
-                | FaultKind::PowerLoss => self.stop_node(node),
-                FaultKind::Pause => self.pause_node(node),
-                FaultKind::Drain => self.network.ready_inputs.push_back((node, Input::Drain)),
-                FaultKind::Reset => self
-                    .network
-                    .break_channels(self.now, |_, channel| channel.nodes.contains(&node)),
-                FaultKind::Corrupt => self.nodes[node].is_corrupting = true,
-                FaultKind::FullDisk => self.nodes[node].disk.set_full(true),
-                FaultKind::DamageDisk => self.nodes[node]
+                | FaultKind::PowerLoss => self.kill_node(node),
+                FaultKind::Pause if shard.get_node(node).process.is_some() => {
+                    self.network_faults.paused_nodes.push(node)
+                }
+                FaultKind::Drain => shard.ready_inputs.push_back((node, Input::Drain)),
+                FaultKind::Reset => self.break_connections(&[node], |_, _| true),
+                FaultKind::Corrupt => shard.get_node_mut(node).is_corrupting = true,
+                FaultKind::FullDisk => shard.get_node_mut(node).disk.set_full(true),
+                FaultKind::DamageDisk => shard
+                    .get_node_mut(node)
                     .disk
-                    .damage(self.random.random(), DAMAGED_SLOT_SHARE),
-                FaultKind::Partition
-                | FaultKind::PartitionOutbound
-                | FaultKind::PartitionInbound => {}
+                    .damage(seed, DAMAGED_SLOT_SHARE),
+                _ => {}
+            }
+        }
+    }
+
+    fn heal_fault(&mut self, index: usize) {
+        tracing::debug!(time = ?self.now - self.setup.origin, fault = %self.faults[index].script, "fault ends");
+        self.faults[index].is_healed = true;
+        self.network_faults
+            .partitions
+            .retain(|partition| partition.fault_index != index);
+        let kind = self.faults[index].script.kind;
+        let mut old_disks = std::mem::take(&mut self.faults[index].old_disks).into_iter();
+        for node in self.faults[index].nodes.clone() {
+            let seed = self.random.random();
+            let host = self.get_shard(node).get_node_mut(node);
+            match kind {
+                FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Drain => {}
+                FaultKind::KillOldDisk | FaultKind::KillEmptyDisk => {
+                    host.disk = old_disks.next().unwrap_or_default();
+                    host.disk.set_full(false);
+                }
+                FaultKind::KillDamagedDisk => host.disk.damage(seed, DAMAGED_SLOT_SHARE),
+                _ => {
+                    self.heal_running_node(node, kind);
+                    continue;
+                }
+            }
+            self.kill_node(node);
+            self.get_shard(node).restart_node(node);
+        }
+        self.unblock_traffic();
+    }
+
+    fn heal_running_node(&mut self, node: NodeIndex, kind: FaultKind) {
+        let host = self.get_shard(node).get_node_mut(node);
+        match kind {
+            FaultKind::Corrupt => host.is_corrupting = false,
+            FaultKind::FullDisk => host.disk.set_full(false),
+            FaultKind::Pause => {
+                self.network_faults
+                    .paused_nodes
+                    .retain(|&paused| paused != node);
+                self.get_shard(node).resume_node(node);
+            }
+            _ => {}
+        }
+    }
+
+    fn kill_node(&mut self, node: NodeIndex) {
+        self.get_shard(node).stop_node(node);
+        if self.network_faults.paused_nodes.contains(&node) {
+            self.network_faults
+                .paused_nodes
+                .retain(|&paused| paused != node);
+            self.unblock_traffic();
+        }
+    }
+
+    fn unblock_traffic(&mut self) {
+        for node in 0..self.setup.shard_indices.len() {
+            let shard = self.get_shard(node);
+            shard.schedule_held_packets(node);
+            if shard.get_node(node).get_worker().is_some() {
+                shard.ready_inputs.push_back((node, Input::FlushServes));
+            }
+        }
+    }
+
+    /// Breaks, at both ends, the connections between each of `nodes` and the peers that match.
+    fn break_connections(
+        &mut self,
+        nodes: &[NodeIndex],
+        is_match: impl Fn(NodeIndex, NodeIndex) -> bool,
+    ) {
+        for (&node, peer) in nodes
+            .iter()
+            .cartesian_product(0..self.setup.shard_indices.len())
+        {
+            if node != peer && is_match(node, peer) {
+                self.get_shard(node).break_connections(node, peer);
+                self.get_shard(peer).break_connections(peer, node);
             }
         }
     }
 
     fn add_partition(&mut self, fault_index: usize, is_outbound: bool, is_inbound: bool) {
         let FaultState { nodes, peers, .. } = &self.faults[fault_index];
-        let all_nodes = 0..self.nodes.len();
+        let all_nodes = 0..self.setup.shard_indices.len();
         let inside = all_nodes
             .clone()
             .map(|node| nodes.contains(&node))
@@ -229,7 +324,7 @@ impl<E: Fidelity> Simulation<E> {
         ] {
             if is_blocked {
                 let (senders, receivers) = (senders.clone(), receivers.clone());
-                self.network.partitions.push(Partition {
+                self.network_faults.partitions.push(Partition {
                     fault_index,
                     senders,
                     receivers,
@@ -238,67 +333,25 @@ impl<E: Fidelity> Simulation<E> {
         }
     }
 
-    fn heal_fault(&mut self, index: usize) {
-        tracing::debug!(time = ?self.now - self.origin, fault = %self.faults[index].script, "fault ends");
-        self.faults[index].is_healed = true;
-        self.unhealed_fault_count -= 1;
-        self.network
-            .partitions
-            .retain(|partition| partition.fault_index != index);
-        let kind = self.faults[index].script.kind;
-        let mut old_disks = std::mem::take(&mut self.faults[index].old_disks).into_iter();
-        for node in self.faults[index].nodes.clone() {
-            match kind {
-                FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Drain => {
-                    self.restart_node(node)
-                }
-                FaultKind::KillOldDisk | FaultKind::KillEmptyDisk => {
-                    self.nodes[node].disk = old_disks.next().unwrap_or_default();
-                    self.nodes[node].disk.set_full(false);
-                    self.restart_node(node);
-                }
-                FaultKind::KillDamagedDisk => {
-                    self.nodes[node]
-                        .disk
-                        .damage(self.random.random(), DAMAGED_SLOT_SHARE);
-                    self.restart_node(node);
-                }
-                FaultKind::Pause => self.resume_node(node),
-                FaultKind::Corrupt => self.nodes[node].is_corrupting = false,
-                FaultKind::FullDisk => self.nodes[node].disk.set_full(false),
-                _ => {}
-            }
-        }
-        self.network.release_held_packets(self.now);
-    }
-
     /// Describes the fault for the report, with one entry for each node.
     fn record_fault(&mut self, index: usize) {
-        let FaultState { script, nodes, .. } = &self.faults[index];
-        let topology = self.scenario.topology;
-        let start = (self.now - self.origin).as_secs_f64();
-        for &node in nodes {
-            let (role, id) = (topology.get_role(node), to_node_id(node));
-            let clients = self
-                .clients
-                .iter()
-                .map(|(_, client)| client)
-                .filter(|client| {
-                    let mut assignments = client
-                        .plan
-                        .iter()
-                        .flat_map(|plan| plan.prefill.iter().chain([&plan.decode]));
-                    assignments.any(|assignment| assignment.worker == id)
-                });
+        let ScriptedFault { kind, duration, .. } = self.faults[index].script;
+        let (topology, start) = (
+            self.setup.scenario.topology,
+            (self.now - self.setup.origin).as_secs_f64(),
+        );
+        for node in self.faults[index].nodes.clone() {
+            let role = topology.get_role(node);
+            let request_ids = role
+                .is_worker()
+                .then(|| self.get_clients().find_requests_on(to_node_id(node)));
             self.fault_records.push(Fault {
-                description: format!("{} {}", script.kind, topology.get_name(node)),
+                description: format!("{kind} {}", topology.get_name(node)),
                 start,
-                end: start + script.duration.as_secs_f64(),
-                gateway_index: (role == Role::Gateway && script.kind.is_process_fault())
+                end: start + duration.as_secs_f64(),
+                gateway_index: (role == Role::Gateway && kind.is_process_fault())
                     .then(|| (node - topology.get_nodes(role).start) as u16),
-                request_ids: role
-                    .is_worker()
-                    .then(|| clients.filter_map(|client| client.request_id).collect()),
+                request_ids,
                 is_prefill_worker: role == Role::Prefill,
             });
         }

@@ -10,7 +10,7 @@ use kvfleet_worker::{Engine, PlaceholderEngine, SimulatedEngine};
 /// Any token is valid in a prompt, so one corpus serves every vocabulary size.
 static CORPUS: LazyLock<Corpus> = LazyLock::new(|| Corpus::new(ModelConfig::default().vocab_size));
 
-pub(crate) trait Fidelity: Engine + Clone {
+pub(crate) trait Fidelity: Engine<Payload: Sync> + Clone {
     const HAS_BYTES: bool;
 
     fn create_engine(model: &ModelConfig) -> Self;

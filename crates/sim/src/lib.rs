@@ -1,7 +1,7 @@
 //! Virtual time, a network and faults around the real scheduler, gateway and worker logic.
 //!
 //! [`run_simulation`] turns a [`Scenario`] into the report that `kvfleet bench` gives for real
-//! processes. One thread runs every node, so the same scenario always gives the same history.
+//! processes. The same scenario always gives the same history, on any number of threads.
 
 mod clients;
 mod event;
@@ -10,12 +10,14 @@ mod fidelity;
 mod monitor;
 mod network;
 mod node;
+mod parallel;
 mod pipeline;
 mod queue;
 mod scenario;
 mod script;
 mod search;
 mod seeds;
+mod shard;
 mod simulation;
 mod topology;
 mod worker;

@@ -1,135 +1,182 @@
-//! What only the simulator can see: counters, stores and plans.
+//! What only the simulator can see: counters, stores and the nodes' final state.
 
-use std::collections::BTreeMap;
-
-use kvfleet_bench::{FleetState, RequestClass, RunPlan, UsageMeter};
+use kvfleet_bench::{FleetObservations, FleetState, Recorder, Report, ViolationKind};
 use kvfleet_gateway::requests::RequestCounters;
-use kvfleet_protocol::{Assignment, BlockKey, Chain, NodeId, Reservation, Tier};
+use kvfleet_protocol::Role;
 
-use crate::clients::get_client_slot;
 use crate::fidelity::Fidelity;
-use crate::node::Process;
+use crate::node::{Node, Process};
+use crate::pipeline::RecordSink;
 use crate::simulation::Simulation;
-use crate::topology::{NodeIndex, to_node_index};
-
-pub(crate) struct Monitor {
-    pub usage: UsageMeter,
-    /// Empty unless the workload has a hot prefix.
-    hot_chain: Chain,
-    /// One for each second.
-    pub hot_prefix_copies: Vec<f64>,
-    /// Refusals and failures by their code.
-    pub error_counts: BTreeMap<&'static str, u64>,
-    pub gateway_counters: RequestCounters,
-}
-
-impl Monitor {
-    pub fn new(plan: &RunPlan, hot_chain: Chain) -> Self {
-        Self {
-            usage: UsageMeter::new(plan),
-            hot_chain,
-            hot_prefix_copies: Vec::new(),
-            error_counts: BTreeMap::new(),
-            gateway_counters: RequestCounters::default(),
-        }
-    }
-
-    pub fn add_gateway_counters(&mut self, counters: RequestCounters) {
-        let total = &mut self.gateway_counters;
-        total.hedge_count += counters.hedge_count;
-        total.failed_reservation_count += counters.failed_reservation_count;
-        total.migration_count += counters.migration_count;
-        total.worker_failure_count += counters.worker_failure_count;
-    }
-}
+use crate::topology::NodeIndex;
 
 impl<E: Fidelity> Simulation<E> {
     pub(crate) fn sample_workers(&mut self) {
-        let (elapsed, topology) = (self.now - self.origin, self.scenario.topology);
+        let (elapsed, topology) = (self.now - self.setup.origin, self.setup.scenario.topology);
         for (worker_index, node) in topology.get_workers().enumerate() {
-            if let Some(counters) = self.get_worker(node).map(|worker| worker.get_counters()) {
-                let (name, role) = (&self.nodes[node].name, topology.get_role(node));
-                self.monitor
-                    .usage
-                    .add_sample(elapsed, worker_index, name, role, &counters);
+            let host = self.shards[usize::from(self.setup.shard_indices[node])].get_node(node);
+            if let Some(worker) = host.get_worker() {
+                self.usage.add_sample(
+                    elapsed,
+                    worker_index,
+                    &host.name,
+                    topology.get_role(node),
+                    &worker.get_counters(),
+                );
             }
         }
-        self.monitor.usage.finish_round(elapsed);
-        if !self.monitor.hot_chain.is_empty() && elapsed <= self.plan.scored_time.end {
+        self.usage.finish_round(elapsed);
+        if !self.hot_chain.is_empty() && elapsed <= self.setup.plan.scored_time.end {
             let block_count: usize = topology
                 .get_workers()
                 .map(|node| self.count_hot_blocks(node))
                 .sum();
-            let copy_count = block_count as f64 / self.monitor.hot_chain.len() as f64;
-            self.monitor.hot_prefix_copies.push(copy_count);
+            self.hot_prefix_copies
+                .push(block_count as f64 / self.hot_chain.len() as f64);
         }
     }
 
     /// Returns the blocks of the hot prefix that the node holds in either tier.
     pub(crate) fn count_hot_blocks(&self, node: NodeIndex) -> usize {
-        let chain = &self.monitor.hot_chain;
-        let workers = self.get_worker(node).into_iter();
+        let chain = &self.hot_chain;
+        let workers = self.get_node(node).get_worker().into_iter();
         let locations =
             workers.flat_map(|worker| worker.get_store().locate(chain, 0..chain.len() as u32));
         locations.map(|location| location.blocks.len()).sum()
     }
 
-    /// Notes, once for each attempt, where the request runs and whether it needs an SSD read.
-    pub(crate) fn observe_reservation(&mut self, worker: NodeId, reservation: &Reservation) {
-        let Reservation {
-            attempt,
-            plan,
-            prompt,
-            ..
-        } = reservation;
-        let slot = get_client_slot(attempt.request);
-        let is_current = self
-            .clients
-            .get(slot)
-            .is_some_and(|client| client.request_id == Some(attempt.request));
-        if worker != plan.decode.worker || !is_current {
-            return;
-        }
-        let is_served_from_ssd = self.clients[slot].record.class == RequestClass::FollowUp
-            && (plan.prefill.iter().chain([&plan.decode]))
-                .any(|assignment| self.needs_ssd_read(&prompt.chain, assignment));
-        self.clients[slot].record.is_served_from_ssd = is_served_from_ssd;
-        self.clients[slot].plan = Some(plan.clone());
+    pub(crate) fn is_settled(&self) -> bool {
+        self.find_unready_node().is_none() && self.get_fleet_state().is_clean()
     }
 
-    /// Returns whether the worker, or the first source of one of its fetches, has some of the
-    /// blocks that it is to provide on SSD only.
-    fn needs_ssd_read(&self, chain: &[BlockKey], assignment: &Assignment) -> bool {
-        let is_on_ssd = |worker: NodeId, blocks: std::ops::Range<u32>| {
-            self.get_worker(to_node_index(worker))
-                .is_some_and(|worker| {
-                    worker
-                        .get_store()
-                        .locate(chain, blocks)
-                        .iter()
-                        .any(|location| location.tier == Tier::Ssd)
-                })
+    pub(crate) fn create_report(mut self, speed: f64) -> Report {
+        let state = Some(self.get_fleet_state());
+        let unready_node = self.find_unready_node().map(|node| node.name.clone());
+        let mut figures = self.collect_figures();
+        let clients = self
+            .get_gateway_shard()
+            .clients
+            .take()
+            .expect("the gateways' shard has the clients");
+        let history = clients.checker.finish_history();
+        let recorder = match history.sink {
+            RecordSink::Recorder(recorder) => *recorder,
+            RecordSink::Buffer(records) => {
+                let mut recorder = Recorder::new(self.setup.plan.clone(), self.fault_records, true);
+                records
+                    .iter()
+                    .for_each(|record| recorder.add_record(record));
+                recorder
+            }
         };
-        let mut local_start = 0;
-        for step in &assignment.fetches {
-            let local_blocks =
-                std::mem::replace(&mut local_start, step.blocks.end)..step.blocks.start;
-            if !local_blocks.is_empty() && is_on_ssd(assignment.worker, local_blocks)
-                || step
-                    .sources
-                    .first()
-                    .is_some_and(|&source| is_on_ssd(source, step.blocks.clone()))
-            {
-                return true;
+        let mut report = recorder.create_report(FleetObservations {
+            usage: Some(self.usage.into_usage()),
+            prefilled_requests: self
+                .shards
+                .iter()
+                .flat_map(|shard| &shard.prefilled_requests)
+                .copied()
+                .collect(),
+            state,
+            ..FleetObservations::default()
+        });
+        let violations = &mut report.check.violations;
+        if let Some(name) = unready_node {
+            violations.add_violation(ViolationKind::Leak, || {
+                format!("{name} did not rejoin the cluster")
+            });
+        }
+        let shard_violations = self.shards.into_iter().flat_map(|shard| shard.violations.0);
+        for (kind, summary) in shard_violations.chain(clients.violations.0) {
+            let total = violations.0.entry(kind).or_default();
+            total.count += summary.count;
+            total.examples.extend(summary.examples);
+        }
+        // The upper half, which a float holds exactly.
+        figures.push(("history_digest".to_owned(), history.digest >> 32));
+        figures.extend(
+            clients
+                .error_counts
+                .into_iter()
+                .map(|(code, count)| (format!("error_{code}"), count)),
+        );
+        report.figures.extend(
+            figures
+                .into_iter()
+                .map(|(name, count)| (name, count as f64)),
+        );
+        report.figures.insert("times_real_time".to_owned(), speed);
+        report.hot_prefix_copies = self.hot_prefix_copies;
+        report
+    }
+
+    fn collect_figures(&self) -> Vec<(String, u64)> {
+        let mut counters = Vec::new();
+        for node in self
+            .setup
+            .scenario
+            .topology
+            .get_nodes(Role::Gateway)
+            .map(|node| self.get_node(node))
+        {
+            counters.extend(&node.past_counters);
+            if let Some(Process::Gateway(gateway)) = &node.process {
+                counters.push(gateway.get_counters());
             }
         }
-        local_start < assignment.block_count
-            && is_on_ssd(assignment.worker, local_start..assignment.block_count)
+        let sum_counters = |get: fn(&RequestCounters) -> u64| counters.iter().map(get).sum();
+        let figures = [
+            (
+                "events",
+                self.shards.iter().map(|shard| shard.event_count).sum(),
+            ),
+            (
+                "frames",
+                self.shards.iter().map(|shard| shard.frame_count).sum(),
+            ),
+            ("hedges", sum_counters(|counters| counters.hedge_count)),
+            (
+                "failed_reservations",
+                sum_counters(|counters| counters.failed_reservation_count),
+            ),
+            (
+                "migrations",
+                sum_counters(|counters| counters.migration_count),
+            ),
+            (
+                "worker_failures",
+                sum_counters(|counters| counters.worker_failure_count),
+            ),
+        ];
+        figures.map(|(name, count)| (name.to_owned(), count)).into()
     }
 
-    pub(crate) fn get_fleet_state(&self) -> FleetState {
+    fn iter_nodes(&self) -> impl Iterator<Item = &Node<E>> {
+        (0..self.setup.shard_indices.len()).map(|node| self.get_node(node))
+    }
+
+    /// Returns a node that is not serving, or has not rejoined the whole cluster.
+    fn find_unready_node(&self) -> Option<&Node<E>> {
+        let worker_count = self.setup.scenario.topology.get_workers().len();
+        self.iter_nodes().find(|node| match &node.process {
+            Some(Process::Scheduler(scheduler)) => {
+                let overview = scheduler.get_overview();
+                let active_count = overview.prefill_workers.active + overview.decode_workers.active;
+                !overview.is_ready
+                    || !overview.is_index_complete
+                    || active_count as usize != worker_count
+            }
+            Some(Process::Gateway(gateway)) => {
+                !gateway.is_ready() || gateway.get_connected_worker_count() != worker_count
+            }
+            Some(Process::Worker(process)) => !process.worker.is_ready(),
+            None => true,
+        })
+    }
+
+    fn get_fleet_state(&self) -> FleetState {
         let mut state = FleetState::default();
-        for node in &self.nodes {
+        for node in self.iter_nodes() {
             let name = node.name.clone();
             match &node.process {
                 Some(Process::Scheduler(scheduler)) => {

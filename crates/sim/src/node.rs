@@ -1,20 +1,26 @@
 //! The life cycle of a node's process, and the drivers of schedulers and gateways.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kvfleet_gateway::requests::{Output, RequestManager};
-use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, Role};
+use kvfleet_gateway::requests::{Output, RequestCounters, RequestManager};
+use kvfleet_model::mix;
+use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, Role, Timestamp};
 use kvfleet_scheduler::Scheduler;
 use kvfleet_store::MemoryDisk;
-use rand::Rng;
+use kvfleet_worker::Worker;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::PlantedBug;
-use crate::event::{Event, Input};
+use crate::clients::GatewayStatus;
+use crate::event::{ClientInput, Event, Input, Packet};
 use crate::fidelity::Fidelity;
-use crate::simulation::Simulation;
-use crate::topology::NodeIndex;
+use crate::network::PeerLink;
+use crate::queue::KeySource;
+use crate::shard::Shard;
+use crate::topology::{NodeIndex, to_node_id};
 use crate::worker::WorkerProcess;
+use crate::{PlantedBug, Scenario};
 
 pub(crate) enum Process<E: Fidelity> {
     Scheduler(Box<Scheduler>),
@@ -22,36 +28,64 @@ pub(crate) enum Process<E: Fidelity> {
     Worker(Box<WorkerProcess<E>>),
 }
 
-/// A machine, which outlives its processes.
+/// A machine, which outlives its processes. `repr(C)` keeps what every event reads at the start.
+#[repr(C)]
 pub(crate) struct Node<E: Fidelity> {
     pub process: Option<Process<E>>,
+    pub incarnation: u32,
+    pub dial_count: u32,
+    pub keys: KeySource,
+    /// By peer index.
+    pub links: Vec<PeerLink>,
+    /// By sender: what has arrived while the node was paused or cut off.
+    pub held_packets: BTreeMap<NodeIndex, Vec<Packet<E::Payload>>>,
+    pub is_corrupting: bool,
+    /// By receiver. It keeps packets in order under latency jitter.
+    pub last_arrivals: BTreeMap<NodeIndex, Timestamp>,
+    pub random: Xoshiro256PlusPlus,
     pub name: String,
     pub speed_factor: f64,
     pub disk: MemoryDisk<E::Payload>,
-    pub is_corrupting: bool,
-    /// Clients have noticed that the gateway is paused.
-    pub is_known_silent: bool,
+    /// Those of a gateway's processes that have ended.
+    pub past_counters: Vec<RequestCounters>,
     /// What became due while the process was paused.
-    deferred_inputs: VecDeque<Input<E::Payload>>,
+    deferred_inputs: Vec<Input<E::Payload>>,
 }
 
 impl<E: Fidelity> Node<E> {
-    pub fn new(name: String, speed_factor: f64) -> Self {
+    pub fn new(scenario: &Scenario, node: NodeIndex) -> Self {
+        let topology = scenario.topology;
+        // Stragglers are spread evenly over the workers of each role.
+        let position = (node - topology.get_nodes(topology.get_role(node)).start) as f64;
+        let count_stragglers = |node_count: f64| (node_count * scenario.straggler_share).round();
+        let is_straggler = count_stragglers(position + 1.0) > count_stragglers(position);
         Self {
             process: None,
-            name,
-            speed_factor,
-            disk: MemoryDisk::default(),
+            incarnation: 0,
+            dial_count: 0,
+            keys: KeySource::new(node),
+            links: Vec::new(),
+            held_packets: BTreeMap::new(),
             is_corrupting: false,
-            is_known_silent: false,
-            deferred_inputs: VecDeque::new(),
+            last_arrivals: BTreeMap::new(),
+            random: Xoshiro256PlusPlus::seed_from_u64(mix(scenario.workload.seed) ^ node as u64),
+            name: topology.get_name(node),
+            speed_factor: if is_straggler {
+                scenario.straggler_speed
+            } else {
+                1.0
+            },
+            disk: MemoryDisk::default(),
+            past_counters: Vec::new(),
+            deferred_inputs: Vec::new(),
         }
     }
 
-    /// Returns what a client's health check of a gateway would find.
-    pub fn is_healthy(&self) -> bool {
-        matches!(&self.process, Some(Process::Gateway(gateway)) if gateway.is_ready())
-            && !self.is_known_silent
+    pub fn get_worker(&self) -> Option<&Worker<E>> {
+        match &self.process {
+            Some(Process::Worker(process)) => Some(&process.worker),
+            _ => None,
+        }
     }
 }
 
@@ -63,59 +97,67 @@ fn is_frame(message: &Message) -> bool {
     )
 }
 
-impl<E: Fidelity> Simulation<E> {
+impl<E: Fidelity> Shard<E> {
     pub(crate) fn restart_node(&mut self, node: NodeIndex) {
         self.stop_node(node);
-        let seed = self.random.random();
-        self.nodes[node].process = Some(match self.scenario.topology.get_role(node) {
-            Role::Scheduler => {
-                Process::Scheduler(Box::new(Scheduler::new(&self.config, seed, self.now)))
-            }
-            Role::Gateway => Process::Gateway(Box::new(RequestManager::new(&self.config, seed))),
+        let host = self.get_node_mut(node);
+        host.incarnation += 1;
+        let seed = host.random.random();
+        let (config, topology) = (&self.setup.config, self.setup.scenario.topology);
+        let role = topology.get_role(node);
+        self.get_node_mut(node).process = Some(match role {
+            Role::Scheduler => Process::Scheduler(Box::new(Scheduler::new(config, seed, self.now))),
+            Role::Gateway => Process::Gateway(Box::new(RequestManager::new(config, seed))),
             role => Process::Worker(Box::new(self.create_worker(node, role, seed))),
         });
-        self.network.start_host(self.now, node);
-        self.timers.set_timeout(node, Some(self.now));
+        if role != Role::Scheduler {
+            for scheduler in topology.get_nodes(Role::Scheduler) {
+                self.execute_command(node, NetworkCommand::Dial(to_node_id(scheduler)));
+            }
+        }
+        self.ready_inputs.push_back((node, Input::Timeout));
     }
 
     pub(crate) fn stop_node(&mut self, node: NodeIndex) {
-        let Some(process) = self.nodes[node].process.take() else {
+        let host = self.get_node_mut(node);
+        let Some(process) = host.process.take() else {
             return;
         };
-        self.nodes[node].deferred_inputs.clear();
-        self.nodes[node].is_known_silent = false;
-        self.timers.set_timeout(node, None);
-        self.network.stop_host(self.now, node);
+        host.deferred_inputs.clear();
+        host.links.clear();
+        self.ready_inputs.retain(|(receiver, _)| *receiver != node);
+        self.set_timeout(node, None);
+        for peer in (0..self.setup.shard_indices.len()).filter(|&peer| peer != node) {
+            self.send_packet(node, peer, Packet::ProcessExit);
+        }
         match process {
             Process::Scheduler(_) => {}
             Process::Gateway(gateway) => {
-                self.monitor.add_gateway_counters(gateway.get_counters());
-                self.interrupt_clients(node);
+                self.get_node_mut(node)
+                    .past_counters
+                    .push(gateway.get_counters());
+                let now = self.now;
+                self.get_clients()
+                    .set_gateway_status(now, node, GatewayStatus::Unreachable);
             }
             Process::Worker(process) => self.check_stopped_worker(node, &process),
         }
     }
 
-    pub(crate) fn pause_node(&mut self, node: NodeIndex) {
-        self.network.hosts[node].is_paused = self.network.hosts[node].is_running;
-        self.timers.set_timeout(node, None);
-    }
-
-    /// The caller releases the held packets. A real process may see its timer or its sockets
-    /// first, so both orders occur.
+    /// A real process may see its timer or its sockets first, so both orders occur.
     pub(crate) fn resume_node(&mut self, node: NodeIndex) {
-        self.network.hosts[node].is_paused = false;
-        self.nodes[node].is_known_silent = false;
-        let inputs = self.nodes[node].deferred_inputs.drain(..);
-        self.network
-            .ready_inputs
-            .extend(inputs.map(|input| (node, input)));
-        let delay = self
-            .scenario
-            .network
-            .latency
-            .mul_f64(self.random.random_range(0.0..2.0));
-        self.delay_input(node, delay, Input::Timeout);
+        let host = self.get_node_mut(node);
+        let (inputs, delay_factor) = (
+            std::mem::take(&mut host.deferred_inputs),
+            host.random.random_range(0.0..2.0),
+        );
+        self.ready_inputs
+            .extend(inputs.into_iter().map(|input| (node, input)));
+        self.delay_input(
+            node,
+            self.setup.scenario.network.latency.mul_f64(delay_factor),
+            Input::Timeout,
+        );
     }
 
     pub(crate) fn delay_input(
@@ -124,27 +166,33 @@ impl<E: Fidelity> Simulation<E> {
         delay: Duration,
         input: Input<E::Payload>,
     ) {
-        let incarnation = self.network.hosts[node].incarnation;
-        let event = Event::DelayedInput {
+        let incarnation = self.get_node(node).incarnation;
+        self.schedule_event(
             node,
-            incarnation,
-            input: Box::new(input),
-        };
-        self.network.queue.push(self.now + delay, None, event);
+            delay,
+            Event::DelayedInput {
+                node,
+                incarnation,
+                input: Box::new(input),
+            },
+        );
     }
 
     /// Passes `input` to the node's state machine and executes its outputs.
-    #[inline]
     pub(crate) fn dispatch_input(&mut self, node: NodeIndex, input: Input<E::Payload>) {
-        if self.network.hosts[node].is_paused {
-            return self.nodes[node].deferred_inputs.push_back(input);
+        if self.faults.paused_nodes.contains(&node) {
+            self.set_timeout(node, None);
+            if !matches!(input, Input::Timeout) {
+                self.get_node_mut(node).deferred_inputs.push(input);
+            }
+            return;
         }
-        // The process leaves its node for the call, so that its driver can use the simulation.
-        let Some(mut process) = self.nodes[node].process.take() else {
+        // The process leaves its node for the call, so that its driver can use the shard.
+        let Some(mut process) = self.get_node_mut(node).process.take() else {
             return;
         };
         if let Input::Network(event) = &input {
-            tracing::trace!(time = ?self.now - self.origin, node = self.nodes[node].name, ?event);
+            tracing::trace!(time = ?self.now - self.setup.origin, node = self.get_node(node).name, ?event);
         }
         let (timeout, has_exited) = match &mut process {
             Process::Scheduler(scheduler) => {
@@ -160,9 +208,8 @@ impl<E: Fidelity> Simulation<E> {
                 (process.worker.poll_timeout(), has_exited)
             }
         };
-        self.nodes[node].process = Some(process);
-        self.timers
-            .set_timeout(node, timeout.map(|at| at.max(self.now)));
+        self.get_node_mut(node).process = Some(process);
+        self.set_timeout(node, timeout);
         if has_exited {
             self.stop_node(node);
         }
@@ -180,7 +227,7 @@ impl<E: Fidelity> Simulation<E> {
             _ => {}
         }
         while let Some(command) = scheduler.poll_output() {
-            self.network.execute_command(self.now, node, command);
+            self.execute_command(node, command);
         }
     }
 
@@ -193,45 +240,61 @@ impl<E: Fidelity> Simulation<E> {
         let now = self.now;
         match input {
             Input::Network(event) => {
-                if matches!(&event, NetworkEvent::Received(_, message) if is_frame(message)) {
-                    self.count_frame();
-                }
+                self.frame_count += u64::from(
+                    matches!(&event, NetworkEvent::Received(_, message) if is_frame(message)),
+                );
                 gateway.handle_network_event(now, event);
             }
             Input::Timeout => gateway.handle_timeout(now),
             Input::Drain => gateway.start_drain(),
-            // A paused gateway reads the request only when it resumes.
-            Input::Submit(mut submission) => {
-                submission.arrived_at = now;
-                gateway.submit(now, *submission, ());
-            }
-            Input::SubmitEstimate(mut submission, token_count) => {
-                submission.arrived_at = now;
-                gateway.submit_estimate(now, *submission, token_count, ());
-            }
-            Input::ProvidePrompt(id, prompt, limits) => {
-                gateway.provide_prompt(now, id, prompt, limits)
-            }
-            Input::Cancel(id) => gateway.cancel(now, id),
+            Input::Client(input) => apply_client_input(now, gateway, input),
             _ => {}
         }
+        let status = if gateway.is_ready() {
+            GatewayStatus::Healthy
+        } else {
+            GatewayStatus::Unhealthy
+        };
+        self.get_clients().set_gateway_status(now, node, status);
         while let Some(output) = gateway.poll_output() {
             match output {
-                Output::Request { id, event, .. } => self.handle_request_event(id, event),
+                Output::Request { id, event, .. } => {
+                    self.get_clients().handle_request_event(now, id, event)
+                }
                 Output::Network(NetworkCommand::Send(peer, Message::Reserve(reservation))) => {
-                    self.observe_reservation(peer, &reservation);
-                    let start = NetworkCommand::Send(peer, Message::Start(reservation.attempt));
-                    self.network.execute_command(
-                        now,
+                    self.get_clients().record_plan(&reservation);
+                    let attempt = reservation.attempt;
+                    self.execute_command(
                         node,
                         NetworkCommand::Send(peer, Message::Reserve(reservation)),
                     );
-                    if self.scenario.planted_bug == Some(PlantedBug::StartBeforeAdmission) {
-                        self.network.execute_command(now, node, start);
+                    if self.setup.scenario.planted_bug == Some(PlantedBug::StartBeforeAdmission) {
+                        self.execute_command(
+                            node,
+                            NetworkCommand::Send(peer, Message::Start(attempt)),
+                        );
                     }
                 }
-                Output::Network(command) => self.network.execute_command(now, node, command),
+                Output::Network(command) => self.execute_command(node, command),
             }
         }
+    }
+}
+
+/// A request arrives at `now`, because a paused gateway reads it only when it resumes.
+fn apply_client_input(now: Timestamp, gateway: &mut RequestManager<()>, input: ClientInput) {
+    match input {
+        ClientInput::Submit(mut submission) => {
+            submission.arrived_at = now;
+            gateway.submit(now, *submission, ());
+        }
+        ClientInput::SubmitEstimate(mut submission, token_count) => {
+            submission.arrived_at = now;
+            gateway.submit_estimate(now, *submission, token_count, ());
+        }
+        ClientInput::ProvidePrompt(id, prompt, limits) => {
+            gateway.provide_prompt(now, id, prompt, limits)
+        }
+        ClientInput::Cancel(id) => gateway.cancel(now, id),
     }
 }

@@ -16,7 +16,7 @@ use crate::fidelity::Fidelity;
 const BATCH_SIZE: usize = 256;
 const MAX_QUEUED_BATCHES: usize = 8;
 
-pub(crate) type Arrivals = Box<dyn Iterator<Item = (Arrival, Arc<Prompt>)>>;
+pub(crate) type Arrivals = Box<dyn Iterator<Item = (Arrival, Arc<Prompt>)> + Send>;
 
 pub(crate) fn spawn_arrival_thread<E: Fidelity>(workload: Workload) -> Arrivals {
     let (sender, receiver) = sync_channel::<Vec<_>>(MAX_QUEUED_BATCHES);

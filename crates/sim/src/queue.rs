@@ -5,20 +5,36 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use kvfleet_protocol::Timestamp;
 
-use crate::topology::NodeIndex;
-
-/// Events that are scheduled with one constant delay arrive already sorted, so each common delay
-/// has a FIFO lane. An event that would break its lane's order goes to the heap.
-#[derive(Clone, Copy)]
-pub(crate) enum Lane {
-    Network,
-    Reports,
+/// Orders events. It depends only on the history of the event's source, so the order is the same
+/// however the nodes are divided among threads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct EventKey {
+    pub at: Timestamp,
+    /// The source's index, followed by its count of events.
+    pub source_sequence: u64,
 }
 
-struct Entry<T> {
-    /// The time, then the order of insertion.
-    key: (Timestamp, u64),
-    event: T,
+/// Issues the keys of one source's events.
+pub(crate) struct KeySource(u64);
+
+impl KeySource {
+    pub fn new(source_index: usize) -> Self {
+        Self((source_index as u64) << (u64::BITS - NODE_BITS))
+    }
+
+    #[inline]
+    pub fn create_key(&mut self, at: Timestamp) -> EventKey {
+        self.0 += 1;
+        EventKey {
+            at,
+            source_sequence: self.0,
+        }
+    }
+}
+
+pub(crate) struct Entry<T> {
+    pub key: EventKey,
+    pub event: T,
 }
 
 impl<T> Ord for Entry<T> {
@@ -41,11 +57,12 @@ impl<T> PartialEq for Entry<T> {
 
 impl<T> Eq for Entry<T> {}
 
-/// Returns events in time order, and in insertion order at equal times.
+/// Returns events in key order. Packets with one constant delay come already sorted, so a batch
+/// of them goes to a FIFO lane, and only what fits no lane goes to the heap.
 pub(crate) struct EventQueue<T> {
+    /// Ordinary packets, and delayed reports.
     lanes: [VecDeque<Entry<T>>; 2],
     heap: BinaryHeap<Entry<T>>,
-    inserted_count: u64,
 }
 
 impl<T> Default for EventQueue<T> {
@@ -53,42 +70,65 @@ impl<T> Default for EventQueue<T> {
         Self {
             lanes: Default::default(),
             heap: BinaryHeap::new(),
-            inserted_count: 0,
         }
     }
 }
 
 impl<T> EventQueue<T> {
-    #[inline]
-    pub fn push(&mut self, at: Timestamp, lane: Option<Lane>, event: T) {
-        self.inserted_count += 1;
-        let key = (at, self.inserted_count);
-        match lane.map(|lane| &mut self.lanes[lane as usize]) {
-            Some(lane) if lane.back().is_none_or(|last| last.key.0 <= at) => {
-                lane.push_back(Entry { key, event });
+    pub fn push(&mut self, key: EventKey, event: T) {
+        self.heap.push(Entry { key, event });
+    }
+
+    /// Empties `entries`. Those due at or after `far_from` use the second lane.
+    pub fn push_batch(&mut self, entries: &mut Vec<Entry<T>>, far_from: Timestamp) {
+        entries.sort_by_key(|entry| entry.key);
+        for entry in entries.drain(..) {
+            let lane = &mut self.lanes[usize::from(entry.key.at >= far_from)];
+            if lane.back().is_none_or(|last| last.key < entry.key) {
+                lane.push_back(entry);
+            } else {
+                self.heap.push(entry);
             }
-            _ => self.heap.push(Entry { key, event }),
         }
+    }
+
+    #[inline]
+    pub fn get_first_time(&self) -> Timestamp {
+        self.find_first().0.at
     }
 
     /// Removes the first event if it is due at or before `limit`.
     #[inline]
-    pub fn pop_until(&mut self, limit: Timestamp) -> Option<(Timestamp, T)> {
-        let get_key = |entry: Option<&Entry<T>>| entry.map_or((Timestamp::MAX, 0), |e| e.key);
-        let lane_keys = [
-            get_key(self.lanes[0].front()),
-            get_key(self.lanes[1].front()),
+    pub fn pop_until(&mut self, limit: Timestamp) -> Option<Entry<T>> {
+        let (key, index) = self.find_first();
+        match self.lanes.get_mut(index) {
+            _ if key.at > limit => None,
+            Some(lane) => lane.pop_front(),
+            None => self.heap.pop(),
+        }
+    }
+
+    /// Returns the first key and the index of its lane, where 2 stands for the heap.
+    #[inline]
+    fn find_first(&self) -> (EventKey, usize) {
+        let mut first = (
+            EventKey {
+                at: Timestamp::MAX,
+                source_sequence: 0,
+            },
+            0,
+        );
+        let heads = [
+            self.lanes[0].front(),
+            self.lanes[1].front(),
+            self.heap.peek(),
         ];
-        let lane_index = usize::from(lane_keys[1] < lane_keys[0]);
-        let heap_key = get_key(self.heap.peek());
-        let entry = if heap_key.0.min(lane_keys[lane_index].0) > limit {
-            None
-        } else if heap_key < lane_keys[lane_index] {
-            self.heap.pop()
-        } else {
-            self.lanes[lane_index].pop_front()
-        };
-        entry.map(|entry| (entry.key.0, entry.event))
+        for (index, head) in heads.into_iter().enumerate() {
+            if let Some(entry) = head.filter(|entry| entry.key < first.0) {
+                first = (entry.key, index);
+            }
+        }
+        first
     }
 }
 
@@ -111,7 +151,7 @@ impl NodeTimers {
     }
 
     #[inline]
-    pub fn set_timeout(&mut self, node: NodeIndex, at: Option<Timestamp>) {
+    pub fn set_timeout(&mut self, node: usize, at: Option<Timestamp>) {
         let at = at.unwrap_or(END_OF_TIME).min(END_OF_TIME);
         let mut position = self.tree.len() / 2 + node;
         let mut entry = at.0 << NODE_BITS | node as u64;
@@ -123,9 +163,9 @@ impl NodeTimers {
     }
 
     #[inline]
-    pub fn get_first(&self) -> (Timestamp, NodeIndex) {
+    pub fn get_first(&self) -> (Timestamp, usize) {
         let entry = self.tree[1];
-        (Timestamp(entry >> NODE_BITS), entry as u16 as NodeIndex)
+        (Timestamp(entry >> NODE_BITS), entry as u16 as usize)
     }
 }
 
@@ -137,20 +177,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn events_come_in_time_then_insertion_order_whatever_their_lane() {
+    fn events_come_in_key_order_whatever_their_lane() {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
         let mut queue = EventQueue::default();
-        let mut expected = Vec::new();
+        let mut sources: Vec<_> = (0..5).map(KeySource::new).collect();
+        let (mut expected, mut batch) = (Vec::new(), Vec::new());
         for index in 0..1000 {
             let at = Timestamp(index / 10 + random.random_range(0..5));
-            let lane = [None, Some(Lane::Network), Some(Lane::Reports)][random.random_range(0..3)];
-            queue.push(at, lane, index);
-            expected.push((at, index));
+            let key = sources[random.random_range(0..5)].create_key(at);
+            expected.push(key);
+            batch.push(Entry { key, event: () });
+            if random.random_bool(0.2) {
+                queue.push_batch(&mut batch, Timestamp(index / 10 + 3));
+            }
         }
         expected.sort();
-        expected.retain(|&(at, _)| at <= Timestamp(50));
-        let popped: Vec<_> = std::iter::from_fn(|| queue.pop_until(Timestamp(50))).collect();
-        assert_eq!(popped, expected);
+        expected.retain(|key| key.at <= Timestamp(50));
+        let popped = std::iter::from_fn(|| queue.pop_until(Timestamp(50)));
+        assert_eq!(popped.map(|entry| entry.key).collect::<Vec<_>>(), expected);
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub struct Scenario {
     /// The share of requests that a second, unscored client sends too and then abandons.
     pub disconnect_share: f64,
     pub planted_bug: Option<PlantedBug>,
+    /// The threads that run the nodes. It changes the speed, never the history.
+    pub thread_count: usize,
 }
 
 /// A deliberate defect in the simulator's drivers, to show that the checker detects it. No other
@@ -56,7 +58,7 @@ impl Scenario {
             workload,
             topology,
             network: NetworkConditions {
-                latency: Duration::from_micros(200),
+                latency: Duration::from_micros(500),
                 latency_jitter: Duration::ZERO,
                 report_delay: Duration::ZERO,
             },
@@ -69,6 +71,7 @@ impl Scenario {
             estimate_share: 0.0,
             disconnect_share: 0.0,
             planted_bug: None,
+            thread_count: 1,
         }
     }
 

@@ -1,0 +1,215 @@
+//! A range of nodes with its own clock and event queue.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_bench::{RunPlan, Violations};
+use kvfleet_config::Config;
+use kvfleet_protocol::{RequestId, Timestamp};
+
+use crate::Scenario;
+use crate::clients::{ClientAction, Clients};
+use crate::event::{Event, Input};
+use crate::fidelity::Fidelity;
+use crate::network::NetworkFaults;
+use crate::node::Node;
+use crate::queue::{Entry, EventKey, EventQueue, KeySource, NodeTimers};
+use crate::topology::NodeIndex;
+
+/// More events than this at one instant mean that a state machine makes no progress.
+const MAX_EVENTS_PER_INSTANT: u64 = 10_000_000;
+
+/// What stays the same throughout a simulation.
+pub(crate) struct Setup<E> {
+    pub scenario: Scenario,
+    /// The scenario's, adjusted for the workload.
+    pub config: Config,
+    pub plan: RunPlan,
+    pub engine: E,
+    /// When the workload starts. Reports and faults count time from here.
+    pub origin: Timestamp,
+    /// The index of each node's shard.
+    pub shard_indices: Vec<u8>,
+}
+
+pub(crate) type Mailbox<P> = Vec<Entry<Event<P>>>;
+
+/// Aligned so that no two threads write to one cache line.
+#[repr(align(128))]
+pub(crate) struct Shard<E: Fidelity> {
+    pub setup: Arc<Setup<E>>,
+    pub now: Timestamp,
+    pub faults: NetworkFaults,
+    pub queue: EventQueue<Event<E::Payload>>,
+    /// Inputs that are due at once.
+    pub ready_inputs: VecDeque<(NodeIndex, Input<E::Payload>)>,
+    /// The events of this window for each shard, this one included.
+    pub outboxes: Vec<Mailbox<E::Payload>>,
+    /// Present in the shard of the gateways.
+    pub clients: Option<Box<Clients>>,
+    /// The messages about requests that its gateways have received.
+    pub frame_count: u64,
+    /// A window ends early when `frame_count` reaches this.
+    pub frame_limit: u64,
+    pub event_count: u64,
+    pub prefilled_requests: Vec<RequestId>,
+    /// Those that no client's record shows.
+    pub violations: Violations,
+    first_node: NodeIndex,
+    nodes: Vec<Node<E>>,
+    timers: NodeTimers,
+    client_keys: KeySource,
+    earliest_posted_at: Timestamp,
+}
+
+impl<E: Fidelity> Shard<E> {
+    pub fn new(setup: Arc<Setup<E>>, nodes: Range<NodeIndex>, shard_count: usize) -> Self {
+        Self {
+            now: Timestamp::ZERO,
+            faults: NetworkFaults::default(),
+            queue: EventQueue::default(),
+            ready_inputs: VecDeque::new(),
+            outboxes: (0..shard_count).map(|_| Vec::new()).collect(),
+            clients: None,
+            frame_count: 0,
+            frame_limit: u64::MAX,
+            event_count: 0,
+            prefilled_requests: Vec::new(),
+            violations: Violations::default(),
+            first_node: nodes.start,
+            timers: NodeTimers::new(nodes.len()),
+            nodes: nodes.map(|node| Node::new(&setup.scenario, node)).collect(),
+            client_keys: KeySource::new(setup.shard_indices.len()),
+            earliest_posted_at: Timestamp::MAX,
+            setup,
+        }
+    }
+
+    #[inline]
+    pub fn get_node(&self, node: NodeIndex) -> &Node<E> {
+        &self.nodes[node - self.first_node]
+    }
+
+    #[inline]
+    pub fn get_node_mut(&mut self, node: NodeIndex) -> &mut Node<E> {
+        &mut self.nodes[node - self.first_node]
+    }
+
+    #[inline]
+    pub fn set_timeout(&mut self, node: NodeIndex, at: Option<Timestamp>) {
+        self.timers
+            .set_timeout(node - self.first_node, at.map(|at| at.max(self.now)));
+    }
+
+    /// Schedules an event of `node`, which is in this shard.
+    pub fn schedule_event(&mut self, node: NodeIndex, delay: Duration, event: Event<E::Payload>) {
+        let at = self.now + delay;
+        let key = self.get_node_mut(node).keys.create_key(at);
+        self.queue.push(key, event);
+    }
+
+    /// Schedules an event for the shard of any node, at least one network latency from now.
+    #[inline]
+    pub fn post_event(&mut self, node: NodeIndex, key: EventKey, event: Event<E::Payload>) {
+        self.earliest_posted_at = self.earliest_posted_at.min(key.at);
+        self.outboxes[usize::from(self.setup.shard_indices[node])].push(Entry { key, event });
+    }
+
+    /// Returns the time of the first event that this shard holds, or has posted since the last call.
+    pub fn take_next_time(&mut self) -> Timestamp {
+        let posted_at = std::mem::replace(&mut self.earliest_posted_at, Timestamp::MAX);
+        posted_at
+            .min(self.queue.get_first_time())
+            .min(self.timers.get_first().0)
+    }
+
+    /// Handles every event before `end`.
+    pub fn run_window(&mut self, end: Timestamp) {
+        let last = Timestamp(end.0 - 1);
+        let mut first_event_of_instant = self.event_count;
+        while self.frame_count < self.frame_limit {
+            let (timer_at, timer_index) = self.timers.get_first();
+            let entry = self.queue.pop_until(timer_at.min(last));
+            let at = entry.as_ref().map_or(timer_at, |entry| entry.key.at);
+            if at > last {
+                return;
+            } else if at > self.now {
+                (self.now, first_event_of_instant) = (at, self.event_count);
+            }
+            self.event_count += 1;
+            assert!(
+                self.event_count - first_event_of_instant < MAX_EVENTS_PER_INSTANT,
+                "virtual time does not advance beyond {:?}",
+                self.now - self.setup.origin
+            );
+            match entry {
+                Some(entry) => self.handle_event(entry.event),
+                None => self.dispatch_input(self.first_node + timer_index, Input::Timeout),
+            }
+            self.dispatch_ready_inputs();
+        }
+    }
+
+    /// Executes what is due at once: the clients' actions and the ready inputs.
+    #[inline]
+    pub fn dispatch_ready_inputs(&mut self) {
+        loop {
+            if let Some((node, input)) = self.ready_inputs.pop_front() {
+                self.dispatch_input(node, input);
+                continue;
+            }
+            match self
+                .clients
+                .as_mut()
+                .and_then(|clients| clients.actions.pop_front())
+            {
+                Some(ClientAction::Send(gateway, Duration::ZERO, input)) => {
+                    self.dispatch_input(gateway, Input::Client(input))
+                }
+                Some(ClientAction::Send(gateway, delay, input)) => {
+                    self.delay_input(gateway, delay, Input::Client(input))
+                }
+                Some(ClientAction::Schedule(at, event)) => self
+                    .queue
+                    .push(self.client_keys.create_key(at), Event::Client(event)),
+                None => return,
+            }
+        }
+    }
+
+    #[inline]
+    fn handle_event(&mut self, event: Event<E::Payload>) {
+        match event {
+            Event::Packet {
+                sender,
+                receiver,
+                packet,
+            } => self.receive_packet(sender.into(), receiver.into(), packet),
+            Event::ReleasePackets { sender, receiver } => self.release_packets(sender, receiver),
+            Event::Redial { node, peer } => self.dial_peer(node, peer),
+            Event::DelayedInput {
+                node,
+                incarnation,
+                input,
+            } => {
+                if self.get_node(node).incarnation == incarnation {
+                    self.dispatch_input(node, *input);
+                }
+            }
+            Event::Client(event) => {
+                let now = self.now;
+                self.get_clients().handle_event(now, event);
+            }
+            Event::SsdHit(key) => self.get_clients().record_ssd_hit(key),
+        }
+    }
+
+    #[inline]
+    pub fn get_clients(&mut self) -> &mut Clients {
+        self.clients
+            .as_mut()
+            .expect("only the gateways' shard handles clients")
+    }
+}
