@@ -1,5 +1,6 @@
 //! The `[security]` section: certificates and API keys.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -13,34 +14,87 @@ pub struct ApiKey {
     pub tenant: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SecurityConfig {
-    /// The output of `kvfleet certs`. It enables TLS.
+    /// The directory that `kvfleet certs` wrote. It turns on mutual TLS between nodes and HTTPS
+    /// on gateways.
     pub certificate_directory: Option<PathBuf>,
-    /// With none, every request belongs to the tenant `default`.
+    /// Entries of the form `{ key = "...", tenant = "..." }`. With none, no key is needed and every
+    /// request belongs to the tenant `default`.
     pub api_keys: Vec<ApiKey>,
-    /// The credential for admin ports beyond loopback.
+    /// The credential for admin ports, required beyond loopback. `/health` stays open.
     pub admin_token: Option<String>,
 }
 
-impl Default for SecurityConfig {
-    fn default() -> Self {
-        Self {
-            certificate_directory: None,
-            api_keys: Vec::new(),
-            admin_token: None,
+/// Returns whether `secret` can be sent in an `Authorization` header unchanged.
+fn is_valid_secret(secret: &str) -> bool {
+    !secret.is_empty() && secret.bytes().all(|byte| byte.is_ascii_graphic())
+}
+
+impl SecurityConfig {
+    /// Messages name a secret's position, never its value.
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        const SECRET_RULE: &str = "must be non-empty printable ASCII without spaces";
+        let mut earlier_keys = HashSet::new();
+        for (index, ApiKey { key, tenant }) in self.api_keys.iter().enumerate() {
+            let entry = format!("security.api_keys entry {}", index + 1);
+            if !is_valid_secret(key) {
+                return Err(format!("{entry}: key {SECRET_RULE}"));
+            }
+            if !earlier_keys.insert(key) {
+                return Err(format!("{entry}: key repeats that of an earlier entry"));
+            }
+            require(
+                !tenant.is_empty(),
+                &format!("{entry}: tenant"),
+                tenant,
+                "non-empty",
+            )?;
+        }
+        match self.admin_token.as_deref() {
+            Some(token) if !is_valid_secret(token) => {
+                Err(format!("security.admin_token {SECRET_RULE}"))
+            }
+            _ => Ok(()),
         }
     }
 }
 
-impl SecurityConfig {
-    pub(crate) fn validate(&self) -> Result<(), String> {
-        require(
-            self.api_keys.iter().all(|entry| !entry.key.is_empty()),
-            "security.api_keys.key",
-            "",
-            "non-empty",
-        )
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_has_one_tenant_and_is_never_printed() {
+        let create_entry = |tenant: &str| ApiKey {
+            key: "hunter2".into(),
+            tenant: tenant.into(),
+        };
+        let api_keys = vec![create_entry("a"), create_entry("b")];
+        let error = SecurityConfig {
+            api_keys,
+            ..Default::default()
+        }
+        .validate()
+        .unwrap_err();
+        assert!(
+            error.contains("entry 2") && !error.contains("hunter2"),
+            "{error}"
+        );
+    }
+
+    #[test]
+    fn an_empty_admin_token_is_rejected() {
+        let config = SecurityConfig {
+            admin_token: Some(String::new()),
+            ..Default::default()
+        };
+        assert!(
+            config
+                .validate()
+                .unwrap_err()
+                .contains("security.admin_token")
+        );
     }
 }
