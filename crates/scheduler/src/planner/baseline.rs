@@ -1,7 +1,7 @@
 //! The baseline policies: `mooncake`, `local-cache` and `least-loaded`.
 //!
-//! All three have FIFO queues, keep every copy under LRU in both tiers, hand the whole prompt from
-//! the prefill worker to the least loaded decode worker, and reserve nothing.
+//! All three have FIFO queues, keep their copies under LRU in both tiers, hand the whole prompt
+//! from the prefill worker to the least loaded decode worker, and reserve nothing.
 
 use std::time::Duration;
 
@@ -11,14 +11,12 @@ use kvfleet_protocol::{
 use rand::Rng;
 use smallvec::{SmallVec, smallvec};
 
-use super::context::{MESSAGE_DELAY_SECONDS, PlanContext};
+use super::context::{MESSAGE_DELAY_SECONDS, PlanContext, Source};
 use super::{Explanation, Policy, Random, convert_to_duration};
 use crate::WorkerIndex;
 
 /// The first entries of the ranking that are compared, because their speeds may differ.
 const LEAST_LOADED_CANDIDATES: usize = 4;
-/// A prefix gets a new home when it has grown by more than this.
-const MAX_HOMELESS_BLOCKS: u32 = 4;
 const REPLICA_KEEP_FOR: Duration = Duration::from_secs(1);
 
 /// Mooncake's Algorithm 1: the least predicted sum of queue, transfer and compute time, with
@@ -38,9 +36,12 @@ struct Prefix {
     ssd_block_count: u32,
 }
 
+/// A source and the blocks that it sends.
+type Fetch = (WorkerIndex, BlockRange);
+
 struct PrefillChoice {
     worker: WorkerIndex,
-    fetch: Option<(WorkerIndex, BlockRange)>,
+    fetches: SmallVec<[Fetch; 2]>,
     cached_blocks: u32,
     seconds: f64,
 }
@@ -92,14 +93,28 @@ impl CacheAwarePolicy {
                 && f64::from(best.block_count)
                     > f64::from(local.block_count) * self.balancing_threshold
         });
-        let cached_blocks = holder.unwrap_or(local).block_count;
+        let prefix_length = holder.unwrap_or(local).block_count;
+        let mut fetches = SmallVec::from_iter(
+            holder.map(|holder| (holder.worker, local.block_count..prefix_length)),
+        );
+        if self.deduplicate_ssd_writes {
+            // The few blocks that later requests appended have their homes elsewhere.
+            fetches.extend(iter_continuations(
+                &context.sources.sources,
+                prefix_length,
+                |_| true,
+            ));
+        }
+        let cached_blocks = fetches
+            .last()
+            .map_or(prefix_length, |(_, blocks): &Fetch| blocks.end);
         let fetch_seconds = holder.map_or(0.0, |holder| {
-            predict_fetch_seconds(context, holder, cached_blocks - local.block_count)
+            predict_fetch_seconds(context, holder, prefix_length - local.block_count)
         });
         let queue = &context.fleet[local.worker].prefill;
         PrefillChoice {
             worker: local.worker,
-            fetch: holder.map(|holder| (holder.worker, local.block_count..cached_blocks)),
+            fetches,
             cached_blocks,
             seconds: queue.get_free_time(context.now) - context.now
                 + fetch_seconds.max(predict_ssd_seconds(context, local))
@@ -213,7 +228,7 @@ impl Policy for LeastLoadedPolicy {
             context,
             &PrefillChoice {
                 worker,
-                fetch: None,
+                fetches: SmallVec::new(),
                 cached_blocks: 0,
                 seconds,
             },
@@ -222,15 +237,28 @@ impl Policy for LeastLoadedPolicy {
     }
 }
 
-/// Every copy is kept in DRAM, but only one may go to SSD, and only if the prefix has none that is
-/// nearly as long. Writing them all exceeds the SSDs' rate, which loses blocks at random.
+/// Returns the holdings that continue a prefix of `block_count` blocks, each as far as possible.
+fn iter_continuations(
+    sources: &[Source],
+    mut block_count: u32,
+    is_usable: fn(&Source) -> bool,
+) -> impl Iterator<Item = Fetch> {
+    std::iter::from_fn(move || {
+        let continuing = sources
+            .iter()
+            .filter(|source| is_usable(source) && source.blocks.contains(&block_count));
+        let source = continuing.max_by_key(|source| source.blocks.end)?;
+        let start = std::mem::replace(&mut block_count, source.blocks.end);
+        Some((source.worker, start..block_count))
+    })
+}
+
+/// Every copy is kept in DRAM, but only blocks without a home may go to SSD, on one worker.
+/// Writing every copy exceeds the SSDs' rate, which loses blocks at random.
 fn keep_one_home(context: &PlanContext, plan: &mut Plan, rng: &mut Random) {
-    let block_count = context.get_block_count();
-    let has_home = context.sources.sources.iter().any(|source| {
-        source.is_home
-            && source.blocks.start == 0
-            && source.blocks.end + MAX_HOMELESS_BLOCKS >= block_count
-    });
+    let homes = iter_continuations(&context.sources.sources, 0, |source| source.is_home);
+    let homeless_blocks =
+        homes.last().map_or(0, |(_, blocks)| blocks.end)..context.get_block_count();
     let prefill_count = context.fleet.prefill_ranking.get_worker_count();
     let is_home_on_prefill = rng
         .random_range(0..prefill_count + context.fleet.decode_ranking.get_worker_count())
@@ -239,10 +267,11 @@ fn keep_one_home(context: &PlanContext, plan: &mut Plan, rng: &mut Random) {
         (&mut plan.prefill[0], is_home_on_prefill),
         (&mut plan.decode, !is_home_on_prefill),
     ] {
-        if has_home || !is_home {
-            assignment.retention = Retention::Surplus {
-                keep_for: REPLICA_KEEP_FOR,
-            };
+        assignment.retention = Retention::Surplus {
+            keep_for: REPLICA_KEEP_FOR,
+        };
+        if is_home && !homeless_blocks.is_empty() {
+            assignment.home_ranges.push(homeless_blocks.clone());
         }
     }
 }
@@ -261,18 +290,20 @@ fn build_plan(
 ) -> Result<Plan, RefusalReason> {
     let fleet = context.fleet;
     let block_count = context.get_block_count();
-    let create_assignment =
-        |worker: WorkerIndex, fetch: Option<(WorkerIndex, BlockRange)>| Assignment {
-            worker: fleet[worker].id,
-            block_count,
-            fetches: Vec::from_iter(fetch.map(|(source, blocks)| FetchStep {
-                blocks,
-                sources: smallvec![fleet[source].id],
-            })),
-            retention: Retention::Home,
-            home_ranges: Vec::new(),
-            due_after: Duration::ZERO,
-        };
+    let create_assignment = |worker: WorkerIndex, fetches: &[Fetch]| Assignment {
+        worker: fleet[worker].id,
+        block_count,
+        fetches: fetches
+            .iter()
+            .map(|(source, blocks)| FetchStep {
+                blocks: blocks.clone(),
+                sources: smallvec![fleet[*source].id],
+            })
+            .collect(),
+        retention: Retention::Home,
+        home_ranges: Vec::new(),
+        due_after: Duration::ZERO,
+    };
     let decode_worker = select_decode(context)?;
     let decode = &fleet[decode_worker].decode;
     let step_seconds = decode.predict_step_seconds(decode.get_committed_tokens());
@@ -280,10 +311,12 @@ fn build_plan(
     explanation.cached_blocks = prefill.cached_blocks;
     explanation.predicted_first_token_seconds = predicted_seconds as f32;
     Ok(Plan {
-        prefill: vec![create_assignment(prefill.worker, prefill.fetch.clone())],
+        prefill: vec![create_assignment(prefill.worker, &prefill.fetches)],
         decode: create_assignment(
             decode_worker,
-            (block_count > 0).then_some((prefill.worker, 0..block_count)),
+            (block_count > 0)
+                .then_some((prefill.worker, 0..block_count))
+                .as_slice(),
         ),
         is_admission_checked: false,
         predicted_first_token_after: convert_to_duration(predicted_seconds),

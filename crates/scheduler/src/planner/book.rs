@@ -1,4 +1,4 @@
-//! Books the prefill time, link time, SSD time and decode memory that a plan uses.
+//! Books the prefill time, link time, SSD time, DRAM and decode memory that a plan uses.
 //!
 //! Everything is derived from the plan, so a standby books a shared plan as its author did.
 
@@ -42,6 +42,12 @@ impl Planner {
                 continue;
             };
             let missing_blocks = self.book_fetches(now, worker, assignment, index, &mut progress);
+            self.book_pins(
+                now,
+                now + plan.predicted_first_token_after.as_secs_f64(),
+                worker,
+                assignment,
+            );
             let due_time = now + assignment.due_after.as_secs_f64();
             let attempt = request.attempt;
             if position == plan.prefill.len() {
@@ -166,6 +172,23 @@ impl Planner {
             self.book_ssd_read(now, worker, local_ssd_blocks);
         }
         missing_blocks
+    }
+
+    /// Blocks that are in flight to the worker are pinned already.
+    fn book_pins(&mut self, now: f64, end_time: f64, worker: WorkerIndex, assignment: &Assignment) {
+        let in_flight = self
+            .sources
+            .get_in_flight_sources()
+            .iter()
+            .filter(|source| source.worker == worker);
+        let shared_blocks = in_flight.map(|source| source.blocks.end).max().unwrap_or(0);
+        if let Some(view) = self.fleet.get_worker_mut(worker) {
+            view.pins.book_blocks(
+                now,
+                end_time,
+                assignment.block_count.saturating_sub(shared_blocks),
+            );
+        }
     }
 
     fn book_ssd_read(&mut self, now: f64, worker: WorkerIndex, block_count: u32) {

@@ -3,7 +3,7 @@
 use kvfleet_config::{DecodeForecast, DecodePacking, PolicyConfig};
 use kvfleet_protocol::{Role, Tier};
 
-use super::fetch::price_link_time;
+use super::fetch::{price_link_time, price_pins};
 use crate::WorkerIndex;
 use crate::planner::Random;
 use crate::planner::context::PlanContext;
@@ -109,6 +109,7 @@ fn evaluate_worker(
     let spare_share = spare_tokens / decode.get_capacity_tokens();
     let cost = (link_time - work.ready_time).max(0.0)
         + link_seconds
+        + price_pins(context, worker, received_blocks)
         + price_link_time(&view.ingress, context.now, received_blocks)
         + spare_share
             * if is_packing && has_room {

@@ -11,6 +11,8 @@ use crate::planner::load::Channel;
 const NOMINAL_LINK_LOAD: f64 = 0.45;
 /// The delay that forwarding adds. It also keeps the trees of readers shallow.
 const HOP_SECONDS: f64 = 0.012;
+/// A booked SSD queue is this much longer in fact, because more urgent reads overtake.
+const SSD_WAIT_FACTOR: f64 = 1.5;
 /// The cost of one more fetch stream.
 const STREAM_COST_SECONDS: f64 = 0.004;
 /// The cost of the risk that a surplus copy has been evicted since the last report.
@@ -26,6 +28,16 @@ pub fn price_link_time(link: &Channel, time: f64, block_count: u32) -> f64 {
         f64::from(block_count) * link.seconds_per_block,
         link.get_load(time),
     )
+}
+
+/// Returns the cost of pinning `block_count` more blocks on a worker, in seconds of latency. It is
+/// negligible until the worker would reject the reservation.
+pub fn price_pins(context: &PlanContext, worker: WorkerIndex, block_count: u32) -> f64 {
+    context.fleet[worker]
+        .pins
+        .predict_share(context.now, block_count)
+        .powi(8)
+        * context.first_token_target
 }
 
 fn price_seconds(seconds: f64, load: f64) -> f64 {
@@ -82,8 +94,12 @@ impl Sender {
             link_seconds_per_block: view.egress.seconds_per_block,
             link_free_time: view.egress.get_free_time(now),
             link_load: view.egress.get_load(now),
-            ssd: (source.tier == Tier::Ssd)
-                .then(|| (view.ssd.get_free_time(now), view.ssd.seconds_per_block)),
+            ssd: (source.tier == Tier::Ssd).then(|| {
+                (
+                    now + (view.ssd.get_free_time(now) - now) * SSD_WAIT_FACTOR,
+                    view.ssd.seconds_per_block,
+                )
+            }),
             ready_time: source.ready_time.unwrap_or(now - HOP_SECONDS),
             forward_free_time: source.ready_time.map_or(0.0, |_| view.forward_free_time),
         }

@@ -24,19 +24,24 @@ use fetch::{Route, Router, Routes, append_fetch_steps, count_routed_blocks};
 use prefill::{EarliestWorkers, PrefillWork, Segment, Segments};
 use shedding::{Arrival, Shedder};
 
-/// The prefill pressure is 1 when the shortest queue is this share of the first-token target.
-const MAX_WAIT_SHARE: f64 = 0.25;
-/// Few workers need longer queues to stay busy: this share is added, over the worker count.
-const SMALL_FLEET_WAIT_SHARE: f64 = 1.5;
+/// The prefill pressure rises from 0 to 1 while the shortest queue grows by this share of the
+/// first-token target.
+const WAIT_RANGE_SHARE: f64 = 0.2;
+/// Few workers need longer queues to stay busy through bursts, so the range starts at this share
+/// over the worker count, or at the maximum...
+const FREE_WAIT_SHARE: f64 = 3.0;
+const MAX_FREE_WAIT_SHARE: f64 = 0.4;
+/// ...and is wider by this share over the worker count.
+const EXTRA_WAIT_RANGE_SHARE: f64 = 0.5;
 /// The decode pressure rises from 0 to 1 between these forecast occupancies.
-const DECODE_PRESSURE_RANGE: (f64, f64) = (0.945, 1.0);
+const DECODE_PRESSURE_RANGE: (f64, f64) = (0.955, 1.01);
 /// A range is computed again only if its fetch would take this share of the first-token target...
 const SLOW_FETCH_SHARE: f64 = 0.25;
 /// ...and computing takes at most this share of the fetch's time.
 const RECOMPUTE_GAIN_SHARE: f64 = 0.8;
 /// A prompt is split for latency only if it computes this many times the shortest queue's wait,
 /// so that the overhead shrinks as queues grow.
-const SPLIT_WAIT_FACTOR: f64 = 4.0;
+const SPLIT_WAIT_FACTOR: f64 = 2.5;
 /// A split must cut the prefill latency to this share.
 const SPLIT_GAIN_SHARE: f64 = 0.9;
 /// The accepted probability that an answer outlasts its deadline.
@@ -68,14 +73,15 @@ impl KvfleetPolicy {
     ) -> Result<(), RefusalReason> {
         let (request, fleet) = (context.request, context.fleet);
         let (low_occupancy, high_occupancy) = DECODE_PRESSURE_RANGE;
-        let wait_share = MAX_WAIT_SHARE
-            + SMALL_FLEET_WAIT_SHARE / fleet.prefill_ranking.get_worker_count() as f64;
+        let worker_count = fleet.prefill_ranking.get_worker_count() as f64;
+        let free_wait_share = (FREE_WAIT_SHARE / worker_count).min(MAX_FREE_WAIT_SHARE);
         let pressure = [
-            wait_seconds / (context.first_token_target * wait_share),
+            (wait_seconds / context.first_token_target - free_wait_share)
+                / (WAIT_RANGE_SHARE + EXTRA_WAIT_RANGE_SHARE / worker_count),
             (self.decode_placer.forecast_occupancy(context) - low_occupancy)
                 / (high_occupancy - low_occupancy),
         ];
-        explanation.prefill_pressure = pressure[PREFILL_POOL] as f32;
+        explanation.prefill_pressure = pressure[PREFILL_POOL].max(0.0) as f32;
         explanation.decode_pressure = pressure[DECODE_POOL].max(0.0) as f32;
         // A request that a worker rejected has been counted and has passed before.
         if request.is_resumed || !request.busy_workers.is_empty() {

@@ -4,7 +4,7 @@ use kvfleet_config::{PolicyConfig, PrefillScoring, QueueOrder};
 use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role, Tier};
 use smallvec::SmallVec;
 
-use super::fetch::{Route, price_link_time};
+use super::fetch::{Route, price_link_time, price_pins};
 use crate::WorkerIndex;
 use crate::planner::Random;
 use crate::planner::context::PlanContext;
@@ -195,6 +195,11 @@ fn evaluate_worker(
     let cost = match config.prefill_scoring {
         PrefillScoring::Cost => {
             best_cost
+                + price_pins(
+                    context,
+                    worker,
+                    received_blocks + block_count - work.fetched_blocks,
+                )
                 + price_link_time(&view.ingress, now, received_blocks)
                 + price_link_time(&view.egress, now, block_count - work.fetched_blocks)
         }

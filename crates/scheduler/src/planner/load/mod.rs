@@ -5,6 +5,7 @@
 mod channel;
 mod decode;
 mod output_lengths;
+mod pins;
 mod prefill;
 mod ranking;
 mod speed;
@@ -20,6 +21,7 @@ use rustc_hash::FxHashMap;
 pub use channel::Channel;
 pub use decode::{DecodeLoad, predict_final_tokens};
 pub use output_lengths::{OutputLengths, get_certain_tokens};
+pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};
 use ranking::Ranking;
 
@@ -69,6 +71,7 @@ pub struct WorkerView {
     pub egress: Channel,
     pub ingress: Channel,
     pub ssd: Channel,
+    pub pins: PinnedBlocks,
     /// When the booked readers of blocks that are in flight to this worker have received them.
     pub forward_free_time: f64,
 }
@@ -177,6 +180,7 @@ impl Fleet {
             decode: DecodeLoad::new(profile, self.token_interval_target),
             egress: link.clone(),
             ingress: link,
+            pins: PinnedBlocks::new(profile.dram_bytes / self.block_bytes),
             forward_free_time: 0.0,
             ssd: Channel::new(ssd_rate, self.block_bytes),
         });
