@@ -97,7 +97,8 @@ impl CacheAwarePolicy {
         let mut fetches = SmallVec::from_iter(
             holder.map(|holder| (holder.worker, local.block_count..prefix_length)),
         );
-        if self.deduplicate_ssd_writes {
+        if self.deduplicate_ssd_writes && best.is_none_or(|best| best.block_count <= prefix_length)
+        {
             // The few blocks that later requests appended have their homes elsewhere.
             fetches.extend(iter_continuations(
                 &context.sources.sources,
