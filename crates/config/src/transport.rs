@@ -9,12 +9,15 @@ use crate::require;
 pub struct TransportConfig {
     /// The size of a worker's pool of idle fetch connections.
     pub max_idle_connections: usize,
+    /// Workers send blocks of 64 KiB or more without copying them. It applies on Linux, without TLS.
+    pub zero_copy: bool,
 }
 
 impl Default for TransportConfig {
     fn default() -> Self {
         Self {
             max_idle_connections: 64,
+            zero_copy: true,
         }
     }
 }

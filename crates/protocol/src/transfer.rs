@@ -43,6 +43,9 @@ pub enum ReplyFrame {
         first_index: u32,
         lengths: Vec<u32>,
         tier: Tier,
+        /// The kernel sends from the holder's own memory, so the reader answers with a `()` frame
+        /// once it has read the run.
+        needs_confirmation: bool,
     },
     Missing(BlockRange),
     Pending {

@@ -8,15 +8,14 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use memmap2::{MmapMut, MmapRaw};
+use memmap2::{MmapMut, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-const PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Smaller buffers come from the heap.
-const MIN_SLOT_BYTES: usize = 64 << 10;
+pub(crate) const MIN_SLOT_BYTES: usize = 64 << 10;
 /// Slot sizes and slab sizes each waste at most one part in this many.
 const WASTE_DIVISOR: usize = 32;
 
@@ -39,6 +38,8 @@ struct MappedSlab {
     memory: MmapRaw,
     slot_bytes: usize,
     free_offsets: Vec<usize>,
+    /// Slots in use whose pages must not be written again.
+    retired_offsets: BTreeSet<usize>,
 }
 
 /// Private, writable bytes with unspecified contents. From 64 KiB, they are page-aligned.
@@ -77,7 +78,7 @@ impl BufferPool {
         if length < MIN_SLOT_BYTES {
             return Buffer(Storage::Heap(BytesMut::zeroed(length)));
         }
-        let granularity = ((1 << length.ilog2()) / WASTE_DIVISOR).max(PAGE_BYTES);
+        let granularity = ((1 << length.ilog2()) / WASTE_DIVISOR).max(get_page_bytes());
         let mut state = self.0.lock();
         let (slab_index, offset) = state.take_slot(length.next_multiple_of(granularity));
         let start = state.slabs[slab_index]
@@ -114,6 +115,23 @@ impl BufferPool {
         (0..lengths.len()).map(allocate_next).collect()
     }
 
+    /// Gives the pages of the buffer that contains `bytes` back to the kernel when it is dropped,
+    /// instead of reusing them. After an aborted zero-copy send they may still be queued in the
+    /// reader's socket, which must never see the bytes of their next owner.
+    pub fn retire_pages(&self, bytes: &[u8]) {
+        for (_, slab) in &mut self.0.lock().slabs {
+            let offset = bytes
+                .as_ptr()
+                .addr()
+                .wrapping_sub(slab.memory.as_ptr().addr());
+            if offset < slab.memory.len() {
+                slab.retired_offsets
+                    .insert(offset - offset % slab.slot_bytes);
+                return;
+            }
+        }
+    }
+
     fn unmap_excess(mut state: parking_lot::MutexGuard<'_, PoolState>) {
         let mut excess = Vec::new();
         while state.mapped_bytes > state.retained_bytes
@@ -131,6 +149,11 @@ impl BufferPool {
         // Unmapping is slow, so it happens after the unlock.
         drop(state);
     }
+}
+
+fn get_page_bytes() -> usize {
+    // SAFETY: `sysconf` has no preconditions.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
 }
 
 impl PoolState {
@@ -170,6 +193,7 @@ impl MappedSlab {
         let _ = memory.advise(memmap2::Advice::HugePage);
         Self {
             memory: memory.into(),
+            retired_offsets: BTreeSet::new(),
             slot_bytes,
             free_offsets: (0..length / slot_bytes)
                 .rev()
@@ -183,6 +207,20 @@ impl Drop for Slot {
     fn drop(&mut self) {
         let mut state = self.pool.0.lock();
         let slab = &mut state.slabs[self.slab_index];
+        if slab.retired_offsets.remove(&self.offset) {
+            // SAFETY: the range is this slot, to which no reference remains.
+            let result = unsafe {
+                slab.memory.unchecked_advise_range(
+                    UncheckedAdvice::DontNeed,
+                    self.offset,
+                    slab.slot_bytes,
+                )
+            };
+            if result.is_err() {
+                // The slot stays out of use.
+                return;
+            }
+        }
         slab.free_offsets.push(self.offset);
         let slot_bytes = slab.slot_bytes;
         if slab.free_offsets.len() == slab.memory.len() / slot_bytes {

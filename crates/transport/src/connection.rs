@@ -12,11 +12,14 @@ use kvfleet_protocol::{
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::io::poll_read_buf;
+
+use crate::buffer::MIN_SLOT_BYTES;
 
 /// The unit of hashing and of socket calls for large blocks: it stays in the L2 cache.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
@@ -36,6 +39,7 @@ pub struct Connection {
     write_buffer: Vec<u8>,
     /// The bytes of `write_buffer` that the stream has accepted.
     write_offset: usize,
+    is_zero_copy: bool,
 }
 
 fn create_closed_error() -> io::Error {
@@ -55,6 +59,7 @@ impl Connection {
             read_buffer: BytesMut::new(),
             write_buffer,
             write_offset: 0,
+            is_zero_copy: false,
         }
     }
 
@@ -71,7 +76,7 @@ impl Connection {
             Either::Left(socket) => socket,
             Either::Right(tls) => tls.get_mut().0,
         };
-        *socket = TcpStream::from_std(socket2::SockRef::from(&*socket).try_clone()?.into())?;
+        *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
         Ok(())
     }
 
@@ -125,11 +130,6 @@ impl Connection {
         Ok(())
     }
 
-    /// Returns when the peer closes the connection or sends anything. Cancel safe.
-    pub async fn wait_for_input(&mut self) {
-        let _ = poll_fn(|context| self.poll_fill(context)).await;
-    }
-
     /// Flushes the last answer and reads the next request of a data connection, with a timeout.
     pub async fn read_request<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<T> {
         let request = async {
@@ -178,8 +178,41 @@ impl Connection {
         self.write_buffer.extend_from_slice(bytes);
     }
 
+    /// Allows sends that reference the sender's memory, where the platform and the stream can.
+    pub fn set_zero_copy(&mut self, is_enabled: bool) {
+        self.is_zero_copy =
+            is_enabled && cfg!(target_os = "linux") && matches!(self.stream, Either::Left(_));
+    }
+
+    /// Only pooled buffers qualify, because only their pages can be retired after an abort.
+    pub(crate) fn can_splice<'a>(&self, mut slices: impl Iterator<Item = &'a [u8]>) -> bool {
+        self.is_zero_copy && slices.all(|slice| slice.len() >= MIN_SLOT_BYTES)
+    }
+
+    /// Writes what is queued and then `slices`, which more bytes must follow. If
+    /// [`Self::can_splice`], the kernel reads `slices` until the peer has.
+    pub(crate) async fn write_payload(&mut self, slices: &[&[u8]]) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        if self.can_splice(slices.iter().copied()) {
+            while self.get_queued_byte_count() > 0 {
+                let (socket, bytes) = (self.get_socket(), &self.write_buffer[self.write_offset..]);
+                let send = || {
+                    SockRef::from(socket)
+                        .send_with_flags(bytes, libc::MSG_MORE | libc::MSG_NOSIGNAL)
+                };
+                self.write_offset += socket.async_io(tokio::io::Interest::WRITABLE, send).await?;
+            }
+            let mut parts: Vec<_> = slices.iter().map(|slice| IoSlice::new(slice)).collect();
+            let mut remaining = &mut parts[..];
+            crate::splice::splice_slices(self.get_socket(), &mut remaining).await?;
+            let refused: Vec<&[u8]> = remaining.iter().map(|slice| &**slice).collect();
+            return self.write_slices(&refused).await;
+        }
+        self.write_slices(slices).await
+    }
+
     /// Writes what is queued and then `slices`. Small slices are only queued.
-    pub(crate) async fn write_slices(&mut self, slices: &[&[u8]]) -> io::Result<()> {
+    async fn write_slices(&mut self, slices: &[&[u8]]) -> io::Result<()> {
         if slices.iter().all(|slice| slice.len() < MIN_DIRECT_BYTES) {
             self.write_buffer
                 .reserve(slices.iter().map(|slice| slice.len() + 8).sum());

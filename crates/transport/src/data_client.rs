@@ -25,6 +25,7 @@ pub struct DataClient {
     connector: Connector,
     purpose: Purpose,
     max_idle_connections: usize,
+    is_zero_copy: bool,
     /// Oldest first.
     idle: Mutex<VecDeque<IdleConnection>>,
 }
@@ -35,7 +36,16 @@ impl DataClient {
             connector,
             purpose,
             max_idle_connections,
+            is_zero_copy: false,
             idle: Mutex::default(),
+        }
+    }
+
+    /// Makes [`Self::exchange_with`] send values from the caller's memory where it can.
+    pub fn with_zero_copy(self, is_zero_copy: bool) -> Self {
+        Self {
+            is_zero_copy,
+            ..self
         }
     }
 
@@ -68,6 +78,7 @@ impl DataClient {
                         .await?
                 }
             };
+            connection.set_zero_copy(self.is_zero_copy);
             let exchange = async {
                 connection.queue_frame(request)?;
                 connection.write_values(keys, values).await?;

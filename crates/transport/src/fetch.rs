@@ -18,6 +18,8 @@ pub struct FetchStream<'a> {
     first_index: u32,
     is_answered: Vec<bool>,
     unanswered_count: usize,
+    /// The holder waits to hear that the last run was read.
+    owes_confirmation: bool,
 }
 
 impl<'a> FetchStream<'a> {
@@ -37,6 +39,7 @@ impl<'a> FetchStream<'a> {
             first_index: blocks.start,
             is_answered: vec![false; blocks.len()],
             unanswered_count: blocks.len(),
+            owes_confirmation: false,
         })
     }
 
@@ -47,6 +50,7 @@ impl<'a> FetchStream<'a> {
 
     /// Returns the next frame. After `Blocks`, the caller reads the run from the connection.
     pub async fn read_frame(&mut self) -> io::Result<ReplyFrame> {
+        self.confirm_run().await?;
         let frame = match self.first_frame.take() {
             Some(frame) => frame,
             None => self.connection.read_frame(MAX_FRAME_BYTES).await?,
@@ -55,8 +59,10 @@ impl<'a> FetchStream<'a> {
             ReplyFrame::Blocks {
                 first_index,
                 lengths,
+                needs_confirmation,
                 ..
             } => {
+                self.owes_confirmation = *needs_confirmation;
                 self.mark_answered(*first_index, lengths.len())?;
             }
             ReplyFrame::Missing(blocks) => self.mark_answered(blocks.start, blocks.len())?,
@@ -70,9 +76,19 @@ impl<'a> FetchStream<'a> {
     }
 
     /// Returns the connection of a complete stream to the pool.
-    pub fn finish(self) {
+    pub async fn finish(mut self) {
         debug_assert!(self.is_complete());
-        self.client.release(self.source, self.connection);
+        if self.confirm_run().await.is_ok() {
+            self.client.release(self.source, self.connection);
+        }
+    }
+
+    async fn confirm_run(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.owes_confirmation) {
+            self.connection.queue_frame(&())?;
+            self.connection.flush().await?;
+        }
+        Ok(())
     }
 
     fn mark_answered(&mut self, first_index: u32, block_count: usize) -> io::Result<()> {

@@ -17,6 +17,8 @@ mod metrics;
 mod pool_query;
 mod run;
 mod socket;
+#[cfg(target_os = "linux")]
+mod splice;
 mod tls;
 
 pub use buffer::{Buffer, BufferPool};

@@ -9,9 +9,6 @@ use kvfleet_protocol::{Block, BlockKey, ChecksumHasher, FetchReply, ReplyFrame, 
 use crate::buffer::BufferPool;
 use crate::connection::{CHUNK_BYTES, Connection};
 
-/// A holder splits a reply into runs of about this size, which the reader publishes one by one.
-const RUN_BYTES: usize = 2 << 20;
-
 /// The checksum of a received block.
 #[derive(Clone, Copy)]
 pub struct ReceivedChecksum {
@@ -22,14 +19,25 @@ pub struct ReceivedChecksum {
 }
 
 impl Connection {
+    /// Returns whether the kernel would send `reply` from the blocks' own memory. They must then
+    /// stay unchanged until [`Self::read_confirmation`], or else be retired from their pool.
+    pub fn needs_confirmation(&self, reply: &FetchReply<Block>) -> bool {
+        matches!(reply, FetchReply::Blocks { blocks, .. } if self.can_splice(blocks.iter().map(|block| &block.bytes[..])))
+    }
+
+    /// Waits until the reader has read the oldest run that needs confirmation. Cancel safe.
+    pub async fn read_confirmation(&mut self) -> io::Result<()> {
+        self.read_frame(0).await
+    }
+
     /// Writes one reply of a fetch stream. Its last bytes may stay queued until the next flush.
     pub async fn write_reply(&mut self, reply: &FetchReply<Block>) -> io::Result<()> {
-        let (mut first_index, mut remaining, tier) = match reply {
+        let (first_index, blocks, tier) = match reply {
             FetchReply::Blocks {
                 first_index,
                 blocks,
                 tier,
-            } => (*first_index, &blocks[..], *tier),
+            } => (*first_index, blocks, *tier),
             FetchReply::Missing(blocks) => {
                 return self.queue_frame(&ReplyFrame::Missing(blocks.clone()));
             }
@@ -37,31 +45,27 @@ impl Connection {
                 return self.queue_frame(&ReplyFrame::Pending { hop_count });
             }
         };
-        while !remaining.is_empty() {
-            let block_count =
-                count_leading(remaining.iter().map(|block| block.bytes.len()), RUN_BYTES);
-            let run;
-            (run, remaining) = remaining.split_at(block_count);
-            let lengths = run.iter().map(|block| block.bytes.len() as u32).collect();
-            self.queue_frame(&ReplyFrame::Blocks {
-                first_index,
-                lengths,
-                tier,
-            })?;
-            let checksums: Vec<_> = run
-                .iter()
-                .map(|block| block.checksum.to_le_bytes())
-                .collect();
-            let mut slices: Vec<&[u8]> = run.iter().map(|block| &block.bytes[..]).collect();
-            slices.push(checksums.as_flattened());
-            self.write_slices(&slices).await?;
-            first_index += block_count as u32;
-        }
+        let lengths = blocks
+            .iter()
+            .map(|block| block.bytes.len() as u32)
+            .collect();
+        let needs_confirmation = self.needs_confirmation(reply);
+        self.queue_frame(&ReplyFrame::Blocks {
+            first_index,
+            lengths,
+            tier,
+            needs_confirmation,
+        })?;
+        let slices: Vec<&[u8]> = blocks.iter().map(|block| &block.bytes[..]).collect();
+        self.write_payload(&slices).await?;
+        blocks
+            .iter()
+            .for_each(|block| self.queue_bytes(&block.checksum.to_le_bytes()));
         Ok(())
     }
 
     /// Writes a run of `values` and seals each for its key. The checksums stay queued until the
-    /// next flush.
+    /// next flush. A value that changes before the peer has read it fails its checksum.
     pub async fn write_values(&mut self, keys: &[BlockKey], values: &[&[u8]]) -> io::Result<()> {
         let mut checksums = Vec::with_capacity(values.len());
         while let remaining @ [first, ..] = &values[checksums.len()..] {
@@ -70,7 +74,7 @@ impl Connection {
                 let mut hasher = ChecksumHasher::default();
                 for chunk in first.chunks(CHUNK_BYTES) {
                     hasher.update(chunk);
-                    self.write_slices(&[chunk]).await?;
+                    self.write_payload(&[chunk]).await?;
                 }
                 checksums.push(hasher.finish(keys[0]).to_le_bytes());
             } else {
@@ -78,7 +82,7 @@ impl Connection {
                 for (&key, value) in keys.iter().zip(&remaining[..count]) {
                     checksums.push(compute_checksum(key, value).to_le_bytes());
                 }
-                self.write_slices(&remaining[..count]).await?;
+                self.write_payload(&remaining[..count]).await?;
             }
         }
         self.queue_bytes(checksums.as_flattened());

@@ -11,7 +11,14 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{Block, BlockKey, FetchReply, MAX_FRAME_BYTES, ReplyFrame, Role, Tier};
 use kvfleet_transport::{BufferPool, DataClient, DataConnection, Endpoint, FetchStream, Purpose};
 
-const KEYS: [BlockKey; 6] = [BlockKey([0; 16]), BlockKey([1; 16]), BlockKey([2; 16]), BlockKey([3; 16]), BlockKey([4; 16]), BlockKey([5; 16])];
+const KEYS: [BlockKey; 6] = [
+    BlockKey([0; 16]),
+    BlockKey([1; 16]),
+    BlockKey([2; 16]),
+    BlockKey([3; 16]),
+    BlockKey([4; 16]),
+    BlockKey([5; 16]),
+];
 
 struct Fixture {
     holder: Endpoint,
@@ -21,12 +28,18 @@ struct Fixture {
 
 impl Fixture {
     /// The holder answers `requests_per_connection` requests with `replies`, then closes.
-    async fn start(config: &Config, replies: Vec<FetchReply<Block>>, requests_per_connection: usize) -> Self {
+    async fn start(
+        config: &Config,
+        replies: Vec<FetchReply<Block>>,
+        requests_per_connection: usize,
+    ) -> Self {
         let holder = bind_endpoint(config, Role::Prefill, &[]).await;
         let connection_count = Arc::new(AtomicUsize::new(0));
         let counter = connection_count.clone();
         holder.set_data_handler(move |incoming| {
-            let DataConnection::Fetch(mut connection) = incoming else { panic!("expected a fetch") };
+            let DataConnection::Fetch(mut connection) = incoming else {
+                panic!("expected a fetch")
+            };
             counter.fetch_add(1, Ordering::Relaxed);
             let replies = replies.clone();
             tokio::spawn(async move {
@@ -39,41 +52,81 @@ impl Fixture {
                 connection.flush().await
             });
         });
-        let purpose = Purpose::Fetch { model: config.model.clone() };
+        let purpose = Purpose::Fetch {
+            model: config.model.clone(),
+        };
         let client = DataClient::new(holder.get_connector().clone(), purpose, 4);
-        Self { holder, client, connection_count }
+        Self {
+            holder,
+            client,
+            connection_count,
+        }
     }
 
     /// Returns the verified block, if any, for each key.
     async fn fetch_blocks(&self) -> io::Result<Vec<Option<Block>>> {
-        let mut stream = FetchStream::open(&self.client, self.holder.info().id, &(), 0..KEYS.len() as u32).await?;
+        let mut stream = FetchStream::open(
+            &self.client,
+            self.holder.info().id,
+            &(),
+            0..KEYS.len() as u32,
+        )
+        .await?;
         let mut received = vec![None; KEYS.len()];
         while !stream.is_complete() {
-            if let ReplyFrame::Blocks { first_index, lengths, .. } = stream.read_frame().await? {
+            if let ReplyFrame::Blocks {
+                first_index,
+                lengths,
+                ..
+            } = stream.read_frame().await?
+            {
                 let keys = &KEYS[first_index as usize..];
-                let run = stream.get_connection().read_blocks(keys, &lengths, &BufferPool::default(), || {}).await?;
+                let run = stream
+                    .get_connection()
+                    .read_blocks(keys, &lengths, &BufferPool::default(), || {})
+                    .await?;
                 let valid_blocks = run.0.into_iter().take(run.1.unwrap_or(usize::MAX));
-                (first_index as usize..).zip(valid_blocks).for_each(|(index, block)| received[index] = Some(block));
+                (first_index as usize..)
+                    .zip(valid_blocks)
+                    .for_each(|(index, block)| received[index] = Some(block));
             }
         }
-        stream.finish();
+        stream.finish().await;
         Ok(received)
     }
 }
 
 fn build_block(index: usize, length: usize) -> Block {
-    Block::seal(KEYS[index], (0..length).map(|offset| (offset % 251 + index) as u8).collect())
+    Block::seal(
+        KEYS[index],
+        (0..length)
+            .map(|offset| (offset % 251 + index) as u8)
+            .collect(),
+    )
 }
 
 fn build_reply(first_index: u32, blocks: &[Block]) -> FetchReply<Block> {
-    FetchReply::Blocks { first_index, blocks: blocks.to_vec(), tier: Tier::Dram }
+    FetchReply::Blocks {
+        first_index,
+        blocks: blocks.to_vec(),
+        tier: Tier::Dram,
+    }
 }
 
 #[tokio::test]
 async fn blocks_of_every_size_arrive_on_a_reused_connection() {
     let lengths = [0, 512, 70_000, 5_000_001, 3];
-    let blocks: Vec<_> = lengths.iter().enumerate().map(|(index, &length)| build_block(index, length)).collect();
-    let replies = vec![FetchReply::Pending { hop_count: 0 }, build_reply(2, &blocks[2..]), FetchReply::Missing(5..6), build_reply(0, &blocks[..2])];
+    let blocks: Vec<_> = lengths
+        .iter()
+        .enumerate()
+        .map(|(index, &length)| build_block(index, length))
+        .collect();
+    let replies = vec![
+        FetchReply::Pending { hop_count: 0 },
+        build_reply(2, &blocks[2..]),
+        FetchReply::Missing(5..6),
+        build_reply(0, &blocks[..2]),
+    ];
     let expected: Vec<_> = blocks.into_iter().map(Some).chain([None]).collect();
     let (tls_config, _directory) = create_tls_config();
     for config in [Config::default(), tls_config] {
@@ -94,27 +147,58 @@ async fn a_changed_shortened_or_misplaced_block_fails_its_checksum() {
         flipped_bytes[length / 2] ^= 1;
         let sent = [
             blocks[0].clone(),
-            Block { bytes: flipped_bytes.into(), ..blocks[1] },
-            Block { bytes: blocks[2].bytes.slice(1..), ..blocks[2] },
+            Block {
+                bytes: flipped_bytes.into(),
+                ..blocks[1]
+            },
+            Block {
+                bytes: blocks[2].bytes.slice(1..),
+                ..blocks[2]
+            },
             blocks[4].clone(),
             blocks[3].clone(),
             blocks[5].clone(),
         ];
-        let replies = (0..).zip(sent).map(|(index, block)| build_reply(index, &[block])).collect();
-        let received = Fixture::start(&Config::default(), replies, 1).await.fetch_blocks().await.unwrap();
-        assert_eq!(received.iter().map(Option::is_some).collect::<Vec<_>>(), [true, false, false, false, false, true]);
+        let replies = (0..)
+            .zip(sent)
+            .map(|(index, block)| build_reply(index, &[block]))
+            .collect();
+        let received = Fixture::start(&Config::default(), replies, 1)
+            .await
+            .fetch_blocks()
+            .await
+            .unwrap();
+        assert_eq!(
+            received.iter().map(Option::is_some).collect::<Vec<_>>(),
+            [true, false, false, false, false, true]
+        );
     }
 }
 
 #[tokio::test]
 async fn repeated_unrequested_and_truncated_answers_are_errors() {
     for (replies, expected_kind) in [
-        (vec![FetchReply::Missing(0..2), FetchReply::Missing(1..6)], io::ErrorKind::InvalidData),
-        (vec![build_reply(6, &[build_block(0, 8)])], io::ErrorKind::InvalidData),
-        (vec![FetchReply::Missing(0..u32::MAX)], io::ErrorKind::InvalidData),
-        (vec![FetchReply::Missing(0..5)], io::ErrorKind::UnexpectedEof),
+        (
+            vec![FetchReply::Missing(0..2), FetchReply::Missing(1..6)],
+            io::ErrorKind::InvalidData,
+        ),
+        (
+            vec![build_reply(6, &[build_block(0, 8)])],
+            io::ErrorKind::InvalidData,
+        ),
+        (
+            vec![FetchReply::Missing(0..u32::MAX)],
+            io::ErrorKind::InvalidData,
+        ),
+        (
+            vec![FetchReply::Missing(0..5)],
+            io::ErrorKind::UnexpectedEof,
+        ),
     ] {
         let fixture = Fixture::start(&Config::default(), replies, 1).await;
-        assert_eq!(fixture.fetch_blocks().await.unwrap_err().kind(), expected_kind);
+        assert_eq!(
+            fixture.fetch_blocks().await.unwrap_err().kind(),
+            expected_kind
+        );
     }
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
-use kvfleet_config::{Config, ConfigArgs};
+use kvfleet_config::Config;
 use kvfleet_protocol::{MAX_POOL_KEYS, MAX_POOL_VALUE_BYTES, Role};
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
@@ -50,9 +50,9 @@ pub struct Args {
     /// During the get phase, also time 4 KiB gets and the worker's control thread
     #[arg(long)]
     probe: bool,
-    /// Set a key of the nodes' configuration, as in --set transport.zero_copy=false
-    #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
-    assignments: Vec<String>,
+    /// Copy every send, as on platforms without zero-copy
+    #[arg(long)]
+    no_zero_copy: bool,
     /// Run as a client process with this JSON description
     #[arg(long, hide = true)]
     client_process: Option<String>,
@@ -107,11 +107,8 @@ pub fn run(args: Args) -> Result<()> {
         return client_process::serve_phases(&serde_json::from_str(description)?);
     }
     let mut workload = build_workload(&args)?;
-    let mut config = ConfigArgs {
-        assignments: args.assignments.clone(),
-        ..Default::default()
-    }
-    .load_config()?;
+    let mut config = Config::default();
+    config.transport.zero_copy = workload.zero_copy;
     let certificates = tempfile::tempdir()?;
     if args.tls {
         kvfleet_transport::write_certificates(
@@ -187,6 +184,7 @@ fn build_workload(args: &Args) -> Result<Workload> {
         value_size,
         batch_size,
         resident_batch_count: client_bytes.div_ceil(batch_size * value_size).max(1),
+        zero_copy: !args.no_zero_copy,
         phase_duration: Duration::from_secs_f64(args.seconds),
         ..Default::default()
     })

@@ -22,6 +22,7 @@ type Tag = [u8; TAG_BYTES];
 pub struct Workload {
     pub schedulers: Vec<String>,
     pub certificate_directory: Option<PathBuf>,
+    pub zero_copy: bool,
     pub client_index: u16,
     pub value_size: usize,
     pub batch_size: usize,
@@ -38,6 +39,7 @@ impl Workload {
     pub fn get_client_options(&self) -> PoolClientOptions {
         PoolClientOptions {
             certificate_directory: self.certificate_directory.clone(),
+            zero_copy: self.zero_copy,
             // A saturated machine must not turn into misses, which fail the run.
             timeout: Duration::from_secs(10),
             ..PoolClientOptions::new(&self.schedulers)

@@ -23,6 +23,7 @@ impl Lanes {
         thread_count: usize,
         connector: &Connector,
         purpose: &Purpose,
+        zero_copy: bool,
     ) -> io::Result<Self> {
         let threads = rayon::ThreadPoolBuilder::new()
             .num_threads(thread_count)
@@ -35,7 +36,10 @@ impl Lanes {
                 purpose.clone(),
                 MAX_IDLE_CONNECTIONS_PER_LANE,
             );
-            Ok((client, Builder::new_current_thread().enable_all().build()?))
+            Ok((
+                client.with_zero_copy(zero_copy),
+                Builder::new_current_thread().enable_all().build()?,
+            ))
         };
         let lanes = (0..thread_count)
             .map(create_lane)

@@ -31,6 +31,8 @@ pub struct PoolClientOptions {
     pub thread_count: NonZeroUsize,
     /// The time for a node to answer, in addition to 100 ms for each MB that it transfers.
     pub timeout: Duration,
+    /// Sends values of 64 KiB or more without copying them. It applies on Linux, without TLS.
+    pub zero_copy: bool,
 }
 
 impl PoolClientOptions {
@@ -43,6 +45,7 @@ impl PoolClientOptions {
             thread_count: NonZeroUsize::new(core_count.min(MAX_DEFAULT_THREADS))
                 .unwrap_or(NonZeroUsize::MIN),
             timeout: Duration::from_secs(1),
+            zero_copy: true,
         }
     }
 }
@@ -98,8 +101,13 @@ impl PoolClient {
         let purpose = Purpose::Pool {
             api_key: options.api_key,
         };
-        let lanes = Lanes::start(options.thread_count.get(), &connector, &purpose)
-            .map_err(|error| setup_error(&error))?;
+        let lanes = Lanes::start(
+            options.thread_count.get(),
+            &connector,
+            &purpose,
+            options.zero_copy,
+        )
+        .map_err(|error| setup_error(&error))?;
         let directory = Directory::new(options.schedulers, options.timeout);
         let tenant = lanes.run(async |_| directory.authenticate(&connector, &purpose).await)?;
         Ok(Self {

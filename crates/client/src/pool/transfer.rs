@@ -227,6 +227,6 @@ async fn get_piece(
             destination.length = checksum.is_valid.then_some(length as usize);
         }
     }
-    stream.finish();
+    stream.finish().await;
     Ok(Ok(()))
 }

@@ -73,6 +73,7 @@ async fn read_stream(
                 first_index,
                 lengths,
                 tier,
+                ..
             } => {
                 let reject = |offset| FetchError::Checksum {
                     block_index: first_index as usize + offset,
@@ -104,7 +105,7 @@ async fn read_stream(
         let deliver = || node.apply(|worker, now| worker.handle_fetch_reply(now, fetch, reply));
         if stream.is_complete() {
             // The connection is idle first, so that a fetch caused by this reply can reuse it.
-            stream.finish();
+            stream.finish().await;
             node.fetch_durations
                 .observe(start_time.elapsed().as_secs_f64());
             deliver();

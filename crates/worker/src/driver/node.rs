@@ -54,6 +54,7 @@ pub(super) struct Node {
     pub fetch_client: DataClient,
     pub block_bytes: u64,
     pub ignores_checksums: bool,
+    pub is_zero_copy: bool,
     pub fetch_durations: Histogram,
     pub drained: Notify,
     /// Ends the tasks of incoming data connections.
@@ -137,6 +138,7 @@ impl Node {
                 fetch_client,
                 block_bytes,
                 ignores_checksums: options.ignores_checksums,
+                is_zero_copy: config.transport.zero_copy,
                 fetch_durations: Histogram::new(exponential_buckets(0.001, 2.0, 13)),
                 drained: Notify::new(),
                 stopped: CancellationToken::new(),

@@ -1,5 +1,6 @@
 //! Incoming data connections: other workers' fetches, and pool clients' gets and puts.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,14 @@ use crate::ServeId;
 const PUT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PUT_BYTES_PER_SECOND: f64 = 1e7;
 
+/// A serve that the state machine has not finished.
+struct OpenServe {
+    id: ServeId,
+    /// For each `Blocks` reply that does not count as flushed yet, oldest first: the blocks from
+    /// whose memory the kernel sends it, or none if it was copied.
+    unconfirmed: VecDeque<Vec<Block>>,
+}
+
 pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) {
     let (mut connection, tenant) = match incoming {
         DataConnection::Fetch(connection) => (connection, None),
@@ -34,6 +43,7 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
     let task_node = node.clone();
     let task = async move {
         let mut open_serve = None;
+        connection.set_zero_copy(task_node.is_zero_copy);
         let requests = async {
             if is_bulk {
                 connection.move_to_current_runtime()?;
@@ -53,20 +63,27 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
             }
         }
         // The reader is disconnected first, and its blocks are unpinned after.
-        if let Some(serve) = open_serve {
+        if let Some(OpenServe {
+            id: serve,
+            unconfirmed,
+        }) = open_serve
+        {
             connection.abort();
+            for block in unconfirmed.into_iter().flatten() {
+                task_node.buffers.retire_pages(&block.bytes);
+            }
             task_node.apply(|worker, now| worker.handle_serve_closed(now, serve));
         }
     };
     runtime.spawn(node.stopped.clone().run_until_cancelled_owned(task));
 }
 
-/// Answers requests until an error, which leaves an unfinished serve's id in `open_serve`.
+/// Answers requests until an error, which leaves an unfinished serve in `open_serve`.
 async fn serve_requests(
     node: &Arc<Node>,
     connection: &mut Connection,
     tenant: Option<&str>,
-    open_serve: &mut Option<ServeId>,
+    open_serve: &mut Option<OpenServe>,
 ) -> io::Result<()> {
     loop {
         let receiver = match tenant {
@@ -98,10 +115,13 @@ async fn serve_requests(
             replies,
             mut abort,
         } = receiver;
-        *open_serve = Some(id);
+        let serve = open_serve.insert(OpenServe {
+            id,
+            unconfirmed: VecDeque::new(),
+        });
         let is_aborted = tokio::select! {
             biased;
-            result = write_replies(node, connection, id, replies) => result.map(|()| false)?,
+            result = write_replies(node, connection, serve, replies) => result.map(|()| false)?,
             Ok(()) = &mut abort => true,
         };
         // An abort closes the channel of replies too.
@@ -115,25 +135,36 @@ async fn serve_requests(
 async fn write_replies(
     node: &Arc<Node>,
     connection: &mut Connection,
-    serve: ServeId,
+    serve: &mut OpenServe,
     mut replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
 ) -> io::Result<()> {
     loop {
         if replies.is_empty() {
             connection.flush().await?;
         }
-        let reply = tokio::select! {
+        tokio::select! {
             biased;
-            reply = replies.recv() => reply,
-            () = connection.wait_for_input() => return Err(io::ErrorKind::ConnectionAborted.into()),
-        };
-        let Some(reply) = reply else {
-            return Ok(());
-        };
-        connection.write_reply(&reply).await?;
-        if matches!(reply, FetchReply::Blocks { .. }) {
-            drop(reply);
-            node.apply(|worker, now| worker.handle_serve_flushed(now, serve));
+            reply = replies.recv() => {
+                let Some(reply) = reply else { return Ok(()) };
+                if let FetchReply::Blocks { blocks, .. } = &reply {
+                    // Recorded before the write, which an abort may interrupt.
+                    let is_referenced = connection.needs_confirmation(&reply);
+                    serve.unconfirmed.push_back(if is_referenced { blocks.clone() } else { Vec::new() });
+                }
+                connection.write_reply(&reply).await?;
+            }
+            // This also notices a reader that closes while it waits.
+            result = connection.read_confirmation() => {
+                result?;
+                serve.unconfirmed.front_mut().ok_or(io::ErrorKind::InvalidData)?.clear();
+            }
+        }
+        while serve
+            .unconfirmed
+            .pop_front_if(|blocks| blocks.is_empty())
+            .is_some()
+        {
+            node.apply(|worker, now| worker.handle_serve_flushed(now, serve.id));
         }
     }
 }

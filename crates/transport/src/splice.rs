@@ -1,0 +1,54 @@
+//! Zero-copy sends: `vmsplice` references the caller's pages from a pipe, and `splice` moves the
+//! references to the socket. It saves the sender's copy and the allocation of socket buffers
+//! (journal/bulk-transfer.md).
+//!
+//! The kernel reads the pages after the call has returned, so they must stay unchanged until the
+//! peer confirms that it has read them.
+
+use std::io::{self, IoSlice, PipeReader, PipeWriter};
+
+use nix::fcntl::{FcntlArg, SpliceFFlags, fcntl, splice, vmsplice};
+use parking_lot::Mutex;
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+const PIPE_BYTES: i32 = 512 << 10;
+const MAX_IDLE_PIPES: usize = 32;
+
+/// Empty pipes. One that a failed or cancelled send leaves filled is closed instead.
+static IDLE_PIPES: Mutex<Vec<(PipeReader, PipeWriter)>> = Mutex::new(Vec::new());
+
+fn take_pipe() -> io::Result<(PipeReader, PipeWriter)> {
+    if let Some(pipe) = IDLE_PIPES.lock().pop() {
+        return Ok(pipe);
+    }
+    let pipe = io::pipe()?;
+    fcntl(&pipe.1, FcntlArg::F_SETPIPE_SZ(PIPE_BYTES))?;
+    Ok(pipe)
+}
+
+/// Sends `slices` and advances them. More bytes must follow, because the last segment is held
+/// back. What the kernel refuses to splice, for lack of pipes or permission, stays in `slices`.
+pub(crate) async fn splice_slices(
+    socket: &TcpStream,
+    slices: &mut &mut [IoSlice<'_>],
+) -> io::Result<()> {
+    let Ok((reader, writer)) = take_pipe() else {
+        return Ok(());
+    };
+    let flags = SpliceFFlags::SPLICE_F_NONBLOCK | SpliceFFlags::SPLICE_F_MORE;
+    while !slices.is_empty()
+        && let Ok(mut piped_bytes @ 1..) = vmsplice(&writer, slices, flags)
+    {
+        IoSlice::advance_slices(slices, piped_bytes);
+        while piped_bytes > 0 {
+            let send = || Ok(splice(&reader, None, socket, None, piped_bytes, flags)?);
+            piped_bytes -= socket.async_io(Interest::WRITABLE, send).await?;
+        }
+    }
+    let mut idle_pipes = IDLE_PIPES.lock();
+    if idle_pipes.len() < MAX_IDLE_PIPES {
+        idle_pipes.push((reader, writer));
+    }
+    Ok(())
+}
