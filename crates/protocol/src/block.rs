@@ -5,6 +5,10 @@ use twox_hash::XxHash3_64;
 
 use crate::BlockKey;
 
+/// A pool client's tiny value counts as this size, so that the capacity bounds its bookkeeping too.
+/// It is odd, so it is never the size of a model block.
+const MIN_VALUE_CHARGE_BYTES: u64 = 255;
+
 /// What a store holds for one key. Clones share the bytes.
 pub trait Payload: Clone + Send + 'static {
     /// Returns the bytes that count against capacities and rates. `block_bytes` is the size of
@@ -35,8 +39,11 @@ impl Block {
 
 impl Payload for Block {
     #[inline]
-    fn get_byte_count(&self, _block_bytes: u64) -> u64 {
-        self.bytes.len() as u64
+    fn get_byte_count(&self, block_bytes: u64) -> u64 {
+        match self.bytes.len() as u64 {
+            length if length == block_bytes => length,
+            length => length.max(MIN_VALUE_CHARGE_BYTES),
+        }
     }
 }
 
