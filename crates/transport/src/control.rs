@@ -3,12 +3,13 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use kvfleet_protocol::{MAX_FRAME_BYTES, Message, NodeId, NodeInfo};
+use kvfleet_protocol::{MAX_FRAME_BYTES, Message, NodeId, NodeInfo, Role};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::PollSender;
 use tokio_util::task::TaskTracker;
@@ -54,15 +55,21 @@ pub(crate) struct ControlContext {
     pub next_connection_id: AtomicU64,
     pub tasks: TaskTracker,
     pub metrics: ControlMetrics,
+    pub select_runtime: OnceLock<Box<dyn Fn(Role) -> Handle + Send + Sync>>,
 }
 
 /// Runs a connection whose handshake is complete. The result resolves when it is no longer in use.
 pub(crate) fn spawn_control_task(
     shared: &Arc<ControlContext>,
-    connection: Connection,
+    mut connection: Connection,
     peer: NodeInfo,
     origin: Origin,
 ) -> io::Result<oneshot::Receiver<()>> {
+    let runtime = shared.select_runtime.get().map(|select| select(peer.role));
+    let _runtime_guard = runtime.as_ref().map(Handle::enter);
+    if runtime.is_some() {
+        connection.move_to_current_runtime()?;
+    }
     enable_failure_detection(connection.get_socket())?;
     let (outgoing, messages) = mpsc::channel(MAX_QUEUED_MESSAGES);
     let (end_sender, end_receiver) = oneshot::channel();

@@ -82,6 +82,7 @@ impl Endpoint {
             next_connection_id: Default::default(),
             tasks: Default::default(),
             metrics: Default::default(),
+            select_runtime: Default::default(),
         });
         let listener_context = Arc::new(ListenerContext {
             acceptor: Acceptor::new(config, info.clone(), is_loopback)?,
@@ -137,6 +138,16 @@ impl Endpoint {
     /// they are closed; later calls have no effect.
     pub fn set_data_handler(&self, handler: impl Fn(DataConnection) + Send + Sync + 'static) {
         let _ = self.listener_context.data_handler.set(Box::new(handler));
+    }
+
+    /// Runs later control connections on the runtime that `select` returns for the peer's role.
+    /// Later calls have no effect.
+    pub fn set_control_runtimes(&self, select: impl Fn(Role) -> Handle + Send + Sync + 'static) {
+        let _ = self
+            .dialer_context
+            .control
+            .select_runtime
+            .set(Box::new(select));
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
