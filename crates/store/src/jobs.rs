@@ -15,7 +15,9 @@ use crate::store::{Pin, Store};
 use crate::table::Piece;
 
 /// Demotion keeps this fraction of DRAM free or evictable without loss.
-const DEMOTION_HEADROOM: f64 = 0.15;
+const HEADROOM_SHARE: f64 = 0.15;
+/// The headroom is at least a few long prompts, which arrive far faster than the SSD writes.
+const MIN_HEADROOM_BLOCKS: u64 = 1200;
 /// While the SSD has free space, a home copy is written once it has been idle this long.
 const IDLE_DEMOTION_DELAY: Duration = Duration::from_millis(500);
 /// One slot in this many stays free, so that freed ranges merge and runs stay contiguous.
@@ -200,7 +202,9 @@ impl<P: Payload> Store<P> {
         let ledger = &self.ledger;
         let unbacked_bytes =
             ledger.dirty_bytes + ledger.get_surplus_bytes() + ledger.reserved_bytes;
-        unbacked_bytes as f64 > self.options.dram_bytes as f64 * (1.0 - DEMOTION_HEADROOM)
+        let headroom_bytes = (self.options.dram_bytes as f64 * HEADROOM_SHARE) as u64;
+        let headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
+        unbacked_bytes + headroom_bytes > self.options.dram_bytes
     }
 
     /// Adds `recovered`, which is ordered from least to most recently written, and frees the other

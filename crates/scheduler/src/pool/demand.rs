@@ -10,6 +10,8 @@ use crate::index::ChainLookup;
 /// Time constants of the two averages, in seconds. Their difference is the trend.
 const FAST_TIME_CONSTANT: f64 = 0.25;
 const SLOW_TIME_CONSTANT: f64 = 2.0;
+/// This request, and what remains of another one after about three seconds.
+const BRANCH_REQUEST_COUNT: f64 = 1.2;
 const ENTRY_LIFETIME: Duration = Duration::from_secs(4);
 /// Far below any retention time.
 const HOME_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -77,8 +79,7 @@ impl DemandTracker {
             return Demand::default();
         };
         let key = chain[block_count as usize - 1];
-        let previous = self.counts.get(&key).copied();
-        let mut counts = previous.unwrap_or_default();
+        let mut counts = self.counts.get(&key).copied().unwrap_or_default();
         let elapsed_seconds = (now - counts.updated_at).as_secs_f64();
         counts.fast = counts.fast * (-elapsed_seconds / FAST_TIME_CONSTANT).exp() + 1.0;
         counts.slow = counts.slow * (-elapsed_seconds / SLOW_TIME_CONSTANT).exp() + 1.0;
@@ -100,7 +101,7 @@ impl DemandTracker {
             requests_per_second: slow_rate,
             transfer_time: Duration::from_secs_f64(transfer_seconds),
             forecast_link_count: forecast_rate * transfer_seconds,
-            is_branch: previous.is_some(),
+            is_branch: counts.slow > BRANCH_REQUEST_COUNT,
             is_refresh_due,
         }
     }

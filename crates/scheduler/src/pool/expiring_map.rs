@@ -1,16 +1,19 @@
 //! A map that forgets old entries without timers.
 
+use std::collections::hash_map::IntoIter;
 use std::hash::Hash;
 use std::time::Duration;
 
 use kvfleet_protocol::Timestamp;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// Two generations. An entry lasts at least `lifetime`, and the map never holds more than the
-/// insertions of two such periods.
+/// insertions of three such periods.
 pub(super) struct ExpiringMap<K, V> {
     current: FxHashMap<K, V>,
     previous: FxHashMap<K, V>,
+    /// Freed a few at a time, so that no call stalls a decision.
+    expired: IntoIter<K, V>,
     lifetime: Duration,
     rotates_at: Timestamp,
 }
@@ -20,6 +23,7 @@ impl<K: Hash + Eq, V> ExpiringMap<K, V> {
         Self {
             current: FxHashMap::default(),
             previous: FxHashMap::default(),
+            expired: FxHashMap::default().into_iter(),
             lifetime,
             rotates_at: Timestamp::ZERO,
         }
@@ -31,10 +35,13 @@ impl<K: Hash + Eq, V> ExpiringMap<K, V> {
 
     pub fn insert(&mut self, now: Timestamp, key: K, value: V) {
         if now >= self.rotates_at {
-            std::mem::swap(&mut self.current, &mut self.previous);
-            self.current.clear();
+            let capacity = self.current.len() + self.current.len() / 4;
+            let next = FxHashMap::with_capacity_and_hasher(capacity, FxBuildHasher);
+            let current = std::mem::replace(&mut self.current, next);
+            self.expired = std::mem::replace(&mut self.previous, current).into_iter();
             self.rotates_at = now + self.lifetime;
         }
+        self.expired.nth(3);
         self.current.insert(key, value);
     }
 

@@ -109,7 +109,7 @@ fn releasing_a_pin_counts_as_a_use() {
 #[test]
 fn idle_home_copies_reach_an_empty_ssd_and_surplus_copies_do_not() {
     let (mut store, mut disk) = (
-        Store::new(create_options(100, 100), Vec::new()),
+        Store::new(create_options(10_000, 100), Vec::new()),
         MemoryDisk::default(),
     );
     insert_chain(
@@ -137,27 +137,27 @@ fn idle_home_copies_reach_an_empty_ssd_and_surplus_copies_do_not() {
 #[test]
 fn full_tiers_hold_mostly_different_blocks_and_lose_the_oldest() {
     let (mut store, mut disk) = (
-        Store::new(create_options(400, 1000), Vec::new()),
+        Store::new(create_options(10_000, 20_000), Vec::new()),
         MemoryDisk::default(),
     );
-    let chains: Vec<_> = (0..300).map(|seed| extend_chain(&[], seed, 10)).collect();
+    let chains: Vec<_> = (0..600).map(|seed| extend_chain(&[], seed, 100)).collect();
     for (seconds, chain) in (0..).zip(&chains) {
         insert_chain(&mut store, convert_seconds(seconds), chain, Retention::Home);
         demote_due_blocks(&mut store, &mut disk, convert_seconds(seconds));
     }
     let is_whole = |chain: &&Vec<_>| {
-        let locations = store.locate(chain, 0..10);
+        let locations = store.locate(chain, 0..100);
         locations
             .iter()
             .map(|location| location.blocks.len())
             .sum::<usize>()
-            == 10
+            == 100
     };
     // The SSD, and the 85% of DRAM that is not yet due for demotion.
-    assert!((132..=134).contains(&chains.iter().rev().take_while(is_whole).count()));
+    assert!((282..=285).contains(&chains.iter().rev().take_while(is_whole).count()));
     let mut load = WorkerLoad::default();
-    store.fill_load(convert_seconds(299), &mut load);
-    assert!((132..=134).contains(&load.oldest_home_age.as_secs()));
+    store.fill_load(convert_seconds(599), &mut load);
+    assert!((282..=285).contains(&load.oldest_home_age.as_secs()));
 }
 
 #[test]
@@ -200,7 +200,7 @@ fn full_file_system_keeps_its_written_slots_in_use() {
         written_counts.push(demote_due_blocks(&mut store, &mut disk, now));
         store.fill_load(now, &mut load);
         if (11..25).contains(&seconds) {
-            assert_eq!(load.ssd_usable_bytes, 100 * BLOCK_BYTES);
+            assert_eq!(load.ssd_usable_bytes, 110 * BLOCK_BYTES);
         }
     }
     assert!(
