@@ -20,6 +20,10 @@ pub struct WorkerConfig {
     pub heartbeat_interval: Duration,
     /// The most tokens that prefill computes without a queue decision.
     pub prefill_chunk_tokens: u32,
+    /// The link time of one slice of a transfer. Larger slices make large simulations faster, at
+    /// nearly the same transfer times, but on real sockets they are bursts above the link rate.
+    #[serde(with = "humantime_serde")]
+    pub transfer_quantum: Duration,
     /// On SIGTERM, how long a worker finishes requests and writes home copies to SSD before it
     /// hands the remaining requests over to other workers.
     #[serde(with = "humantime_serde")]
@@ -35,6 +39,7 @@ impl Default for WorkerConfig {
             report_interval: Duration::from_millis(50),
             heartbeat_interval: Duration::from_millis(100),
             prefill_chunk_tokens: 2048,
+            transfer_quantum: Duration::from_millis(5),
             drain_timeout: Duration::from_secs(5),
             jitter: 0.0,
         }
@@ -54,6 +59,12 @@ impl WorkerConfig {
             "worker.heartbeat_interval",
             self.heartbeat_interval,
             "positive",
+        )?;
+        require(
+            self.transfer_quantum <= Duration::from_millis(100),
+            "worker.transfer_quantum",
+            self.transfer_quantum,
+            "at most 100ms",
         )?;
         require(
             self.prefill_chunk_tokens > 0,

@@ -12,6 +12,7 @@ use kvfleet_protocol::{
 use crate::limiter::Priority;
 use crate::prefix::find_shared_blocks;
 use crate::range_set::RangeSet;
+use crate::serve::Origin;
 use crate::ssd::SsdReader;
 use crate::task::{Purpose, Task, TaskId};
 use crate::{Engine, Worker};
@@ -78,7 +79,7 @@ impl<E: Engine> Worker<E> {
         let task = self.tasks.remove(task_id).expect("the task is live");
         if !task.missing.is_empty() {
             self.acquiring.remove(task_id);
-            self.ingress.cancel(|arrival| arrival.task == task_id);
+            self.ingress.cancel(now, |arrival| arrival.task == task_id);
             self.notify_waiters_of_loss(&task.chain);
         }
         match task.purpose {
@@ -88,7 +89,7 @@ impl<E: Engine> Worker<E> {
         }
         self.store.unpin(now, task.pin);
         self.store.release(task.reserved_bytes);
-        self.cancel_ssd_reads(SsdReader::Task(task_id), &task.ssd_reads);
+        self.cancel_ssd_reads(now, SsdReader::Task(task_id), &task.ssd_reads);
     }
 
     /// Tells the tasks and serves of `chain` that a task no longer brings in some blocks.
@@ -271,6 +272,7 @@ impl<E: Engine> Worker<E> {
         task_id: TaskId,
         first_index: u32,
         blocks: &[E::Payload],
+        origin: Origin,
     ) {
         let Some(task) = self.tasks.get_mut(task_id) else {
             return;
@@ -284,15 +286,24 @@ impl<E: Engine> Worker<E> {
             task.retention,
             &mut task.reserved_bytes,
         ) {
-            Ok(()) => {
-                self.distribute_blocks(now, &chain, first_index..first_index + blocks.len() as u32)
-            }
+            Ok(()) => self.distribute_blocks(
+                now,
+                &chain,
+                first_index..first_index + blocks.len() as u32,
+                origin,
+            ),
             Err(_) => self.abort_task(now, task_id, AbortReason::OutOfMemory),
         }
     }
 
     /// Pins `blocks`, which have just entered DRAM, for every task and serve that waits for them.
-    pub(crate) fn distribute_blocks(&mut self, now: Timestamp, chain: &Chain, blocks: BlockRange) {
+    pub(crate) fn distribute_blocks(
+        &mut self,
+        now: Timestamp,
+        chain: &Chain,
+        blocks: BlockRange,
+        origin: Origin,
+    ) {
         for task_id in self.acquiring.find_related(chain) {
             let task = &mut self.tasks[task_id];
             let shared_end = find_shared_blocks(chain, &task.chain).end;
@@ -309,7 +320,7 @@ impl<E: Engine> Worker<E> {
             self.finish_acquisition_if_complete(task_id);
             self.queue_task_update(task_id);
         }
-        self.forward_blocks(now, chain, blocks);
+        self.forward_blocks(now, chain, blocks, origin);
     }
 
     fn finish_acquisition_if_complete(&mut self, task_id: TaskId) {

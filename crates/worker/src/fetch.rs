@@ -5,6 +5,7 @@ use std::time::Duration;
 use kvfleet_protocol::{BlockRange, FetchReply, FetchRequest, NodeId, Tier, Timestamp};
 
 use crate::range_set::RangeSet;
+use crate::serve::Origin;
 use crate::task::{Purpose, TaskId};
 use crate::{Engine, FetchId, Output, Worker};
 
@@ -69,8 +70,13 @@ impl<E: Engine> Worker<E> {
                     byte_count,
                     tier,
                 };
-                self.ingress
-                    .push(now, self.tasks[task_id].priority, byte_count, arrival);
+                self.ingress.push_streamed(
+                    now,
+                    Timestamp::ZERO,
+                    self.tasks[task_id].priority,
+                    byte_count,
+                    arrival,
+                );
             }
             FetchReply::Missing(range) => {
                 let blocks = fetch.unanswered.take_range(range);
@@ -194,7 +200,13 @@ impl<E: Engine> Worker<E> {
                 Tier::Ssd => &mut self.counters.remote_ssd_hit_blocks,
             } += arrival.blocks.len() as u64;
         }
-        self.store_task_blocks(now, arrival.task, arrival.first_index, &arrival.blocks);
+        self.store_task_blocks(
+            now,
+            arrival.task,
+            arrival.first_index,
+            &arrival.blocks,
+            Origin::Forwarded,
+        );
     }
 
     /// Fails the streams of silent and far too slow sources. `pause` is the time for which this

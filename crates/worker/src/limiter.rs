@@ -34,6 +34,8 @@ impl Priority {
 
 struct Entry<T> {
     due_at: Timestamp,
+    /// Time on the device before this is not spent on the item.
+    earliest_start: Timestamp,
     byte_count: u64,
     item: T,
 }
@@ -43,7 +45,7 @@ struct Entry<T> {
 pub(crate) struct Limiter<T> {
     /// Zero is unlimited.
     nanoseconds_per_byte: f64,
-    /// The device has been busy with earlier items until this time.
+    /// The device's time up to here is spent on items that have left, or was idle.
     paid_until: Timestamp,
     ready_at: Timestamp,
     foreground: VecDeque<Entry<T>>,
@@ -76,8 +78,23 @@ impl<T> Limiter<T> {
     }
 
     pub fn push(&mut self, now: Timestamp, priority: Priority, byte_count: u64, item: T) {
+        self.push_streamed(now, now, priority, byte_count, item);
+    }
+
+    /// Like `push` for an item that has just taken its whole length to arrive from another device,
+    /// and that this one would have been forwarding since `requested_at` at the earliest. This
+    /// matters only for items longer than [`BURST`].
+    pub fn push_streamed(
+        &mut self,
+        now: Timestamp,
+        requested_at: Timestamp,
+        priority: Priority,
+        byte_count: u64,
+        item: T,
+    ) {
+        let earliest_start = (now - self.get_cost(byte_count).max(BURST)).max(requested_at - BURST);
         if self.ready_at == Timestamp::MAX {
-            self.paid_until = self.paid_until.max(now - BURST);
+            self.paid_until = self.paid_until.max(earliest_start);
         }
         let queue = if priority.is_background {
             &mut self.background
@@ -91,6 +108,7 @@ impl<T> Limiter<T> {
             index,
             Entry {
                 due_at,
+                earliest_start,
                 byte_count,
                 item,
             },
@@ -113,13 +131,25 @@ impl<T> Limiter<T> {
             entry
         };
         // A late timer loses no throughput, and a pause gains no more than the burst.
-        self.paid_until = self.ready_at.max(now - BURST);
+        let pause = (now - BURST) - self.ready_at;
+        self.paid_until = if self.foreground.is_empty() && self.background.is_empty() {
+            self.ready_at + pause
+        } else {
+            // An item that this one has overtaken keeps the time that it had paid.
+            self.paid_until + self.get_cost(entry.byte_count) + pause
+        };
         self.update_ready_time();
         Some(entry.item)
     }
 
     /// Removes and returns the items for which `is_cancelled` holds.
-    pub fn cancel(&mut self, is_cancelled: impl Fn(&T) -> bool) -> Vec<T> {
+    pub fn cancel(&mut self, now: Timestamp, is_cancelled: impl Fn(&T) -> bool) -> Vec<T> {
+        if self
+            .get_next()
+            .is_some_and(|entry| is_cancelled(&entry.item))
+        {
+            self.paid_until = self.paid_until.max(now - BURST);
+        }
         let mut cancelled = Vec::new();
         for queue in [&mut self.foreground, &mut self.background] {
             for entry in std::mem::take(queue) {
@@ -140,15 +170,21 @@ impl<T> Limiter<T> {
             && (self.foreground.is_empty() || self.foreground_streak + 1 >= BACKGROUND_PERIOD)
     }
 
-    fn update_ready_time(&mut self) {
-        let queue = if self.is_background_next() {
-            &self.background
+    fn get_next(&self) -> Option<&Entry<T>> {
+        if self.is_background_next() {
+            self.background.front()
         } else {
-            &self.foreground
-        };
-        self.ready_at = queue.front().map_or(Timestamp::MAX, |entry| {
-            let cost = (entry.byte_count as f64 * self.nanoseconds_per_byte) as u64;
-            Timestamp(self.paid_until.0.saturating_add(cost))
+            self.foreground.front()
+        }
+    }
+
+    fn get_cost(&self, byte_count: u64) -> Duration {
+        Duration::from_nanos((byte_count as f64 * self.nanoseconds_per_byte) as u64)
+    }
+
+    fn update_ready_time(&mut self) {
+        self.ready_at = self.get_next().map_or(Timestamp::MAX, |entry| {
+            self.paid_until.max(entry.earliest_start) + self.get_cost(entry.byte_count)
         });
     }
 }
@@ -202,5 +238,23 @@ mod tests {
             .collect();
         assert_eq!(order[..3], [2000, 0, 1]);
         assert_eq!(order[BACKGROUND_PERIOD as usize - 1], 1000);
+    }
+
+    #[test]
+    fn overtaking_item_pays_its_own_time_and_the_other_keeps_its_progress() {
+        let mut limiter = Limiter::new(Some(1e6));
+        limiter.push(
+            START,
+            Priority::new(START, Some(Duration::from_secs(1))),
+            40_000,
+            0,
+        );
+        let now = START + 30 * MILLISECOND;
+        limiter.push(now, Priority::new(now, Some(MILLISECOND)), 20_000, 1);
+        for (item, expected_milliseconds) in [(1, 45), (0, 55)] {
+            let ready_at = limiter.get_ready_time();
+            assert_eq!(ready_at - START, expected_milliseconds * MILLISECOND);
+            assert_eq!(limiter.pop_ready(ready_at), Some(item));
+        }
     }
 }

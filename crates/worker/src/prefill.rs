@@ -96,6 +96,8 @@ pub(crate) struct PrefillQueue {
     /// The unfinished tasks, in service order.
     order: Vec<(Priority, TaskId)>,
     running: Option<Chunk>,
+    /// The task of the current or the last chunk.
+    last_task: Option<TaskId>,
     /// False only if no task is runnable.
     pub may_have_work: bool,
 }
@@ -184,20 +186,6 @@ impl<E: Engine> Worker<E> {
     }
 
     pub(crate) fn update_prefill_task(&mut self, now: Timestamp, task_id: TaskId) {
-        if self.tasks[task_id].get_gateway().is_none() {
-            let task = &self.tasks[task_id];
-            let Some(awaited_end) = self
-                .find_awaited_blocks(&task.chain)
-                .intersect(&task.missing)
-                .get_end()
-            else {
-                return self.remove_task(now, task_id);
-            };
-            let unneeded = task.missing.intersect_range(awaited_end..u32::MAX);
-            if !unneeded.is_empty() {
-                self.abandon_blocks(task_id, &unneeded);
-            }
-        }
         let task = &mut self.tasks[task_id];
         let Purpose::Prefill(attempt, work) = &mut task.purpose else {
             return;
@@ -211,7 +199,18 @@ impl<E: Engine> Worker<E> {
         }
         self.prefill.may_have_work |= work.is_runnable();
 
-        if !work.charged.is_empty() {
+        let remaining_blocks = work.uncharged.count_blocks();
+        // Publishing waits for a full slice, as long as the link can catch up before the last block.
+        let charged_blocks = work.charged.count_blocks();
+        let is_publishing_due = self
+            .settings
+            .get_byte_count(charged_blocks + self.settings.chunk_blocks)
+            > self.settings.slice_bytes
+            || charged_blocks + self.settings.chunk_blocks
+                > remaining_blocks.saturating_mul(self.settings.link_speedup) / 2
+            || self.prefill.last_task != Some(task_id)
+            || attempt.gateway.is_none();
+        if charged_blocks > 0 && is_publishing_due {
             let mut unfinished = task.missing.clone();
             unfinished.remove_all(&work.charged);
             unfinished.remove_all(&work.materializing);
@@ -231,15 +230,15 @@ impl<E: Engine> Worker<E> {
             }
         }
 
+        let Some(gateway) = attempt.gateway else {
+            return self.trim_detached_task(now, task_id);
+        };
         let is_running = self
             .prefill
             .running
             .as_ref()
             .is_some_and(|chunk| chunk.task == task_id);
-        if let Some(gateway) = attempt.gateway
-            && task.missing.is_empty()
-            && !(work.is_finished || work.is_runnable() || is_running)
-        {
+        if task.missing.is_empty() && !(work.is_finished || work.is_runnable() || is_running) {
             work.is_finished = true;
             task.expires_at = attempt.deadline_at;
             let message = Message::PrefillFinished {
@@ -252,6 +251,23 @@ impl<E: Engine> Worker<E> {
             self.prefill.remove_task(task_id);
             self.apply_retention(now, task_id);
             self.send_to_gateway(now, gateway, message);
+        }
+    }
+
+    /// Keeps only the blocks that are finished, and those up to the last that a worker awaits.
+    fn trim_detached_task(&mut self, now: Timestamp, task_id: TaskId) {
+        let task = &self.tasks[task_id];
+        let awaited = self
+            .find_awaited_blocks(&task.chain)
+            .intersect(&task.missing);
+        let mut unneeded = task
+            .missing
+            .intersect_range(awaited.get_end().unwrap_or(0)..u32::MAX);
+        unneeded.remove_all(&get_prefill_parts(task).1.materializing);
+        if unneeded == task.missing {
+            self.remove_task(now, task_id);
+        } else if !unneeded.is_empty() {
+            self.abandon_blocks(task_id, &unneeded);
         }
     }
 
@@ -297,6 +313,14 @@ impl<E: Engine> Worker<E> {
             tokens,
             charged_tokens,
         });
+        if let Some(preempted) = self
+            .prefill
+            .last_task
+            .replace(task_id)
+            .filter(|&id| id != task_id && self.tasks.contains_key(id))
+        {
+            self.queue_task_update(preempted);
+        }
     }
 
     pub(crate) fn finish_prefill_chunk(&mut self) {

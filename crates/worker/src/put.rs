@@ -3,6 +3,7 @@
 use kvfleet_protocol::{Chain, Retention, Timestamp};
 use kvfleet_store::ReservedBytes;
 
+use crate::serve::Origin;
 use crate::{Engine, Worker};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,7 +59,7 @@ impl<E: Engine> Worker<E> {
         self.store.release(put.0);
         result?;
         self.counters.received_bytes += self.count_payload_bytes(&blocks);
-        self.distribute_blocks(now, chain, first_index..end as u32);
+        self.distribute_blocks(now, chain, first_index..end as u32, Origin::Dram);
         self.advance(now);
         Ok(())
     }

@@ -36,7 +36,15 @@ pub(crate) struct Slice<P> {
     first_index: u32,
     blocks: Vec<P>,
     byte_count: u64,
-    tier: Tier,
+    origin: Origin,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Dram,
+    /// The blocks have just entered DRAM from the link or the SSD.
+    Forwarded,
+    Ssd,
 }
 
 pub(crate) struct Serve<P> {
@@ -51,6 +59,7 @@ pub(crate) struct Serve<P> {
     awaited: RangeSet,
     /// Blocks that were only on SSD when the stream opened.
     on_ssd: RangeSet,
+    opened_at: Timestamp,
     grace_until: Timestamp,
     ready: VecDeque<Slice<P>>,
     /// The sizes of the slices in the egress limiter and the driver, oldest first.
@@ -93,7 +102,7 @@ impl<E: Engine> Worker<E> {
     /// The stream is closed, and the driver no longer reads its blocks.
     pub fn handle_serve_closed(&mut self, now: Timestamp, serve_id: ServeId) {
         if let Some(chain) = self.remove_serve(now, serve_id) {
-            self.egress.cancel(|slice| slice.serve == serve_id);
+            self.egress.cancel(now, |slice| slice.serve == serve_id);
             for task_id in self.acquiring.find_related(&chain) {
                 self.queue_task_update(task_id);
             }
@@ -108,10 +117,8 @@ impl<E: Engine> Worker<E> {
             due_after,
         } = request;
         let mut priority = Priority::new(now, due_after);
-        if self.settings.get_byte_count(blocks.len() as u32)
-            <= self.settings.slice_bytes.max(self.settings.block_bytes)
-        {
-            // One slice delays a bulk transfer far less than the reverse.
+        if self.settings.get_byte_count(blocks.len() as u32) <= self.settings.small_fetch_bytes {
+            // A small fetch delays a bulk transfer far less than the reverse.
             priority.due_at = Timestamp::ZERO;
         }
         let serve_id = self.serves.insert(Serve {
@@ -122,6 +129,7 @@ impl<E: Engine> Worker<E> {
             reserved_bytes: ReservedBytes::default(),
             awaited: RangeSet::default(),
             on_ssd: RangeSet::default(),
+            opened_at: now,
             grace_until: now + grace,
             ready: VecDeque::new(),
             window: VecDeque::new(),
@@ -150,7 +158,7 @@ impl<E: Engine> Worker<E> {
             match location.tier {
                 Tier::Dram => {
                     awaited.remove(location.blocks.clone());
-                    self.queue_dram_blocks(serve_id, location.blocks);
+                    self.queue_dram_blocks(serve_id, location.blocks, Origin::Dram);
                 }
                 Tier::Ssd => self.serves[serve_id].on_ssd.insert(location.blocks),
             }
@@ -206,16 +214,16 @@ impl<E: Engine> Worker<E> {
         }
         self.store.unpin(now, serve.pin);
         self.store.release(serve.reserved_bytes);
-        self.cancel_ssd_reads(SsdReader::Serve(serve_id), &serve.ssd_reads);
+        self.cancel_ssd_reads(now, SsdReader::Serve(serve_id), &serve.ssd_reads);
         Some(serve.chain)
     }
 
-    fn queue_dram_blocks(&mut self, serve_id: ServeId, range: BlockRange) {
+    fn queue_dram_blocks(&mut self, serve_id: ServeId, range: BlockRange, origin: Origin) {
         let blocks = self
             .store
             .get_blocks(&self.serves[serve_id].chain, range.clone());
         debug_assert_eq!(blocks.len(), range.len(), "pinned blocks stay in DRAM");
-        self.queue_served_blocks(serve_id, range.start, blocks, Tier::Dram);
+        self.queue_served_blocks(serve_id, range.start, blocks, origin);
     }
 
     pub(crate) fn queue_served_blocks(
@@ -223,7 +231,7 @@ impl<E: Engine> Worker<E> {
         serve_id: ServeId,
         mut first_index: u32,
         blocks: Vec<E::Payload>,
-        tier: Tier,
+        origin: Origin,
     ) {
         let ready = &mut self.serves[serve_id].ready;
         let mut remaining = blocks.into_iter();
@@ -243,14 +251,20 @@ impl<E: Engine> Worker<E> {
                 first_index,
                 blocks,
                 byte_count,
-                tier,
+                origin,
             });
             first_index += block_count as u32;
         }
     }
 
     /// Queues `blocks`, which have just entered DRAM, on the serves that await them.
-    pub(crate) fn forward_blocks(&mut self, now: Timestamp, chain: &Chain, blocks: BlockRange) {
+    pub(crate) fn forward_blocks(
+        &mut self,
+        now: Timestamp,
+        chain: &Chain,
+        blocks: BlockRange,
+        origin: Origin,
+    ) {
         for serve_id in self.awaiting_serves.find_related(chain) {
             let serve = &mut self.serves[serve_id];
             let shared_end = find_shared_blocks(chain, &serve.chain).end;
@@ -266,7 +280,7 @@ impl<E: Engine> Worker<E> {
             for range in arrived.iter() {
                 self.store
                     .pin(now, chain, range.clone(), &mut self.serves[serve_id].pin);
-                self.queue_dram_blocks(serve_id, range);
+                self.queue_dram_blocks(serve_id, range, origin);
             }
             self.update_serve(now, serve_id);
         }
@@ -382,8 +396,13 @@ impl<E: Engine> Worker<E> {
                     && serve.window.iter().sum::<u64>() < WINDOW_BYTES)
         }) {
             serve.window.push_back(slice.byte_count);
+            let requested_at = if slice.origin == Origin::Dram {
+                now
+            } else {
+                serve.opened_at
+            };
             self.egress
-                .push(now, serve.priority, slice.byte_count, slice);
+                .push_streamed(now, requested_at, serve.priority, slice.byte_count, slice);
         }
         if !serve.ready.is_empty() {
             return;
@@ -405,8 +424,13 @@ impl<E: Engine> Worker<E> {
             first_index,
             blocks,
             byte_count,
-            tier,
+            origin,
         } = slice;
+        let tier = if origin == Origin::Ssd {
+            Tier::Ssd
+        } else {
+            Tier::Dram
+        };
         let serve = &mut self.serves[serve_id];
         if serve.unflushed_count == 0 {
             serve.last_flushed_at = now;
@@ -444,7 +468,7 @@ impl<E: Engine> Worker<E> {
                 serve.is_aborted = true;
                 serve.awaited = RangeSet::default();
                 self.awaiting_serves.remove(serve_id);
-                self.egress.cancel(|slice| slice.serve == serve_id);
+                self.egress.cancel(now, |slice| slice.serve == serve_id);
                 self.outputs.push_back(Output::AbortServe(serve_id));
             }
         }

@@ -13,8 +13,10 @@ const MAX_TICK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SLICE_BYTES: u64 = 1 << 20;
 /// The most bytes of one engine job or SSD job, unless one block is larger.
 const MAX_JOB_BYTES: u64 = 16 << 20;
-/// The longest time for which one read occupies the SSD.
-const SSD_READ_QUANTUM: Duration = Duration::from_millis(20);
+/// One SSD read takes up to this many times `worker.transfer_quantum`.
+const SSD_READ_QUANTUM_FACTOR: u32 = 4;
+/// What is assumed of a link without a limiter.
+const MAX_LINK_SPEEDUP: u64 = 8;
 
 /// The settings that differ from worker to worker.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +35,10 @@ pub(crate) struct Settings {
     pub block_tokens: u32,
     pub block_bytes: u64,
     pub slice_bytes: u64,
+    /// A fetch of at most this size goes before larger ones.
+    pub small_fetch_bytes: u64,
+    /// The link sends this many blocks in the time that prefill computes one, or fewer.
+    pub link_speedup: u32,
     pub chunk_blocks: u32,
     pub job_blocks: u32,
     pub ssd_read_blocks: u32,
@@ -56,6 +62,11 @@ impl Settings {
             rate.map_or(u64::MAX, |rate| (rate * time.as_secs_f64()) as u64)
         };
         let count_job_blocks = |bytes: u64| (bytes.min(MAX_JOB_BYTES) / block_bytes).max(1) as u32;
+        let get_slice_bytes =
+            |time| get_bytes_in(profile.link_bytes_per_second, time).min(MAX_SLICE_BYTES);
+        let block_compute_time = Duration::from_secs_f64(
+            f64::from(config.model.block_tokens) / profile.prefill_tokens_per_second,
+        );
         let worker = &config.worker;
         let max_tick_interval = MAX_TICK_INTERVAL.min(worker.heartbeat_interval);
         let ticks_per_report = worker
@@ -67,12 +78,16 @@ impl Settings {
             role: options.role,
             block_tokens: config.model.block_tokens,
             block_bytes,
-            slice_bytes: get_bytes_in(profile.link_bytes_per_second, BURST).min(MAX_SLICE_BYTES),
+            slice_bytes: get_slice_bytes(worker.transfer_quantum),
+            small_fetch_bytes: get_slice_bytes(BURST).max(block_bytes),
+            link_speedup: (get_bytes_in(profile.link_bytes_per_second, block_compute_time)
+                / block_bytes)
+                .min(MAX_LINK_SPEEDUP) as u32,
             chunk_blocks: (worker.prefill_chunk_tokens / config.model.block_tokens).max(1),
             job_blocks: count_job_blocks(u64::MAX),
             ssd_read_blocks: count_job_blocks(get_bytes_in(
                 profile.ssd_read_bytes_per_second,
-                SSD_READ_QUANTUM,
+                SSD_READ_QUANTUM_FACTOR * worker.transfer_quantum,
             )),
             ssd_write_blocks: count_job_blocks(profile.dram_bytes / 32)
                 .min(config.pool.stripe_blocks),

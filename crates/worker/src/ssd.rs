@@ -1,10 +1,11 @@
 //! Paces the store's SSD reads and writes.
 
-use kvfleet_protocol::{Tier, Timestamp, WorkerProfile};
+use kvfleet_protocol::{Timestamp, WorkerProfile};
 use kvfleet_store::{SsdRead, SsdWrite};
 
 use crate::limiter::{Limiter, Priority};
 use crate::range_set::RangeSet;
+use crate::serve::Origin;
 use crate::task::TaskId;
 use crate::{Engine, Output, ServeId, Worker};
 
@@ -77,13 +78,13 @@ impl<E: Engine> Worker<E> {
                         self.counters.ssd_hit_blocks += blocks.len() as u64;
                     }
                     self.queue_task_update(task_id);
-                    self.store_task_blocks(now, task_id, range.start, &blocks);
+                    self.store_task_blocks(now, task_id, range.start, &blocks, Origin::Forwarded);
                 }
             }
             SsdReader::Serve(serve_id) => {
                 if let Some(serve) = self.serves.get_mut(serve_id) {
                     serve.ssd_reads.outstanding_count -= 1;
-                    self.queue_served_blocks(serve_id, range.start, blocks, Tier::Ssd);
+                    self.queue_served_blocks(serve_id, range.start, blocks, Origin::Ssd);
                     self.send_missing(serve_id, &failed);
                     self.update_serve(now, serve_id);
                 }
@@ -151,9 +152,9 @@ impl<E: Engine> Worker<E> {
     }
 
     /// Cancels the reader's reads that the driver has not received.
-    pub(crate) fn cancel_ssd_reads(&mut self, reader: SsdReader, reads: &SsdReads) {
+    pub(crate) fn cancel_ssd_reads(&mut self, now: Timestamp, reader: SsdReader, reads: &SsdReads) {
         if reads.outstanding_count > 0 {
-            for job in self.ssd.reads.cancel(|job| job.reader == reader) {
+            for job in self.ssd.reads.cancel(now, |job| job.reader == reader) {
                 self.store.cancel_ssd_read(job.read);
             }
         }

@@ -110,10 +110,6 @@ impl Task {
         }
     }
 
-    pub fn get_gateway(&self) -> Option<GatewayId> {
-        self.get_attempt()?.gateway
-    }
-
     pub fn get_fetch_steps(&self) -> &[FetchStep] {
         match &self.purpose {
             Purpose::Prefill(attempt, _) | Purpose::Decode(attempt, _) => {

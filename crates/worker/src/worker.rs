@@ -23,7 +23,7 @@ use crate::limiter::Limiter;
 use crate::prefill::PrefillQueue;
 use crate::prefix::RootIndex;
 use crate::reports::Reporter;
-use crate::serve::{Serve, Slice};
+use crate::serve::{Origin, Serve, Slice};
 use crate::settings::Settings;
 use crate::ssd::Ssd;
 use crate::task::{Task, TaskId};
@@ -149,7 +149,7 @@ impl<E: Engine> Worker<E> {
                 task,
                 first_index,
                 blocks,
-            } => self.store_task_blocks(now, task, first_index, &blocks),
+            } => self.store_task_blocks(now, task, first_index, &blocks, Origin::Dram),
             WorkResult::Digested {
                 task,
                 first_index,

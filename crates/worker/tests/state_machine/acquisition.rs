@@ -170,7 +170,12 @@ fn chain_of_waiters_behind_a_paused_root_recomputes_once() {
     for attempt in waiters {
         assert_milliseconds(cluster.expect_answer(attempt).run_times[0], 500..700);
     }
-    assert_eq!(cluster.sum_prefill_tokens(), DOCUMENT_TOKENS + 5 * 100);
+    let count_tokens = |worker| cluster.get_counters(worker).prefill_tokens;
+    assert_eq!(
+        count_tokens(1),
+        DOCUMENT_TOKENS + 100 - cluster.get_counters(1).remote_dram_hit_blocks * 512
+    );
+    assert_eq!([2, 3, 4, 5].map(count_tokens), [100; 4]);
 }
 
 #[test]
@@ -239,5 +244,22 @@ fn flipped_byte_changes_the_answer_unless_checksums_are_verified() {
             cluster.get_counters(1).checksum_failures > 0,
             verifies_checksums
         );
+    }
+}
+
+#[test]
+fn larger_slices_keep_the_times_of_a_forwarding_chain() {
+    let [fine, coarse] = [5, 50].map(|quantum| {
+        let mut config = Config::default();
+        config.worker.transfer_quantum = milliseconds(quantum);
+        let mut cluster = Cluster::new(config, 6, 6);
+        let upload_time = cluster.complete(create_reader(0, &[], 6)).run_times[0];
+        let readers: Vec<_> = (1..6)
+            .map(|prefill| cluster.submit(create_reader(prefill, &[prefill - 1], 11)))
+            .collect();
+        [upload_time, cluster.expect_answer(readers[4]).run_times[0]]
+    });
+    for (fine_time, coarse_time) in fine.into_iter().zip(coarse) {
+        assert_milliseconds(fine_time.abs_diff(coarse_time), 0..5);
     }
 }
