@@ -52,6 +52,9 @@ struct Args {
     /// The time of the steady phase, and of the warm-up before it
     #[arg(long, default_value_t = 15)]
     seconds: u64,
+    /// Stop after the steady phase
+    #[arg(long)]
+    no_faults: bool,
     /// Further flags for `kvfleet scheduler`
     #[arg(last = true)]
     scheduler_flags: Vec<String>,
@@ -190,25 +193,28 @@ impl Target {
         let get_increase = |name: &str| after[name] - before[name];
         let get_latency =
             |quantile: f64| latencies[((latencies.len() - 1) as f64 * quantile) as usize];
-        let decision_count = get_increase("decision_duration_seconds_count");
-        let mut buckets: Vec<(f64, f64)> = (after.keys())
-            .filter_map(|name| {
-                let limit = name.strip_prefix("decision_duration_seconds_bucket{le=\"")?;
-                Some((limit.strip_suffix("\"}")?.parse().ok()?, get_increase(name)))
-            })
-            .collect();
-        buckets.sort_by(|left, right| left.0.total_cmp(&right.0));
-        let get_decision_limit = |quantile: f64| {
-            let bucket = buckets
-                .iter()
-                .find(|bucket| bucket.1 >= quantile * decision_count);
-            bucket.map_or(f64::INFINITY, |bucket| bucket.0 * 1e6)
+        let describe_histogram = |histogram: &str| {
+            let prefix = format!("{histogram}_duration_seconds");
+            let count = get_increase(&format!("{prefix}_count"));
+            let find_limit = |quantile: f64| {
+                let limits = after.keys().filter_map(|name| {
+                    let limit = name.strip_prefix(&format!("{prefix}_bucket{{le=\""))?;
+                    let limit: f64 = limit.strip_suffix("\"}")?.parse().ok()?;
+                    (get_increase(name) >= quantile * count).then_some(limit * 1e6)
+                });
+                limits.fold(f64::INFINITY, f64::min)
+            };
+            let [p50, p90, p99, maximum] = [0.5, 0.9, 0.99, 1.0].map(find_limit);
+            let mean = get_increase(&format!("{prefix}_sum")) / count * 1e6;
+            format!(
+                "{histogram}, us: mean {mean:.1}, p50 <= {p50:.0}, p90 <= {p90:.0}, p99 <= {p99:.0}, maximum <= {maximum:.0}"
+            )
         };
         println!(
             "{name} ({seconds:.1} s)\n  \
              per second: {:.0} admitted, {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
              round trip: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
-             decision: mean {:.1} us, p50 <= {:.0} us, p99 <= {:.0} us, maximum <= {:.0} us\n  \
+             {}\n  {}\n  \
              cores: {:.2} for decisions and the index, {:.2} for sockets; {} suspensions",
             (latencies.len() - refusal_count) as f64 / seconds,
             refusal_count as f64 / seconds,
@@ -219,10 +225,8 @@ impl Target {
             get_latency(0.99),
             get_latency(0.999),
             get_latency(1.0),
-            get_increase("decision_duration_seconds_sum") / decision_count * 1e6,
-            get_decision_limit(0.5),
-            get_decision_limit(0.99),
-            get_decision_limit(1.0),
+            describe_histogram("decision"),
+            describe_histogram("background"),
             (cpu_after[0] - cpu_before[0]) / seconds,
             (cpu_after[1] - cpu_before[1]) / seconds,
             get_increase("suspensions_total"),
@@ -291,11 +295,8 @@ async fn main() -> Result<()> {
         );
         tasks.push(tokio::spawn(worker.run(connection)));
     }
-    let is_settled = |metrics: &Metrics| {
-        metrics["index_garbage_entries"] == 0.0
-            && metrics["queued_events"] < 1000.0
-            && metrics["index_complete"] == 1.0
-    };
+    let is_settled =
+        |metrics: &Metrics| metrics["queued_events"] < 1000.0 && metrics["index_complete"] == 1.0;
     let is_full =
         |metrics: &Metrics| is_settled(metrics) && metrics["index_blocks"] >= args.blocks as f64;
     target.wait_until("the index is full", is_full).await?;
@@ -323,13 +324,19 @@ async fn main() -> Result<()> {
         .await?;
     target.print_memory("memory", target.read_metrics().await?["index_blocks"])?;
 
+    if args.no_faults {
+        return Ok(());
+    }
+
     let lose_workers = async {
         tasks
             .drain(..LOST_WORKER_COUNT)
             .for_each(|task| task.abort());
         sleep(1).await?;
         target
-            .wait_until("the garbage is collected", is_settled)
+            .wait_until("the garbage is collected", |metrics| {
+                metrics["index_garbage_entries"] == 0.0
+            })
             .await
     };
     target

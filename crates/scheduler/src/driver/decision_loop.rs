@@ -66,8 +66,11 @@ impl DecisionLoop {
         let mut cancellation = std::pin::pin!(shutdown.cancelled());
         loop {
             self.receive_events();
+            let started_at = self.clock.now();
             self.handle_deferred_events();
             let timeout = self.handle_timeouts();
+            self.metrics
+                .record_background_duration(self.clock.now() - started_at);
             let is_busy = timeout.is_none() || !self.deferred_events.is_empty();
             if let Some(deadline) = timeout.map(|at| self.clock.to_instant(at).into())
                 && deadline != timer.deadline()

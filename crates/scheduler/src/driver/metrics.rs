@@ -15,14 +15,16 @@ use tokio::sync::watch;
 
 use crate::status::Overview;
 
-const DURATION_BUCKETS: [f64; 12] = [
-    2e-6, 5e-6, 1e-5, 2e-5, 3e-5, 5e-5, 1e-4, 2e-4, 5e-4, 1e-3, 5e-3, 2e-2,
+const DURATION_BUCKETS: [f64; 16] = [
+    5e-6, 1e-5, 1.5e-5, 2e-5, 3e-5, 4e-5, 5e-5, 6e-5, 8e-5, 1e-4, 2e-4, 5e-4, 1e-3, 2e-3, 5e-3,
+    2e-2,
 ];
 
 /// What the decision thread updates for each plan request.
 pub(super) struct DecisionMetrics {
     decisions: Family<[(&'static str, &'static str); 1], Counter>,
     durations: Histogram,
+    background_durations: Histogram,
 }
 
 impl DecisionMetrics {
@@ -31,6 +33,7 @@ impl DecisionMetrics {
         let metrics = Self {
             decisions: Family::default(),
             durations: Histogram::new(DURATION_BUCKETS),
+            background_durations: Histogram::new(DURATION_BUCKETS),
         };
         drop(metrics.decisions.get_or_create(&[("result", "placed")]));
         let registry = registry.sub_registry_with_prefix("kvfleet_scheduler");
@@ -44,12 +47,17 @@ impl DecisionMetrics {
             "Time that the decision thread spent on one plan request",
             metrics.durations.clone(),
         );
+        registry.register("background_duration_seconds", "Time that the decision thread spent on other work between two checks for plan requests", metrics.background_durations.clone());
         registry.register_collector(Box::new(OverviewCollector(overview)));
         metrics
     }
 
     pub fn record_duration(&self, duration: Duration) {
         self.durations.observe(duration.as_secs_f64());
+    }
+
+    pub fn record_background_duration(&self, duration: Duration) {
+        self.background_durations.observe(duration.as_secs_f64());
     }
 
     pub fn record_reply(&self, reply: &PlanReply) {

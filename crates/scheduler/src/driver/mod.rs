@@ -1,11 +1,12 @@
 //! Runs the scheduler as a process.
 //!
-//! One thread owns the state machine. The caller's runtime does the sockets, the encoding and the
-//! admin port.
+//! One thread owns the state machine, one serves the gateways' sockets, and a few serve the
+//! workers' sockets. The caller's runtime does handshakes, pool clients and the admin port.
 
 mod decision_loop;
 mod metrics;
 mod routes;
+mod socket_threads;
 
 use anyhow::Context;
 use kvfleet_admin::AdminServer;
@@ -19,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::status::Overview;
 use decision_loop::DecisionLoop;
 use metrics::DecisionMetrics;
+use socket_threads::SocketThreads;
 
 /// Admin requests beyond this number wait in their HTTP handlers.
 const INSPECTION_QUEUE_CAPACITY: usize = 16;
@@ -31,6 +33,7 @@ pub async fn run_scheduler(
 ) -> anyhow::Result<()> {
     let admin = AdminServer::bind(options.admin_listen, &config.security).await?;
     let endpoint = Endpoint::bind(&config, &options, Role::Scheduler).await?;
+    let _socket_threads = SocketThreads::start(&endpoint)?;
     tracing::info!(
         name = ?endpoint.info().name,
         address = %endpoint.get_listen_address(),

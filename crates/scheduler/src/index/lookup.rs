@@ -59,6 +59,10 @@ pub struct ChainLookup {
     /// Sorted by `extent_start`.
     runs: Vec<MatchedRun>,
     holdings: Vec<Holding>,
+    /// `holdings` may omit some.
+    is_sampled: bool,
+    /// Scratch space: the blocks at which an extent may start.
+    heads: Vec<(usize, u64)>,
 }
 
 impl ChainLookup {
@@ -75,24 +79,39 @@ impl BlockIndex {
     pub fn find_holdings(&self, chain: &[BlockKey], sample_seed: u64, lookup: &mut ChainLookup) {
         lookup.runs.clear();
         lookup.holdings.clear();
+        lookup.is_sampled = false;
         let Some(root) = chain.first() else {
             return;
         };
+        self.table.prefetch_slot(root.to_head_fingerprint());
         let head_mask = self.table.get_head_mask(root.to_fingerprint());
+        if head_mask == 0 {
+            return;
+        }
+        // Three passes, so that the cache misses of each overlap.
+        lookup.heads.clear();
         for base in (0..chain.len()).step_by(64) {
             let mut mask = head_mask;
             while mask != 0 {
                 let start = base + mask.trailing_zeros() as usize;
                 mask &= mask - 1;
-                let Some(key) = chain.get(start) else {
-                    break;
-                };
-                if let Some(run) = self.table.find_run(key.to_head_fingerprint()) {
-                    self.match_path(chain, start, run, &mut lookup.runs);
+                if let Some(key) = chain.get(start) {
+                    self.table.prefetch_slot(key.to_head_fingerprint());
+                    lookup.heads.push((start, key.to_head_fingerprint()));
                 }
             }
         }
+        lookup
+            .heads
+            .retain(|&(_, head)| self.table.prefetch_run(head).is_some());
+        for &(start, head) in &lookup.heads {
+            if let Some(run) = self.table.find_run(head) {
+                self.match_path(chain, start, run, &mut lookup.runs);
+            }
+        }
         for matched in &lookup.runs {
+            lookup.is_sampled |=
+                self.table.runs[matched.run].holders.len() > SAMPLED_HOLDERS_PER_CLASS;
             self.sample_holders(matched, sample_seed, &mut lookup.holdings);
         }
     }
@@ -104,6 +123,13 @@ impl BlockIndex {
         worker: WorkerIndex,
         mut visit: impl FnMut(Holding),
     ) {
+        if !lookup.is_sampled {
+            let holdings = lookup.holdings.iter();
+            return holdings
+                .filter(|holding| holding.worker == worker)
+                .cloned()
+                .for_each(visit);
+        }
         let owner = self.get_owner(worker);
         let Some(owner) = owner.filter(|&owner| self.get_active_worker(owner).is_some()) else {
             return;

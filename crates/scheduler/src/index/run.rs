@@ -5,7 +5,7 @@ use std::ops::Range;
 use kvfleet_protocol::{BlockKey, Tier};
 use smallvec::SmallVec;
 
-use super::table::{ChunkedSlab, ShardedTable, mix_bits};
+use super::table::{ChunkedSlab, ShardedTable, mix_bits, prefetch_line};
 
 pub(super) type RunId = u32;
 /// One stream of reports of one worker. A worker gets a new one when its entries are discarded.
@@ -114,6 +114,16 @@ impl Run {
         &self.fingerprints
     }
 
+    /// Starts loading the fingerprints from `offset` on, up to those of a long document.
+    #[inline]
+    pub fn prefetch_fingerprints(&self, offset: usize) {
+        let fingerprints = self.fingerprints.get(offset..).unwrap_or_default();
+        let lines = fingerprints.iter().step_by(16).take(12);
+        lines
+            .chain(fingerprints.last())
+            .for_each(|fingerprint| prefetch_line(fingerprint));
+    }
+
     /// Returns the key of the branch that leaves this run after `offset` blocks.
     #[inline]
     pub fn get_branch_key(&self, offset: usize, fingerprint: u32) -> u64 {
@@ -134,6 +144,7 @@ impl Run {
         if keys.get(length - 1).map(|key| key.to_fingerprint()) == Some(self.last_fingerprint) {
             return length;
         }
+        self.prefetch_fingerprints(0);
         let fingerprints = self.get_fingerprints();
         let (mut low, mut high) = (0, length.min(keys.len()));
         // The usual difference is in the last block, so the first probe goes there.
@@ -213,6 +224,7 @@ impl Run {
 }
 
 /// The runs of all chains that share block 0.
+#[derive(Clone, Copy, Default)]
 #[repr(C, packed(4))]
 struct RootEntry {
     run_count: u32,
@@ -233,9 +245,26 @@ pub(super) struct RunTable {
 impl RunTable {
     #[inline]
     pub fn find_run(&self, key: u64) -> Option<RunId> {
-        self.run_ids
-            .find(key, |&id| self.runs[id].key == key)
-            .copied()
+        self.run_ids.find(key, |&id| self.runs[id].key == key)
+    }
+
+    /// The first of two steps that bring a run into the cache ahead of `find_run`.
+    #[inline]
+    pub fn prefetch_slot(&self, key: u64) {
+        self.run_ids.prefetch(key);
+    }
+
+    /// The second step. Returns the run that probably has `key`, without reading it.
+    #[inline]
+    pub fn prefetch_run(&self, key: u64) -> Option<&Run> {
+        let run = &self.runs[self.run_ids.find(key, |_| true)?];
+        prefetch_line(run);
+        Some(run)
+    }
+
+    #[inline]
+    pub fn prefetch_root(&self, root: u32) {
+        self.roots.prefetch(root.into());
     }
 
     #[inline]

@@ -6,6 +6,8 @@ use super::run::{CopyClass, Holder, MAX_RUN_BLOCKS, NO_RUN, OwnerId, RunId};
 use super::{BlockIndex, Owner};
 use crate::WorkerIndex;
 
+const PREFETCH_BATCH_EVENTS: usize = 8;
+
 /// The position after an extent's last block.
 #[derive(Clone, Copy)]
 struct ExtentEnd {
@@ -23,15 +25,53 @@ impl Owner {
     }
 }
 
+fn get_head(event: &ExtentEvent) -> u64 {
+    let (ExtentEvent::Stored { head, .. } | ExtentEvent::Truncated { head, .. }) = *event;
+    head
+}
+
 fn sum_fingerprints(fingerprints: &[u32]) -> u64 {
     fingerprints.iter().copied().map(u64::from).sum()
 }
 
 impl BlockIndex {
+    /// Applies events in order, and faster than one by one.
     pub fn apply_events(&mut self, worker: WorkerIndex, events: &[ExtentEvent]) {
-        events
-            .iter()
-            .for_each(|event| self.apply_event(worker, event));
+        for batch in events.chunks(PREFETCH_BATCH_EVENTS) {
+            self.prefetch_events(batch);
+            batch
+                .iter()
+                .for_each(|event| self.apply_event(worker, event));
+        }
+    }
+
+    /// An event follows up to three dependent pointers. Each pass loads one level for all events.
+    fn prefetch_events(&self, events: &[ExtentEvent]) {
+        for event in events {
+            self.table.prefetch_slot(get_head(event));
+            if let ExtentEvent::Stored {
+                root, offset: 0, ..
+            } = *event
+            {
+                self.table.prefetch_root(root);
+            }
+        }
+        let mut runs = [None; PREFETCH_BATCH_EVENTS];
+        for (run, event) in std::iter::zip(&mut runs, events) {
+            *run = self.table.prefetch_run(get_head(event));
+        }
+        for (run, event) in std::iter::zip(runs, events) {
+            match (run, event) {
+                (Some(run), &ExtentEvent::Stored { offset, .. }) => {
+                    run.prefetch_fingerprints(offset as usize);
+                }
+                (Some(run), &ExtentEvent::Truncated { block_count, .. }) => {
+                    run.prefetch_fingerprints(block_count as usize);
+                    self.table.prefetch_root(run.root);
+                }
+                (None, _) => {}
+            }
+        }
     }
 
     /// Ignores an event of an unknown worker, and one that continues blocks that the index lacks.
