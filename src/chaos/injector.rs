@@ -20,8 +20,8 @@ use super::proxy::{Link, LinkFaults, Proxies};
 use crate::cluster::{LocalCluster, ProcessEntry};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// How long a node may take to drain, or to become healthy after a restart.
-const NODE_TIMEOUT: Duration = Duration::from_secs(180);
+/// How long a node may take to exit, or to become healthy after a restart.
+const NODE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A scripted fault with its names resolved to process indices.
 pub struct ResolvedFault {
@@ -250,6 +250,7 @@ impl<'a> Injector<'a> {
             name, admin_url, ..
         } = &self.processes[node];
         if ends_process(kind) {
+            self.cluster.borrow().send_signal(node, Signal::SIGKILL);
             let wait_for_exit = async {
                 while self.cluster.borrow_mut().require_running(node).is_ok() {
                     sleep(POLL_INTERVAL).await;

@@ -45,7 +45,8 @@ pub fn generate_faults(
     let (mut faults, mut remaining_cases) = (Vec::new(), Vec::new());
     let mut start = period.start;
     loop {
-        start += mean_gap.mul_f64(random.random_range(0.25..1.75));
+        let gap = mean_gap.mul_f64(random.random_range(0.25..1.75));
+        start += Duration::from_millis(gap.as_millis() as u64);
         if start >= period.end {
             return faults;
         }

@@ -1,5 +1,7 @@
 //! A started attempt: prefill completion, token relay and migration.
 
+use std::time::Duration;
+
 use kvfleet_protocol::{AbortReason, AttemptId, Message, NodeId, Timestamp, TokenBatch, TokenRun};
 
 use super::request::Phase;
@@ -7,6 +9,9 @@ use super::{Failure, QueuedEvent, RequestManager};
 
 /// Consecutive started attempts that yield no token before the request fails.
 const MAX_STARTS_WITHOUT_TOKEN: u32 = 5;
+/// The wait after the second such attempt. It doubles with each later one, so that reports can
+/// correct the scheduler's view before the attempts run out.
+const RESTART_BACKOFF: Duration = Duration::from_millis(100);
 /// Room for a typical answer, so that most requests allocate their output once.
 const INITIAL_OUTPUT_CAPACITY: u32 = 512;
 
@@ -145,7 +150,13 @@ impl<C> RequestManager<C> {
         } else {
             request.unplaced_since = now;
             self.counters.migration_count += 1;
-            self.request_plan(now, slot);
+            match request.starts_without_token.checked_sub(2) {
+                None => self.request_plan(now, slot),
+                Some(exponent) => {
+                    let retry_at = now + RESTART_BACKOFF * (1 << exponent);
+                    self.enter_phase(now, slot, Phase::Waiting, retry_at);
+                }
+            }
         }
     }
 }
