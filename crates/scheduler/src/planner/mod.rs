@@ -192,9 +192,7 @@ impl Planner {
     /// Decides on `request` and books the plan, in place of any earlier one for its attempt.
     pub fn plan(&mut self, now: Timestamp, request: &PlanRequest, index: &BlockIndex) -> Decision {
         let mut explanation = Explanation::default();
-        if self.fleet.prefill_ranking.get_worker_count() == 0
-            || self.fleet.decode_ranking.get_worker_count() == 0
-        {
+        if !self.fleet.has_both_roles(&request.excluded_workers) {
             return Decision {
                 result: Err(RefusalReason::Unavailable),
                 explanation,

@@ -22,7 +22,11 @@ const RANDOM_CANDIDATES: usize = 2;
 const SLACK_SECONDS: f64 = 0.01;
 const SLACK_SHARE: f64 = 0.08;
 /// What a second of another job's lateness costs, in seconds of this job's latency.
-const LATENESS_WEIGHT: f64 = 10.0;
+const LATENESS_WEIGHT: f64 = 20.0;
+/// A resumed request has a stalled stream, so it overtakes any job that stays within its target.
+const RESUMED_LATENESS_WEIGHT: f64 = 0.1;
+/// It is due at this share of its predicted time, so that it also overtakes on links and SSDs.
+const RESUMED_DUE_SHARE: f64 = 0.3;
 /// Due times that are closer than this may be swapped by message delays.
 const DUE_TIME_RESOLUTION: f64 = 0.002;
 
@@ -101,12 +105,20 @@ pub type Segments = SmallVec<[Segment; MAX_PREFILL_SEGMENTS]>;
 
 /// Returns a due time that puts a job between `previous` and `next`.
 pub fn compute_due_time(
-    now: f64,
+    context: &PlanContext,
     finish_time: f64,
     previous: Option<&PrefillJob>,
     next: Option<&PrefillJob>,
 ) -> f64 {
-    let due_time = finish_time + SLACK_SECONDS + (finish_time - now) * SLACK_SHARE;
+    let seconds = finish_time - context.now;
+    let due_time = context.now
+        + SLACK_SECONDS
+        + seconds
+            * if context.request.is_resumed {
+                RESUMED_DUE_SHARE
+            } else {
+                1.0 + SLACK_SHARE
+            };
     let due_time = next.map_or(due_time, |next| {
         due_time.min(next.due_time - DUE_TIME_RESOLUTION)
     });
@@ -153,6 +165,11 @@ fn evaluate_worker(
         (jobs[..position].last().map_or(now, |job| job.finish_time) + compute_seconds)
             .max(fetch_time)
     };
+    let lateness_weight = if context.request.is_resumed {
+        RESUMED_LATENESS_WEIGHT
+    } else {
+        LATENESS_WEIGHT
+    };
     let compute_cost = |position: usize, lateness: f64| {
         let finish_time = predict_finish(position);
         let miss_cost = if finish_time > work.latest_finish_time {
@@ -160,7 +177,7 @@ fn evaluate_worker(
         } else {
             0.0
         };
-        finish_time - now + lateness * LATENESS_WEIGHT + miss_cost
+        finish_time - now + lateness * lateness_weight + miss_cost
     };
     let (mut best_position, mut best_cost) = (jobs.len(), compute_cost(jobs.len(), 0.0));
     let mut lateness = 0.0;
@@ -186,7 +203,7 @@ fn evaluate_worker(
         block_count,
         finish_time,
         due_time: compute_due_time(
-            now,
+            context,
             finish_time,
             jobs[..best_position].last(),
             jobs.get(best_position),

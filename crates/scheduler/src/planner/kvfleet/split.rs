@@ -164,7 +164,7 @@ pub fn split_prompt(
             worker: workers[position],
             block_count,
             finish_time,
-            due_time: compute_due_time(now, finish_time, previous, None),
+            due_time: compute_due_time(context, finish_time, previous, None),
         }
     };
     Some(schedule.iter().enumerate().map(create_segment).collect())

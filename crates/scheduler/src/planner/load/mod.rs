@@ -141,6 +141,18 @@ impl Fleet {
         self.indices.get(&id).copied()
     }
 
+    /// Returns whether each role has an available worker that is not in `excluded_workers`.
+    pub fn has_both_roles(&self, excluded_workers: &[NodeId]) -> bool {
+        [&self.prefill_ranking, &self.decode_ranking]
+            .into_iter()
+            .all(|ranking| {
+                ranking.get_worker_count() > excluded_workers.len()
+                    || ranking
+                        .iter()
+                        .any(|worker| !excluded_workers.contains(&self[worker].id))
+            })
+    }
+
     /// Returns the decode workers with at least `tokens` free, the fullest first.
     pub fn iter_decode_fits(&self, tokens: f64) -> impl Iterator<Item = WorkerIndex> {
         self.decode_ranking

@@ -176,6 +176,11 @@ fn suspended_draining_and_removed_workers_get_no_work() {
             get_id(3)
         );
     }
+    let request = PlanRequest {
+        excluded_workers: vec![get_id(3)],
+        ..harness.create_request(8, 20_000)
+    };
+    assert_eq!(harness.plan(&request), Err(RefusalReason::Unavailable));
     harness.planner.set_suspended(harness.now, 3, true);
     assert_eq!(
         harness.plan_document(9, 20_000),
