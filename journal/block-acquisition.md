@@ -26,7 +26,7 @@ prefill alive, cut down to the last block that one of them awaits.
 cycle goes silent and times out. But then a chain behind a paused root goes silent too, every waiter
 times out in the same 200 ms, and each recomputes. Now every holder sends `Pending`, with its upstream
 hop count plus one, at once when the count grows. A cycle counts up at network speed and the first
-worker over its limit answers `Missing`. On virtual time with 50 us latency:
+worker over its limit breaks it. On virtual time with 50 us latency:
 
 | Case | Result |
 | --- | --- |
@@ -37,6 +37,10 @@ worker over its limit answers `Missing`. On virtual time with 50 us latency:
 Wrong guess: I expected a random offset on each worker's limit to give exactly one recomputation. The
 count that is already travelling can still trip a second worker: one of the test's cycles computed the
 document twice. Cycles need two stale plans, so this stays.
+
+A fault seed then showed that `Missing` is the wrong way to break a cycle of prefill workers: it also
+reached their decode workers, whose last source they are, and five attempts in a row aborted. A
+prefill worker at its limit now drops its own source and keeps its readers waiting.
 
 **Serving from SSD.** At first a stream read any SSD block itself. A follow-up served from the prefill
 worker's own SSD then took 532 ms instead of about 275 ms, because the handoff and the request each

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockRange, FetchReply, FetchRequest, NodeId, Tier, Timestamp};
+use kvfleet_protocol::{BlockRange, FetchReply, FetchRequest, NodeId, Role, Tier, Timestamp};
 
 use crate::range_set::RangeSet;
 use crate::serve::Origin;
@@ -85,11 +85,14 @@ impl<E: Engine> Worker<E> {
                 self.queue_task_update(task_id);
             }
             FetchReply::Pending { hop_count } => {
-                let previous_hop_count = std::mem::replace(&mut fetch.hop_count, hop_count);
-                if hop_count < previous_hop_count {
+                if self.settings.role == Role::Prefill && hop_count >= self.settings.max_hop_count {
+                    return self.handle_fetch_closed(now, fetch_id);
+                }
+                if hop_count < fetch.hop_count {
                     // A worker upstream has changed its source, which gets its own chance.
                     (fetch.measured_since, fetch.measured_blocks) = (now, 0);
-                } else if hop_count > previous_hop_count {
+                }
+                if std::mem::replace(&mut fetch.hop_count, hop_count) != hop_count {
                     self.queue_awaiting_serve_reviews(&self.tasks[task_id].chain.clone());
                 }
             }
@@ -185,6 +188,7 @@ impl<E: Engine> Worker<E> {
         task.record_failure(fetch.source, &fetch.unanswered);
         self.counters.failed_fetches += 1;
         self.close_fetches(task_id, |id| id == fetch_id);
+        self.queue_awaiting_serve_reviews(&self.tasks[task_id].chain.clone());
         self.queue_task_update(task_id);
     }
 

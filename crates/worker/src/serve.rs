@@ -3,9 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfleet_protocol::{
-    BlockRange, Chain, FetchReply, FetchRequest, Payload, Role, Tier, Timestamp,
-};
+use kvfleet_protocol::{BlockRange, Chain, FetchReply, FetchRequest, Payload, Tier, Timestamp};
 use kvfleet_store::{Pin, ReservedBytes};
 use smallvec::SmallVec;
 
@@ -25,10 +23,6 @@ const MIN_READER_BYTES_PER_SECOND: u64 = 10_000_000;
 /// A stream has two slices under way, and more while they stay below both limits.
 const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_SLICES: usize = 16;
-/// A longer chain of waiting workers is taken for a cycle. Decode workers break a cycle first,
-/// because their readers can recompute.
-const MAX_DECODE_HOP_COUNT: u32 = 32;
-const MAX_PREFILL_HOP_COUNT: u32 = 64;
 
 /// Consecutive blocks that travel in one reply.
 pub(crate) struct Slice<P> {
@@ -310,7 +304,7 @@ impl<E: Engine> Worker<E> {
         self.serve_reviews.extend(self.awaiting_serves.iter());
     }
 
-    /// Answers `Missing` for awaited blocks that will not come, and passes on a grown hop count.
+    /// Answers `Missing` for awaited blocks that will not come, and passes on a changed hop count.
     /// In a cycle of waits the count grows at network speed until it passes a worker's limit.
     pub(crate) fn review_serve(&mut self, now: Timestamp, serve_id: ServeId) {
         let Some(serve) = self.serves.get(serve_id) else {
@@ -332,7 +326,7 @@ impl<E: Engine> Worker<E> {
             serve.awaited.remove_all(&missing);
             if serve.awaited.is_empty() {
                 self.awaiting_serves.remove(serve_id);
-            } else if hop_count > serve.sent_hop_count {
+            } else if hop_count != serve.sent_hop_count {
                 self.send_pending(now, serve_id, hop_count);
             }
             self.send_missing(serve_id, &missing);
@@ -343,11 +337,6 @@ impl<E: Engine> Worker<E> {
     /// Returns the longest chain of fetches that the serve waits for, and the awaited blocks whose
     /// chain is over the limit.
     fn measure_hop_count(&self, serve: &Serve<E::Payload>) -> (u32, RangeSet) {
-        let limit = if self.settings.role == Role::Decode {
-            MAX_DECODE_HOP_COUNT
-        } else {
-            MAX_PREFILL_HOP_COUNT
-        };
         let (mut hop_count, mut cyclic) = (0, RangeSet::default());
         for task_id in self.acquiring.find_related(&serve.chain) {
             let task = &self.tasks[task_id];
@@ -356,7 +345,7 @@ impl<E: Engine> Worker<E> {
                 .intersect_range(find_shared_blocks(&serve.chain, &task.chain));
             for fetch in task.fetches.iter().map(|&fetch_id| &self.fetches[fetch_id]) {
                 let blocks = awaited.intersect(&fetch.unanswered);
-                if fetch.hop_count >= limit + self.hop_limit_offset {
+                if fetch.hop_count >= self.settings.max_hop_count {
                     cyclic.insert_all(&blocks);
                 } else if !blocks.is_empty() {
                     hop_count = hop_count.max(fetch.hop_count + 1);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kvfleet_config::Config;
+use kvfleet_model::mix;
 use kvfleet_protocol::{NodeId, Role, WorkerProfile};
 
 use crate::limiter::BURST;
@@ -17,6 +18,14 @@ const MAX_JOB_BYTES: u64 = 16 << 20;
 const SSD_READ_QUANTUM_FACTOR: u32 = 4;
 /// What is assumed of a link without a limiter.
 const MAX_LINK_SPEEDUP: u64 = 8;
+
+/// A longer chain of waiting workers is taken for a cycle. A decode worker breaks it by answering
+/// `Missing`, and a prefill worker by dropping its own source. Decode workers go first, so that
+/// they keep their last source.
+const MAX_DECODE_HOP_COUNT: u32 = 32;
+const MAX_PREFILL_HOP_COUNT: u32 = 64;
+/// A random part of the limit, so that one worker of a cycle reaches its limit before the others.
+const HOP_COUNT_SPREAD: u64 = 32;
 
 /// The settings that differ from worker to worker.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +48,7 @@ pub(crate) struct Settings {
     pub small_fetch_bytes: u64,
     /// The link sends this many blocks in the time that prefill computes one, or fewer.
     pub link_speedup: u32,
+    pub max_hop_count: u32,
     pub chunk_blocks: u32,
     pub job_blocks: u32,
     pub ssd_read_blocks: u32,
@@ -85,6 +95,12 @@ impl Settings {
                 .min(MAX_LINK_SPEEDUP) as u32,
             chunk_blocks: (worker.prefill_chunk_tokens / config.model.block_tokens).max(1),
             job_blocks: count_job_blocks(u64::MAX),
+            max_hop_count: (mix(!options.seed) % HOP_COUNT_SPREAD) as u32
+                + if options.role == Role::Decode {
+                    MAX_DECODE_HOP_COUNT
+                } else {
+                    MAX_PREFILL_HOP_COUNT
+                },
             ssd_read_blocks: count_job_blocks(get_bytes_in(
                 profile.ssd_read_bytes_per_second,
                 SSD_READ_QUANTUM_FACTOR * worker.transfer_quantum,

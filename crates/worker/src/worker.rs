@@ -51,8 +51,6 @@ pub struct Worker<E: Engine> {
     /// The serves with awaited blocks.
     pub(crate) awaiting_serves: RootIndex<ServeId>,
     pub(crate) serve_reviews: Vec<ServeId>,
-    /// Added to the hop limit, so that one worker of a cycle reaches its limit before the others.
-    pub(crate) hop_limit_offset: u32,
 
     pub(crate) egress: Limiter<Slice<E::Payload>>,
     pub(crate) ingress: Limiter<Arrival<E::Payload>>,
@@ -80,7 +78,7 @@ impl<E: Engine> Worker<E> {
     ) -> Self {
         let settings = Settings::new(config, &options);
         let profile = &settings.profile;
-        let random_bits = mix(options.seed);
+
         Self {
             store,
             outputs: VecDeque::new(),
@@ -96,7 +94,7 @@ impl<E: Engine> Worker<E> {
             serves: SlotMap::default(),
             awaiting_serves: RootIndex::default(),
             serve_reviews: Vec::new(),
-            hop_limit_offset: (random_bits >> 59) as u32,
+
             egress: Limiter::new(profile.link_bytes_per_second),
             ingress: Limiter::new(profile.link_bytes_per_second),
             ssd: Ssd::new(profile),
@@ -112,7 +110,9 @@ impl<E: Engine> Worker<E> {
             drain: None,
             next_expiry_at: Timestamp::MAX,
             grace_timeout_at: Timestamp::MAX,
-            next_tick_at: Timestamp(now.0 + random_bits % settings.tick_interval.as_nanos() as u64),
+            next_tick_at: Timestamp(
+                now.0 + mix(options.seed) % settings.tick_interval.as_nanos() as u64,
+            ),
             tick_count: 0,
             settings,
         }
@@ -234,8 +234,13 @@ impl<E: Engine> Worker<E> {
         // Peers cannot be heard while this process does not run.
         let pause = now - self.next_tick_at;
         self.next_tick_at = (self.next_tick_at + interval).max(now + interval / 2);
-        self.check_fetches(now, pause);
-        self.check_serves(now, pause);
+        // A scan reads every slot that was ever used.
+        if !self.fetches.is_empty() {
+            self.check_fetches(now, pause);
+        }
+        if !self.serves.is_empty() {
+            self.check_serves(now, pause);
+        }
         self.expire_attempts(now);
         self.check_gateways(now, pause);
         self.queue_demotions(now);

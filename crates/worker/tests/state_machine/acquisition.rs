@@ -263,3 +263,14 @@ fn larger_slices_keep_the_times_of_a_forwarding_chain() {
         assert_milliseconds(fine_time.abs_diff(coarse_time), 0..5);
     }
 }
+
+#[test]
+fn wait_cycle_between_prefill_workers_aborts_no_decode_worker() {
+    let mut cluster = Cluster::new(Config::default(), 2, 2);
+    let attempts =
+        [0, 1].map(|prefill| cluster.submit(create_reader(prefill, &[1 - prefill], 2 + prefill)));
+    for attempt in attempts {
+        cluster.expect_answer(attempt);
+    }
+    assert_eq!(cluster.sum_prefill_tokens(), DOCUMENT_TOKENS + 2 * 100);
+}
