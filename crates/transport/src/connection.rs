@@ -22,7 +22,7 @@ use tokio_util::io::poll_read_buf;
 use crate::buffer::MIN_SLOT_BYTES;
 
 /// The unit of hashing and of socket calls for large blocks: it stays in the L2 cache.
-pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+pub(crate) const CHUNK_BYTES: usize = 512 << 10;
 /// Smaller slices are copied through the connection's buffers, which saves system calls.
 const MIN_DIRECT_BYTES: usize = 16 << 10;
 /// The time for which a node keeps a data connection that sends no request.

@@ -52,6 +52,8 @@ pub(crate) enum ControlEvent {
 /// What the tasks of one endpoint share.
 pub(crate) struct ControlContext {
     pub events: mpsc::Sender<ControlEvent>,
+    /// Apart from `events`, so that a gateway never waits for room behind thousands of workers.
+    pub gateway_events: mpsc::Sender<ControlEvent>,
     pub next_connection_id: AtomicU64,
     pub tasks: TaskTracker,
     pub metrics: ControlMetrics,
@@ -75,6 +77,10 @@ pub(crate) fn spawn_control_task(
     let (end_sender, end_receiver) = oneshot::channel();
     let id = shared.next_connection_id.fetch_add(1, Ordering::Relaxed);
     let peer_id = peer.id;
+    let events = match peer.role {
+        Role::Gateway => shared.gateway_events.clone(),
+        _ => shared.events.clone(),
+    };
     let opened = Box::new(OpenedConnection {
         id,
         peer,
@@ -86,7 +92,7 @@ pub(crate) fn spawn_control_task(
         peer: peer_id,
         id,
         messages,
-        events: PollSender::new(shared.events.clone()),
+        events: PollSender::new(events.clone()),
         undelivered: Some(ControlEvent::Opened(opened)),
         shared: shared.clone(),
     };
@@ -108,11 +114,7 @@ pub(crate) fn spawn_control_task(
                     _ => tracing::debug!(peer = %peer_id, %error, "a control connection ended"),
                 }
                 drop((task.connection, end_sender));
-                let _ = task
-                    .shared
-                    .events
-                    .send(ControlEvent::Closed(peer_id, id))
-                    .await;
+                let _ = events.send(ControlEvent::Closed(peer_id, id)).await;
             }
         }
     });

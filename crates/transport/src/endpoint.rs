@@ -44,6 +44,7 @@ pub struct Endpoint {
     dialers: FxHashMap<NodeId, AbortOnDropHandle<()>>,
     connections: FxHashMap<NodeId, PeerConnection>,
     events: mpsc::Receiver<ControlEvent>,
+    gateway_events: mpsc::Receiver<ControlEvent>,
     // What to yield before the next entry of `events`, in this order.
     received: Option<(NodeId, std::vec::IntoIter<Message>)>,
     closed_peers: Vec<NodeId>,
@@ -77,8 +78,10 @@ impl Endpoint {
         let info = build_node_info(options, role, listen_address).await?;
 
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
+        let (gateway_sender, gateway_events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let control = Arc::new(ControlContext {
             events: event_sender,
+            gateway_events: gateway_sender,
             next_connection_id: Default::default(),
             tasks: Default::default(),
             metrics: Default::default(),
@@ -115,6 +118,7 @@ impl Endpoint {
             dialers: FxHashMap::default(),
             connections: FxHashMap::default(),
             events,
+            gateway_events,
             received: None,
             closed_peers: Vec::new(),
             replacement: None,
@@ -190,8 +194,11 @@ impl Endpoint {
             if let Some(event) = self.take_prepared_event() {
                 return Poll::Ready(event);
             }
-            let event =
-                ready!(self.events.poll_recv(context)).expect("the endpoint holds a sender");
+            let event = match self.events.poll_recv(context) {
+                Poll::Ready(event) => event,
+                Poll::Pending => ready!(self.gateway_events.poll_recv(context)),
+            };
+            let event = event.expect("the endpoint holds a sender");
             if let Some(event) = self.handle_control_event(event) {
                 return Poll::Ready(event);
             }
@@ -200,11 +207,29 @@ impl Endpoint {
 
     /// Returns the next event if one is ready.
     pub fn try_receive(&mut self) -> Option<NetworkEvent> {
+        self.try_receive_with(|endpoint| {
+            endpoint
+                .events
+                .try_recv()
+                .or_else(|_| endpoint.gateway_events.try_recv())
+                .ok()
+        })
+    }
+
+    /// Like `try_receive`, but takes new input from gateways only.
+    pub fn try_receive_from_gateways(&mut self) -> Option<NetworkEvent> {
+        self.try_receive_with(|endpoint| endpoint.gateway_events.try_recv().ok())
+    }
+
+    fn try_receive_with(
+        &mut self,
+        take_event: impl Fn(&mut Self) -> Option<ControlEvent>,
+    ) -> Option<NetworkEvent> {
         loop {
             if let Some(event) = self.take_prepared_event() {
                 return Some(event);
             }
-            let event = self.events.try_recv().ok()?;
+            let event = take_event(self)?;
             if let Some(event) = self.handle_control_event(event) {
                 return Some(event);
             }

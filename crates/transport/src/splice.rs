@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
-const PIPE_BYTES: i32 = 512 << 10;
+const PIPE_BYTES: i32 = 1 << 20;
 const MAX_IDLE_PIPES: usize = 32;
 
 /// Empty pipes. One that a failed or cancelled send leaves filled is closed instead.

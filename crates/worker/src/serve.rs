@@ -21,7 +21,7 @@ const RESERVATION_GRACE: Duration = Duration::from_millis(15);
 const READER_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_READER_BYTES_PER_SECOND: u64 = 10_000_000;
 /// A stream has two slices under way, and more while they stay below both limits.
-const WINDOW_BYTES: u64 = 4 << 20;
+const WINDOW_BYTES: u64 = 12 << 20;
 const WINDOW_SLICES: usize = 16;
 
 /// Consecutive blocks that travel in one reply.

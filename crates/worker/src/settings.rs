@@ -11,7 +11,7 @@ use crate::limiter::BURST;
 /// The resolution of failure detection and expiry.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The most bytes of one reply on a fetch stream, unless one block is larger.
-const MAX_SLICE_BYTES: u64 = 1 << 20;
+const MAX_SLICE_BYTES: u64 = 4 << 20;
 /// The most bytes of one engine job or SSD job, unless one block is larger.
 const MAX_JOB_BYTES: u64 = 16 << 20;
 /// One SSD read takes up to this many times `worker.transfer_quantum`.

@@ -119,9 +119,10 @@ pub fn run(args: Args) -> Result<()> {
         config.security.certificate_directory = Some(certificates.path().to_owned());
     }
     let working_set_size = usize::from(args.clients) * workload.get_resident_bytes();
-    // Capacities apply unscaled. The rest of DRAM holds the put phase's values until their eviction.
+    // Capacities apply unscaled. Either worker can hold the whole working set.
     config.hardware.full_bytes_per_token = config.model.bytes_per_token;
-    config.hardware.dram_capacity = ByteSize::b(2 * working_set_size as u64) + ByteSize::mib(64);
+    config.hardware.dram_capacity =
+        ByteSize::b(working_set_size as u64 * 9 / 8) + ByteSize::mib(64);
     config.hardware.ssd_capacity = ByteSize::b(0);
     config.hardware.rate_limiters = false;
 
