@@ -27,6 +27,9 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(5))
     .with_interval(Duration::from_secs(1))
     .with_retries(3);
+/// Makes the last write wait for the gateway to read the rest, so that its time is close to the
+/// request's arrival. The kernel adds up to one segment to this.
+const MAX_UNSENT_BYTES: u32 = 16 << 10;
 
 type Body = StreamBody<futures::stream::Iter<std::vec::IntoIter<Result<Frame<Bytes>, Infallible>>>>;
 
@@ -87,6 +90,7 @@ impl Endpoint {
             .with_context(|| format!("cannot connect to {}:{}", self.host, self.port))?;
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+        SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
         let stream = TimedStream::new(stream)?;
         let timer = stream.timer.clone();
         let stream = match &self.tls {

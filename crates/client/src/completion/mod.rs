@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use kvfleet_protocol::{Clock, FinishReason};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -24,7 +25,9 @@ use connection::{Endpoint, create_tls_connector};
 use gateway::Gateway;
 pub use request::{CompletionRequest, EncodedTokens, TokenTable};
 pub use response::ResponseHead;
-pub use resume::{CompletionError, CompletionState, GatewayAttempt, get_default_timeout};
+pub use resume::{
+    CompletionError, CompletionState, GatewayAttempt, ResumePacer, get_default_timeout,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClientOptions {
@@ -81,6 +84,7 @@ pub struct CompletionClient {
     api_key: Option<String>,
     clock: Clock,
     request_count: AtomicUsize,
+    resume_pacer: Mutex<ResumePacer>,
     _monitors: Vec<AbortOnDropHandle<()>>,
 }
 
@@ -115,6 +119,7 @@ impl CompletionClient {
             api_key: options.api_key.clone(),
             clock: Clock::start(),
             request_count: AtomicUsize::new(0),
+            resume_pacer: Mutex::default(),
         })
     }
 
@@ -166,11 +171,15 @@ impl CompletionClient {
                 AttemptEnd::Interrupted(cause) => {
                     gateway.mark_unhealthy();
                     (call.handle_event)(CompletionEvent::Interrupted { cause: &cause });
-                    let delay = call.state.handle_interruption(&cause)?;
-                    if self.clock.now() + delay >= call.state.get_expiry() {
+                    let earliest = self.clock.now() + call.state.handle_interruption(&cause)?;
+                    if earliest >= call.state.get_expiry() {
                         return Err(CompletionError::Unreachable { message: cause });
                     }
-                    tokio::time::sleep(delay).await;
+                    let start = self
+                        .resume_pacer
+                        .lock()
+                        .schedule_attempt(earliest, &call.state);
+                    tokio::time::sleep_until(self.clock.to_instant(start).into()).await;
                 }
             }
         }

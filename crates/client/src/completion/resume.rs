@@ -9,6 +9,8 @@ const DEADLINE_MARGIN: Duration = Duration::from_millis(20);
 /// Passes over the gateway list without a new token, after which a completion fails.
 const MAX_ROUNDS: usize = 4;
 const ROUND_DELAY: Duration = Duration::from_millis(250);
+/// The spacing of one client's resumes.
+const RESUME_INTERVAL: Duration = Duration::from_millis(3);
 
 /// Returns the gateway's timeout for a request that sets none.
 pub fn get_default_timeout(max_tokens: u32) -> Duration {
@@ -178,5 +180,25 @@ impl CompletionState {
         } else {
             Duration::ZERO
         })
+    }
+}
+
+/// Spaces out the resumes of one client. A lost gateway interrupts all of its streams at once, and
+/// the others would refuse such a burst, which is a failure for each request.
+#[derive(Debug, Default)]
+pub struct ResumePacer {
+    next_resume_at: Timestamp,
+}
+
+impl ResumePacer {
+    /// Returns when the interrupted completion `state` starts its next attempt, no earlier than
+    /// `earliest`. It waits for at most half of its remaining time.
+    pub fn schedule_attempt(&mut self, earliest: Timestamp, state: &CompletionState) -> Timestamp {
+        if !state.is_resuming {
+            return earliest;
+        }
+        let resume_at = self.next_resume_at.max(earliest);
+        self.next_resume_at = resume_at + RESUME_INTERVAL;
+        resume_at.min(earliest + (state.get_expiry() - earliest) / 2)
     }
 }

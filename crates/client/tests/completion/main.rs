@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvfleet_client::{
     ClientOptions, Completion, CompletionClient, CompletionError, CompletionEvent,
-    CompletionRequest, CompletionState, EncodedTokens, TokenTable,
+    CompletionRequest, CompletionState, EncodedTokens, ResumePacer, TokenTable,
 };
 use kvfleet_model::{ModelConfig, generate_reference};
 use kvfleet_protocol::{OutputLimits, Timestamp};
@@ -324,5 +324,29 @@ fn resumed_attempt_keeps_the_first_deadline_and_reduces_the_limits() {
     assert_eq!(
         (attempt.timeout, state.get_expiry()),
         (Duration::from_millis(6080), at(10_080))
+    );
+}
+
+#[test]
+fn resumes_are_spaced_out_within_their_remaining_time() {
+    let mut state =
+        CompletionState::new(Timestamp::ZERO, LIMITS, Duration::from_millis(1020), 0, 2);
+    let mut pacer = ResumePacer::default();
+    let mut schedule_all = |state: &CompletionState| -> Vec<u64> {
+        (0..200)
+            .map(|_| pacer.schedule_attempt(Timestamp::ZERO, state).0 / 1_000_000)
+            .collect()
+    };
+    assert_eq!(
+        schedule_all(&state),
+        [0; 200],
+        "nothing was sent, so these are no resumes"
+    );
+    state.handle_sent(Timestamp::ZERO);
+    state.handle_interruption("closed").unwrap();
+    let start_times = schedule_all(&state);
+    assert_eq!(
+        (start_times[0], start_times[100], start_times[199]),
+        (0, 300, 500)
     );
 }
