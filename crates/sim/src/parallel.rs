@@ -80,6 +80,8 @@ impl<P> Exchange<P> {
     }
 
     /// Waits until every shard has reached `round`, and returns the earliest of their next times.
+    /// It is not inlined, so that a profile shows the waiting apart from the work.
+    #[inline(never)]
     fn wait_for_round(&self, round: u64) -> Timestamp {
         let wait_for_shard = |progress: &Progress| {
             let mut spin_count = 0;
@@ -137,7 +139,10 @@ pub(crate) fn run_shards<E: Fidelity>(shards: &mut [Shard<E>], limit: Timestamp)
             if index == 0 {
                 run();
             } else {
-                scope.spawn(run);
+                let thread = std::thread::Builder::new().name(format!("shard-{index}"));
+                thread
+                    .spawn_scoped(scope, run)
+                    .expect("cannot start a thread for a shard");
             }
         }
     });

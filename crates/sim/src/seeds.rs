@@ -79,10 +79,13 @@ pub fn check_fault_run(report: &Report) -> anyhow::Result<()> {
         .recovery
         .as_ref()
         .map_or(report.total.counts, |recovery| recovery.healed.counts);
+    // Without admission control, a backlog outgrows DRAM and fails requests with no fault at all.
+    let has_admission_control =
+        PolicyName::from_str(&report.plan.policy, false) != Ok(PolicyName::LeastLoaded);
+    let has_recovered = healed.get_failed_count() == 0
+        && healed.completed as f64 >= MIN_HEALED_COMPLETED_SHARE * healed.offered as f64;
     anyhow::ensure!(
-        healed.completed > 0
-            && healed.get_failed_count() == 0
-            && healed.completed as f64 >= MIN_HEALED_COMPLETED_SHARE * healed.offered as f64,
+        healed.completed > 0 && (has_recovered || !has_admission_control),
         "after healing, {} of {} requests completed and {} failed",
         healed.completed,
         healed.offered,

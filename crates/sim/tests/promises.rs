@@ -1,0 +1,266 @@
+//! The promises under seeded and scripted faults, and the checker under planted bugs.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use kvfleet_bench::{Report, ViolationKind, WorkloadOptions};
+use kvfleet_config::Config;
+use kvfleet_sim::{
+    PlantedBug, Scenario, Topology, check_fault_run, generate_scenario, run_simulation,
+};
+
+fn run_scenario(scenario: &Scenario) -> Report {
+    run_simulation(scenario, &|| {}).unwrap()
+}
+
+/// Returns a cluster with three schedulers and two gateways, at load 0.8 for `seconds`.
+fn create_scenario(prefill_workers: u32, seconds: u64, faults: &[&str]) -> Scenario {
+    let topology = Topology {
+        schedulers: 3,
+        gateways: 2,
+        prefill_workers,
+        decode_workers: prefill_workers * 3 / 2,
+    };
+    let workload = WorkloadOptions {
+        load: 0.8,
+        duration: Some(Duration::from_secs(seconds)),
+        ..WorkloadOptions::default()
+    };
+    let mut config = Config::default();
+    config.model.bytes_per_token = 1;
+    config.worker.stream_interval = Duration::from_millis(100);
+    let mut scenario = Scenario::new(config, workload, topology);
+    scenario.faults = faults.iter().map(|text| text.parse().unwrap()).collect();
+    scenario.has_real_payloads = true;
+    scenario
+}
+
+#[test]
+fn a_fixed_sample_of_seeds_keeps_every_promise() {
+    for seed in 0..24 {
+        let report = run_scenario(&generate_scenario(seed));
+        check_fault_run(&report).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[test]
+fn the_history_depends_on_the_seed_but_not_on_the_threads() {
+    let get_digest = |seed, thread_count| {
+        let mut scenario = create_scenario(
+            2,
+            2,
+            &["500ms:pause:decode-1:600ms", "1s:kill:gateway-0:300ms"],
+        );
+        scenario.config.model.mean_output_tokens = 10;
+        scenario.network.latency = Duration::from_millis(2);
+        scenario.network.latency_jitter = Duration::from_millis(1);
+        (scenario.workload.seed, scenario.thread_count) = (seed, thread_count);
+        run_scenario(&scenario).figures["history_digest"]
+    };
+    let expected = get_digest(1, 1);
+    assert_eq!(
+        [get_digest(1, 1), get_digest(1, 2), get_digest(1, 4)],
+        [expected; 3]
+    );
+    assert_ne!(get_digest(2, 1), expected);
+}
+
+/// Asserts that `scenario` is clean as it is, and has a violation of `kind` with `bug`.
+fn assert_detected(mut scenario: Scenario, bug: PlantedBug, kind: ViolationKind) {
+    run_scenario(&scenario).require_no_violations().unwrap();
+    scenario.planted_bug = Some(bug);
+    let violations = run_scenario(&scenario).check.violations;
+    assert!(violations.0.contains_key(&kind), "{violations:?}");
+}
+
+#[test]
+fn the_checker_detects_a_skipped_checksum() {
+    let scenario = create_scenario(2, 3, &["1s:corrupt:prefill-0:1s"]);
+    assert_detected(
+        scenario,
+        PlantedBug::SkipChecksum,
+        ViolationKind::WrongToken,
+    );
+}
+
+#[test]
+fn the_checker_detects_a_dropped_outcome() {
+    let scenario = create_scenario(2, 3, &["2s:kill:decode-0:1s"]);
+    assert_detected(
+        scenario,
+        PlantedBug::DropMigratedOutcome,
+        ViolationKind::MissingOutcome,
+    );
+}
+
+#[test]
+fn the_checker_detects_prefill_for_a_refused_request() {
+    let scenario = create_scenario(
+        2,
+        8,
+        &[
+            "2s:pause:decode-0+decode-1+decode-2:1s",
+            "6s:pause:decode-0+decode-1+decode-2:1s",
+        ],
+    );
+    assert_detected(
+        scenario,
+        PlantedBug::StartBeforeAdmission,
+        ViolationKind::PrefillForRefusedRequest,
+    );
+}
+
+#[test]
+fn the_checker_detects_an_eviction_during_a_read() {
+    let faults: Vec<_> = (1..8)
+        .map(|index| format!("{}s:pause:decode-{}:1900ms", 2 * index, index % 3))
+        .collect();
+    let mut scenario = create_scenario(
+        2,
+        16,
+        &faults.iter().map(String::as_str).collect::<Vec<_>>(),
+    );
+    scenario.config.hardware.dram_capacity = ByteSize::gb(16);
+    assert_detected(
+        scenario,
+        PlantedBug::UnpinBeforeFlush,
+        ViolationKind::PinViolation,
+    );
+}
+
+/// One request, whose answer crosses a block boundary, loses a node after each of its frames.
+#[test]
+fn an_answer_survives_a_kill_at_every_frame_boundary() {
+    let create_single_request = |faults: &[&str]| {
+        let mut scenario = create_scenario(2, 1, faults);
+        scenario.config.worker.stream_interval = Duration::ZERO;
+        scenario.config.model.mean_output_tokens = 40;
+        scenario.topology.decode_workers = 1;
+        (
+            scenario.workload.load,
+            scenario.workload.burst,
+            scenario.workload.burst_tokens,
+        ) = (0.0, 1, 1020);
+        scenario
+    };
+    let frame_count = run_scenario(&create_single_request(&[])).figures["frames"] as u64;
+    assert!(
+        frame_count > 12,
+        "the answer has too few tokens to cross a block boundary: {frame_count} frames"
+    );
+    // The first three frames are the plan and the two reservations, before which a refusal is valid.
+    for frame in 1..=frame_count {
+        for (fault, may_be_refused) in [
+            ("kill:decode-0:50ms", frame <= 3),
+            ("kill:gateway-0:2s", false),
+            ("pause:gateway-0:2s", false),
+        ] {
+            let report = run_scenario(&create_single_request(&[&format!("frame-{frame}:{fault}")]));
+            report.require_no_violations().unwrap();
+            let counts = report.total.counts;
+            assert_eq!(report.recovery.unwrap().faults.len(), 1);
+            assert!(
+                counts.completed == 1 || may_be_refused && counts.refused == 1,
+                "frame {frame}, {fault}: {counts:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn requests_leave_a_killed_or_paused_worker_within_a_second() {
+    let faults = [
+        "8s:kill:decode-0:2s",
+        "11s:pause:decode-1:2s",
+        "14s:kill:prefill-0:1s",
+        "16s:pause:prefill-1:1s",
+    ];
+    let mut scenario = create_scenario(8, 18, &faults);
+    scenario.has_real_payloads = false;
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    let recovery = report.recovery.unwrap();
+    assert!(recovery.affected.counts.offered > 20);
+    assert_eq!(
+        recovery.affected.counts.completed,
+        recovery.affected.counts.offered
+    );
+    for fault in &recovery.faults[..2] {
+        assert!(
+            fault.stall.p99.unwrap() < 1.0,
+            "{}: {:?}",
+            fault.description,
+            fault.stall
+        );
+    }
+}
+
+#[test]
+fn losing_the_active_scheduler_fails_nothing_and_keeps_the_hit_ratio() {
+    let run_with = |faults: &[&str]| {
+        let mut scenario = create_scenario(8, 12, faults);
+        (scenario.has_real_payloads, scenario.workload.load) = (false, 0.6);
+        let report = run_scenario(&scenario);
+        report.require_no_violations().unwrap();
+        report
+    };
+    let baseline = run_with(&[]);
+    for fault in [
+        "5s:kill:scheduler-0:3s",
+        "5s:pause:scheduler-0:3s",
+        "5s:partition-inbound:scheduler-0:3s",
+    ] {
+        let total = run_with(&[fault]).total;
+        assert_eq!(total.counts.get_failed_count(), 0, "{fault}");
+        let extra_refusals = total
+            .counts
+            .refused
+            .saturating_sub(baseline.total.counts.refused);
+        assert!(
+            (extra_refusals as f64) < 0.1 * baseline.offered_requests_per_second,
+            "{fault}"
+        );
+        assert!(total.hit_ratio > 0.98 * baseline.total.hit_ratio, "{fault}");
+    }
+}
+
+#[test]
+fn streams_finish_and_refusals_stay_quick_with_every_scheduler_down() {
+    for kind in ["kill", "pause"] {
+        let report = run_scenario(&create_scenario(
+            2,
+            6,
+            &[&format!("3s:{kind}:scheduler-0+scheduler-1+scheduler-2:2s")],
+        ));
+        report.require_no_violations().unwrap();
+        assert!(report.total.counts.refused > 10);
+        assert_eq!(report.total.counts.get_failed_count(), 0);
+    }
+}
+
+#[test]
+fn a_rolling_restart_fails_no_request() {
+    let names = [
+        "prefill-0",
+        "prefill-1",
+        "decode-0",
+        "decode-1",
+        "decode-2",
+        "gateway-0",
+        "gateway-1",
+    ];
+    let faults: Vec<_> = names
+        .iter()
+        .zip(0..)
+        .map(|(name, index)| format!("{}s:drain:{name}:7s", 2 + 8 * index))
+        .collect();
+    let mut scenario = create_scenario(
+        2,
+        58,
+        &faults.iter().map(String::as_str).collect::<Vec<_>>(),
+    );
+    scenario.workload.load = 0.3;
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    assert_eq!(report.total.counts.get_failed_count(), 0);
+}
