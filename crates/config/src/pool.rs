@@ -7,13 +7,14 @@ use crate::require;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PoolConfig {
-    /// The most consecutive blocks of a chain with one home.
+    /// The most consecutive blocks of a chain with one home. Smaller stripes spread a document
+    /// over more SSDs, which shortens its read, and cost more fetch streams.
     pub stripe_blocks: u32,
 }
 
 impl Default for PoolConfig {
     fn default() -> Self {
-        Self { stripe_blocks: 48 }
+        Self { stripe_blocks: 24 }
     }
 }
 

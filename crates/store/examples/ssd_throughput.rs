@@ -21,7 +21,7 @@ struct Args {
     total_size: ByteSize,
     #[arg(long, default_value_t = 1)]
     blocks_per_job: u32,
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 12)]
     threads: usize,
 }
 
@@ -79,13 +79,16 @@ fn main() -> anyhow::Result<()> {
     }
     let begin_read = |blocks| store.begin_ssd_read(now, &chain, blocks);
     let reads: Vec<_> = ranges.into_iter().filter_map(begin_read).collect();
-    measure_jobs(&args, "read", &reads, |job| {
-        let blocks = disk.read(job, |length| buffers.allocate(length));
-        assert_eq!(
-            blocks.len(),
-            job.get_blocks().len(),
-            "a block failed its checksum"
-        );
-    });
+    // The first pass also pays for the page faults of new buffers.
+    for name in ["first read", "read"] {
+        measure_jobs(&args, name, &reads, |job| {
+            let blocks = disk.read(job, |length| buffers.allocate(length));
+            assert_eq!(
+                blocks.len(),
+                job.get_blocks().len(),
+                "a block failed its checksum"
+            );
+        });
+    }
     Ok(())
 }

@@ -14,14 +14,14 @@ use crate::slots::SlotAllocator;
 use crate::store::{Pin, Store};
 use crate::table::Piece;
 
-/// Demotion keeps this fraction of DRAM free or evictable without loss.
-const HEADROOM_SHARE: f64 = 0.15;
+/// Demotion keeps this fraction of DRAM free or evictable without loss, surplus copies included.
+const HEADROOM_SHARE: f64 = 0.05;
 /// The headroom is at least a few long prompts, which arrive far faster than the SSD writes.
-const MIN_HEADROOM_BLOCKS: u64 = 1200;
+const MIN_HEADROOM_BLOCKS: u64 = 1000;
 /// While the SSD has free space, a home copy is written once it has been idle this long.
 const IDLE_DEMOTION_DELAY: Duration = Duration::from_millis(500);
 /// One slot in this many stays free, so that freed ranges merge and runs stay contiguous.
-const SLOTS_PER_SPARE_SLOT: u32 = 256;
+const SLOTS_PER_SPARE_SLOT: u32 = 512;
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const QUARANTINE_DURATION: Duration = Duration::from_secs(30);
 
@@ -200,11 +200,10 @@ impl<P: Payload> Store<P> {
 
     fn is_headroom_low(&self) -> bool {
         let ledger = &self.ledger;
-        let unbacked_bytes =
-            ledger.dirty_bytes + ledger.get_surplus_bytes() + ledger.reserved_bytes;
+        let committed_bytes = ledger.dirty_bytes + ledger.pinned_bytes + ledger.reserved_bytes;
         let headroom_bytes = (self.options.dram_bytes as f64 * HEADROOM_SHARE) as u64;
         let headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
-        unbacked_bytes + headroom_bytes > self.options.dram_bytes
+        committed_bytes + headroom_bytes > self.options.dram_bytes
     }
 
     /// Adds `recovered`, which is ordered from least to most recently written, and frees the other

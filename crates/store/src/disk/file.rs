@@ -4,21 +4,26 @@
 //! payload's checksum and costs a recomputation.
 
 use std::fs::{File, OpenOptions, TryLockError};
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, IoSlice, IoSliceMut, Read};
+use std::ops::Deref;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use kvfleet_protocol::Block;
+use nix::libc;
+use nix::sys::uio::{preadv, pwritev};
 
 use super::format::{DATA_FILE_NAME, RECORD_BYTES, RECORD_FILE_NAME, decode_record, encode_record};
 use super::recovery::{RecoveredExtent, SlotRecord, link_records, rebuild_extents};
 use crate::{SsdRead, SsdWrite, StoreOptions};
 
-/// Blocks of at least this size are transferred one by one and bypass the page cache. Smaller
-/// ones share one buffer and one system call for each job.
+/// Blocks of at least this size are read into a buffer each and bypass the page cache.
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
+const MAX_BATCH_BYTES: usize = 16 << 20;
+/// `IOV_MAX`.
+const MAX_BATCH_BLOCKS: usize = 1024;
 const DIRECT_ALIGNMENT: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]
@@ -100,44 +105,31 @@ impl FileDisk {
         if (self.record_file.read_exact_at(record_buffer, record_offset)).is_err() {
             return blocks;
         }
-        let mut unchecked_bytes = Bytes::new();
-        for ((&key, record), slot) in job.keys.iter().zip(&records).zip(job.first_slot..) {
-            let Some((_, checksum)) = decode_record(record, self.block_bytes as u64, slot) else {
-                break;
-            };
-            if unchecked_bytes.is_empty() {
-                let block_count = if self.has_large_blocks() {
-                    1
-                } else {
-                    job.keys.len()
-                };
-                let mut buffer = allocate(block_count * self.block_bytes);
-                let file = self.select_data_file(buffer.as_ref());
-                if (file.read_exact_at(buffer.as_mut(), self.to_data_offset(slot))).is_err() {
-                    break;
-                }
-                unchecked_bytes = Bytes::from_owner(buffer);
-            }
-            let bytes = unchecked_bytes.split_to(self.block_bytes);
-            let block = Block { bytes, checksum };
-            if !block.verify_checksum(key) {
-                break;
-            }
-            blocks.push(block);
-        }
+        let payloads = self
+            .split_batches(&job.keys, job.first_slot)
+            .flat_map(|(keys, offset)| self.read_batch(keys.len(), offset, &mut allocate));
+        let slots = job.keys.iter().zip(&records).zip(job.first_slot..);
+        blocks.extend(
+            payloads
+                .zip(slots)
+                .map_while(|(bytes, ((&key, record), slot))| {
+                    let (_, checksum) = decode_record(record, self.block_bytes as u64, slot)?;
+                    Some(Block { bytes, checksum }).filter(|block| block.verify_checksum(key))
+                }),
+        );
         blocks
     }
 
     pub fn write(&self, job: &SsdWrite<Block>) -> io::Result<()> {
-        if self.has_large_blocks() {
-            for (block, slot) in job.payloads.iter().zip(job.first_slot..) {
-                let file = self.select_data_file(&block.bytes);
-                file.write_all_at(&block.bytes, self.to_data_offset(slot))?;
+        for (blocks, offset) in self.split_batches(&job.payloads, job.first_slot) {
+            let slices: Vec<_> = blocks
+                .iter()
+                .map(|block| IoSlice::new(&block.bytes))
+                .collect();
+            let file = self.select_data_file(&slices);
+            if pwritev(file, &slices, offset)? < blocks.len() * self.block_bytes {
+                return Err(io::ErrorKind::StorageFull.into());
             }
-        } else {
-            let slices: Vec<&[u8]> = job.payloads.iter().map(|block| &*block.bytes).collect();
-            self.data_file
-                .write_all_at(&slices.concat(), self.to_data_offset(job.first_slot))?;
         }
         let sequence_number = self.next_sequence_number.fetch_add(1, Ordering::Relaxed);
         let mut records = Vec::with_capacity(job.keys.len() * RECORD_BYTES);
@@ -151,18 +143,61 @@ impl FileDisk {
         self.record_file.write_all_at(&records, record_offset)
     }
 
-    fn has_large_blocks(&self) -> bool {
-        self.block_bytes >= LARGE_BLOCK_BYTES
+    /// Splits a job's `items`, one for each block, into the parts for one system call, each with its
+    /// offset in the data file.
+    fn split_batches<'a, T>(
+        &self,
+        items: &'a [T],
+        first_slot: u32,
+    ) -> impl Iterator<Item = (&'a [T], i64)> {
+        let batch_blocks = (MAX_BATCH_BYTES / self.block_bytes).clamp(1, MAX_BATCH_BLOCKS);
+        let first_offset = i64::from(first_slot) * self.block_bytes as i64;
+        items
+            .chunks(batch_blocks)
+            .zip((first_offset..).step_by(batch_blocks * self.block_bytes))
     }
 
-    fn to_data_offset(&self, slot: u32) -> u64 {
-        u64::from(slot) * self.block_bytes as u64
+    /// Returns `block_count` payloads, which are unverified.
+    fn read_batch<B>(
+        &self,
+        block_count: usize,
+        offset: i64,
+        allocate: impl FnMut(usize) -> B,
+    ) -> Vec<Bytes>
+    where
+        B: AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
+    {
+        let buffer_blocks = if self.block_bytes >= LARGE_BLOCK_BYTES {
+            1
+        } else {
+            block_count
+        };
+        let lengths = std::iter::repeat_n(
+            buffer_blocks * self.block_bytes,
+            block_count / buffer_blocks,
+        );
+        let mut buffers: Vec<B> = lengths.map(allocate).collect();
+        let mut slices: Vec<_> = buffers
+            .iter_mut()
+            .map(|buffer| IoSliceMut::new(buffer.as_mut()))
+            .collect();
+        // Whatever a failed or short read leaves in the buffers fails its checksum.
+        _ = preadv(self.select_data_file(&slices), &mut slices, offset);
+        let split_buffer =
+            |mut bytes: Bytes| (0..buffer_blocks).map(move |_| bytes.split_to(self.block_bytes));
+        buffers
+            .into_iter()
+            .map(Bytes::from_owner)
+            .flat_map(split_buffer)
+            .collect()
     }
 
-    fn select_data_file(&self, buffer: &[u8]) -> &File {
-        let is_aligned = buffer.as_ptr().addr().is_multiple_of(DIRECT_ALIGNMENT);
-        let direct_file = self.direct_file.as_ref().filter(|_| is_aligned);
-        direct_file.unwrap_or(&self.data_file)
+    fn select_data_file(&self, buffers: &[impl Deref<Target = [u8]>]) -> &File {
+        let is_aligned = |buffer: &[u8]| buffer.as_ptr().addr().is_multiple_of(DIRECT_ALIGNMENT);
+        let direct_file = self.direct_file.as_ref();
+        direct_file
+            .filter(|_| buffers.iter().all(|buffer| is_aligned(buffer)))
+            .unwrap_or(&self.data_file)
     }
 }
 

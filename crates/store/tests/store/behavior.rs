@@ -153,11 +153,11 @@ fn full_tiers_hold_mostly_different_blocks_and_lose_the_oldest() {
             .sum::<usize>()
             == 100
     };
-    // The SSD, and the 85% of DRAM that is not yet due for demotion.
-    assert!((282..=285).contains(&chains.iter().rev().take_while(is_whole).count()));
+    // The SSD, and the 90% of DRAM that is not yet due for demotion.
+    assert!((287..=290).contains(&chains.iter().rev().take_while(is_whole).count()));
     let mut load = WorkerLoad::default();
     store.fill_load(convert_seconds(599), &mut load);
-    assert!((282..=285).contains(&load.oldest_home_age.as_secs()));
+    assert!((287..=290).contains(&load.oldest_home_age.as_secs()));
 }
 
 #[test]

@@ -87,7 +87,7 @@ fn open_for_writing(directory: &Path, name: &str) -> fs::File {
 
 #[test]
 fn restart_recovers_chains_and_branches_at_every_block_size() {
-    for block_bytes in [8, 512, 65_536, 65_544, 1 << 20] {
+    for block_bytes in [8, 512, 65_536, 65_544, 6 << 20] {
         let directory = tempdir().unwrap();
         let options = StoreOptions {
             block_bytes,
