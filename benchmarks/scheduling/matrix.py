@@ -21,12 +21,15 @@ from pathlib import Path
 POLICIES = ["kvfleet", "mooncake", "local-cache", "least-loaded"]
 WORKLOADS = ["rated", "decode-bound", "tight-deadlines"]
 OVERLOADS = [1.2, 1.5, 2, 3]
-RATED_LOADS = [0.25, 0.5, 0.75, 0.9, 1, 1.05, 1.1, 1.125, 1.15]
+RATED_LOADS = [0.25, 0.5, 0.75, 0.85, 0.9, 0.95, 1, 1.1, 1.125, 1.15]
 ALTERNATIVES = {
     "rated-1": ["queue_order=fifo", "prefill_scoring=lmetric", "split_mode=never", "split_mode=always"],
     "rated-1.5": ["shedding=infeasible", "split_mode=always", "decode_forecast=none", "decode_forecast=mean"],
     "decode-bound-1.5": ["decode_packing=least-loaded", "decode_forecast=none", "decode_forecast=mean"],
 }
+SIMULATED_COMMAND = "simulate --jobs 1 --report-delay 300ms --jitter 10%"
+# Small enough for 40+60 workers on eight cores.
+REAL_COMMAND = "bench --bytes-per-token 1 --schedulers 1 --gateways 2 --set worker.jitter=0.1"
 WARM_UP_SECONDS = 270
 STEP_START_SECONDS, STEP_END_SECONDS = WARM_UP_SECONDS + 10, WARM_UP_SECONDS + 50
 BUSY_WINDOW_SECONDS = 5
@@ -68,7 +71,7 @@ def list_scenarios(args):
 
 
 def run_scenarios(args):
-    command = "bench --set worker.jitter=0.1" if args.real else "simulate --jobs 1 --report-delay 300ms --jitter 10%"
+    command = REAL_COMMAND if args.real else SIMULATED_COMMAND
     shard_index, shard_count = map(int, args.shard.split("/"))
     scenarios = [scenario for scenario in list_scenarios(args) if re.search(args.filter, scenario[0])]
     args.directory.mkdir(parents=True, exist_ok=True)
