@@ -185,13 +185,15 @@ impl<E: Engine> Worker<E> {
         self.notify_waiters_of_loss(&chain);
     }
 
-    /// Removes from `unassigned` the blocks that other tasks have claimed. Those tasks inherit
-    /// this one's priority.
+    /// Removes from `unassigned` the blocks that other tasks have claimed, and those of earlier
+    /// reservations, whose `Start` this task's has overtaken. Those tasks inherit its priority.
     fn share_claims(&mut self, task_id: TaskId, unassigned: &mut RangeSet) {
         let task = &self.tasks[task_id];
         let (chain, priority) = (task.chain.clone(), task.priority);
         let is_activated = matches!(&task.purpose, Purpose::Decode(_, work) if work.is_activated);
+        let mut is_earlier = true;
         for other_id in self.acquiring.find_related(&chain) {
+            is_earlier &= other_id != task_id;
             let other = &mut self.tasks[other_id];
             // An activated sequence's blocks all exist, so it does not wait for another prefill.
             let awaits_prefill =
@@ -199,9 +201,12 @@ impl<E: Engine> Worker<E> {
             if other_id == task_id || (is_activated && awaits_prefill) {
                 continue;
             }
-            let claimed = other
-                .claimed
-                .intersect_range(find_shared_blocks(&chain, &other.chain));
+            let claimed = if is_earlier && other.started_at.is_none() {
+                &other.missing
+            } else {
+                &other.claimed
+            };
+            let claimed = claimed.intersect_range(find_shared_blocks(&chain, &other.chain));
             if unassigned.intersect(&claimed).is_empty() {
                 continue;
             }

@@ -31,7 +31,7 @@ pub(crate) struct Task {
     /// The blocks that are not yet pinned in DRAM.
     pub missing: RangeSet,
     /// The part of `missing` that this task fetches, reads or computes itself. Once the task has
-    /// started, every other missing block is claimed by another task.
+    /// started, every other missing block is left to another task.
     pub claimed: RangeSet,
     /// Some missing blocks may have no claim.
     pub needs_sources: bool,

@@ -274,3 +274,15 @@ fn wait_cycle_between_prefill_workers_aborts_no_decode_worker() {
     }
     assert_eq!(cluster.sum_prefill_tokens(), DOCUMENT_TOKENS + 2 * 100);
 }
+
+#[test]
+fn reader_that_starts_first_leaves_the_blocks_to_an_earlier_reservation() {
+    let mut cluster = Cluster::new(Config::default(), 1, 2);
+    cluster.nodes[1].is_paused = true;
+    let first = cluster.submit(create_reader(0, &[], 1));
+    let second = cluster.submit(create_reader(0, &[], 2));
+    cluster.run_for(milliseconds(5));
+    cluster.nodes[1].is_paused = false;
+    assert_eq!(cluster.expect_answer(second).computed_tokens, 100);
+    assert_eq!(cluster.expect_answer(first).computed_tokens, 51_300);
+}
