@@ -18,7 +18,7 @@ use rustc_hash::FxHashSet;
 use slab::Slab;
 
 use crate::event::ClientInput;
-use crate::pipeline::{Answer, AnswerChecker, Arrivals};
+use crate::pipeline::{AnswerChecker, Arrivals, EndedRequest};
 use crate::topology::NodeIndex;
 use crate::{PlantedBug, Scenario};
 
@@ -62,8 +62,6 @@ pub(crate) enum GatewayStatus {
 }
 
 struct Client {
-    /// The request that is open on the gateway.
-    request_id: Option<RequestId>,
     record: RequestRecord,
     state: CompletionState,
     gateway_index: usize,
@@ -82,6 +80,9 @@ pub(crate) struct Clients {
     pub error_counts: BTreeMap<&'static str, u64>,
     pub violations: Violations,
     clients: Slab<Client>,
+    /// By slot: the request that is open on a gateway. It is apart from `clients` so that it stays
+    /// in the cache.
+    request_ids: Vec<Option<RequestId>>,
     scenario: Scenario,
     plan: RunPlan,
     origin: Timestamp,
@@ -116,6 +117,7 @@ impl Clients {
             error_counts: BTreeMap::new(),
             violations: Violations::default(),
             clients: Slab::new(),
+            request_ids: Vec::new(),
             scenario: scenario.clone(),
             plan: plan.clone(),
             origin,
@@ -184,14 +186,10 @@ impl Clients {
         let gateway_index = gateway - self.first_gateway;
         self.gateway_statuses[gateway_index] = status;
         if status == GatewayStatus::Unreachable {
-            let is_open = |client: &Client| {
-                client.gateway_index == gateway_index && client.request_id.is_some()
-            };
-            let slots = self
-                .clients
-                .iter()
-                .filter(|(_, client)| is_open(client))
-                .map(|(slot, _)| slot);
+            let clients = self.clients.iter().filter(|(slot, client)| {
+                client.gateway_index == gateway_index && self.request_ids[*slot].is_some()
+            });
+            let slots = clients.map(|(slot, _)| slot);
             for slot in slots.collect::<Vec<_>>() {
                 self.interrupt_client(now, slot);
             }
@@ -201,26 +199,27 @@ impl Clients {
     #[inline]
     pub fn handle_request_event(&mut self, now: Timestamp, id: RequestId, event: RequestEvent) {
         let (slot, elapsed) = (get_slot(id), now - self.origin);
-        let Some(client) = self
-            .clients
-            .get_mut(slot)
-            .filter(|client| client.request_id == Some(id))
-        else {
+        if self.request_ids[slot] != Some(id) {
             if !self.abandoned_requests.contains(&id) {
                 let describe = || format!("request {id} had {event:?} after its outcome");
                 self.violations
                     .add_violation(ViolationKind::DuplicateOutcome, describe);
             }
             return;
-        };
+        }
+        if let RequestEvent::Tokens(tokens) = event {
+            // Only a fault makes a client resume, which is all that it needs its tokens for.
+            if !self.scenario.faults.is_empty() {
+                self.clients[slot].state.handle_tokens(tokens);
+            }
+            return self.checker.add_chunk(slot, elapsed, tokens);
+        }
+        let client = &mut self.clients[slot];
         let error = match event {
             RequestEvent::Admitted { after } => {
                 return client.record.record_response(Some(id), Some(after), false);
             }
-            RequestEvent::Tokens(tokens) => {
-                client.state.handle_tokens(tokens);
-                return client.record.record_tokens(elapsed, tokens.len());
-            }
+            RequestEvent::Tokens(_) => return,
             RequestEvent::Completed {
                 started_attempt_count: 2..,
                 ..
@@ -231,8 +230,7 @@ impl Clients {
                 cached_tokens,
                 ..
             } => {
-                client.state.handle_tokens(tokens);
-                client.record.record_tokens(elapsed, tokens.len());
+                self.checker.add_chunk(slot, elapsed, tokens);
                 client.record.cached_tokens = cached_tokens.min(client.record.prompt_tokens);
                 return self.finish_client(now, slot, Outcome::Completed, Some(finish_reason));
             }
@@ -257,12 +255,8 @@ impl Clients {
 
     pub fn record_plan(&mut self, reservation: &Reservation) {
         let id = reservation.attempt.request;
-        if let Some(client) = self
-            .clients
-            .get_mut(get_slot(id))
-            .filter(|client| client.request_id == Some(id))
-        {
-            client.plan = Some(reservation.plan.clone());
+        if self.request_ids[get_slot(id)] == Some(id) {
+            self.clients[get_slot(id)].plan = Some(reservation.plan.clone());
         }
     }
 
@@ -272,17 +266,19 @@ impl Clients {
 
     /// Returns the open requests whose latest plan includes `worker`.
     pub fn find_requests_on(&self, worker: NodeId) -> FxHashSet<RequestId> {
-        let is_on_worker = |client: &&Client| {
+        let is_on_worker = |client: &Client| {
             let mut assignments = client
                 .plan
                 .iter()
                 .flat_map(|plan| plan.prefill.iter().chain([&plan.decode]));
             assignments.any(|assignment| assignment.worker == worker)
         };
-        let clients = self.clients.iter().map(|(_, client)| client);
+        let clients = self
+            .clients
+            .iter()
+            .filter(|(_, client)| is_on_worker(client));
         clients
-            .filter(is_on_worker)
-            .filter_map(|client| client.request_id)
+            .filter_map(|(slot, _)| self.request_ids[slot])
             .collect()
     }
 
@@ -322,7 +318,6 @@ impl Clients {
         self.serial_number += 1;
         let serial_number = self.serial_number;
         let slot = self.clients.insert(Client {
-            request_id: None,
             record: RequestRecord::new(arrival),
             state: CompletionState::new(
                 now,
@@ -338,6 +333,8 @@ impl Clients {
             is_scored,
             plan: None,
         });
+        self.request_ids
+            .resize(self.request_ids.len().max(slot + 1), None);
         self.start_attempt(now, slot);
         ClientKey {
             slot,
@@ -359,7 +356,7 @@ impl Clients {
         }
         self.serial_number += 1;
         let id = RequestId(self.serial_number << SLOT_BITS | slot as u64);
-        (client.request_id, client.plan) = (Some(id), None);
+        (self.request_ids[slot], client.plan) = (Some(id), None);
         client.state.handle_sent(now);
         client.record.record_sent(now - self.origin);
         let prompt = match client.state.get_tokens() {
@@ -424,7 +421,7 @@ impl Clients {
 
     fn close_connection(&mut self, slot: usize) {
         let client = &mut self.clients[slot];
-        if let Some(id) = client.request_id.take() {
+        if let Some(id) = self.request_ids[slot].take() {
             self.abandoned_requests.insert(id);
             let gateway = self.first_gateway + client.gateway_index;
             self.actions.push_back(ClientAction::Send(
@@ -438,7 +435,7 @@ impl Clients {
     fn fail_client(&mut self, now: Timestamp, slot: usize, error: CompletionError) {
         let client = &mut self.clients[slot];
         if client.is_scored && !matches!(error, CompletionError::Refused { .. }) {
-            tracing::debug!(time = ?now - self.origin, request_id = ?client.request_id, %error);
+            tracing::debug!(time = ?now - self.origin, request_id = ?self.request_ids[slot], %error);
             client.record.message = Some(error.to_string());
         }
         self.finish_client(now, slot, Outcome::from(&error), None);
@@ -453,26 +450,26 @@ impl Clients {
     ) {
         let Client {
             mut record,
-            state,
             prompt,
             limits,
             is_scored,
             ..
         } = self.clients.remove(slot);
-        if is_scored {
+        self.request_ids[slot] = None;
+        let request = is_scored.then(|| {
             record.is_served_from_ssd = prompt
                 .chain
                 .last()
                 .is_some_and(|key| self.ssd_hits.remove(key));
-            record.record_outcome(now - self.origin, outcome);
-            let tokens = state.into_tokens();
-            self.checker.add_answer(Answer {
+            EndedRequest {
                 record,
                 prompt,
                 limits,
-                tokens,
+                outcome,
+                ended_at: now - self.origin,
                 finish_reason,
-            });
-        }
+            }
+        });
+        self.checker.add_end(slot, request);
     }
 }

@@ -5,15 +5,17 @@
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use itertools::Itertools;
-use kvfleet_bench::{Arrival, Recorder, RequestRecord, Workload};
+use kvfleet_bench::{Arrival, Outcome, Recorder, RequestRecord, Workload};
 use kvfleet_model::{derive_namespace, generate_answer, mix};
 use kvfleet_protocol::{FinishReason, OutputLimits, Prompt};
 
 use crate::fidelity::Fidelity;
 
-const BATCH_SIZE: usize = 256;
+const ARRIVALS_PER_BATCH: usize = 256;
+const OBSERVATIONS_PER_BATCH: usize = 8192;
 const MAX_QUEUED_BATCHES: usize = 8;
 
 pub(crate) type Arrivals = Box<dyn Iterator<Item = (Arrival, Arc<Prompt>)> + Send>;
@@ -31,7 +33,7 @@ pub(crate) fn spawn_arrival_thread<E: Fidelity>(workload: Workload) -> Arrivals 
             let prompt = E::build_prompt(&arrival.prompt, namespace, &plan.model);
             (arrival, Arc::new(prompt))
         });
-        let batches = arrivals.chunks(BATCH_SIZE);
+        let batches = arrivals.chunks(ARRIVALS_PER_BATCH);
         // Sending fails only when the simulation has ended early.
         let _ = batches
             .into_iter()
@@ -40,13 +42,35 @@ pub(crate) fn spawn_arrival_thread<E: Fidelity>(workload: Workload) -> Arrivals 
     Box::new(receiver.into_iter().flatten())
 }
 
-/// One ended request, with all that its client received.
-pub(crate) struct Answer {
+/// One ended request. Its record has no chunks yet.
+pub(crate) struct EndedRequest {
     pub record: RequestRecord,
     pub prompt: Arc<Prompt>,
     pub limits: OutputLimits,
-    pub tokens: Vec<u32>,
+    pub outcome: Outcome,
+    pub ended_at: Duration,
     pub finish_reason: Option<FinishReason>,
+}
+
+enum Observation {
+    /// Its time and its number of tokens.
+    Chunk(Duration, u32),
+    /// `None` for a client that is not scored.
+    End(Option<Box<EndedRequest>>),
+}
+
+/// What clients observed, each with its client's slot. `tokens` holds the chunks' tokens in order.
+#[derive(Default)]
+struct Batch {
+    observations: Vec<(u32, Observation)>,
+    tokens: Vec<u32>,
+}
+
+/// What the client in one slot has received so far.
+#[derive(Default)]
+struct Received {
+    chunks: Vec<(Duration, u32)>,
+    tokens: Vec<u32>,
 }
 
 /// Where checked records go. A report on faults needs their outcomes before its first record.
@@ -61,70 +85,118 @@ pub(crate) struct CheckedHistory {
     pub digest: u64,
 }
 
+/// Sorting chunks into their requests misses the cache for each one, so the event loop only
+/// appends them to a log.
 pub(crate) struct AnswerChecker {
-    batch: Vec<Answer>,
-    sender: SyncSender<Vec<Answer>>,
+    batch: Batch,
+    sender: SyncSender<Batch>,
     thread: JoinHandle<CheckedHistory>,
 }
 
 impl AnswerChecker {
     pub fn spawn<E: Fidelity>(engine: E, sink: RecordSink) -> Self {
-        let (sender, receiver) = sync_channel::<Vec<Answer>>(MAX_QUEUED_BATCHES);
+        let (sender, receiver) = sync_channel::<Batch>(MAX_QUEUED_BATCHES);
         let thread = thread::spawn(move || {
             let mut history = CheckedHistory { sink, digest: 0 };
-            for answer in receiver.into_iter().flatten() {
-                history.add_answer(&engine, answer);
+            let mut clients = Vec::new();
+            for batch in receiver {
+                history.add_batch(&engine, &mut clients, batch);
             }
             history
         });
         Self {
-            batch: Vec::new(),
+            batch: Batch::default(),
             sender,
             thread,
         }
     }
 
-    pub fn add_answer(&mut self, answer: Answer) {
-        self.batch.push(answer);
-        if self.batch.len() == BATCH_SIZE {
-            let batch = std::mem::replace(&mut self.batch, Vec::with_capacity(BATCH_SIZE));
-            self.sender
-                .send(batch)
-                .expect("the checker thread runs until its channel closes");
-        }
+    #[inline]
+    pub fn add_chunk(&mut self, slot: usize, at: Duration, tokens: &[u32]) {
+        self.batch.tokens.extend_from_slice(tokens);
+        self.add_observation(slot, Observation::Chunk(at, tokens.len() as u32));
     }
 
-    pub fn finish_history(self) -> CheckedHistory {
-        self.sender
-            .send(self.batch)
-            .expect("the checker thread runs until its channel closes");
+    pub fn add_end(&mut self, slot: usize, request: Option<EndedRequest>) {
+        self.add_observation(slot, Observation::End(request.map(Box::new)));
+    }
+
+    pub fn finish_history(mut self) -> CheckedHistory {
+        self.send_batch();
         drop(self.sender);
         self.thread
             .join()
             .expect("the checker thread does not panic")
     }
+
+    #[inline]
+    fn add_observation(&mut self, slot: usize, observation: Observation) {
+        self.batch.observations.push((slot as u32, observation));
+        if self.batch.observations.len() == OBSERVATIONS_PER_BATCH {
+            self.send_batch();
+        }
+    }
+
+    fn send_batch(&mut self) {
+        let next_batch = Batch {
+            observations: Vec::with_capacity(OBSERVATIONS_PER_BATCH),
+            tokens: Vec::with_capacity(self.batch.tokens.capacity()),
+        };
+        let batch = std::mem::replace(&mut self.batch, next_batch);
+        self.sender
+            .send(batch)
+            .expect("the checker thread runs until its channel closes");
+    }
 }
 
 impl CheckedHistory {
-    fn add_answer<E: Fidelity>(&mut self, engine: &E, answer: Answer) {
-        let Answer {
+    fn add_batch<E: Fidelity>(&mut self, engine: &E, clients: &mut Vec<Received>, batch: Batch) {
+        let mut tokens = batch.tokens.into_iter();
+        for (slot, observation) in batch.observations {
+            clients.resize_with(clients.len().max(slot as usize + 1), Received::default);
+            let received = &mut clients[slot as usize];
+            match observation {
+                Observation::Chunk(at, token_count) => {
+                    received.chunks.push((at, token_count));
+                    received
+                        .tokens
+                        .extend(tokens.by_ref().take(token_count as usize));
+                }
+                Observation::End(request) => {
+                    if let Some(request) = request {
+                        self.add_request(engine, *request, received);
+                    }
+                    received.chunks.clear();
+                    received.tokens.clear();
+                }
+            }
+        }
+    }
+
+    fn add_request<E: Fidelity>(&mut self, engine: &E, request: EndedRequest, received: &Received) {
+        let EndedRequest {
             mut record,
             prompt,
             limits,
-            tokens,
+            outcome,
+            ended_at,
             finish_reason,
-        } = answer;
-        if !tokens.is_empty() || record.is_completed() {
+        } = request;
+        for &(at, token_count) in &received.chunks {
+            record.record_tokens(at, token_count as usize);
+        }
+        record.record_outcome(ended_at, outcome);
+        if !received.tokens.is_empty() || record.is_completed() {
             let digest_block = |seed| engine.digest_generated_block(seed);
             let expected = generate_answer(&prompt, limits, engine.get_model(), digest_block);
-            record.check_answer(&tokens, finish_reason, &expected);
+            record.check_answer(&received.tokens, finish_reason, &expected);
         }
         let fields = [
             record.index,
             record.ended_at.to_bits(),
             record.first_token_at.unwrap_or_default().to_bits(),
             record.cached_tokens.into(),
-            tokens.iter().map(|&token| u64::from(token)).sum(),
+            received.tokens.iter().map(|&token| u64::from(token)).sum(),
         ];
         self.digest = fields
             .into_iter()
