@@ -1,5 +1,6 @@
 //! The `kvfleet` command line.
 
+mod allocator;
 mod chaos;
 mod cluster;
 mod commands;
@@ -54,6 +55,10 @@ enum Command {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     process::initialize_logging(cli.log_format);
+    allocator::allow_requested_huge_pages();
+    if matches!(cli.command, Command::Simulate(_)) {
+        allocator::restart_with_huge_pages();
+    }
     process::raise_descriptor_limit();
     process::ignore_file_size_signal();
     let result = match cli.command {

@@ -6,6 +6,7 @@ mod machine;
 pub mod monitor;
 pub mod planner;
 pub mod pool;
+mod prefetch;
 pub mod status;
 
 pub use driver::run_scheduler;

@@ -46,6 +46,8 @@ struct Args {
     /// Stored or removed chains of 117 blocks per second
     #[arg(long, default_value_t = 100_000.0)]
     event_rate: f64,
+    #[arg(long, default_value_t = 50)]
+    report_interval_ms: u64,
     /// Blocks in the index
     #[arg(long, default_value_t = 246_000_000)]
     blocks: u64,
@@ -290,6 +292,7 @@ async fn main() -> Result<()> {
         let worker = FakeWorker::new(
             role,
             extents,
+            Duration::from_millis(args.report_interval_ms),
             args.event_rate / f64::from(args.workers),
             inbox,
         );

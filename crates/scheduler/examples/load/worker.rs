@@ -15,7 +15,6 @@ use tokio::time::MissedTickBehavior;
 
 use crate::documents::Extent;
 
-const REPORT_INTERVAL: Duration = Duration::from_millis(50);
 const CHURN_CHAIN_BLOCKS: u32 = 117;
 const CHURN_CHAIN_COUNT: usize = 8;
 pub const LIMITS: OutputLimits = OutputLimits {
@@ -52,6 +51,7 @@ pub struct FakeWorker {
     snapshot_position: usize,
     snapshot_credit: u32,
     churn_extents: VecDeque<Extent>,
+    report_interval: Duration,
     events_per_second: f64,
     event_credit: f64,
     sequence_number: u64,
@@ -94,6 +94,7 @@ impl FakeWorker {
     pub fn new(
         role: Role,
         extents: Vec<Extent>,
+        report_interval: Duration,
         events_per_second: f64,
         inbox: Arc<Mutex<Inbox>>,
     ) -> Self {
@@ -105,6 +106,7 @@ impl FakeWorker {
             snapshot_position: 0,
             snapshot_credit: 0,
             churn_extents: VecDeque::new(),
+            report_interval,
             events_per_second,
             event_credit: rand::random(),
             sequence_number: 0,
@@ -117,8 +119,8 @@ impl FakeWorker {
     }
 
     pub async fn run(mut self, mut connection: Connection) -> std::io::Result<()> {
-        let start = tokio::time::Instant::now() + REPORT_INTERVAL.mul_f64(rand::random());
-        let mut interval = tokio::time::interval_at(start, REPORT_INTERVAL);
+        let start = tokio::time::Instant::now() + self.report_interval.mul_f64(rand::random());
+        let mut interval = tokio::time::interval_at(start, self.report_interval);
         interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             tokio::select! {
@@ -195,7 +197,7 @@ impl FakeWorker {
             self.snapshot_position += 1;
         }
         report.is_snapshot_complete = self.snapshot_position == self.extents.len();
-        self.event_credit += self.events_per_second * REPORT_INTERVAL.as_secs_f64();
+        self.event_credit += self.events_per_second * self.report_interval.as_secs_f64();
         while self.event_credit >= 1.0 {
             self.event_credit -= 1.0;
             if self.churn_extents.len() == CHURN_CHAIN_COUNT {

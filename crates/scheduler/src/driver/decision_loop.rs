@@ -1,6 +1,5 @@
 //! The loop on the thread that owns the state machine.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_config::Config;
@@ -8,19 +7,22 @@ use kvfleet_protocol::{
     Clock, Message, NetworkCommand, NetworkEvent, PoolAnswer, PoolQuery, Timestamp,
 };
 use kvfleet_transport::Endpoint;
+use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::metrics::DecisionMetrics;
 use crate::Scheduler;
+use crate::prefetch::{prefetch_line, prefetch_value};
 use crate::status::Overview;
 
-/// Events that one iteration takes from the endpoint.
-const RECEIVE_BATCH_SIZE: usize = 512;
-/// The time that one iteration gives to deferred events, and again to timeouts.
+/// The time that one iteration gives to gateways. The limit keeps a flood of plan requests from
+/// starving the reports, without which every worker would be suspended.
+const GATEWAY_SLICE: Duration = Duration::from_micros(400);
+/// The time that one iteration gives to reports, and again to timeouts.
 const BACKGROUND_SLICE: Duration = Duration::from_micros(100);
-/// With this many deferred, the loop stops receiving, and TCP pushes back on the senders.
-const MAX_DEFERRED_EVENTS: usize = 1 << 16;
+/// Reports whose cache misses overlap.
+const EVENT_BATCH_SIZE: usize = 8;
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An admin request, which runs between decisions.
@@ -30,8 +32,6 @@ pub(super) struct DecisionLoop {
     clock: Clock,
     scheduler: Scheduler,
     endpoint: Endpoint,
-    /// Reports and connection changes, in order. Gateways' messages overtake them.
-    deferred_events: VecDeque<NetworkEvent>,
     pool_queries: mpsc::Receiver<(PoolQuery, oneshot::Sender<PoolAnswer>)>,
     inspections: mpsc::Receiver<Inspection>,
     overview: watch::Sender<Overview>,
@@ -53,7 +53,6 @@ impl DecisionLoop {
             scheduler: Scheduler::new(config, rand::random(), clock.now()),
             pool_queries: endpoint.accept_pool_queries(),
             endpoint,
-            deferred_events: VecDeque::new(),
             inspections,
             overview,
             next_overview_at: Timestamp::ZERO,
@@ -65,13 +64,13 @@ impl DecisionLoop {
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut cancellation = std::pin::pin!(shutdown.cancelled());
         loop {
-            self.receive_events();
+            self.handle_gateway_events();
             let started_at = self.clock.now();
-            self.handle_deferred_events();
+            let has_events = self.handle_other_events();
             let timeout = self.handle_timeouts();
             self.metrics
                 .record_background_duration(self.clock.now() - started_at);
-            let is_busy = timeout.is_none() || !self.deferred_events.is_empty();
+            let is_busy = timeout.is_none() || has_events;
             if let Some(deadline) = timeout.map(|at| self.clock.to_instant(at).into())
                 && deadline != timer.deadline()
             {
@@ -85,50 +84,53 @@ impl DecisionLoop {
                     let _ = answer.send(self.scheduler.handle_pool_query(&query));
                 }
                 () = async {}, if is_busy => tokio::task::consume_budget().await,
-                event = self.endpoint.receive(), if !is_busy => self.dispatch_event(event),
+                event = self.endpoint.receive(), if !is_busy => {
+                    self.handle_event(event);
+                }
                 () = &mut timer => {}
             }
         }
     }
 
-    fn receive_events(&mut self) {
-        let room = MAX_DEFERRED_EVENTS.saturating_sub(self.deferred_events.len());
-        for _ in 0..RECEIVE_BATCH_SIZE.min(room) {
-            match self.endpoint.try_receive() {
-                Some(event) => self.dispatch_event(event),
-                None => return,
+    fn handle_gateway_events(&mut self) {
+        let slice_end = self.clock.now() + GATEWAY_SLICE;
+        while let Some(event) = self.endpoint.try_receive_from_gateways() {
+            if self.handle_event(event) >= slice_end {
+                return;
             }
         }
     }
 
-    fn dispatch_event(&mut self, event: NetworkEvent) {
-        match event {
-            NetworkEvent::Received(_, Message::Report(_))
-            | NetworkEvent::Connected { .. }
-            | NetworkEvent::Disconnected(_) => self.deferred_events.push_back(event),
-            NetworkEvent::Received(_, Message::PlanRequest(_)) => {
-                let started_at = self.clock.now();
-                self.scheduler.handle_network_event(started_at, event);
-                self.metrics.record_duration(self.clock.now() - started_at);
-                self.send_outputs();
-            }
-            NetworkEvent::Received(..) => {
-                self.scheduler.handle_network_event(self.clock.now(), event);
-                self.send_outputs();
+    /// Returns whether events may still be waiting.
+    fn handle_other_events(&mut self) -> bool {
+        let slice_end = self.clock.now() + BACKGROUND_SLICE;
+        let mut events = SmallVec::<[NetworkEvent; EVENT_BATCH_SIZE]>::new();
+        loop {
+            let received = std::iter::from_fn(|| self.endpoint.try_receive());
+            events.extend(received.inspect(prefetch_report).take(EVENT_BATCH_SIZE));
+            events.iter().for_each(prefetch_report_contents);
+            match events
+                .drain(..)
+                .map(|event| self.handle_event(event))
+                .last()
+            {
+                None => return false,
+                Some(now) if now >= slice_end => return true,
+                Some(_) => {}
             }
         }
     }
 
-    fn handle_deferred_events(&mut self) {
-        let mut now = self.clock.now();
-        let slice_end = now + BACKGROUND_SLICE;
-        while now < slice_end
-            && let Some(event) = self.deferred_events.pop_front()
-        {
-            self.scheduler.handle_network_event(now, event);
-            self.send_outputs();
-            now = self.clock.now();
+    /// Returns the time at which it started.
+    fn handle_event(&mut self, event: NetworkEvent) -> Timestamp {
+        let is_decision = matches!(event, NetworkEvent::Received(_, Message::PlanRequest(_)));
+        let started_at = self.clock.now();
+        self.scheduler.handle_network_event(started_at, event);
+        if is_decision {
+            self.metrics.record_duration(self.clock.now() - started_at);
         }
+        self.send_outputs();
+        started_at
     }
 
     /// Returns the next timeout, or `None` if one is still due.
@@ -158,5 +160,20 @@ impl DecisionLoop {
             }
             self.endpoint.execute(command);
         }
+    }
+}
+
+/// Another core decoded the report, so each of its cache lines is a miss here.
+fn prefetch_report(event: &NetworkEvent) {
+    if let NetworkEvent::Received(_, Message::Report(report)) = event {
+        prefetch_value(&**report);
+    }
+}
+
+fn prefetch_report_contents(event: &NetworkEvent) {
+    if let NetworkEvent::Received(_, Message::Report(report)) = event {
+        prefetch_line(report.load.prefill_queue.as_ptr());
+        prefetch_line(report.updates.as_ptr());
+        prefetch_line(report.events.as_ptr());
     }
 }

@@ -7,7 +7,7 @@ use kvfleet_transport::Endpoint;
 use tokio::runtime::{Builder, Runtime};
 
 /// Enough to decode the reports of 10,000 workers.
-const MAX_REPORT_THREADS: usize = 3;
+const MAX_REPORT_THREADS: usize = 4;
 /// A report thread that runs out of work sleeps for this time before it polls its sockets again.
 /// Reports then arrive in batches: waking two threads for each report cost more than handling it
 /// (journal/scheduler-driver.md).

@@ -5,7 +5,8 @@ use std::ops::Range;
 use kvfleet_protocol::{BlockKey, Tier};
 use smallvec::SmallVec;
 
-use super::table::{ChunkedSlab, ShardedTable, mix_bits, prefetch_line};
+use super::table::{ChunkedSlab, ShardedTable, mix_bits};
+use crate::prefetch::{prefetch_line, prefetch_value};
 
 pub(super) type RunId = u32;
 /// One stream of reports of one worker. A worker gets a new one when its entries are discarded.
@@ -118,10 +119,7 @@ impl Run {
     #[inline]
     pub fn prefetch_fingerprints(&self, offset: usize) {
         let fingerprints = self.fingerprints.get(offset..).unwrap_or_default();
-        let lines = fingerprints.iter().step_by(16).take(12);
-        lines
-            .chain(fingerprints.last())
-            .for_each(|fingerprint| prefetch_line(fingerprint));
+        prefetch_value(&fingerprints[..fingerprints.len().min(192)]);
     }
 
     /// Returns the key of the branch that leaves this run after `offset` blocks.

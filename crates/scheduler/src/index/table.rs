@@ -2,6 +2,8 @@
 
 use std::ops::{Index, IndexMut};
 
+use crate::prefetch::prefetch_line;
+
 /// At 12 million entries, a shard rehashes 12,000 of them.
 const SHARD_BITS: u32 = 10;
 const CHUNK_BITS: u32 = 10;
@@ -13,18 +15,6 @@ const PROBED_BYTES: usize = 48;
 pub(super) fn mix_bits(value: u64) -> u64 {
     let product = u128::from(value ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
     product as u64 ^ (product >> 64) as u64
-}
-
-/// Starts loading the cache line at `address`, which need not be valid.
-#[inline]
-pub(super) fn prefetch_line<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch never faults, and SSE is part of the x86-64 baseline.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
 }
 
 /// 32 bits of the key's hash, which are enough to rehash without the key. Zero marks a vacancy.

@@ -26,6 +26,8 @@ pub(super) struct Worker {
     pub is_draining: bool,
     /// Present from the first report on, as is the planner's record of the worker.
     pub meter: Option<Box<UsageMeter>>,
+    /// Outside `meter`, which most reports then need not load.
+    pub metered_at: Timestamp,
     /// The scheduler's running time at the last report, or at the connection.
     pub last_heard_at: Timestamp,
     pub stream: ReportStream,
@@ -135,6 +137,7 @@ impl Scheduler {
             is_active: false,
             is_draining: false,
             meter: None,
+            metered_at: Timestamp::ZERO,
             last_heard_at: self.running_time,
             stream: ReportStream::default(),
         });

@@ -6,7 +6,7 @@ use kvfleet_protocol::{INITIAL_SNAPSHOT_BLOCKS, Message, PingEcho, Role, Timesta
 
 use super::Scheduler;
 use crate::WorkerIndex;
-use crate::monitor::UsageMeter;
+use crate::monitor::{USAGE_WINDOW, UsageMeter};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A report older than this may only look old because the ping was delayed, so it is measured
@@ -63,7 +63,8 @@ impl Scheduler {
         }
         worker.last_heard_at = self.running_time;
         if let (0, Some(profile)) = (report.sequence_number, &report.profile) {
-            let meter = Box::new(UsageMeter::new(now, worker.role, profile, &report));
+            let meter = Box::new(UsageMeter::new(worker.role, profile, &report));
+            worker.metered_at = now;
             if worker.meter.replace(meter).is_none() {
                 self.readiness.record_join(now);
             }
@@ -85,10 +86,16 @@ impl Scheduler {
         self.totals.report_count += 1;
         self.totals.event_count += report.events.len() as u64;
         worker.is_draining = report.load.is_draining;
-        let ssd_hit_blocks = (worker.meter.as_mut()).map_or(0, |meter| meter.update(now, &report));
-        if worker.role == Role::Prefill {
-            let block_tokens = u64::from(self.config.model.block_tokens);
-            self.traffic.current.ssd_hit_tokens += ssd_hit_blocks * block_tokens;
+        let elapsed = now - worker.metered_at;
+        if elapsed >= USAGE_WINDOW
+            && let Some(meter) = &mut worker.meter
+        {
+            worker.metered_at = now;
+            let ssd_hit_blocks = meter.end_window(elapsed, &report);
+            if worker.role == Role::Prefill {
+                let block_tokens = u64::from(self.config.model.block_tokens);
+                self.traffic.current.ssd_hit_tokens += ssd_hit_blocks * block_tokens;
+            }
         }
 
         let is_backlog_empty = self.backlog.get_worker_event_count(index) == 0;

@@ -29,7 +29,6 @@ pub enum DecisionResult {
         state: PlanState,
         prefill_workers: SmallVec<[SocketAddr; 1]>,
         decode_worker: SocketAddr,
-        predicted_first_token_seconds: f32,
     },
     Refused {
         reason: RefusalReason,
@@ -88,7 +87,6 @@ impl DecisionLog {
                     .map(|assignment| NodeId::to_address(assignment.worker))
                     .collect(),
                 decode_worker: plan.decode.worker.to_address(),
-                predicted_first_token_seconds: plan.predicted_first_token_after.as_secs_f32(),
             },
             Err(reason) => DecisionResult::Refused { reason },
         };

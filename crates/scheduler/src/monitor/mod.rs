@@ -9,4 +9,4 @@ pub(crate) use decisions::DecisionLog;
 pub use decisions::{DecisionRecord, DecisionResult, PlanState};
 pub(crate) use prefixes::PrefixSampler;
 pub(crate) use traffic::TrafficHistory;
-pub(crate) use usage::UsageMeter;
+pub(crate) use usage::{USAGE_WINDOW, UsageMeter};

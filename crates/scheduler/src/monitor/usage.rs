@@ -2,43 +2,35 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Role, Timestamp, WorkerCounters, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{Role, WorkerCounters, WorkerProfile, WorkerReport};
 
 use crate::status::WorkerUsage;
 
-const WINDOW: Duration = Duration::from_secs(1);
+pub(crate) const USAGE_WINDOW: Duration = Duration::from_secs(1);
 
 pub(crate) struct UsageMeter {
     role: Role,
     profile: WorkerProfile,
     window_start: WorkerCounters,
-    window_started_at: Timestamp,
     pub usage: WorkerUsage,
 }
 
 impl UsageMeter {
-    pub fn new(now: Timestamp, role: Role, profile: &WorkerProfile, report: &WorkerReport) -> Self {
+    pub fn new(role: Role, profile: &WorkerProfile, report: &WorkerReport) -> Self {
         let mut meter = Self {
             role,
             profile: profile.clone(),
             window_start: report.counters,
-            window_started_at: now - WINDOW,
             usage: WorkerUsage::default(),
         };
-        meter.update(now, report);
+        meter.end_window(USAGE_WINDOW, report);
         meter
     }
 
     /// Returns the blocks that requests read from SSDs during a window that this report ends.
-    #[inline]
-    pub fn update(&mut self, now: Timestamp, report: &WorkerReport) -> u64 {
-        let elapsed = now - self.window_started_at;
-        if elapsed < WINDOW {
-            return 0;
-        }
+    pub fn end_window(&mut self, elapsed: Duration, report: &WorkerReport) -> u64 {
         let (load, end) = (&report.load, &report.counters);
         let start = std::mem::replace(&mut self.window_start, *end);
-        self.window_started_at = now;
         let get_ratio = |amount: f64, limit: f64| match limit > 0.0 {
             true => (amount / limit).min(1.0) as f32,
             false => 0.0,

@@ -1,0 +1,39 @@
+//! The memory allocator.
+//!
+//! Nodes allocate a message on one thread and free it on another, which mimalloc does without
+//! locks (journal/scheduler-driver.md). Its heap uses small pages by default, so that an idle
+//! worker takes a few megabytes.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const HUGE_PAGE_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
+
+/// mimalloc disables transparent huge pages for the whole process when its own heap has none,
+/// but block buffers ask for them.
+pub fn allow_requested_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = nix::sys::prctl::set_thp_disable(false) {
+        tracing::debug!(%error, "cannot enable transparent huge pages");
+    }
+}
+
+/// Moves the heap to huge pages, for a command that reads gigabytes at random. mimalloc reads the
+/// option before `main`, so this executes the command line again. Call it before any side effect.
+pub fn restart_with_huge_pages() {
+    let Ok(executable) = std::env::current_exe() else {
+        return;
+    };
+    if cfg!(target_os = "linux") && std::env::var_os(HUGE_PAGE_VARIABLE).is_none() {
+        let mut arguments = std::env::args_os();
+        let error = Command::new(executable)
+            .arg0(arguments.next().unwrap_or_default())
+            .args(arguments)
+            .env(HUGE_PAGE_VARIABLE, "2")
+            .exec();
+        tracing::debug!(%error, "cannot restart with huge pages");
+    }
+}

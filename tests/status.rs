@@ -1,0 +1,64 @@
+//! `kvfleet status` and the scheduler's admin routes, on a real cluster.
+
+mod common;
+
+use std::process::{Command, Output};
+
+use common::{BINARY, TestCluster, wait_until};
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+fn run_status(cluster: &TestCluster, flags: &[&str]) -> Output {
+    let mut command = Command::new(BINARY);
+    command
+        .args(["status", "--state-dir"])
+        .arg(cluster.state_directory.path());
+    command.args(flags).output().unwrap()
+}
+
+fn read_stdout(output: Output) -> String {
+    assert!(output.status.success(), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn status_explains_a_request_and_survives_the_loss_of_nodes() {
+    let cluster = TestCluster::start(&[]);
+    let body = json!({"model": "kvfleet-sim", "prompt": vec![7; 2000], "max_tokens": 1});
+    let response = wait_until("a request is admitted", || {
+        ureq::post(format!("{}/v1/completions", cluster.get_gateway_url(0)))
+            .content_type("application/json")
+            .send(body.to_string())
+            .ok()
+    });
+    let id = response.headers()["x-request-id"].to_str().unwrap();
+    let text = read_stdout(run_status(&cluster, &["--request", id]));
+    let decisions: Value = serde_json::from_str(&text).unwrap();
+    let mut records =
+        (decisions.as_object().unwrap().values()).flat_map(|records| records.as_array().unwrap());
+    let admitted = records
+        .find(|record| record["state"] == "admitted")
+        .expect(&text);
+    assert_eq!(admitted["prompt_tokens"], 2000);
+
+    let output = run_status(&cluster, &["--request", "0"]);
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no decision about request"));
+
+    cluster.send_signal("scheduler-0", Signal::SIGKILL);
+    cluster.send_signal("decode-1", Signal::SIGKILL);
+    wait_until("status shows both losses", || {
+        let text = read_stdout(run_status(&cluster, &[]));
+        let has_row = |name, state| {
+            text.lines()
+                .any(|row| row.starts_with(name) && row.contains(state))
+        };
+        (has_row("http", "no status")
+            && has_row("decode-1", "disconnected")
+            && has_row("decode ", "2 / 3"))
+        .then_some(())
+    });
+    let status: Value =
+        serde_json::from_str(&read_stdout(run_status(&cluster, &["--json"]))).unwrap();
+    assert_eq!(status["workers"].as_array().unwrap().len(), 5);
+}
