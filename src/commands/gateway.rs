@@ -17,7 +17,7 @@ pub struct Args {
     config: ConfigArgs,
 }
 
-#[tokio::main(worker_threads = 2)]
+#[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
     kvfleet_gateway::run_gateway(

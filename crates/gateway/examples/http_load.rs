@@ -65,6 +65,12 @@ struct Load {
     stream_tokens: Option<u32>,
     #[arg(long, default_value_t = 32)]
     connections: u64,
+    /// Mean pause of a connection after an error status
+    #[arg(long, default_value_t = 0)]
+    retry_ms: u64,
+    /// Send on all connections at once, every second
+    #[arg(long)]
+    bursts: bool,
     /// The first requests are spread over the first half of this time
     #[arg(long, default_value_t = 2.0)]
     warm_up_seconds: f64,
@@ -161,6 +167,10 @@ async fn run_connection(
     let mut response = Vec::new();
     loop {
         let request = build_request(load, pieces, &mut random);
+        if load.bursts {
+            let remaining = window.end.saturating_duration_since(Instant::now());
+            tokio::time::sleep(Duration::new(0, remaining.subsec_nanos())).await;
+        }
         stream.write_all(request.as_bytes()).await?;
         drop(request);
         let sent_at = Instant::now();
@@ -177,6 +187,7 @@ async fn run_connection(
                 samples.event_count += memmem::find_iter(&response[start..], b"data: ").count();
             }
             if head.is_none() && memmem::find(&response, b"\r\n\r\n").is_some() {
+                // Leaves out the time that the response waited for this process.
                 head = Some((
                     str::from_utf8(&response[9..12])?.parse()?,
                     sent_at.elapsed(),
@@ -191,6 +202,12 @@ async fn run_connection(
         };
         if window.contains(&Instant::now()) {
             samples.latencies.entry(status).or_default().push(latency);
+        }
+        if status != 200 && load.retry_ms > 0 {
+            tokio::time::sleep(Duration::from_millis(
+                random.random_range(0..=2 * load.retry_ms),
+            ))
+            .await;
         }
     }
 }

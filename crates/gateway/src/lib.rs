@@ -14,4 +14,5 @@ mod preparation;
 pub mod requests;
 mod tokenizer;
 
+pub use http::get_time_since_receipt;
 pub use node::run_gateway;

@@ -20,8 +20,14 @@ use crate::http::{Service, serve_connections};
 use crate::metrics::Metrics;
 use crate::tokenizer::Tokenizer;
 
+/// The most threads for HTTP, and for preparing prompts.
+const MAX_THREAD_COUNT: usize = 8;
+
 /// Serves the HTTP API on `http_address`. When `shutdown` is cancelled, it finishes the open
 /// requests and returns.
+///
+/// The caller's runtime carries only the state machine and the control network. Clients are served
+/// on other threads, so that their load delays neither admission nor heartbeats.
 pub async fn run_gateway(
     config: Config,
     options: NodeOptions,
@@ -54,7 +60,9 @@ pub async fn run_gateway(
     let metrics = Arc::new(Metrics::new(&mut registry));
     let (driver, submitter) = Driver::new(&config, endpoint, metrics.clone());
     let driver = tokio::spawn(driver.run());
-    let cpu_pool = CpuPool::start(choose_cpu_thread_count())?;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    // With two threads or more, one long prompt does not block the rest.
+    let cpu_pool = CpuPool::start((core_count - 1).clamp(2, MAX_THREAD_COUNT))?;
     let service = Service::new(
         config,
         tokenizer,
@@ -72,10 +80,18 @@ pub async fn run_gateway(
         })
     };
     let routes = Router::new().route("/state", get(get_state));
-    tokio::select! {
-        () = admin_server.serve(move || health.is_healthy(), registry, routes) => {}
-        result = tokio::spawn(serve_connections(listener, tls_acceptor, Arc::new(service))) => result?,
-    }
+    let listener = listener.into_std()?;
+    let http_runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((core_count / 2).clamp(1, MAX_THREAD_COUNT))
+        .thread_name("http")
+        .enable_all()
+        .build()?;
+    let result = tokio::select! {
+        () = admin_server.serve(move || health.is_healthy(), registry, routes) => Ok(Ok(())),
+        result = http_runtime.spawn(serve_connections(listener, tls_acceptor, Arc::new(service))) => result,
+    };
+    http_runtime.shutdown_background();
+    result??;
     Ok(driver.await?)
 }
 
@@ -87,12 +103,6 @@ fn check_exposure(http_address: SocketAddr, security: &SecurityConfig) -> anyhow
          security.certificate_directory and security.api_keys"
     );
     Ok(())
-}
-
-/// Leaves one core to I/O. With two threads or more, one long prompt does not block the rest.
-fn choose_cpu_thread_count() -> usize {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    (core_count - 1).clamp(2, 8)
 }
 
 #[cfg(test)]

@@ -1,6 +1,5 @@
 //! The CPU work between a request's last byte and its submission: parsing, tokenizing and hashing.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use kvfleet_model::{ModelConfig, build_prompt, derive_namespace};
@@ -33,7 +32,7 @@ pub(crate) struct PreparedRequest {
 /// `report_estimate` is called once the body is parsed and again as tokenizing advances. An error
 /// from it ends the work.
 pub(crate) fn prepare_request(
-    mut body: Vec<u8>,
+    body: Vec<u8>,
     api: Api,
     tenant: &str,
     model: &ModelConfig,
@@ -44,7 +43,8 @@ pub(crate) fn prepare_request(
         options,
         cache_salt,
         input,
-    } = parse_request(&mut body, api, model)?;
+    } = parse_request(&body, api, model)?;
+    drop(body);
     let namespace = derive_namespace(model, tenant, cache_salt.as_deref());
     let max_tokens = options.limits.max_tokens;
     let max_prompt_tokens = (model.context_limit - max_tokens) as usize;
@@ -64,46 +64,54 @@ pub(crate) fn prepare_request(
             prompt_tokens,
         })
     };
-    let tokenize = |text: Cow<str>| {
-        report_length(text.len() / TYPICAL_BYTES_PER_TOKEN)?;
-        // A chat template writes the special tokens itself.
-        tokenizer.encoder.encode(
-            &text,
-            api == Api::Completions,
-            namespace,
-            |byte_count, id_count| {
-                check_length(
-                    id_count,
-                    if byte_count < text.len() {
-                        "at least "
-                    } else {
-                        ""
-                    },
-                )?;
-                report_length(id_count * text.len() / byte_count)
-            },
-        )
-    };
-    let returns_prompt = options.returns_token_ids && !matches!(input, PromptInput::TokenIds(_));
-    let ids = match input {
-        PromptInput::TokenIds(ids) => ids,
-        PromptInput::Text(text) => tokenize(text)?,
-        PromptInput::Chat(conversation) => {
-            tokenize(tokenizer.chat_template.render(conversation)?.into())?
+    let text = match input {
+        PromptInput::TokenIds(ids) => {
+            check_length(ids.len(), "")?;
+            report_length(ids.len())?;
+            let prompt = Arc::new(build_prompt(namespace, &ids, model.block_tokens));
+            return Ok(PreparedRequest {
+                options,
+                prompt,
+                prompt_token_ids: None,
+            });
         }
+        PromptInput::Text(text) => text,
+        PromptInput::Chat(conversation) => tokenizer.chat_template.render(conversation)?,
     };
-    if ids.is_empty() {
+    report_length(text.len() / TYPICAL_BYTES_PER_TOKEN)?;
+    let check_progress = |byte_count, id_count| {
+        check_length(
+            id_count,
+            if byte_count < text.len() {
+                "at least "
+            } else {
+                ""
+            },
+        )?;
+        report_length(id_count * text.len() / byte_count)
+    };
+    // A chat template writes the special tokens itself.
+    let adds_special_tokens = api == Api::Completions;
+    let text_prompt = tokenizer.prompt_builder.build_prompt(
+        &text,
+        adds_special_tokens,
+        namespace,
+        check_progress,
+    )?;
+    let prompt = Arc::new(text_prompt.to_prompt());
+    let token_count = prompt.get_token_count(model.block_tokens) as usize;
+    if token_count == 0 {
         return Err(reject_empty(api.get_prompt_field()));
     }
-    check_length(ids.len(), "")?;
-    report_length(ids.len())?;
+    check_length(token_count, "")?;
+    let prompt_token_ids = options.returns_token_ids.then(|| {
+        let mut json = Vec::with_capacity(token_count * 6);
+        crate::http::write_token_ids(text_prompt.get_token_ids(), &mut json);
+        json
+    });
     Ok(PreparedRequest {
         options,
-        prompt: Arc::new(build_prompt(namespace, &ids, model.block_tokens)),
-        prompt_token_ids: returns_prompt.then(|| {
-            let mut json = Vec::with_capacity(ids.len() * 6);
-            crate::http::write_token_ids(&ids, &mut json);
-            json
-        }),
+        prompt,
+        prompt_token_ids,
     })
 }

@@ -17,6 +17,7 @@ const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
 /// A body above this size cannot take the last quarter of the memory, so a few stalled uploads do
 /// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
 const LARGE_BODY_BYTES: usize = 1 << 20;
+const INLINE_DISCARD_TIME: Duration = Duration::from_millis(2);
 
 /// Bytes counted against `gateway.body_memory_limit` until this is dropped.
 pub(super) struct MemoryCharge {
@@ -111,12 +112,15 @@ fn reject_slow_body(client_timeout: Duration) -> ApiError {
     ApiError::reject(StatusCode::REQUEST_TIMEOUT, "body_too_slow", message)
 }
 
-/// Reads and drops the rest of a body in the background. Most clients read the response only after
-/// their upload, and would otherwise get a connection reset in place of the error.
-pub(super) fn discard_body(mut incoming: Incoming, client_timeout: Duration) {
-    if !incoming.is_end_stream() {
-        tokio::spawn(timeout(client_timeout, async move {
-            while let Some(Ok(_)) = incoming.frame().await {}
-        }));
+/// Reads and drops the rest of a body. Most clients read the response only after their upload, and
+/// would otherwise get a connection reset in place of the error. What has already arrived is read
+/// here, which costs less than from another task, and the rest in the background.
+pub(super) async fn discard_body(mut incoming: Incoming, client_timeout: Duration) {
+    if incoming.is_end_stream() {
+        return;
+    }
+    let mut discard = Box::pin(async move { while let Some(Ok(_)) = incoming.frame().await {} });
+    if timeout(INLINE_DISCARD_TIME, &mut discard).await.is_err() {
+        tokio::spawn(timeout(client_timeout, discard));
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::sleep_until;
 
 use super::Service;
 use super::body::{MemoryCharge, discard_body, read_body};
+use super::connections::ConnectionState;
 use super::record::RequestRecord;
 use super::response::{AnswerWriter, Response, build_error_response, build_json_response};
 use super::stream::build_stream_response;
@@ -49,12 +50,12 @@ impl Service {
         api: Api,
         headers: HeaderMap,
         incoming: Incoming,
-        is_excess: bool,
+        connection: &ConnectionState,
     ) -> Response {
         let mut record = RequestRecord::new(id, self.metrics.clone());
-        let head = self.check_head(api, headers, is_excess);
+        let head = self.check_head(api, headers, connection);
         // Boxed, so that an open stream does not keep the memory of this stage.
-        let result = Box::pin(self.submit_request(head, incoming, &mut record)).await;
+        let result = Box::pin(self.submit_request(head, incoming, connection, &mut record)).await;
         match result {
             Ok((request, writer)) => self.wait_for_response(request, writer, record).await,
             Err(error) => {
@@ -68,14 +69,21 @@ impl Service {
         &self,
         api: Api,
         headers: HeaderMap,
-        is_excess: bool,
+        connection: &ConnectionState,
     ) -> Result<RequestHead, ApiError> {
         let tenant = self.authenticate_tenant(&headers)?.to_owned();
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
-        if is_excess {
+        if connection.is_excess {
             return Err(ApiError::refuse_locally(
                 "gateway.max_connections is reached",
             ));
+        }
+        if self
+            .backlog
+            .record_and_check(connection.socket_wait.get_duration())
+            || self.cpu_pool.is_congested()
+        {
+            return Err(refuse_for_cpu());
         }
         Ok(RequestHead {
             api,
@@ -88,21 +96,16 @@ impl Service {
         self: &Arc<Self>,
         head: Result<RequestHead, ApiError>,
         mut incoming: Incoming,
+        connection: &ConnectionState,
         record: &mut RequestRecord,
     ) -> Result<(OpenRequest, Option<AnswerWriter>), ApiError> {
         let config = &self.config.gateway;
         let mut charge = MemoryCharge::new(self.metrics.body_bytes.clone());
-        let received =
+        let received: Result<_, ApiError> =
             async { Ok((head?, read_body(&mut incoming, config, &mut charge).await?)) }.await;
-        record.arrived_at = Instant::now();
-        let (head, body): (RequestHead, _) = match received {
-            Ok(received) => received,
-            Err(error) => {
-                discard_body(incoming, config.client_timeout);
-                return Err(error);
-            }
-        };
-        drop(incoming);
+        discard_body(incoming, config.client_timeout).await;
+        record.arrived_at = Instant::now() - connection.socket_wait.take_duration();
+        let (head, body) = received?;
 
         let (id, arrived_at) = (record.id, record.arrived_at);
         let (api, timeout, tenant) = (head.api, head.timeout, TenantId::from_name(&head.tenant));

@@ -20,6 +20,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::Service;
+use super::backlog::{MeasuredStream, SocketWait};
 
 /// Longer than the idle timeouts of common clients, so that the client closes first and never
 /// sends a request into a closing connection.
@@ -36,16 +37,20 @@ const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// moves clients elsewhere during `gateway.drain_delay`. After it, the listener and the idle
 /// connections close, and the open requests finish.
 pub(crate) async fn serve_connections(
-    listener: TcpListener,
+    listener: std::net::TcpListener,
     tls_acceptor: Option<TlsAcceptor>,
     service: Arc<Service>,
-) {
+) -> io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
     let config = &service.config.gateway;
     let closing = CancellationToken::new();
     let mut tasks = JoinSet::new();
     let spawn_connection = |tasks: &mut JoinSet<()>, stream| {
         let connection = Connection {
-            is_excess: service.metrics.connections.inc() as usize >= config.max_connections,
+            state: ConnectionState {
+                is_excess: service.metrics.connections.inc() as usize >= config.max_connections,
+                socket_wait: SocketWait::default(),
+            },
             _counted: CountedConnection(service.metrics.connections.clone()),
             service: service.clone(),
             closing: closing.child_token(),
@@ -95,6 +100,7 @@ pub(crate) async fn serve_connections(
         }
     }
     tasks.shutdown().await;
+    Ok(())
 }
 
 struct CountedConnection(Gauge);
@@ -105,10 +111,17 @@ impl Drop for CountedConnection {
     }
 }
 
+/// What a request needs to know about its connection.
+pub(super) struct ConnectionState {
+    /// The connection is beyond `gateway.max_connections`.
+    pub is_excess: bool,
+    pub socket_wait: SocketWait,
+}
+
 struct Connection {
     service: Arc<Service>,
     closing: CancellationToken,
-    is_excess: bool,
+    state: ConnectionState,
     _counted: CountedConnection,
 }
 
@@ -116,7 +129,7 @@ impl Connection {
     async fn run(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
         let result = tokio::select! {
             result = self.serve_socket(stream, tls_acceptor) => result,
-            () = sleep(EXCESS_CONNECTION_LIFETIME), if self.is_excess => Ok(()),
+            () = sleep(EXCESS_CONNECTION_LIFETIME), if self.state.is_excess => Ok(()),
         };
         if let Err(error) = result {
             tracing::debug!(%error, "a client connection failed");
@@ -136,6 +149,7 @@ impl Connection {
             () = self.wait_for_close() => return Ok(()),
         }
         let header_deadline = Instant::now() + client_timeout;
+        let stream = MeasuredStream::new(stream, &self.state.socket_wait);
         match tls_acceptor {
             None => self.serve_http(stream, header_deadline).await,
             // Boxed, or the TLS state would enlarge the task of every plain connection.
@@ -165,7 +179,7 @@ impl Connection {
         let handler = service_fn(|request| {
             has_request.store(true, Ordering::Relaxed);
             self.service
-                .handle_request(request, self.is_excess)
+                .handle_request(request, &self.state)
                 .map(Ok::<_, Infallible>)
         });
         let mut connection = pin!(

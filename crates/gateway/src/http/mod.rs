@@ -1,5 +1,6 @@
 //! The OpenAI-compatible HTTP API.
 
+mod backlog;
 mod body;
 mod completion;
 mod connections;
@@ -8,6 +9,7 @@ mod response;
 mod routes;
 mod stream;
 
+pub use backlog::get_time_since_receipt;
 pub(crate) use connections::serve_connections;
 pub(crate) use response::write_token_ids;
 pub(crate) use routes::Service;

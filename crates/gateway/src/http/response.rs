@@ -73,9 +73,9 @@ fn write_integer(value: u32, output: &mut Vec<u8>) {
     output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
 }
 
-pub(crate) fn write_token_ids(ids: &[u32], output: &mut Vec<u8>) {
+pub(crate) fn write_token_ids(ids: impl Iterator<Item = u32>, output: &mut Vec<u8>) {
     output.push(b'[');
-    for (index, &id) in ids.iter().enumerate() {
+    for (index, id) in ids.enumerate() {
         if index > 0 {
             output.push(b',');
         }
@@ -226,7 +226,7 @@ impl AnswerWriter {
         output.extend_from_slice(text_end.as_bytes());
         if self.options.returns_token_ids {
             output.extend_from_slice(br#","token_ids":"#);
-            write_token_ids(tokens, output);
+            write_token_ids(tokens.iter().copied(), output);
         }
         output.extend_from_slice(br#","logprobs":null,"finish_reason":"#);
         match completion {

@@ -11,7 +11,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
+use super::backlog::BacklogMonitor;
 use super::body::discard_body;
+use super::connections::ConnectionState;
 use super::response::{Response, build_error_response, build_json_response, get_unix_time};
 use crate::cpu_pool::CpuPool;
 use crate::driver::Submitter;
@@ -41,6 +43,7 @@ pub(crate) struct Service {
     pub(super) cpu_pool: CpuPool,
     pub(super) submitter: Submitter,
     pub(super) metrics: Arc<Metrics>,
+    pub(super) backlog: BacklogMonitor,
     next_request_id: AtomicU64,
     started_at: u64,
 }
@@ -71,33 +74,34 @@ impl Service {
             cpu_pool,
             submitter,
             metrics,
+            backlog: BacklogMonitor::default(),
             next_request_id: AtomicU64::new(rand::random()),
             started_at: get_unix_time(),
         }
     }
 
-    /// `is_excess` marks a connection beyond `gateway.max_connections`.
     pub(super) async fn handle_request(
         self: &Arc<Self>,
         request: Request<Incoming>,
-        is_excess: bool,
+        connection: &ConnectionState,
     ) -> Response {
         let id = RequestId(self.next_request_id.fetch_add(1, Ordering::Relaxed));
         let (head, incoming) = request.into_parts();
         let mut response = match find_route(&head.method, head.uri.path()) {
             Ok(Route::Completion(api)) => {
-                self.serve_completion(id, api, head.headers, incoming, is_excess)
+                self.serve_completion(id, api, head.headers, incoming, connection)
                     .await
             }
             route => {
-                discard_body(incoming, self.config.gateway.client_timeout);
+                discard_body(incoming, self.config.gateway.client_timeout).await;
+                connection.socket_wait.take_duration();
                 match route.and_then(|route| self.answer_query(route, &head.headers)) {
                     Ok(value) => build_json_response(value.to_string().into()),
                     Err(error) => build_error_response(&error),
                 }
             }
         };
-        let is_last = is_excess
+        let is_last = connection.is_excess
             || self.health.shutdown.is_cancelled()
             || matches!(
                 response.status(),

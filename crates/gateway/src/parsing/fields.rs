@@ -1,10 +1,6 @@
 //! The JSON fields of both completion endpoints.
 
-use std::borrow::Cow;
-use std::fmt;
-
 use serde::Deserialize;
-use serde::de::{self, Deserializer, SeqAccess, Visitor};
 use serde_json::Value;
 
 use crate::error::ApiError;
@@ -12,10 +8,9 @@ use crate::error::ApiError;
 /// Every field may be null or absent. Unknown fields are ignored.
 #[derive(Debug, Deserialize)]
 #[serde(expecting = "a JSON object")]
-pub(super) struct Fields<'a> {
+pub(super) struct Fields {
     pub model: Option<String>,
-    #[serde(borrow)]
-    pub prompt: Option<PromptField<'a>>,
+    pub prompt: Option<Value>,
     pub messages: Option<Vec<Message>>,
     pub tools: Option<Value>,
     pub add_generation_prompt: Option<bool>,
@@ -41,7 +36,7 @@ pub(super) struct Fields<'a> {
     tool_choice: Option<Value>,
 }
 
-impl Fields<'_> {
+impl Fields {
     /// Rejects the fields that ask for an answer of another shape than the gateway produces.
     pub fn check_support(&self) -> Result<(), ApiError> {
         let is_stop = |stop: &Value| *stop != "" && stop.as_array().is_none_or(|a| !a.is_empty());
@@ -105,45 +100,3 @@ pub(super) struct StreamOptions {
 
 /// A chat message, with whatever further fields the chat template may read.
 pub(crate) type Message = serde_json::Map<String, Value>;
-
-#[derive(Debug)]
-pub(super) enum PromptField<'a> {
-    Text(Cow<'a, str>),
-    TokenId(u32),
-    Array(Vec<PromptField<'a>>),
-}
-
-impl<'de: 'a, 'a> Deserialize<'de> for PromptField<'a> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(PromptVisitor)
-    }
-}
-
-struct PromptVisitor;
-
-impl<'de> Visitor<'de> for PromptVisitor {
-    type Value = PromptField<'de>;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a string or an array of token ids from 0 to 4294967295")
-    }
-
-    fn visit_borrowed_str<E>(self, text: &'de str) -> Result<Self::Value, E> {
-        Ok(PromptField::Text(text.into()))
-    }
-
-    fn visit_str<E>(self, text: &str) -> Result<Self::Value, E> {
-        Ok(PromptField::Text(text.to_owned().into()))
-    }
-
-    fn visit_u64<E: de::Error>(self, id: u64) -> Result<Self::Value, E> {
-        let id = id
-            .try_into()
-            .map_err(|_| E::invalid_value(de::Unexpected::Unsigned(id), &self))?;
-        Ok(PromptField::TokenId(id))
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, sequence: A) -> Result<Self::Value, A::Error> {
-        Vec::deserialize(de::value::SeqAccessDeserializer::new(sequence)).map(PromptField::Array)
-    }
-}

@@ -1,21 +1,22 @@
 //! Turns a request body into validated options and a prompt.
 
+mod bulk;
 mod fields;
+mod long_string;
+mod masks;
 mod structure;
 #[cfg(test)]
 mod tests;
 mod token_ids;
 
-use std::borrow::Cow;
-use std::ops::Range;
-
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::OutputLimits;
 use serde_json::Value;
 
+use self::bulk::Bulk;
+use self::fields::Fields;
 pub(crate) use self::fields::Message;
-use self::fields::{Fields, PromptField};
-use self::token_ids::{TokenIdError, is_json_whitespace, parse_token_ids};
+use self::token_ids::is_json_whitespace;
 use crate::error::ApiError;
 
 const MAX_CACHE_SALT_CHARACTERS: usize = 1024;
@@ -63,29 +64,37 @@ pub(crate) struct Conversation {
 }
 
 #[derive(Debug, PartialEq)]
-pub(crate) enum PromptInput<'a> {
+pub(crate) enum PromptInput {
     TokenIds(Vec<u32>),
-    Text(Cow<'a, str>),
+    Text(String),
     Chat(Conversation),
 }
 
 #[derive(Debug, PartialEq)]
-pub(crate) struct ParsedRequest<'a> {
+pub(crate) struct ParsedRequest {
     pub options: RequestOptions,
     pub cache_salt: Option<String>,
-    pub input: PromptInput<'a>,
+    pub input: PromptInput,
 }
 
-/// Overwrites the token ids in `body`.
-pub(crate) fn parse_request<'a>(
-    body: &'a mut Vec<u8>,
+pub(crate) fn parse_request(
+    body: &[u8],
     api: Api,
     model: &ModelConfig,
-) -> Result<ParsedRequest<'a>, ApiError> {
-    let token_ids = structure::scan_structure(body)?
-        .map(|range| extract_token_ids(body, range, model.context_limit))
-        .transpose()?;
-    let fields = parse_fields(body)?;
+) -> Result<ParsedRequest, ApiError> {
+    let (mut bulk, rest) = Bulk::extract(body, model.context_limit)?;
+    let mut fields = parse_fields(&rest)?;
+    let message_values = fields
+        .messages
+        .iter_mut()
+        .flatten()
+        .flat_map(Message::values_mut);
+    for value in message_values
+        .chain(&mut fields.prompt)
+        .chain(&mut fields.tools)
+    {
+        bulk.restore_strings(value);
+    }
     if let Some(name) = fields.model.as_ref().filter(|&name| *name != model.name) {
         return Err(ApiError::reject_model(name, &model.name));
     }
@@ -99,7 +108,7 @@ pub(crate) fn parse_request<'a>(
         )));
     }
     let input = match api {
-        Api::Completions => validate_prompt(fields.prompt, token_ids)?,
+        Api::Completions => validate_prompt(fields.prompt, bulk.token_ids)?,
         Api::Chat => PromptInput::Chat(Conversation {
             messages: validate_messages(fields.messages.unwrap_or_default())?,
             tools: fields.tools,
@@ -113,26 +122,7 @@ pub(crate) fn parse_request<'a>(
     })
 }
 
-/// Parses the ids in `range` and leaves an empty array in their position.
-fn extract_token_ids(
-    body: &mut Vec<u8>,
-    range: Range<usize>,
-    context_limit: u32,
-) -> Result<Vec<u32>, ApiError> {
-    let ids = parse_token_ids(&body[range.clone()], context_limit as usize);
-    body.drain(range);
-    ids.map_err(|error| match error {
-        TokenIdError::InvalidElement(index) => ApiError::reject_value(format!(
-            "`prompt[{index}]` must be a token id, an integer from 0 to {}",
-            u32::MAX
-        )),
-        TokenIdError::TooMany => ApiError::reject_length(format!(
-            "`prompt` has more tokens than the context limit of {context_limit}"
-        )),
-    })
-}
-
-fn parse_fields(body: &[u8]) -> Result<Fields<'_>, ApiError> {
+fn parse_fields(body: &[u8]) -> Result<Fields, ApiError> {
     // A derived struct would also accept an array of its fields.
     if body.iter().find(|&&byte| !is_json_whitespace(byte)) != Some(&b'{') {
         return Err(ApiError::reject_json("the body must be a JSON object"));
@@ -153,7 +143,7 @@ fn parse_fields(body: &[u8]) -> Result<Fields<'_>, ApiError> {
 }
 
 fn validate_options(
-    fields: &Fields<'_>,
+    fields: &Fields,
     api: Api,
     context_limit: u32,
 ) -> Result<RequestOptions, ApiError> {
@@ -195,12 +185,11 @@ fn validate_options(
 
 /// `extracted_ids` is the content of the first array in `prompt`, if it was extracted.
 fn validate_prompt(
-    prompt: Option<PromptField<'_>>,
+    prompt: Option<Value>,
     extracted_ids: Option<Vec<u32>>,
-) -> Result<PromptInput<'_>, ApiError> {
-    let is_token_id = |element: &PromptField| matches!(element, PromptField::TokenId(_));
+) -> Result<PromptInput, ApiError> {
     let prompt = match prompt {
-        Some(PromptField::Array(mut batch)) if batch.first().is_some_and(|e| !is_token_id(e)) => {
+        Some(Value::Array(mut batch)) if batch.first().is_some_and(|first| !first.is_number()) => {
             if batch.len() > 1 {
                 return Err(ApiError::reject_unsupported(format!(
                     "`prompt` is a batch of {} prompts, but the limit is 1",
@@ -212,17 +201,11 @@ fn validate_prompt(
         prompt => prompt,
     };
     let input = match prompt {
-        Some(PromptField::Text(text)) => Some(PromptInput::Text(text)),
-        Some(PromptField::Array(elements)) => {
-            let ids = elements.iter().map(|element| match element {
-                PromptField::TokenId(id) => Some(*id),
-                _ => None,
-            });
-            extracted_ids
-                .or_else(|| ids.collect())
-                .map(PromptInput::TokenIds)
-        }
-        Some(PromptField::TokenId(_)) | None => None,
+        Some(Value::String(text)) => Some(PromptInput::Text(text)),
+        Some(array @ Value::Array(_)) => extracted_ids
+            .or_else(|| serde_json::from_value(array).ok())
+            .map(PromptInput::TokenIds),
+        _ => None,
     };
     match input {
         Some(PromptInput::Text(text)) if text.is_empty() => Err(reject_empty("prompt")),

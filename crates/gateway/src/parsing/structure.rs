@@ -1,5 +1,5 @@
 //! One pass over a body before `serde_json` sees it. It bounds nesting and the number of values,
-//! which bounds the memory of the parsed form, and it locates a prompt of token ids.
+//! which bounds the memory of the parsed form, and it locates the bulk of the body.
 //! It validates nothing else.
 
 use std::ops::Range;
@@ -10,11 +10,19 @@ use crate::error::ApiError;
 pub(super) const MAX_DEPTH: usize = 64;
 /// Token ids in `prompt` do not count.
 pub(super) const MAX_VALUE_COUNT: usize = 100_000;
+pub(super) const MIN_LONG_STRING_BYTES: usize = 512;
 
-/// Returns the range between the brackets of the top-level `prompt`, or of its first element, if
-/// that is an array that starts with a number.
-pub(super) fn scan_structure(body: &[u8]) -> Result<Option<Range<usize>>, ApiError> {
-    let mut token_ids = None;
+pub(super) enum BulkRange {
+    /// The numbers in the top-level `prompt`, or in its first element.
+    TokenIds(Range<usize>),
+    /// The content of a long string that follows the key `prompt`, `content` or `text`.
+    String(Range<usize>),
+}
+
+pub(super) fn scan_structure(body: &[u8]) -> Result<Vec<BulkRange>, ApiError> {
+    let mut ranges = Vec::new();
+    let mut has_token_ids = false;
+    let mut previous_string: &[u8] = b"";
     let mut depth = 0;
     let mut value_count = 0;
     let mut index = 0;
@@ -28,14 +36,22 @@ pub(super) fn scan_structure(body: &[u8]) -> Result<Option<Range<usize>>, ApiErr
                 };
                 index = end + 1;
                 value_count += 1;
-                if depth == 1
-                    && token_ids.is_none()
-                    && &body[start..end] == b"prompt"
+                let string = &body[start..end];
+                let key = std::mem::replace(&mut previous_string, string);
+                if string.len() >= MIN_LONG_STRING_BYTES
+                    && matches!(key, b"prompt" | b"content" | b"text")
+                    && !body[index..].trim_ascii_start().starts_with(b":")
+                {
+                    ranges.push(BulkRange::String(start..end));
+                } else if depth == 1
+                    && !has_token_ids
+                    && string == b"prompt"
                     && let Some((range, bracket_count)) = find_token_ids(body, index)
                 {
                     depth += bracket_count;
                     index = range.end;
-                    token_ids = Some(range);
+                    has_token_ids = true;
+                    ranges.push(BulkRange::TokenIds(range));
                 }
             }
             b'{' | b'[' => {
@@ -57,11 +73,11 @@ pub(super) fn scan_structure(body: &[u8]) -> Result<Option<Range<usize>>, ApiErr
             )));
         }
     }
-    Ok(token_ids)
+    Ok(ranges)
 }
 
 /// Returns the index of the quote that ends the string whose content starts at `start`.
-fn find_string_end(body: &[u8], start: usize) -> Option<usize> {
+pub(super) fn find_string_end(body: &[u8], start: usize) -> Option<usize> {
     memchr::memchr_iter(b'"', &body[start..])
         .map(|offset| start + offset)
         .find(|&end| {

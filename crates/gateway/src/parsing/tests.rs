@@ -3,7 +3,9 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::json;
 
-use super::structure::{MAX_DEPTH, MAX_VALUE_COUNT};
+use super::long_string::decode_string;
+use super::structure::{MAX_DEPTH, MAX_VALUE_COUNT, MIN_LONG_STRING_BYTES};
+use super::token_ids::{TokenIdError, parse_token_ids};
 use super::*;
 
 /// `KVFLEET_FUZZ_CASES` lengthens the fuzz tests.
@@ -11,15 +13,15 @@ fn get_fuzz_case_count() -> u64 {
     std::env::var("KVFLEET_FUZZ_CASES").map_or(30_000, |count| count.parse().unwrap())
 }
 
-fn parse_prompt_ids(body: impl Into<Vec<u8>>) -> Result<Vec<u32>, ApiError> {
-    match parse_request(&mut body.into(), Api::Completions, &ModelConfig::default())?.input {
+fn parse_prompt_ids(body: &[u8]) -> Result<Vec<u32>, ApiError> {
+    match parse_request(body, Api::Completions, &ModelConfig::default())?.input {
         PromptInput::TokenIds(ids) => Ok(ids),
         _ => Ok(Vec::new()),
     }
 }
 
 fn get_error(api: Api, body: &str) -> ApiError {
-    parse_request(&mut body.into(), api, &ModelConfig::default()).unwrap_err()
+    parse_request(body.as_bytes(), api, &ModelConfig::default()).unwrap_err()
 }
 
 fn generate_id_list(random: &mut impl Rng) -> String {
@@ -70,11 +72,11 @@ fn fuzzed_id_lists_parse_as_with_serde_json() {
 #[test]
 fn fuzzed_bodies_yield_the_top_level_prompt_or_an_error() {
     let neighbours = [
-        r#""a":1"#,
-        r#""b":{"prompt":[7]}"#,
-        r#""c":"prompt""#,
-        r#""d\"prompt":[8]"#,
-        r#""e":["\\",{"f":"\\\"]"}]"#,
+        r#""first":1"#,
+        r#""nested":{"prompt":[7]}"#,
+        r#""value":"prompt""#,
+        r#""quoted\"prompt":[8]"#,
+        r#""escapes":["\\",{"f":"\\\"]"}]"#,
     ];
     for seed in 0..get_fuzz_case_count() {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
@@ -100,10 +102,69 @@ fn fuzzed_bodies_yield_the_top_level_prompt_or_an_error() {
                     serde_json::from_value::<[Vec<u32>; 1]>(prompt.clone()).map(|[ids]| ids);
                 batch.or(serde_json::from_value(prompt)).ok()
             });
-        let [actual, expected] = [parse_prompt_ids(body.clone()).ok(), expected]
-            .map(|ids| ids.filter(|ids| !ids.is_empty()));
+        let [actual, expected] =
+            [parse_prompt_ids(&body).ok(), expected].map(|ids| ids.filter(|ids| !ids.is_empty()));
         assert_eq!(actual, expected, "{}", body.escape_ascii());
     }
+}
+
+#[test]
+fn fuzzed_strings_decode_as_with_serde_json() {
+    let pieces = [
+        "a",
+        "word ",
+        "twenty bytes of text",
+        "é",
+        "日本",
+        "\\n",
+        "\\\\",
+        "\\\"",
+        "\\/",
+        "\\b\\f\\r\\t",
+        "\\u00e9",
+        "\\u0000",
+        "\\uD83D\\ude42",
+    ];
+    for seed in 0..get_fuzz_case_count() {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let pieces = &pieces[..random.random_range(3..=pieces.len())];
+        let content =
+            (0..random.random_range(1..120)).map(|_| *pieces.choose(&mut random).unwrap());
+        let mut body = format!("\"{}", content.collect::<String>()).into_bytes();
+        mutate_bytes(&mut body, &mut random);
+        body[0] = b'"';
+        body.push(b'"');
+        let expected = serde_json::Deserializer::from_slice(&body)
+            .into_iter::<String>()
+            .next()
+            .unwrap();
+        let actual =
+            structure::find_string_end(&body, 1).and_then(|end| decode_string(&body[1..end]));
+        assert_eq!(actual, expected.ok(), "{}", body.escape_ascii());
+    }
+}
+
+#[test]
+fn long_strings_return_to_their_positions() {
+    let [a, b, c, d] = ["a\n", "b\"", "c\\", "d"].map(|text| text.repeat(MIN_LONG_STRING_BYTES));
+    let tools = json!([{"a": "text", &a: 1, "text": d}]);
+    let messages = json!([
+        {"role": "user", "content": a},
+        {"role": "user", "content": [{"type": "text", "text": b}, {"type": "text", "text": c}]},
+    ]);
+    let body = json!({"prompt": [d], "messages": messages, "tools": tools}).to_string();
+    let parse_input = |api| {
+        parse_request(body.as_bytes(), api, &ModelConfig::default())
+            .unwrap()
+            .input
+    };
+    assert_eq!(parse_input(Api::Completions), PromptInput::Text(d));
+    let PromptInput::Chat(conversation) = parse_input(Api::Chat) else {
+        panic!("expected a conversation")
+    };
+    assert_eq!(conversation.messages[0]["content"], a);
+    assert_eq!(conversation.messages[1]["content"], format!("{b}\n{c}"));
+    assert_eq!(conversation.tools, Some(tools));
 }
 
 #[test]
@@ -189,8 +250,8 @@ fn nulls_and_unknown_fields_leave_the_defaults() {
         "messages": [{"role": "user", "content": [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]}],
     });
     let model = ModelConfig::default();
-    let mut body = fields.to_string().into_bytes();
-    let request = parse_request(&mut body, Api::Completions, &model).unwrap();
+    let body = fields.to_string().into_bytes();
+    let request = parse_request(&body, Api::Completions, &model).unwrap();
     assert_eq!(request.input, PromptInput::Text("a".into()));
     assert_eq!(
         request.options.limits,
@@ -200,7 +261,7 @@ fn nulls_and_unknown_fields_leave_the_defaults() {
             ignore_eos: false
         }
     );
-    let request = parse_request(&mut body, Api::Chat, &model).unwrap();
+    let request = parse_request(&body, Api::Chat, &model).unwrap();
     assert_eq!(request.options.limits.max_tokens, 2048);
     let PromptInput::Chat(conversation) = request.input else {
         panic!("expected a conversation")

@@ -1,8 +1,7 @@
-//! Parses a JSON array of token ids, the bulk of most bodies. See `journal/token-id-parsing.md`.
+//! Parses a JSON array of token ids, the bulk of most bodies. See `journal/request-parsing.md`.
 
-use wide::u8x16;
+use super::masks::{WINDOW_BYTES, find_bytes};
 
-const WINDOW_BYTES: usize = 64;
 /// The longest element that the fast path converts.
 const WORD_BYTES: usize = 8;
 
@@ -37,19 +36,10 @@ pub(super) fn parse_token_ids(elements: &[u8], max_count: usize) -> Result<Vec<u
 /// their length. Returns `None` unless each is an optional space and digits, in `WORD_BYTES`.
 #[inline(always)]
 fn parse_window(window: &[u8; WINDOW_BYTES + WORD_BYTES], ids: &mut Vec<u32>) -> Option<usize> {
-    // Bit `i` of each mask describes byte `i`.
-    let find_bytes = |first: u8, last: u8| {
-        let (vectors, _) = window.as_chunks::<16>();
-        vectors.iter().rev().fold(0, |mask, &vector| {
-            let offsets = u8x16::from_array(vector) - u8x16::splat(first);
-            let matches = offsets.min(u8x16::splat(last - first)).simd_eq(offsets);
-            mask << 16 | u64::from(matches.to_bitmask())
-        })
-    };
-    let mut commas = find_bytes(b',', b',');
-    let digits = find_bytes(b'0', b'9');
-    let leading_spaces = find_bytes(b' ', b' ') & (commas << 1 | 1);
-    let leading_zeros = find_bytes(b'0', b'0') & !(digits << 1) & digits >> 1;
+    let mut commas = find_bytes(window, b','..=b',');
+    let digits = find_bytes(window, b'0'..=b'9');
+    let leading_spaces = find_bytes(window, b' '..=b' ') & (commas << 1 | 1);
+    let leading_zeros = find_bytes(window, b'0'..=b'0') & !(digits << 1) & digits >> 1;
     let long_runs = [1, 2, 4, 1]
         .iter()
         .fold(!commas, |runs, shift| runs & runs >> shift);

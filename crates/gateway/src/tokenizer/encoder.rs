@@ -1,17 +1,10 @@
-//! Tokenizes text in segments, and caches each segment's ids so that a follow-up pays only for its
-//! new text. See `journal/tokenizer.md`.
+//! Tokenizes text in segments whose ids, joined, equal those of the whole text.
 
-use std::sync::Arc;
-
-use kvfleet_protocol::Namespace;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use tokenizers::{EncodeOptions, Token};
-use twox_hash::XxHash3_128;
 
 use crate::error::ApiError;
 
-const SEGMENT_BYTES: usize = 8 << 10;
+pub(super) const SEGMENT_BYTES: usize = 8 << 10;
 /// One segment is tokenized without interruption, in about 25 bytes of memory for each of its own.
 pub(super) const MAX_SEGMENT_BYTES: usize = 8 << 20;
 
@@ -19,34 +12,16 @@ pub(super) const MAX_SEGMENT_BYTES: usize = 8 << 20;
 const PROBE_TEXT: &str = "It is 1 or 22 and 4444 of the same  words, isn't it? A (b) c 'd e 's f\n\
     g \n h \t i   j été 日本 x \u{301}y Z .5 - k <l> m";
 
-/// The namespace keeps one tenant from observing, or colliding with, the text of another.
-type SegmentKey = (Namespace, u128);
-
-#[derive(Clone)]
-struct SegmentWeighter;
-
-impl Weighter<SegmentKey, Arc<[u32]>> for SegmentWeighter {
-    fn weight(&self, _key: &SegmentKey, ids: &Arc<[u32]>) -> u64 {
-        const ENTRY_OVERHEAD_BYTES: usize = 128;
-        (size_of_val(&**ids) + ENTRY_OVERHEAD_BYTES) as u64
-    }
-}
-
-pub(crate) struct Encoder {
+pub(super) struct Encoder {
     tokenizer: tokenizers::Tokenizer,
     is_segmentable: bool,
-    cache: Cache<SegmentKey, Arc<[u32]>, SegmentWeighter>,
-    hash_seed: u64,
 }
 
 impl Encoder {
-    pub(super) fn new(tokenizer: tokenizers::Tokenizer, cache_bytes: u64) -> Self {
-        let entry_count = (cache_bytes as usize / SEGMENT_BYTES).max(1);
+    pub fn new(tokenizer: tokenizers::Tokenizer) -> Self {
         let mut encoder = Self {
             tokenizer,
             is_segmentable: false,
-            cache: Cache::with_weighter(entry_count, cache_bytes, SegmentWeighter),
-            hash_seed: rand::random(),
         };
         encoder.is_segmentable = encoder.probe_segmenting() == Ok(true);
         encoder
@@ -64,59 +39,28 @@ impl Encoder {
         let segments: Result<Vec<_>, _> = split_segments(&text, 1)
             .map(|segment| self.encode_segment(segment))
             .collect();
-        Ok(segments?.concat() == *self.encode_segment(&text)?)
+        Ok(segments?.concat() == self.encode_segment(&text)?)
     }
 
-    /// Returns the ids of `text`. After each segment, `check_progress` receives the numbers of
-    /// bytes and ids so far, and can end the work with an error.
-    pub fn encode(
-        &self,
-        text: &str,
-        adds_special_tokens: bool,
-        namespace: Namespace,
-        mut check_progress: impl FnMut(usize, usize) -> Result<(), ApiError>,
-    ) -> Result<Vec<u32>, ApiError> {
+    /// Returns the ids that the tokenizer puts before a text, and those after it.
+    pub fn get_special_tokens(&self) -> [Vec<u32>; 2] {
         let template = self.tokenizer.get_post_processor().single();
-        let append_special_tokens = |ids: &mut Vec<u32>, tokens: &[(Token, u8)]| {
-            if adds_special_tokens {
-                ids.extend(tokens.iter().map(|(token, _)| token.id()));
-            }
-        };
-        let mut ids = Vec::with_capacity(text.len() / 3);
-        append_special_tokens(&mut ids, &template.prefix);
-        let mut byte_count = 0;
-        let min_bytes = if self.is_segmentable {
-            SEGMENT_BYTES
-        } else {
-            text.len()
-        };
-        for segment in split_segments(text, min_bytes) {
-            ids.extend_from_slice(&self.encode_cached_segment(segment, namespace)?);
-            byte_count += segment.len();
-            check_progress(byte_count, ids.len())?;
-        }
-        append_special_tokens(&mut ids, &template.suffix);
-        Ok(ids)
+        [&template.prefix, &template.suffix]
+            .map(|tokens| tokens.iter().map(|(token, _)| token.id()).collect())
     }
 
-    fn encode_cached_segment(
-        &self,
-        segment: &str,
-        namespace: Namespace,
-    ) -> Result<Arc<[u32]>, ApiError> {
-        // The last segment is shorter, and seldom recurs.
-        if segment.len() < SEGMENT_BYTES {
-            return self.encode_segment(segment);
-        }
-        let key = (
-            namespace,
-            XxHash3_128::oneshot_with_seed(self.hash_seed, segment.as_bytes()),
-        );
-        self.cache
-            .get_or_insert_with(&key, || self.encode_segment(segment))
+    pub fn split_text<'a>(&self, text: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
+        split_segments(
+            text,
+            if self.is_segmentable {
+                SEGMENT_BYTES
+            } else {
+                text.len()
+            },
+        )
     }
 
-    fn encode_segment(&self, segment: &str) -> Result<Arc<[u32]>, ApiError> {
+    pub fn encode_segment(&self, segment: &str) -> Result<Vec<u32>, ApiError> {
         if segment.len() > MAX_SEGMENT_BYTES {
             return Err(ApiError::reject_length(format!(
                 "the prompt has {} bytes of text without a word boundary, but the limit is \
@@ -133,12 +77,7 @@ impl Encoder {
             .map_err(|error| {
                 ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
             })?;
-        Ok(tokens.into_iter().map(Token::id).collect())
-    }
-
-    #[cfg(test)]
-    pub fn get_cached_segment_count(&self) -> usize {
-        self.cache.len()
+        Ok(tokens.iter().copied().map(Token::id).collect())
     }
 }
 

@@ -6,18 +6,20 @@ mod encoder;
 mod files;
 #[cfg(test)]
 mod tests;
+mod text_prompt;
 
 use anyhow::{Context, anyhow};
 use kvfleet_config::Config;
 
 pub(crate) use self::chat_template::ChatTemplate;
 pub(crate) use self::decoder::{Decoder, DecoderState};
-pub(crate) use self::encoder::Encoder;
+use self::encoder::Encoder;
 use self::files::TokenizerFiles;
+use self::text_prompt::TextPromptBuilder;
 
 pub(crate) struct Tokenizer {
     pub chat_template: ChatTemplate,
-    pub encoder: Encoder,
+    pub prompt_builder: TextPromptBuilder,
     pub decoder: Decoder,
 }
 
@@ -40,8 +42,9 @@ impl Tokenizer {
             .map_err(|error| anyhow!("tokenizer.json is not valid: {error}"))?;
         Ok(Self {
             chat_template: ChatTemplate::new(files)?,
-            encoder: Encoder::new(
-                tokenizer.clone(),
+            prompt_builder: TextPromptBuilder::new(
+                Encoder::new(tokenizer.clone()),
+                config.model.block_tokens,
                 config.gateway.tokenizer_cache_size.as_u64(),
             ),
             decoder: Decoder::new(tokenizer, config.model.vocab_size)?,

@@ -18,10 +18,17 @@ static REFERENCE: LazyLock<tokenizers::Tokenizer> =
     LazyLock::new(|| tokenizers::from_str(&TokenizerFiles::load(None).unwrap().tokenizer).unwrap());
 
 fn encode_text(tokenizer: &Tokenizer, text: &str, namespace: u8) -> Vec<u32> {
-    tokenizer
-        .encoder
-        .encode(text, true, Namespace([namespace; 32]), |_, _| Ok(()))
-        .unwrap()
+    let namespace = Namespace([namespace; 32]);
+    let prompt = tokenizer
+        .prompt_builder
+        .build_prompt(text, true, namespace, |_, _| Ok(()))
+        .unwrap();
+    let ids: Vec<_> = prompt.get_token_ids().collect();
+    assert_eq!(
+        prompt.to_prompt(),
+        kvfleet_model::build_prompt(namespace, &ids, 512)
+    );
+    ids
 }
 
 fn encode_whole(tokenizer: &tokenizers::Tokenizer, text: &str) -> Vec<u32> {
@@ -126,7 +133,9 @@ fn segments_and_cache_hits_give_the_ids_of_the_whole_text() {
     for seed in 0..10 {
         let document = generate_text(seed, 200_000);
         let follow_up = document.clone() + &generate_text(seed + 100, 20_000);
-        for text in [&document, &follow_up] {
+        // Its later segments equal those of the document, but their blocks do not.
+        let edited = format!("x y z{}", &document[document.ceil_char_boundary(5)..]);
+        for text in [&document, &follow_up, &edited] {
             assert_eq!(
                 encode_text(&BUILT_IN, text, 0),
                 encode_whole(&REFERENCE, text),
@@ -142,7 +151,7 @@ fn cached_segments_are_shared_only_within_a_namespace() {
     let text = generate_text(0, 50_000);
     let counts = [1, 1, 2].map(|namespace| {
         encode_text(&tokenizer, &text, namespace);
-        tokenizer.encoder.get_cached_segment_count()
+        tokenizer.prompt_builder.get_cached_segment_count()
     });
     assert_eq!(counts, [6, 6, 12]);
 }
@@ -151,10 +160,11 @@ fn cached_segments_are_shared_only_within_a_namespace() {
 fn encoding_stops_at_an_error_or_an_unbounded_word() {
     let encode = |text: &str| {
         BUILT_IN
-            .encoder
-            .encode(text, true, Namespace::default(), |byte_count, _| {
+            .prompt_builder
+            .build_prompt(text, true, Namespace::default(), |byte_count, _| {
                 Err(ApiError::reject_value(byte_count))
             })
+            .map(drop)
     };
     assert_eq!(
         encode(&"word ".repeat(100_000)).unwrap_err().message,
@@ -205,6 +215,12 @@ fn custom_tokenizer_keeps_its_special_tokens_spaces_and_template() {
         let text = "a b ".repeat(10_000);
         let ids = encode_text(&tokenizer, &text, 0);
         assert_eq!(ids[..4], [1, 5, 2, 4]);
+        let plain =
+            tokenizer
+                .prompt_builder
+                .build_prompt(&text, false, Namespace([0; 32]), |_, _| Ok(()));
+        let expected = kvfleet_model::build_prompt(Namespace([0; 32]), &ids[1..], 512);
+        assert_eq!(plain.unwrap().to_prompt(), expected);
         assert_eq!(
             ids,
             encode_whole(&tokenizers::from_file(&tokenizer_path).unwrap(), &text)
