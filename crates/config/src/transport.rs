@@ -7,9 +7,10 @@ use crate::require;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TransportConfig {
-    /// The size of a worker's pool of idle fetch connections.
+    /// The size of a worker's pool of idle fetch connections. While it is full, a small fetch from
+    /// any other peer uses its connection once.
     pub max_idle_connections: usize,
-    /// Workers send blocks of 64 KiB or more without copying them. It applies on Linux, without TLS.
+    /// Workers send blocks of 64 KiB or more without copying them. It applies without TLS.
     pub zero_copy: bool,
 }
 

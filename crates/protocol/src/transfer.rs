@@ -35,6 +35,15 @@ pub enum FetchReply<P> {
     Pending { hop_count: u32 },
 }
 
+/// A [`FetchRequest`] on the wire.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataRequest {
+    pub request: FetchRequest,
+    /// The reader will not reuse the connection. The holder closes it with the last reply, so that
+    /// the reader's close does not wake the holder.
+    pub is_last: bool,
+}
+
 /// A [`FetchReply`] on the wire.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplyFrame {

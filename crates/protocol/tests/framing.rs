@@ -136,10 +136,13 @@ fn fuzz_control_messages() {
 fn fuzz_data_frames() {
     let chain: Chain = [BlockKey([7; 16]); 3].into();
     fuzz_decoder(
-        &[FetchRequest {
-            chain,
-            blocks: 1..3,
-            due_after: Some(Duration::from_millis(5)),
+        &[DataRequest {
+            is_last: true,
+            request: FetchRequest {
+                chain,
+                blocks: 1..3,
+                due_after: Some(Duration::from_millis(5)),
+            },
         }],
         50_000,
     );

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use memmap2::{MmapMut, MmapRaw, UncheckedAdvice};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -79,8 +79,16 @@ impl BufferPool {
             return Buffer(Storage::Heap(BytesMut::zeroed(length)));
         }
         let granularity = ((1 << length.ilog2()) / WASTE_DIVISOR).max(get_page_bytes());
+        let slot_bytes = length.next_multiple_of(granularity);
         let mut state = self.0.lock();
-        let (slab_index, offset) = state.take_slot(length.next_multiple_of(granularity));
+        let (slab_index, offset) = loop {
+            if let Some(slot) = state.take_slot(slot_bytes) {
+                break slot;
+            }
+            // Mapping waits for other threads' page faults, and the lock must not.
+            let slab = MutexGuard::unlocked(&mut state, || MappedSlab::map(slot_bytes));
+            state.add_slab(slab);
+        };
         let start = state.slabs[slab_index]
             .memory
             .as_mut_ptr()
@@ -132,7 +140,7 @@ impl BufferPool {
         }
     }
 
-    fn unmap_excess(mut state: parking_lot::MutexGuard<'_, PoolState>) {
+    fn unmap_excess(mut state: MutexGuard<'_, PoolState>) {
         let mut excess = Vec::new();
         while state.mapped_bytes > state.retained_bytes
             && let Some(slab_index) = state.empty.pop_last()
@@ -157,16 +165,18 @@ fn get_page_bytes() -> usize {
 }
 
 impl PoolState {
+    fn add_slab(&mut self, slab: MappedSlab) {
+        self.mapped_bytes += slab.memory.len();
+        let available = self.available.entry(slab.slot_bytes).or_default();
+        let slab_index = self.slabs.insert(slab);
+        available.insert(slab_index);
+        self.empty.insert(slab_index);
+    }
+
     /// Returns a slab's index and an offset in it.
-    fn take_slot(&mut self, slot_bytes: usize) -> (usize, usize) {
-        let available = self.available.entry(slot_bytes).or_default();
-        let slab_index = available.first().copied().unwrap_or_else(|| {
-            let slab = MappedSlab::map(slot_bytes);
-            self.mapped_bytes += slab.memory.len();
-            let slab_index = self.slabs.insert(slab);
-            available.insert(slab_index);
-            slab_index
-        });
+    fn take_slot(&mut self, slot_bytes: usize) -> Option<(usize, usize)> {
+        let available = self.available.get_mut(&slot_bytes)?;
+        let slab_index = *available.first()?;
         let free_offsets = &mut self.slabs[slab_index].free_offsets;
         let offset = free_offsets
             .pop()
@@ -175,7 +185,7 @@ impl PoolState {
             available.remove(&slab_index);
         }
         self.empty.remove(&slab_index);
-        (slab_index, offset)
+        Some((slab_index, offset))
     }
 }
 
@@ -189,7 +199,6 @@ impl MappedSlab {
         let memory = MmapMut::map_anon(length)
             .unwrap_or_else(|error| panic!("cannot map {length} bytes for blocks: {error}"));
         // Fails only on kernels without transparent huge pages.
-        #[cfg(target_os = "linux")]
         let _ = memory.advise(memmap2::Advice::HugePage);
         Self {
             memory: memory.into(),

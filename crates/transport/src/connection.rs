@@ -1,12 +1,13 @@
 //! A buffered TCP or TLS connection that holds no buffer while it is idle.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use kvfleet_protocol::{
     PREAMBLE_BYTES, decode_frame, decode_preamble, encode_frame, encode_preamble,
 };
@@ -30,6 +31,11 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// An empty write buffer keeps at most this capacity.
 const RETAINED_WRITE_BYTES: usize = 1 << 10;
+
+thread_local! {
+    /// The read buffer that this thread's connections pass on to each other.
+    static SPARE_READ_BUFFER: Cell<BytesMut> = Cell::default();
+}
 
 pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
@@ -87,7 +93,7 @@ impl Connection {
 
     /// Reads at least one more byte into the buffer. The end of the stream is an error.
     pub(crate) fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.read_buffer.reserve(READ_BUFFER_BYTES);
+        self.reserve_read_buffer();
         match poll_read_buf(Pin::new(&mut self.stream), context, &mut self.read_buffer)? {
             Poll::Ready(0) => Poll::Ready(Err(create_closed_error())),
             Poll::Ready(_) => Poll::Ready(Ok(())),
@@ -98,9 +104,35 @@ impl Connection {
         }
     }
 
+    /// Reads what a plain socket already holds, without waiting for the event loop to report it.
+    pub(crate) fn read_available(&mut self) -> io::Result<()> {
+        self.reserve_read_buffer();
+        if let Either::Left(socket) = &self.stream {
+            match SockRef::from(socket).recv(self.read_buffer.spare_capacity_mut()) {
+                // SAFETY: `recv` has initialized this many bytes of the spare capacity.
+                Ok(byte_count) => unsafe { self.read_buffer.advance_mut(byte_count) },
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn reserve_read_buffer(&mut self) {
+        if self.read_buffer.capacity() == 0 {
+            self.read_buffer = SPARE_READ_BUFFER.take();
+        }
+        if self.read_buffer.capacity() - self.read_buffer.len() < MIN_DIRECT_BYTES {
+            self.read_buffer.reserve(READ_BUFFER_BYTES);
+        }
+    }
+
     pub(crate) fn release_read_buffer(&mut self) {
         if self.read_buffer.is_empty() {
-            self.read_buffer = BytesMut::new();
+            let mut buffer = std::mem::take(&mut self.read_buffer);
+            if buffer.try_reclaim(READ_BUFFER_BYTES) && !buffer.try_reclaim(4 * READ_BUFFER_BYTES) {
+                SPARE_READ_BUFFER.set(buffer);
+            }
         }
     }
 
@@ -178,10 +210,9 @@ impl Connection {
         self.write_buffer.extend_from_slice(bytes);
     }
 
-    /// Allows sends that reference the sender's memory, where the platform and the stream can.
+    /// Allows sends that reference the sender's memory, unless the stream uses TLS.
     pub fn set_zero_copy(&mut self, is_enabled: bool) {
-        self.is_zero_copy =
-            is_enabled && cfg!(target_os = "linux") && matches!(self.stream, Either::Left(_));
+        self.is_zero_copy = is_enabled && matches!(self.stream, Either::Left(_));
     }
 
     /// Only pooled buffers qualify, because only their pages can be retired after an abort.
@@ -192,7 +223,6 @@ impl Connection {
     /// Writes what is queued and then `slices`, which more bytes must follow. If
     /// [`Self::can_splice`], the kernel reads `slices` until the peer has.
     pub(crate) async fn write_payload(&mut self, slices: &[&[u8]]) -> io::Result<()> {
-        #[cfg(target_os = "linux")]
         if self.can_splice(slices.iter().copied()) {
             while self.get_queued_byte_count() > 0 {
                 let (socket, bytes) = (self.get_socket(), &self.write_buffer[self.write_offset..]);
@@ -250,12 +280,28 @@ impl Connection {
         }
         while self.get_queued_byte_count() > 0 {
             let bytes = &self.write_buffer[self.write_offset..];
+            // A new socket is writable before the event loop has reported it.
+            if let Either::Left(socket) = &self.stream {
+                match SockRef::from(socket).send_with_flags(bytes, libc::MSG_NOSIGNAL) {
+                    Ok(byte_count) => {
+                        self.write_offset += byte_count;
+                        continue;
+                    }
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                    Err(error) => return Poll::Ready(Err(error)),
+                }
+            }
             self.write_offset += ready!(Pin::new(&mut self.stream).poll_write(context, bytes))?;
         }
         self.write_buffer.clear();
         self.write_buffer.shrink_to(RETAINED_WRITE_BYTES);
         self.write_offset = 0;
         Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    /// Flushes before the connection is dropped, with a timeout.
+    pub async fn flush_last_answer(&mut self) -> io::Result<()> {
+        tokio::time::timeout(REQUEST_TIMEOUT, self.flush()).await?
     }
 
     /// Cancel safe.

@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use kvfleet_protocol::{BlockKey, MAX_FRAME_BYTES, NodeId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,6 +19,8 @@ const MAX_IDLE_AGE: Duration = Duration::from_secs(30);
 struct IdleConnection {
     peer: NodeId,
     since: Instant,
+    /// The thread whose runtime polls the socket.
+    thread: ThreadId,
     connection: Connection,
 }
 
@@ -104,19 +107,37 @@ impl DataClient {
         idle.push_back(IdleConnection {
             peer,
             since: Instant::now(),
+            thread: thread::current().id(),
             connection,
         });
         drop((idle, evicted));
     }
 
+    /// Returns whether keeping a connection to `peer` would evict another. Among many more peers
+    /// than the pool holds, that would gain nothing and wake the evicted peer.
+    pub fn is_full_without(&self, peer: NodeId) -> bool {
+        let idle = self.lock_unexpired();
+        idle.len() >= self.max_idle_connections && idle.iter().all(|entry| entry.peer != peer)
+    }
+
     fn take_idle(&self, peer: NodeId) -> Option<Connection> {
+        let mut idle = self.lock_unexpired();
+        let index = idle.iter().rposition(|entry| entry.peer == peer)?;
+        let mut entry = idle.remove(index)?;
+        drop(idle);
+        if entry.thread != thread::current().id() {
+            entry.connection.move_to_current_runtime().ok()?;
+        }
+        Some(entry.connection)
+    }
+
+    fn lock_unexpired(&self) -> MutexGuard<'_, VecDeque<IdleConnection>> {
         let mut idle = self.idle.lock();
         let now = Instant::now();
         while idle
             .pop_front_if(|entry| now - entry.since > MAX_IDLE_AGE)
             .is_some()
         {}
-        let index = idle.iter().rposition(|entry| entry.peer == peer)?;
-        idle.remove(index).map(|entry| entry.connection)
+        idle
     }
 }

@@ -18,7 +18,7 @@ use crate::control::{ConnectionId, ControlContext, ControlEvent, OpenedConnectio
 use crate::dialer::{DialerContext, Target, run_dialer};
 use crate::handshake::{Acceptor, Connector, Purpose};
 use crate::listener::{DataConnection, ListenerContext, run_listener};
-use crate::socket::bind_listener;
+use crate::socket::{bind_listener, defer_accept};
 
 const DEFAULT_SCHEDULER_PORT: u16 = 7000;
 /// Each entry holds the messages of one socket read. When it is full, connections stop reading.
@@ -74,6 +74,7 @@ impl Endpoint {
         let connector = Connector::for_node(certificate_directory, address.ip())?;
         let listener =
             bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
+        defer_accept(&listener)?;
         let listen_address = listener.local_addr()?;
         let info = build_node_info(options, role, listen_address).await?;
 

@@ -71,7 +71,7 @@ impl Connector {
     /// Connects and queues `purpose`, so that a first request can share its packet. The first read
     /// must be [`Connection::read_welcome`].
     pub async fn connect(&self, address: SocketAddr, purpose: &Purpose) -> io::Result<Connection> {
-        let socket = connect_socket(self.source_ip, address).await?;
+        let socket = connect_socket(self.source_ip, address)?;
         if !matches!(purpose, Purpose::Control { .. }) {
             // Data connections are short-lived, and a reset leaves no socket in TIME_WAIT.
             socket.set_zero_linger()?;
@@ -80,6 +80,8 @@ impl Connector {
             None => Either::Left(socket),
             Some(tls) => {
                 let name = ServerName::try_from(tls::NODE_SERVER_NAME).map_err(io::Error::other)?;
+                socket.writable().await?;
+                socket.take_error()?.map_or(Ok(()), Err)?;
                 let stream = Box::pin(tls.connect(name, socket)).await.map_err(|error| {
                     let message = format!(
                         "TLS handshake failed (the peer must use certificates of the same \
@@ -157,6 +159,7 @@ impl Acceptor {
         };
         let mut connection = Connection::new(stream);
         let read_purpose = async {
+            connection.read_available()?;
             connection.read_preamble().await?;
             connection.read_frame(MAX_HANDSHAKE_BYTES).await
         };

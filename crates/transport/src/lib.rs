@@ -17,7 +17,6 @@ mod metrics;
 mod pool_query;
 mod run;
 mod socket;
-#[cfg(target_os = "linux")]
 mod splice;
 mod tls;
 

@@ -5,23 +5,23 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
+use tokio::net::{TcpListener, TcpStream};
 
 /// The kernel caps it at `net.core.somaxconn`.
-const LISTEN_BACKLOG: u32 = 65_535;
+const LISTEN_BACKLOG: i32 = 65_535;
 /// The kernel drops a control connection that stays unacknowledged for this long. Retransmissions
 /// back off to 0.2, 0.6, 1.4 and 3.0 s, so this bounds the wait after a partition heals to 1.1 s.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(2500);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
-fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    socket.set_nodelay(true)?;
-    #[cfg(target_os = "linux")]
+fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(
+        Domain::for_address(address),
+        Type::STREAM.nonblocking(),
+        None,
+    )?;
+    socket.set_tcp_nodelay(true)?;
     select_congestion_control(&socket);
     Ok(socket)
 }
@@ -29,9 +29,7 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 /// BBR, the default of some distributions, paces with a timer for each burst and so halves the
 /// throughput of a core (journal/bulk-transfer.md). It must be replaced before the socket connects.
 /// Reno is the fallback because every user may select it.
-#[cfg(target_os = "linux")]
-fn select_congestion_control(socket: &TcpSocket) {
-    let socket = SockRef::from(socket);
+fn select_congestion_control(socket: &Socket) {
     if socket.set_tcp_congestion(b"cubic").is_err() {
         let _ = socket.set_tcp_congestion(b"reno");
     }
@@ -41,30 +39,44 @@ fn select_congestion_control(socket: &TcpSocket) {
 /// inherit `TCP_NODELAY`.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    TcpListener::from_std(socket.into())
 }
 
-/// Connects from `source_ip` if it has the family of `address`.
-pub(crate) async fn connect_socket(
+/// Makes `accept` wait for a connection's first bytes, which saves a wake-up for each.
+pub(crate) fn defer_accept(listener: &TcpListener) -> io::Result<()> {
+    const TIMEOUT_SECONDS: i32 = 5;
+    set_option(
+        listener,
+        libc::IPPROTO_TCP,
+        libc::TCP_DEFER_ACCEPT,
+        TIMEOUT_SECONDS,
+    )
+}
+
+/// Starts to connect, from `source_ip` if it has the family of `address`. The first write waits
+/// for the connection and reports its failure.
+pub(crate) fn connect_socket(
     source_ip: Option<IpAddr>,
     address: SocketAddr,
 ) -> io::Result<TcpStream> {
     let socket = create_socket(address)?;
     if let Some(ip) = source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
         // Without it, bind would reserve a port for all destinations, and ports would run out.
-        #[cfg(target_os = "linux")]
         set_option(&socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)?;
-        socket.bind(SocketAddr::new(ip, 0))?;
+        socket.bind(&SocketAddr::new(ip, 0).into())?;
     }
-    socket.connect(address).await
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => TcpStream::from_std(socket.into()),
+    }
 }
 
 /// Makes the kernel end the connection when the peer's machine is unreachable or has rebooted.
 pub(crate) fn enable_failure_detection(stream: &TcpStream) -> io::Result<()> {
     let socket = SockRef::from(stream);
-    #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
     let keepalive = TcpKeepalive::new()
         .with_time(KEEPALIVE_INTERVAL)
@@ -73,7 +85,6 @@ pub(crate) fn enable_failure_detection(stream: &TcpStream) -> io::Result<()> {
 }
 
 /// Sets an integer option that `socket2` does not expose.
-#[cfg(target_os = "linux")]
 fn set_option(socket: &impl AsFd, level: i32, name: i32, value: i32) -> io::Result<()> {
     // SAFETY: the descriptor is open, and the pointer and the length describe `value`.
     let result = unsafe {

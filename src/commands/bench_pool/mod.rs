@@ -50,7 +50,7 @@ pub struct Args {
     /// During the get phase, also time 4 KiB gets and the worker's control thread
     #[arg(long)]
     probe: bool,
-    /// Copy every send, as on platforms without zero-copy
+    /// Copy every send
     #[arg(long)]
     no_zero_copy: bool,
     /// Run as a client process with this JSON description

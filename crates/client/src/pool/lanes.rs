@@ -51,6 +51,11 @@ impl Lanes {
         self.lanes.len()
     }
 
+    /// Runs `call` on a lane's thread, so that its steps need no further thread switch.
+    pub fn install<T: Send>(&self, call: impl FnOnce() -> T + Send) -> T {
+        self.threads.install(call)
+    }
+
     /// Runs `operation` on a free lane.
     pub fn run<T: Send>(&self, operation: impl AsyncFnOnce(&DataClient) -> T + Send) -> T {
         self.threads.install(|| {

@@ -31,7 +31,7 @@ pub struct PoolClientOptions {
     pub thread_count: NonZeroUsize,
     /// The time for a node to answer, in addition to 100 ms for each MB that it transfers.
     pub timeout: Duration,
-    /// Sends values of 64 KiB or more without copying them. It applies on Linux, without TLS.
+    /// Sends values of 64 KiB or more without copying them. It applies without TLS.
     pub zero_copy: bool,
 }
 
@@ -141,7 +141,8 @@ impl PoolClient {
                 values[offset].len()
             )));
         }
-        self.put_values(&hashed, first_index, &values)
+        self.lanes
+            .install(|| self.put_values(&hashed, first_index, &values))
     }
 
     /// Returns the number of leading `keys` whose values are cached. It is a hint: a value may be
@@ -167,11 +168,9 @@ impl PoolClient {
         buffers: &mut [impl AsMut<[u8]>],
     ) -> Result<Vec<Option<usize>>, PoolError> {
         let hashed = self.hash_keys(keys, first_index, buffers.len())?;
-        self.get_values(
-            &hashed,
-            first_index,
-            buffers.iter_mut().map(AsMut::as_mut).collect(),
-        )
+        let buffers = buffers.iter_mut().map(AsMut::as_mut).collect();
+        self.lanes
+            .install(|| self.get_values(&hashed, first_index, buffers))
     }
 
     fn hash_keys(

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfleet_protocol::{FetchReply, FetchRequest, NodeId, ReplyFrame};
+use kvfleet_protocol::{DataRequest, FetchReply, FetchRequest, NodeId, ReplyFrame};
 use kvfleet_transport::FetchStream;
 use tokio::task::AbortHandle;
 
@@ -31,9 +31,9 @@ pub(super) fn spawn_fetch_task(
     source: NodeId,
     request: FetchRequest,
 ) -> AbortHandle {
-    let runtime = node.executors.get_fetch_runtime();
+    let executors = &node.executors;
     let node = node.clone();
-    let task = runtime.spawn(async move {
+    executors.spawn_transfer(executors.has_large_blocks, async move {
         match read_stream(&node, fetch, source, request).await {
             Ok(()) => {}
             Err(FetchError::Io(error)) => {
@@ -45,8 +45,7 @@ pub(super) fn spawn_fetch_task(
                 node.apply(|worker, now| worker.handle_fetch_corrupted(now, fetch));
             }
         }
-    });
-    task.abort_handle()
+    })
 }
 
 async fn read_stream(
@@ -56,8 +55,16 @@ async fn read_stream(
     request: FetchRequest,
 ) -> Result<(), FetchError> {
     let start_time = Instant::now();
-    let mut stream =
-        FetchStream::open(&node.fetch_client, source, &request, request.blocks.clone()).await?;
+    let (chain, blocks) = (request.chain.clone(), request.blocks.clone());
+    // Large transfers always keep their connections, whose buffers and windows have grown.
+    let is_last = !node.executors.has_large_blocks && node.fetch_client.is_full_without(source);
+    let mut stream = FetchStream::open(
+        &node.fetch_client,
+        source,
+        &DataRequest { request, is_last },
+        blocks,
+    )
+    .await?;
     let mut last_progress_time = start_time;
     let mut report_progress = || {
         if last_progress_time.elapsed() >= PROGRESS_INTERVAL {
@@ -84,7 +91,7 @@ async fn read_stream(
                 {
                     return Err(reject(offset));
                 }
-                let keys = &request.chain[first_index as usize..];
+                let keys = &chain[first_index as usize..];
                 let run = stream.get_connection().read_blocks(
                     keys,
                     &lengths,
@@ -105,7 +112,9 @@ async fn read_stream(
         let deliver = || node.apply(|worker, now| worker.handle_fetch_reply(now, fetch, reply));
         if stream.is_complete() {
             // The connection is idle first, so that a fetch caused by this reply can reuse it.
-            stream.finish().await;
+            if !is_last {
+                stream.finish().await;
+            }
             node.fetch_durations
                 .observe(start_time.elapsed().as_secs_f64());
             deliver();

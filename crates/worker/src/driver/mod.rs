@@ -9,6 +9,7 @@ mod fetch;
 mod metrics;
 mod node;
 mod serve;
+mod timer;
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -89,7 +90,7 @@ pub async fn run_worker(
 
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
-    let node = Node::start(&config, &options, endpoint, store, disk, audit_log);
+    let node = Node::start(&config, &options, endpoint, store, disk, audit_log)?;
     let _stop_tasks = node.stopped.clone().drop_guard();
     metrics::register_metrics(&node, &mut registry);
     let (health_node, state_node) = (node.clone(), node.clone());

@@ -6,7 +6,6 @@
 use std::fs::File;
 use std::future::poll_fn;
 use std::io::Write;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -22,18 +21,16 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use slotmap::SecondaryMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::{AbortHandle, yield_now};
-use tokio::time::{Sleep, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::DriverOptions;
 use super::executors::Executors;
+use super::timer::Timer;
 use super::{fetch, serve};
 use crate::{EngineJob, FetchId, Output, ServeId, SimulatedEngine, Worker, WorkerOptions};
 
 /// A timer that fires this late means that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(50);
-/// The timer's period when the state machine has no timeout.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// An engine job of at most this size costs less than a thread switch.
 const MAX_INLINE_JOB_BYTES: u64 = 128 << 10;
 /// Unused buffers are kept while all buffers stay within the DRAM capacity plus these.
@@ -65,8 +62,7 @@ struct Core {
     worker: BlockWorker,
     /// `None` once the node is closed.
     endpoint: Option<Endpoint>,
-    timer: Pin<Box<Sleep>>,
-    timer_deadline: Timestamp,
+    timer: Timer,
     /// The task of each fetch. An entry of a finished fetch stays until its slot is reused.
     fetches: SecondaryMap<FetchId, AbortHandle>,
     serves: SecondaryMap<ServeId, ServeSender>,
@@ -92,8 +88,10 @@ impl Node {
         store: Store<Block>,
         disk: Option<FileDisk>,
         audit_log: Option<File>,
-    ) -> Arc<Self> {
+    ) -> std::io::Result<Arc<Self>> {
         let clock = Clock::start();
+        let mut timer = Timer::new(clock)?;
+        timer.set_deadline(Timestamp::ZERO);
         let worker_options = WorkerOptions {
             id: endpoint.info().id,
             role: options.role,
@@ -112,7 +110,7 @@ impl Node {
             },
             config.transport.max_idle_connections,
         );
-        Arc::new_cyclic(|node: &std::sync::Weak<Self>| {
+        Ok(Arc::new_cyclic(|node: &std::sync::Weak<Self>| {
             let node = node.clone();
             endpoint.set_data_handler(move |connection| {
                 if let Some(node) = node.upgrade() {
@@ -123,8 +121,7 @@ impl Node {
                 core: Mutex::new(Core {
                     worker: Worker::new(clock.now(), config, worker_options, store),
                     endpoint: Some(endpoint),
-                    timer: Box::pin(sleep(Duration::ZERO)),
-                    timer_deadline: Timestamp::ZERO,
+                    timer,
                     fetches: SecondaryMap::new(),
                     serves: SecondaryMap::new(),
                 }),
@@ -143,7 +140,7 @@ impl Node {
                 drained: Notify::new(),
                 stopped: CancellationToken::new(),
             }
-        })
+        }))
     }
 
     pub fn inspect<T>(&self, read: impl FnOnce(&mut BlockWorker, Timestamp) -> T) -> T {
@@ -185,6 +182,8 @@ impl Node {
                 poll_fn(|context| Poll::Ready(self.poll_events(context).is_ready())).await;
             }
             self.apply(|worker, now| worker.handle_timeout(now));
+            // A timer that is always due must not keep the sockets from being polled.
+            tokio::task::coop::consume_budget().await;
         }
     }
 
@@ -220,11 +219,7 @@ impl Node {
             core.worker.handle_network_event(self.clock.now(), event);
             self.execute_outputs(core);
         }
-        // Unconstrained, so that a flood of messages cannot use up the task's budget for timers.
-        let timer = std::pin::pin!(tokio::task::coop::unconstrained(core.timer.as_mut()));
-        timer
-            .poll(context)
-            .map(|()| Some(self.clock.now() - core.timer_deadline))
+        core.timer.poll_expiry(context).map(Some)
     }
 
     fn update_core<T>(self: &Arc<Self>, update: impl FnOnce(&mut Core, Timestamp) -> T) -> T {
@@ -281,14 +276,8 @@ impl Node {
                 Output::Drained => self.drained.notify_one(),
             }
         }
-        let deadline =
-            (core.worker.poll_timeout()).unwrap_or_else(|| self.clock.now() + IDLE_TIMEOUT);
-        if deadline != core.timer_deadline {
-            core.timer_deadline = deadline;
-            core.timer
-                .as_mut()
-                .reset(self.clock.to_instant(deadline).into());
-        }
+        core.timer
+            .set_deadline(core.worker.poll_timeout().unwrap_or(Timestamp::MAX));
     }
 
     fn run_engine_job(self: &Arc<Self>, core: &mut Core, job: EngineJob<Block>) {
@@ -297,7 +286,7 @@ impl Node {
             return core.worker.handle_engine_result(self.clock.now(), result);
         }
         let node = self.clone();
-        self.executors.get_bulk_runtime().spawn_blocking(move || {
+        self.executors.spawn_compute(move || {
             let result = job.run(&node.engine);
             node.apply(|worker, now| worker.handle_engine_result(now, result));
         });

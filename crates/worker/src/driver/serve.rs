@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    Block, Chain, FetchReply, FetchRequest, MAX_FRAME_BYTES, MAX_POOL_FRAME_BYTES,
+    Block, Chain, DataRequest, FetchReply, FetchRequest, MAX_FRAME_BYTES, MAX_POOL_FRAME_BYTES,
     MAX_POOL_VALUE_BYTES, PoolRequest, PutReply,
 };
 use kvfleet_transport::{Connection, DataConnection, derive_requested_chain};
@@ -34,12 +34,6 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
         DataConnection::Pool { connection, tenant } => (connection, Some(tenant)),
     };
     let is_bulk = tenant.is_some() || node.executors.has_large_blocks;
-    let executors = &node.executors;
-    let runtime = if is_bulk {
-        executors.get_bulk_runtime()
-    } else {
-        &executors.control
-    };
     let task_node = node.clone();
     let task = async move {
         let mut open_serve = None;
@@ -75,20 +69,26 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
             task_node.apply(|worker, now| worker.handle_serve_closed(now, serve));
         }
     };
-    runtime.spawn(node.stopped.clone().run_until_cancelled_owned(task));
+    node.executors.spawn_transfer(
+        is_bulk,
+        node.stopped.clone().run_until_cancelled_owned(task),
+    );
 }
 
-/// Answers requests until an error, which leaves an unfinished serve in `open_serve`.
+/// Answers requests until the last one or an error, which leaves an unfinished serve in `open_serve`.
 async fn serve_requests(
     node: &Arc<Node>,
     connection: &mut Connection,
     tenant: Option<&str>,
     open_serve: &mut Option<OpenServe>,
 ) -> io::Result<()> {
-    loop {
+    let mut is_last_request = false;
+    while !is_last_request {
         let receiver = match tenant {
             None => {
-                let request = connection.read_request(MAX_FRAME_BYTES).await?;
+                let DataRequest { request, is_last } =
+                    connection.read_request(MAX_FRAME_BYTES).await?;
+                is_last_request = is_last;
                 node.open_serve(|worker, now| worker.handle_serve_request(now, request))
             }
             Some(tenant) => match connection.read_request(MAX_POOL_FRAME_BYTES).await? {
@@ -130,6 +130,7 @@ async fn serve_requests(
         }
         *open_serve = None;
     }
+    connection.flush_last_answer().await
 }
 
 async fn write_replies(
