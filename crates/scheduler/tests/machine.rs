@@ -317,3 +317,14 @@ fn a_snapshot_gets_credit_only_while_the_workers_backlog_is_empty() {
     harness.send_report(1, Vec::new());
     assert_eq!(count_credits(&harness), 2);
 }
+
+#[test]
+fn its_own_backlog_delays_suspensions_but_does_not_prevent_them() {
+    let mut harness = start_fleet();
+    harness.scheduler.set_input_backlogged(true);
+    harness.get_worker_mut(1).is_paused = true;
+    harness.advance(Duration::from_secs(2));
+    assert_eq!(harness.get_last_heartbeat().active_worker_count, 4);
+    harness.advance(Duration::from_secs(2));
+    assert_eq!(harness.get_last_heartbeat().active_worker_count, 3);
+}

@@ -1,11 +1,11 @@
 //! A synthetic library of documents, stored as the `kvfleet` policy stores the `rated` workload.
 
+use kvfleet_config::PoolConfig;
 use kvfleet_protocol::{BlockKey, BlockRange, ExtentEvent, Tier};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::{Distribution, Geometric, LogNormal};
 use rand_xoshiro::{SplitMix64, Xoshiro256PlusPlus};
 
-const STRIPE_BLOCKS: u32 = 32;
 /// The share of the documents that is in DRAM. No block is in both tiers, which would be cheaper.
 pub const DRAM_SHARE: f64 = 0.11;
 
@@ -59,21 +59,26 @@ impl Extent {
     }
 }
 
-/// Returns the number of documents and each worker's extents. Every stripe and every follow-up's
-/// single block is on a random worker.
-pub fn distribute_documents(block_count: u64, worker_count: usize) -> (u64, Vec<Vec<Extent>>) {
+/// Returns the number of documents and each worker's extents. Every stripe is on a random worker,
+/// and with `is_scattered` so is each follow-up's block.
+pub fn distribute_documents(
+    block_count: u64,
+    worker_count: usize,
+    is_scattered: bool,
+) -> (u64, Vec<Vec<Extent>>) {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    let stripe_blocks = PoolConfig::default().stripe_blocks;
     let mut extents = vec![Vec::new(); worker_count];
     let (mut document, mut stored_count) = (0, 0);
     while stored_count < block_count {
         let is_in_dram = (stored_count as f64) < block_count as f64 * DRAM_SHARE;
         let tier = if is_in_dram { Tier::Dram } else { Tier::Ssd };
         let (length, follow_up_count) = derive_lengths(document);
-        let stripes = (0..length).step_by(STRIPE_BLOCKS as usize);
-        let stripes = stripes.map(|start| start..length.min(start + STRIPE_BLOCKS));
-        for blocks in
-            stripes.chain((length..length + follow_up_count).map(|start| start..start + 1))
-        {
+        let total_length = length + follow_up_count;
+        let striped_length = if is_scattered { length } else { total_length };
+        let stripes = (0..striped_length).step_by(stripe_blocks as usize);
+        let stripes = stripes.map(|start| start..striped_length.min(start + stripe_blocks));
+        for blocks in stripes.chain((striped_length..total_length).map(|start| start..start + 1)) {
             extents[random.random_range(0..worker_count)].push(Extent {
                 document,
                 blocks,

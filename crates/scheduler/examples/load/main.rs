@@ -54,6 +54,9 @@ struct Args {
     /// The time of the steady phase, and of the warm-up before it
     #[arg(long, default_value_t = 15)]
     seconds: u64,
+    /// Store each follow-up's block as an extent of its own, the worst case for memory
+    #[arg(long)]
+    scatter_follow_ups: bool,
     /// Stop after the steady phase
     #[arg(long)]
     no_faults: bool,
@@ -161,15 +164,18 @@ impl Target {
             * 1024.0)
     }
 
-    /// Returns the CPU seconds of the decision thread and of the other threads.
-    fn read_cpu_seconds(&self) -> Result<[f64; 2]> {
-        let mut seconds = [0.0; 2];
+    /// Returns the CPU seconds of the decision thread, the gateways' thread and the other threads.
+    fn read_cpu_seconds(&self) -> Result<[f64; 3]> {
+        let mut seconds = [0.0; 3];
         for task in std::fs::read_dir(self.get_process_directory().join("task"))? {
             let path = task?.path();
-            let is_other = std::fs::read_to_string(path.join("comm"))?.trim() != "decisions";
+            let name = std::fs::read_to_string(path.join("comm"))?;
+            let group = ["decisions", "gateways"]
+                .iter()
+                .position(|&group| group == name.trim());
             let statistics = std::fs::read_to_string(path.join("schedstat"))?;
             let nanoseconds = statistics.split(' ').next().context("no CPU time")?;
-            seconds[usize::from(is_other)] += nanoseconds.parse::<f64>()? * 1e-9;
+            seconds[group.unwrap_or(2)] += nanoseconds.parse::<f64>()? * 1e-9;
         }
         Ok(seconds)
     }
@@ -217,7 +223,7 @@ impl Target {
              per second: {:.0} admitted, {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
              round trip: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
              {}\n  {}\n  \
-             cores: {:.2} for decisions and the index, {:.2} for sockets; {} suspensions",
+             cores: {:.2} for decisions and the index, {:.2} for gateways, {:.2} for workers; {} suspensions",
             (latencies.len() - refusal_count) as f64 / seconds,
             refusal_count as f64 / seconds,
             get_increase("reports_total") / seconds,
@@ -231,6 +237,7 @@ impl Target {
             describe_histogram("background"),
             (cpu_after[0] - cpu_before[0]) / seconds,
             (cpu_after[1] - cpu_before[1]) / seconds,
+            (cpu_after[2] - cpu_before[2]) / seconds,
             get_increase("suspensions_total"),
         );
         Ok(())
@@ -270,7 +277,7 @@ async fn main() -> Result<()> {
     let args = Args::parse();
     let target = Target::start(&args)?;
     let (document_count, extents) =
-        documents::distribute_documents(args.blocks, args.workers.into());
+        documents::distribute_documents(args.blocks, args.workers.into(), args.scatter_follow_ups);
     let extent_count: usize = extents.iter().map(Vec::len).sum();
     println!(
         "{document_count} documents in {extent_count} extents on {} workers",

@@ -1,10 +1,12 @@
 //! The loop on the thread that owns the state machine.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Clock, Message, NetworkCommand, NetworkEvent, PoolAnswer, PoolQuery, Timestamp,
+    Clock, Message, NetworkCommand, NetworkEvent, Plan, PoolAnswer, PoolQuery, Timestamp,
 };
 use kvfleet_transport::Endpoint;
 use smallvec::SmallVec;
@@ -18,11 +20,16 @@ use crate::status::Overview;
 
 /// The time that one iteration gives to gateways. The limit keeps a flood of plan requests from
 /// starving the reports, without which every worker would be suspended.
-const GATEWAY_SLICE: Duration = Duration::from_micros(400);
+const GATEWAY_SLICE: Duration = Duration::from_micros(200);
 /// The time that one iteration gives to reports, and again to timeouts.
 const BACKGROUND_SLICE: Duration = Duration::from_micros(100);
 /// Reports whose cache misses overlap.
 const EVENT_BATCH_SIZE: usize = 8;
+/// Input that has not run dry for this time is backlogged.
+const MAX_DRAIN_INTERVAL: Duration = Duration::from_millis(50);
+/// Sent plans stay referenced here until the gateways' thread has encoded them. They are then
+/// freed on the thread that allocated them, which keeps its free lists in its cache.
+const RETAINED_PLAN_COUNT: usize = 64;
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An admin request, which runs between decisions.
@@ -37,6 +44,7 @@ pub(super) struct DecisionLoop {
     overview: watch::Sender<Overview>,
     next_overview_at: Timestamp,
     metrics: DecisionMetrics,
+    sent_plans: VecDeque<Arc<Plan>>,
 }
 
 impl DecisionLoop {
@@ -57,16 +65,24 @@ impl DecisionLoop {
             overview,
             next_overview_at: Timestamp::ZERO,
             metrics,
+            sent_plans: VecDeque::new(),
         }
     }
 
     pub async fn run(mut self, shutdown: CancellationToken) -> Endpoint {
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut cancellation = std::pin::pin!(shutdown.cancelled());
+        let mut drained_at = self.clock.now();
         loop {
             self.handle_gateway_events();
             let started_at = self.clock.now();
             let has_events = self.handle_other_events();
+            self.send_outputs();
+            if !has_events {
+                drained_at = started_at;
+            }
+            self.scheduler
+                .set_input_backlogged(started_at - drained_at > MAX_DRAIN_INTERVAL);
             let timeout = self.handle_timeouts();
             self.metrics
                 .record_background_duration(self.clock.now() - started_at);
@@ -92,13 +108,15 @@ impl DecisionLoop {
         }
     }
 
+    /// Replies leave together, so that they wake the gateways' thread once.
     fn handle_gateway_events(&mut self) {
         let slice_end = self.clock.now() + GATEWAY_SLICE;
         while let Some(event) = self.endpoint.try_receive_from_gateways() {
             if self.handle_event(event) >= slice_end {
-                return;
+                break;
             }
         }
+        self.send_outputs();
     }
 
     /// Returns whether events may still be waiting.
@@ -129,7 +147,6 @@ impl DecisionLoop {
         if is_decision {
             self.metrics.record_duration(self.clock.now() - started_at);
         }
-        self.send_outputs();
         started_at
     }
 
@@ -157,6 +174,10 @@ impl DecisionLoop {
         while let Some(command) = self.scheduler.poll_output() {
             if let NetworkCommand::Send(_, Message::PlanReply(reply)) = &command {
                 self.metrics.record_reply(reply);
+                self.sent_plans.truncate(RETAINED_PLAN_COUNT);
+                if let Ok(plan) = &reply.result {
+                    self.sent_plans.push_front(plan.clone());
+                }
             }
             self.endpoint.execute(command);
         }

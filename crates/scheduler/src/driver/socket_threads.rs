@@ -4,36 +4,51 @@ use std::time::Duration;
 
 use kvfleet_protocol::Role;
 use kvfleet_transport::Endpoint;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
-/// Enough to decode the reports of 10,000 workers.
-const MAX_REPORT_THREADS: usize = 4;
+/// Report threads fill up one after another, because a busy thread has larger batches.
+const WORKERS_PER_REPORT_THREAD: usize = 2000;
+const REPORT_THREAD_COUNT: usize = 5;
 /// A report thread that runs out of work sleeps for this time before it polls its sockets again.
 /// Reports then arrive in batches: waking two threads for each report cost more than handling it
 /// (journal/scheduler-driver.md).
-const REPORT_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+const REPORT_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 
 /// Gateways have a thread of their own, so that no plan request waits behind reports.
 pub(super) struct SocketThreads(Vec<Runtime>);
 
+fn create_builder(thread_name: &str) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(1)
+        .thread_name(thread_name)
+        .enable_all();
+    builder
+}
+
 impl SocketThreads {
     pub fn start(endpoint: &Endpoint) -> std::io::Result<Self> {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let gateways = Builder::new_multi_thread()
-            .worker_threads(1)
-            .thread_name("gateways")
-            .enable_all()
-            .build()?;
-        let workers = Builder::new_multi_thread()
-            .worker_threads((core_count / 2).clamp(1, MAX_REPORT_THREADS))
-            .thread_name("reports")
-            .on_thread_park(|| std::thread::sleep(REPORT_BATCH_INTERVAL))
-            .enable_all()
-            .build()?;
-        let handles = [gateways.handle().clone(), workers.handle().clone()];
-        endpoint
-            .set_control_runtimes(move |role: Role| handles[usize::from(role.is_worker())].clone());
-        Ok(Self(vec![gateways, workers]))
+        let mut threads = Self(vec![create_builder("gateways").build()?]);
+        let mut builder = create_builder("reports");
+        builder.on_thread_park(|| std::thread::sleep(REPORT_BATCH_INTERVAL));
+        for _ in 0..REPORT_THREAD_COUNT {
+            threads.0.push(builder.build()?);
+        }
+        let handles: Vec<Handle> = threads
+            .0
+            .iter()
+            .map(|runtime| runtime.handle().clone())
+            .collect();
+        endpoint.set_control_runtimes(move |role: Role| {
+            let report_thread = handles[1..].iter().filter(|_| role.is_worker());
+            let get_fill =
+                |handle: &&Handle| handle.metrics().num_alive_tasks() / WORKERS_PER_REPORT_THREAD;
+            report_thread
+                .min_by_key(get_fill)
+                .unwrap_or(&handles[0])
+                .clone()
+        });
+        Ok(threads)
     }
 }
 

@@ -31,6 +31,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// A longer gap between two ticks means that this process did not run. Reports may be waiting in
 /// its sockets, so the excess does not count as any worker's silence.
 const MAX_TICK_GAP: Duration = Duration::from_millis(50);
+/// While reports queue up for this process, its workers' silence counts this many times slower.
+const BACKLOG_SILENCE_DIVISOR: u32 = 8;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// About 100 us of sweeping.
 const GARBAGE_SLICE_WORK: u32 = 16_384;
@@ -51,6 +53,7 @@ pub struct Scheduler {
     /// The time for which this process has run, as of `last_tick_at`.
     running_time: Timestamp,
     last_tick_at: Timestamp,
+    is_input_backlogged: bool,
     next_heartbeat_at: Timestamp,
     next_collection_at: Timestamp,
     started_at: Timestamp,
@@ -75,6 +78,7 @@ impl Scheduler {
             outputs: VecDeque::new(),
             running_time: Timestamp::ZERO,
             last_tick_at: now,
+            is_input_backlogged: false,
             next_heartbeat_at: now,
             next_collection_at: now,
             started_at: now,
@@ -117,6 +121,12 @@ impl Scheduler {
         }
     }
 
+    /// A driver sets this while it cannot keep up with reports. Suspending their senders would
+    /// turn its own overload into refusals and repair work.
+    pub fn set_input_backlogged(&mut self, is_backlogged: bool) {
+        self.is_input_backlogged = is_backlogged;
+    }
+
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let deadlines = [
             Some(self.last_tick_at + TICK_INTERVAL),
@@ -146,7 +156,8 @@ impl Scheduler {
             Message::PlanRequest(request) => self.handle_plan_request(now, gateway, &request),
             Message::PlanAdmitted(attempt) => {
                 self.planner.handle_admitted(now, attempt);
-                self.decisions.set_plan_state(attempt, PlanState::Admitted);
+                self.decisions
+                    .record_plan_state(attempt, PlanState::Admitted);
             }
             Message::PlanShared(request, plan) => {
                 self.planner
@@ -155,7 +166,8 @@ impl Scheduler {
             }
             Message::PlanCancelled(attempt) => {
                 self.planner.handle_cancelled(now, attempt);
-                self.decisions.set_plan_state(attempt, PlanState::Cancelled);
+                self.decisions
+                    .record_plan_state(attempt, PlanState::Cancelled);
             }
             Message::TrafficSummary(summary) => {
                 self.totals.good_request_count += summary.good_count;
@@ -182,7 +194,12 @@ impl Scheduler {
     }
 
     fn handle_tick(&mut self, now: Timestamp) {
-        self.running_time += (now - self.last_tick_at).min(MAX_TICK_GAP);
+        let divisor = if self.is_input_backlogged {
+            BACKLOG_SILENCE_DIVISOR
+        } else {
+            1
+        };
+        self.running_time += (now - self.last_tick_at).min(MAX_TICK_GAP) / divisor;
         self.last_tick_at = now;
         self.traffic.handle_tick(now);
         let counts = self.check_workers(now);

@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use crate::planner::Explanation;
 
-/// A plan is admitted or cancelled within 50 ms, so its record is among the newest.
-const STATE_SEARCH_DEPTH: usize = 4096;
+/// A plan can be admitted and then cancelled.
+const STATE_CHANGES_PER_DECISION: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -57,6 +57,8 @@ pub(crate) struct DecisionLog {
     /// Apart from `records`, so that a search reads 8 bytes for each.
     request_ids: VecDeque<RequestId>,
     records: VecDeque<DecisionRecord>,
+    /// Joined with `records` only when someone asks, so that recording needs no search.
+    state_changes: VecDeque<(AttemptId, PlanState)>,
 }
 
 impl DecisionLog {
@@ -66,6 +68,7 @@ impl DecisionLog {
             started_at: now,
             request_ids: VecDeque::with_capacity(capacity),
             records: VecDeque::with_capacity(capacity),
+            state_changes: VecDeque::with_capacity(capacity * STATE_CHANGES_PER_DECISION),
         }
     }
 
@@ -103,27 +106,32 @@ impl DecisionLog {
         });
     }
 
-    pub fn set_plan_state(&mut self, attempt: AttemptId, new_state: PlanState) {
-        let mut newest = self
-            .request_ids
-            .iter()
-            .enumerate()
-            .rev()
-            .take(STATE_SEARCH_DEPTH);
-        let found = newest.find(|&(position, &id)| {
-            id == attempt.request && self.records[position].attempt == attempt.number
-        });
-        if let Some((position, _)) = found
-            && let DecisionResult::Placed { state, .. } = &mut self.records[position].result
-        {
-            *state = new_state;
+    pub fn record_plan_state(&mut self, attempt: AttemptId, state: PlanState) {
+        if self.state_changes.len() == self.capacity * STATE_CHANGES_PER_DECISION {
+            self.state_changes.pop_front();
         }
+        self.state_changes.push_back((attempt, state));
     }
 
     pub fn find_decisions(&self, request: RequestId) -> Vec<DecisionRecord> {
-        (self.request_ids.iter().zip(&self.records))
+        let mut records: Vec<_> = (self.request_ids.iter().zip(&self.records))
             .filter(|&(&id, _)| id == request)
             .map(|(_, record)| record.clone())
-            .collect()
+            .collect();
+        for (attempt, new_state) in self
+            .state_changes
+            .iter()
+            .filter(|(attempt, _)| attempt.request == request)
+        {
+            for record in records
+                .iter_mut()
+                .filter(|record| record.attempt == attempt.number)
+            {
+                if let DecisionResult::Placed { state, .. } = &mut record.result {
+                    *state = *new_state;
+                }
+            }
+        }
+        records
     }
 }
