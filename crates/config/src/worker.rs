@@ -37,7 +37,7 @@ impl Default for WorkerConfig {
         Self {
             stream_interval: Duration::ZERO,
             report_interval: Duration::from_millis(50),
-            heartbeat_interval: Duration::from_millis(100),
+            heartbeat_interval: Duration::from_millis(175),
             prefill_chunk_tokens: 2048,
             transfer_quantum: Duration::from_millis(5),
             drain_timeout: Duration::from_secs(5),

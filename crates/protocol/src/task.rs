@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AttemptId, FinishReason, OutputLimits, Plan, Prompt};
 
+/// The longest silence of a gateway towards a worker that holds its attempts.
+pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Asks a worker to hold capacity for its assignment in `plan`. No work starts before `Start`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reservation {

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
+use kvfleet_model::mix;
 use kvfleet_protocol::{Timestamp, WorkerProfile};
-use rand::{Rng, SeedableRng};
-use rand_xoshiro::Xoshiro256PlusPlus;
 
 /// Back-to-back work makes up for a timer that is late by up to this much. Longer delays are
 /// pauses, during which nothing is computed.
@@ -16,7 +15,8 @@ pub(crate) struct Accelerator {
     step_base_seconds: f64,
     step_seconds_per_token: f64,
     jitter: f64,
-    random: Xoshiro256PlusPlus,
+    /// Seeds the jitter of the next work, and counts up.
+    jitter_seed: u64,
     /// When the current or the last work ends.
     busy_until: Timestamp,
     /// The duration of the current work.
@@ -30,7 +30,7 @@ impl Accelerator {
             step_base_seconds: profile.decode_step_base.as_secs_f64() / speed_factor,
             step_seconds_per_token: profile.decode_step_seconds_per_token / speed_factor,
             jitter,
-            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            jitter_seed: mix(seed),
             busy_until: Timestamp::ZERO,
             running_for: None,
         }
@@ -66,12 +66,35 @@ impl Accelerator {
         self.running_for.is_none()
     }
 
-    /// Starts work of nominal `duration` that has been runnable since `runnable_at`.
-    pub fn start_work(&mut self, now: Timestamp, runnable_at: Timestamp, mut duration: Duration) {
-        if self.jitter > 0.0 {
-            let factor = 1.0 + self.random.random_range(-self.jitter..self.jitter);
-            duration = convert_to_duration(duration.as_secs_f64() * factor);
+    /// Returns when work of the nominal `durations` would end after the current work, or the first
+    /// end after `limit`.
+    pub fn predict_finish_time(
+        &self,
+        durations: impl Iterator<Item = Duration>,
+        limit: Timestamp,
+    ) -> Timestamp {
+        let mut finish_at = self.busy_until;
+        for (offset, duration) in (0..).zip(durations) {
+            if finish_at > limit {
+                break;
+            }
+            finish_at += self.apply_jitter(duration, offset);
         }
+        finish_at
+    }
+
+    fn apply_jitter(&self, duration: Duration, offset: u64) -> Duration {
+        if self.jitter == 0.0 {
+            return duration;
+        }
+        let uniform = mix(self.jitter_seed.wrapping_add(offset)) as i64 as f64 / i64::MAX as f64;
+        convert_to_duration(duration.as_secs_f64() * (1.0 + self.jitter * uniform))
+    }
+
+    /// Starts work of nominal `duration` that has been runnable since `runnable_at`.
+    pub fn start_work(&mut self, now: Timestamp, runnable_at: Timestamp, duration: Duration) {
+        let duration = self.apply_jitter(duration, 0);
+        self.jitter_seed = self.jitter_seed.wrapping_add(1);
         let started_at = self
             .busy_until
             .max(runnable_at)

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AbortReason, AttemptId, AttemptUpdate, Message, RejectionReason, Reservation, Role, Timestamp,
+    AbortReason, AttemptId, AttemptUpdate, GATEWAY_HEARTBEAT_INTERVAL, Message, RejectionReason,
+    Reservation, Role, Timestamp,
 };
 
 use crate::acquisition::is_within_chain;
@@ -17,6 +18,9 @@ use crate::{Engine, Worker};
 
 /// A reservation that is not started within this time expires.
 const START_TIMEOUT: Duration = Duration::from_secs(1);
+/// The silence after which a gateway's attempts are freed.
+const GATEWAY_TIMEOUT: Duration =
+    Duration::from_millis(GATEWAY_HEARTBEAT_INTERVAL.as_millis() as u64 * 5 / 2);
 /// Caps durations from other nodes, so that arithmetic on them cannot overflow.
 const MAX_PREDICTION: Duration = Duration::from_secs(86_400);
 
@@ -349,11 +353,9 @@ impl<E: Engine> Worker<E> {
             .filter(|(_, gateway)| gateway.attempt_count > 0)
         {
             gateway.last_heard_at = now.min(gateway.last_heard_at + pause);
-            if now - gateway.last_heard_at >= self.settings.gateway_timeout {
+            if now - gateway.last_heard_at >= GATEWAY_TIMEOUT {
                 silent.push(id);
-            } else if now + self.settings.tick_interval - gateway.last_sent_at
-                > self.settings.heartbeat_interval
-            {
+            } else if self.next_tick_at - gateway.last_sent_at > self.settings.heartbeat_interval {
                 gateway.send(now, Message::Heartbeat, &mut self.outputs);
             }
         }
@@ -363,6 +365,9 @@ impl<E: Engine> Worker<E> {
     }
 
     pub(crate) fn expire_attempts(&mut self, now: Timestamp) {
+        for task_id in self.find_stuck_prefills(now) {
+            self.abort_task(now, task_id, AbortReason::TooLate);
+        }
         if now < self.next_expiry_at {
             return;
         }

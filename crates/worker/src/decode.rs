@@ -335,22 +335,46 @@ impl<E: Engine> Worker<E> {
         self.counters.decode_context_token_steps += batch.context_tokens;
         self.counters.output_tokens += batch.sequences.len() as u64;
         batch.context_tokens += batch.sequences.len() as u64;
-        let is_flush_due = now >= batch.next_flush_at;
-        if is_flush_due {
-            let interval = self.decode.stream_interval;
-            batch.next_flush_at = (batch.next_flush_at + interval).max(now + interval / 2);
-            for sequence in &mut batch.sequences {
-                sequence.write_tokens(
-                    self.counters.decode_steps,
-                    &mut self.gateways.entries[sequence.gateway].batch,
-                );
-            }
+        if self.settings.ticks_per_flush == 0 && now >= batch.next_flush_at {
+            batch.next_flush_at = now + self.decode.stream_interval;
+            self.flush_tokens(now);
         }
-        if self.counters.decode_steps >= batch.next_event_step {
+        if self.counters.decode_steps >= self.batch.next_event_step {
             self.process_sequence_events(now);
-        } else if is_flush_due {
-            self.gateways.send_token_batches(now, &mut self.outputs);
         }
+    }
+
+    pub(crate) fn flush_tokens(&mut self, now: Timestamp) {
+        if self.batch.sequences.is_empty() {
+            return;
+        }
+        for sequence in &mut self.batch.sequences {
+            sequence.write_tokens(
+                self.counters.decode_steps,
+                &mut self.gateways.entries[sequence.gateway].batch,
+            );
+        }
+        self.gateways.send_token_batches(now, &mut self.outputs);
+    }
+
+    /// Returns the nominal times of the steps after the current one, up to the first whose end
+    /// has an output.
+    pub(crate) fn list_quiet_steps(&self) -> impl Iterator<Item = Duration> {
+        let is_quiet = self.settings.ticks_per_flush > 0
+            && self.decode.ready.is_empty()
+            && !self.batch.sequences.is_empty();
+        let step_count = if is_quiet {
+            self.batch
+                .next_event_step
+                .saturating_sub(self.counters.decode_steps + 1)
+        } else {
+            0
+        };
+        let sequence_count = self.batch.sequences.len() as u64;
+        (1..=step_count).map(move |step| {
+            self.accelerator
+                .estimate_step_time(self.batch.context_tokens + step * sequence_count)
+        })
     }
 
     /// Sends first and last tokens, ends finished sequences, and generates more tokens.

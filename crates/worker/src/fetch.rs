@@ -9,7 +9,7 @@ use crate::serve::Origin;
 use crate::task::{Purpose, TaskId};
 use crate::{Engine, FetchId, Output, Worker};
 
-/// A source that sends nothing for this long has failed. A live one sends every two ticks.
+/// A source that sends nothing for this long has failed. A live one sends every 120 ms at least.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The same for a decode task's last source, whose failure costs a new plan.
 const LAST_SOURCE_TIMEOUT: Duration = Duration::from_millis(400);
@@ -45,6 +45,7 @@ impl<E: Engine> Worker<E> {
         fetch_id: FetchId,
         reply: FetchReply<E::Payload>,
     ) {
+        self.catch_up(now);
         let Some(fetch) = self.fetches.get_mut(fetch_id) else {
             return;
         };
@@ -106,6 +107,7 @@ impl<E: Engine> Worker<E> {
 
     /// The stream has failed, or has ended with unanswered blocks.
     pub fn handle_fetch_closed(&mut self, now: Timestamp, fetch_id: FetchId) {
+        self.catch_up(now);
         if self.fetches.contains_key(fetch_id) {
             self.fail_fetch(fetch_id);
             self.advance(now);
@@ -217,6 +219,7 @@ impl<E: Engine> Worker<E> {
     /// process has not run, which does not count against them.
     pub(crate) fn check_fetches(&mut self, now: Timestamp, pause: Duration) {
         let mut failed = Vec::new();
+        let queue_time = self.estimate_queue_time(usize::MAX);
         for (fetch_id, fetch) in &mut self.fetches {
             fetch.last_heard_at = now.min(fetch.last_heard_at + pause);
             fetch.measured_since = now.min(fetch.measured_since + pause);
@@ -235,8 +238,9 @@ impl<E: Engine> Worker<E> {
             if is_last_source || task.get_attempt().is_none() {
                 continue;
             }
-            // An overdue source gets as long as recomputation would take, and must deliver a
-            // third of the blocks in that time. A worker nearer to the cause decides first.
+            // An overdue source gets as long as recomputation would take, queue included, and must
+            // deliver a third of the blocks in that time. A worker nearer to the cause decides first,
+            // and the next tick sees what one decision has added to the queue.
             if now <= task.priority.due_at {
                 (fetch.measured_since, fetch.measured_blocks) = (now, 0);
                 continue;
@@ -247,8 +251,9 @@ impl<E: Engine> Worker<E> {
                 .accelerator
                 .estimate_prefill_time(tokens)
                 .max(SOURCE_TIMEOUT)
-                + SOURCE_TIMEOUT.saturating_mul(fetch.hop_count);
-            if now - fetch.measured_since >= interval {
+                + SOURCE_TIMEOUT.saturating_mul(fetch.hop_count)
+                + queue_time;
+            if now - fetch.measured_since >= interval && failed.is_empty() {
                 if 3 * fetch.measured_blocks < block_count {
                     failed.push(fetch_id);
                 }

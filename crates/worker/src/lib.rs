@@ -2,6 +2,7 @@
 
 mod accelerator;
 mod acquisition;
+mod admission;
 mod attempts;
 mod batch;
 mod decode;
@@ -22,6 +23,7 @@ mod serve;
 mod settings;
 mod ssd;
 mod task;
+mod timing;
 mod worker;
 
 pub use engine::{Engine, PlaceholderEngine, SimulatedEngine};

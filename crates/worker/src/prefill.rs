@@ -1,15 +1,18 @@
 //! Chunked prefill, earliest due first.
 
+use std::time::Duration;
+
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{
-    AbortReason, AttemptUpdate, BlockRange, Message, QueuedPrefill, RejectionReason, Timestamp,
-};
+use kvfleet_protocol::{AbortReason, AttemptUpdate, BlockRange, Message, QueuedPrefill, Timestamp};
 
 use crate::job::Work;
 use crate::limiter::Priority;
 use crate::range_set::RangeSet;
 use crate::task::{Attempt, Purpose, Task, TaskId};
 use crate::{Engine, Output, Worker};
+
+/// More than fit in two ticks at the default speed.
+const MAX_QUIET_CHUNKS: u32 = 16;
 
 /// The compute of one prefill task.
 #[derive(Default)]
@@ -57,13 +60,18 @@ impl PrefillWork {
         self.materializing.remove(blocks);
     }
 
+    /// Returns since when the work has waited for its first chunk.
+    pub fn get_queued_time(&self) -> Option<Timestamp> {
+        (self.computed_tokens == 0 && self.is_runnable()).then_some(self.runnable_at)
+    }
+
     fn is_runnable(&self) -> bool {
         self.estimated_tokens.is_none()
             && (self.uncharged_tail_tokens > 0 || !self.uncharged.is_empty())
     }
 
     /// Includes the split overhead.
-    fn get_remaining_tokens(&self, attempt: &Attempt, block_tokens: u32) -> u32 {
+    pub fn get_remaining_tokens(&self, attempt: &Attempt, block_tokens: u32) -> u32 {
         let uncharged_tokens =
             self.uncharged.count_blocks() * block_tokens + self.uncharged_tail_tokens;
         add_split_overhead(attempt, self.estimated_tokens.unwrap_or(uncharged_tokens))
@@ -94,7 +102,7 @@ struct Chunk {
 #[derive(Default)]
 pub(crate) struct PrefillQueue {
     /// The unfinished tasks, in service order.
-    order: Vec<(Priority, TaskId)>,
+    pub order: Vec<(Priority, TaskId)>,
     running: Option<Chunk>,
     /// The task of the current or the last chunk.
     last_task: Option<TaskId>,
@@ -121,7 +129,7 @@ impl PrefillQueue {
     }
 }
 
-fn get_prefill_parts(task: &Task) -> (&Attempt, &PrefillWork) {
+pub(crate) fn get_prefill_parts(task: &Task) -> (&Attempt, &PrefillWork) {
     match &task.purpose {
         Purpose::Prefill(attempt, work) => (attempt, work),
         _ => unreachable!("the prefill queue holds only prefill tasks"),
@@ -129,45 +137,6 @@ fn get_prefill_parts(task: &Task) -> (&Attempt, &PrefillWork) {
 }
 
 impl<E: Engine> Worker<E> {
-    /// Rejects `task` if it would finish late, or make a task late that is on time without it.
-    /// An idle worker takes any task.
-    pub(crate) fn check_prefill_admission(
-        &self,
-        now: Timestamp,
-        task: &Task,
-    ) -> Result<(), RejectionReason> {
-        let estimate = |task: &Task| {
-            let (attempt, work) = get_prefill_parts(task);
-            let tokens = work.get_remaining_tokens(attempt, self.settings.block_tokens);
-            (
-                self.accelerator.estimate_prefill_time(tokens),
-                attempt.late_at,
-            )
-        };
-        let order = &self.prefill.order;
-        let (earlier, later) =
-            order.split_at(order.partition_point(|entry| entry.0 <= task.priority));
-        let (duration, late_at) = estimate(task);
-        let mut finish_at = earlier
-            .iter()
-            .fold(now, |time, entry| time + estimate(&self.tasks[entry.1]).0);
-        if finish_at > now && finish_at + duration > late_at {
-            return Err(RejectionReason::WouldBeLate);
-        }
-        for (other_duration, other_late_at) in
-            later.iter().map(|entry| estimate(&self.tasks[entry.1]))
-        {
-            finish_at += other_duration;
-            if !other_duration.is_zero()
-                && finish_at <= other_late_at
-                && finish_at + duration > other_late_at
-            {
-                return Err(RejectionReason::WouldBeLate);
-            }
-        }
-        Ok(())
-    }
-
     /// Keeps a started task going for the other workers that wait for its blocks, without its
     /// attempt. Returns false for any other task.
     pub(crate) fn detach_prefill_task(&mut self, task_id: TaskId) -> bool {
@@ -199,15 +168,10 @@ impl<E: Engine> Worker<E> {
         }
         self.prefill.may_have_work |= work.is_runnable();
 
-        let remaining_blocks = work.uncharged.count_blocks();
-        // Publishing waits for a full slice, as long as the link can catch up before the last block.
         let charged_blocks = work.charged.count_blocks();
         let is_publishing_due = self
             .settings
-            .get_byte_count(charged_blocks + self.settings.chunk_blocks)
-            > self.settings.slice_bytes
-            || charged_blocks + self.settings.chunk_blocks
-                > remaining_blocks.saturating_mul(self.settings.link_speedup) / 2
+            .is_publishing_due(charged_blocks, work.uncharged.count_blocks())
             || self.prefill.last_task != Some(task_id)
             || attempt.gateway.is_none();
         if charged_blocks > 0 && is_publishing_due {
@@ -271,13 +235,53 @@ impl<E: Engine> Worker<E> {
         }
     }
 
+    fn find_runnable_task(&self) -> Option<TaskId> {
+        let mut queued = self.prefill.order.iter().map(|entry| entry.1);
+        queued.find(|&id| get_prefill_parts(&self.tasks[id]).1.is_runnable())
+    }
+
+    /// Returns the nominal times of the full chunks that follow the current one in the same task,
+    /// up to the first whose end publishes blocks.
+    pub(crate) fn list_quiet_chunks(&self) -> impl Iterator<Item = Duration> {
+        let (mut chunk_count, mut duration) = (0, Duration::ZERO);
+        if let Some(chunk) = &self.prefill.running
+            && self.find_runnable_task() == Some(chunk.task)
+        {
+            let task = &self.tasks[chunk.task];
+            let (attempt, work) = get_prefill_parts(task);
+            let chunk_blocks = self.settings.chunk_blocks;
+            duration = self.accelerator.estimate_prefill_time(add_split_overhead(
+                attempt,
+                chunk_blocks * self.settings.block_tokens,
+            ));
+            let lacks_earlier_blocks =
+                task.missing.get_start() < work.charged.get_start().or(Some(chunk.blocks.start));
+            let charged_blocks = work.charged.count_blocks() + chunk.blocks.len() as u32;
+            let uncharged_blocks = work.uncharged.count_blocks();
+            let full_chunk_count = work
+                .uncharged
+                .get_front(u32::MAX)
+                .map_or(0, |range| range.len() as u32 / chunk_blocks);
+            let is_quiet = |index: &u32| {
+                let blocks = index * chunk_blocks;
+                attempt.gateway.is_some()
+                    && (lacks_earlier_blocks
+                        || !self
+                            .settings
+                            .is_publishing_due(charged_blocks + blocks, uncharged_blocks - blocks))
+            };
+            chunk_count = (0..full_chunk_count.min(MAX_QUIET_CHUNKS))
+                .take_while(is_quiet)
+                .count();
+        }
+        std::iter::repeat_n(duration, chunk_count)
+    }
+
     /// Starts a chunk of the first runnable task, or aborts that task if it can no longer finish
     /// in time.
     pub(crate) fn start_prefill_chunk(&mut self, now: Timestamp) {
         let block_tokens = self.settings.block_tokens;
-        let mut queued = self.prefill.order.iter().map(|entry| entry.1);
-        let Some(task_id) = queued.find(|&id| get_prefill_parts(&self.tasks[id]).1.is_runnable())
-        else {
+        let Some(task_id) = self.find_runnable_task() else {
             self.prefill.may_have_work = false;
             return;
         };

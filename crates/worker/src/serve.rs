@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockRange, Chain, FetchReply, FetchRequest, Payload, Tier, Timestamp};
+use kvfleet_protocol::{
+    BlockRange, Chain, FetchReply, FetchRequest, Payload, Role, Tier, Timestamp,
+};
 use kvfleet_store::{Pin, ReservedBytes};
 use smallvec::SmallVec;
 
@@ -16,6 +18,8 @@ use crate::{Engine, Output, ServeId, Worker};
 
 /// How long a fetch waits for a reservation that it may have overtaken.
 const RESERVATION_GRACE: Duration = Duration::from_millis(15);
+/// The next tick after this much silence sends `Pending`.
+const PENDING_INTERVAL: Duration = Duration::from_millis(70);
 /// A reader that takes no slice for this long, plus the slice's time at the minimum rate, is
 /// disconnected.
 const READER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -63,6 +67,7 @@ pub(crate) struct Serve<P> {
     last_flushed_at: Timestamp,
     last_sent_at: Timestamp,
     sent_hop_count: u32,
+    has_unsent_hop_count: bool,
     is_aborted: bool,
 }
 
@@ -131,6 +136,7 @@ impl<E: Engine> Worker<E> {
             last_flushed_at: now,
             last_sent_at: now,
             sent_hop_count: 0,
+            has_unsent_hop_count: false,
             is_aborted: false,
         });
         if is_within_chain(&blocks, &chain) {
@@ -327,7 +333,11 @@ impl<E: Engine> Worker<E> {
             if serve.awaited.is_empty() {
                 self.awaiting_serves.remove(serve_id);
             } else if hop_count != serve.sent_hop_count {
-                self.send_pending(now, serve_id, hop_count);
+                // A prefill worker that forwards one fetch is the usual case, so that waits for a tick.
+                serve.has_unsent_hop_count = true;
+                if self.settings.role == Role::Decode || hop_count.max(serve.sent_hop_count) > 1 {
+                    self.send_pending(now, serve_id, hop_count);
+                }
             }
             self.send_missing(serve_id, &missing);
         }
@@ -358,6 +368,7 @@ impl<E: Engine> Worker<E> {
     fn send_pending(&mut self, now: Timestamp, serve_id: ServeId, hop_count: u32) {
         let serve = &mut self.serves[serve_id];
         (serve.last_sent_at, serve.sent_hop_count) = (now, hop_count);
+        serve.has_unsent_hop_count = false;
         self.outputs.push_back(Output::ServeReply(
             serve_id,
             FetchReply::Pending { hop_count },
@@ -425,6 +436,7 @@ impl<E: Engine> Worker<E> {
             serve.last_flushed_at = now;
         }
         serve.unflushed_count += 1;
+        serve.has_unsent_hop_count = false;
         serve.last_sent_at = now;
         self.counters.sent_bytes += byte_count;
         self.outputs.push_back(Output::ServeReply(
@@ -447,7 +459,7 @@ impl<E: Engine> Worker<E> {
         {
             serve.last_flushed_at = now.min(serve.last_flushed_at + pause);
             if serve.unflushed_count == 0 {
-                if now - serve.last_sent_at >= self.settings.tick_interval / 2 {
+                if now - serve.last_sent_at >= PENDING_INTERVAL || serve.has_unsent_hop_count {
                     idle.push(serve_id);
                 }
             } else if now - serve.last_flushed_at

@@ -10,6 +10,7 @@ use crate::limiter::BURST;
 
 /// The resolution of failure detection and expiry.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2);
 /// The most bytes of one reply on a fetch stream, unless one block is larger.
 const MAX_SLICE_BYTES: u64 = 4 << 20;
 /// The most bytes of one engine job or SSD job, unless one block is larger.
@@ -55,9 +56,11 @@ pub(crate) struct Settings {
     pub ssd_write_blocks: u32,
     /// Divides `report_interval`.
     pub tick_interval: Duration,
-    pub ticks_per_report: u32,
+    pub ticks_per_report: u64,
+    /// Zero if `stream_interval` is shorter than a tick, so that steps send the tokens.
+    pub ticks_per_flush: u64,
     pub heartbeat_interval: Duration,
-    pub gateway_timeout: Duration,
+
     pub drain_timeout: Duration,
     pub first_token_target: Duration,
     pub token_interval_target: Duration,
@@ -78,11 +81,13 @@ impl Settings {
             f64::from(config.model.block_tokens) / profile.prefill_tokens_per_second,
         );
         let worker = &config.worker;
-        let max_tick_interval = MAX_TICK_INTERVAL.min(worker.heartbeat_interval);
+        let max_tick_interval =
+            MAX_TICK_INTERVAL.min(worker.heartbeat_interval.max(MIN_HEARTBEAT_INTERVAL) / 2);
         let ticks_per_report = worker
             .report_interval
             .as_nanos()
             .div_ceil(max_tick_interval.as_nanos()) as u32;
+        let tick_interval = worker.report_interval / ticks_per_report;
         Self {
             id: options.id,
             role: options.role,
@@ -107,15 +112,23 @@ impl Settings {
             )),
             ssd_write_blocks: count_job_blocks(profile.dram_bytes / 32)
                 .min(config.pool.stripe_blocks),
-            tick_interval: worker.report_interval / ticks_per_report,
-            ticks_per_report,
+            tick_interval,
+            ticks_per_report: ticks_per_report.into(),
+            ticks_per_flush: (worker.stream_interval.as_nanos() / tick_interval.as_nanos()) as u64,
             heartbeat_interval: worker.heartbeat_interval,
-            gateway_timeout: 3 * config.requests.worker_timeout,
+
             drain_timeout: worker.drain_timeout,
             first_token_target: config.requests.first_token_target,
             token_interval_target: config.requests.token_interval_target,
             profile,
         }
+    }
+
+    /// Publishing waits for a full slice, as long as the link can catch up before the last block.
+    pub fn is_publishing_due(&self, charged_blocks: u32, uncharged_blocks: u32) -> bool {
+        let next_blocks = charged_blocks + self.chunk_blocks;
+        self.get_byte_count(next_blocks) > self.slice_bytes
+            || next_blocks > uncharged_blocks.saturating_mul(self.link_speedup) / 2
     }
 
     pub fn get_byte_count(&self, block_count: u32) -> u64 {

@@ -62,6 +62,7 @@ impl<P> Ssd<P> {
 impl<E: Engine> Worker<E> {
     /// `blocks` are the leading blocks of the read that passed their checksums.
     pub fn handle_ssd_read(&mut self, now: Timestamp, job: SsdReadJob, blocks: Vec<E::Payload>) {
+        self.catch_up(now);
         let range = job.read.get_blocks();
         let failed = RangeSet::from(range.start + blocks.len() as u32..range.end);
         self.counters.ssd_read_bytes += job.read.get_byte_count();

@@ -65,8 +65,10 @@ pub struct Worker<E: Engine> {
     /// No task or sequence expires before this time.
     pub(crate) next_expiry_at: Timestamp,
     pub(crate) grace_timeout_at: Timestamp,
-    next_tick_at: Timestamp,
-    tick_count: u32,
+    pub(crate) compute_timeout_at: Timestamp,
+    pub(crate) next_tick_at: Timestamp,
+    /// The number of the next tick.
+    tick_index: u64,
 }
 
 impl<E: Engine> Worker<E> {
@@ -113,12 +115,14 @@ impl<E: Engine> Worker<E> {
             next_tick_at: Timestamp(
                 now.0 + mix(options.seed) % settings.tick_interval.as_nanos() as u64,
             ),
-            tick_count: 0,
+            tick_index: 0,
+            compute_timeout_at: Timestamp::MAX,
             settings,
         }
     }
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
+        self.catch_up(now);
         match event {
             NetworkEvent::Connected { peer, .. } => match peer.role {
                 Role::Scheduler => self.start_report_stream(now, peer.id),
@@ -144,6 +148,7 @@ impl<E: Engine> Worker<E> {
     }
 
     pub fn handle_engine_result(&mut self, now: Timestamp, result: EngineResult<E::Payload>) {
+        self.catch_up(now);
         match result.0 {
             WorkResult::Computed {
                 task,
@@ -164,13 +169,8 @@ impl<E: Engine> Worker<E> {
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        if let Some(duration) = self.accelerator.poll_finished(now) {
-            self.counters.busy_time += duration;
-            match self.settings.role {
-                Role::Prefill => self.finish_prefill_chunk(),
-                _ => self.finish_decode_step(now),
-            }
-        }
+        self.catch_up(now);
+        self.finish_accelerator_work(now);
         if now >= self.grace_timeout_at {
             self.handle_grace_timeout();
         }
@@ -184,7 +184,7 @@ impl<E: Engine> Worker<E> {
         [
             self.next_tick_at,
             self.grace_timeout_at,
-            self.accelerator.get_finish_time(),
+            self.compute_timeout_at,
             self.egress.get_ready_time(),
             self.ingress.get_ready_time(),
             self.ssd.reads.get_ready_time(),
@@ -230,10 +230,30 @@ impl<E: Engine> Worker<E> {
 
     /// Runs the periodic checks, whose cost is linear in the open streams and connected gateways.
     fn run_tick(&mut self, now: Timestamp) {
-        let interval = self.settings.tick_interval;
+        let Settings {
+            tick_interval,
+            ticks_per_report,
+            ticks_per_flush,
+            ..
+        } = self.settings;
+        let is_report_tick = |index: u64| index.is_multiple_of(ticks_per_report);
+        let is_flush_tick =
+            |index: u64| ticks_per_flush > 0 && index.is_multiple_of(ticks_per_flush);
+        let index = self.tick_index;
+        // Without streams to watch, a tick that sends nothing is skipped.
+        let is_next_skipped = self.fetches.is_empty()
+            && self.serves.is_empty()
+            && !is_report_tick(index + 1)
+            && !is_flush_tick(index + 1);
+        let tick_count = 1 + u32::from(is_next_skipped);
+        self.tick_index += u64::from(tick_count);
         // Peers cannot be heard while this process does not run.
         let pause = now - self.next_tick_at;
-        self.next_tick_at = (self.next_tick_at + interval).max(now + interval / 2);
+        self.next_tick_at =
+            (self.next_tick_at + tick_count * tick_interval).max(now + tick_interval / 2);
+        if is_flush_tick(index) {
+            self.flush_tokens(now);
+        }
         // A scan reads every slot that was ever used.
         if !self.fetches.is_empty() {
             self.check_fetches(now, pause);
@@ -245,9 +265,7 @@ impl<E: Engine> Worker<E> {
         self.check_gateways(now, pause);
         self.queue_demotions(now);
         self.check_drain(now);
-        self.tick_count += 1;
-        if self.tick_count >= self.settings.ticks_per_report {
-            self.tick_count = 0;
+        if is_report_tick(index) {
             self.send_reports(now);
         }
     }
@@ -278,5 +296,6 @@ impl<E: Engine> Worker<E> {
             self.send_slice(now, slice);
         }
         self.issue_ssd_jobs(now);
+        self.compute_timeout_at = self.predict_compute_timeout();
     }
 }

@@ -70,7 +70,7 @@ impl From<NetworkCommand> for QueuedOutput {
 pub struct RequestManager<C> {
     config: RequestsConfig,
     block_tokens: u32,
-    heartbeat_interval: Duration,
+
     progress_timeout: Duration,
     random: Xoshiro256PlusPlus,
     /// Open requests, and closed ones whose last event is still queued.
@@ -100,7 +100,7 @@ impl<C> RequestManager<C> {
         Self {
             config: config.requests.clone(),
             block_tokens: config.model.block_tokens,
-            heartbeat_interval: config.worker.heartbeat_interval,
+
             progress_timeout: config.worker.stream_interval + PROGRESS_TIMEOUT,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             requests: Slab::new(),

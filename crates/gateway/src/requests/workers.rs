@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{MembershipUpdate, Message, NetworkCommand, NodeId, Timestamp};
+use kvfleet_protocol::{
+    GATEWAY_HEARTBEAT_INTERVAL, MembershipUpdate, Message, NetworkCommand, NodeId, Timestamp,
+};
 use rustc_hash::FxHashSet;
 
 use super::RequestManager;
@@ -151,7 +153,7 @@ impl<C> RequestManager<C> {
         let silent_before = now - self.config.worker_timeout;
         let is_silence_observed = self.resumed_at < silent_before;
         // A heartbeat that would be due before the next check goes out with this one.
-        let heartbeat_due_before = now + CHECK_INTERVAL - self.heartbeat_interval;
+        let heartbeat_due_before = now + CHECK_INTERVAL - GATEWAY_HEARTBEAT_INTERVAL;
         let mut silent_workers = Vec::new();
         self.next_check_at = None;
         for (&worker, link) in &mut self.workers {

@@ -135,3 +135,26 @@ fn sequence_past_its_deadline_is_aborted() {
     );
     cluster.expect_idle();
 }
+
+#[test]
+fn steps_without_a_timer_take_the_same_time() {
+    let [stepwise, coalesced] = [0, 100].map(|stream_interval| {
+        let mut config = Config::default();
+        config.worker.jitter = 0.1;
+        config.worker.stream_interval = milliseconds(stream_interval);
+        let mut cluster = Cluster::new(config, 1, 1);
+        let create_request = |document| {
+            Request::new(create_tokens(document, 20_000), 0, &[], 1)
+                .with_max_tokens(1100 - document * 150)
+        };
+        let attempts: Vec<_> = (0..6)
+            .map(|document| cluster.submit(create_request(document)))
+            .collect();
+        let get_end_times = |attempt| {
+            let times = &cluster.expect_answer(attempt).run_times;
+            (times[0], times[times.len() - 1])
+        };
+        attempts.into_iter().map(get_end_times).collect::<Vec<_>>()
+    });
+    assert_eq!(stepwise, coalesced);
+}

@@ -162,7 +162,8 @@ fn gateway_disconnect_leaks_no_load() {
 
 #[test]
 fn worker_does_not_wait_forever_for_a_silent_gateways_release() {
-    for pause_after in [0, 100, 1000] {
+    // An unstarted reservation expires first.
+    for (pause_after, expected) in [(0, 900..1110), (100, 2390..2560), (1000, 2390..2560)] {
         let mut cluster = Cluster::new(create_small_config(), 1, 1);
         cluster.submit(create_reader(0, &[], 1).with_max_tokens(5000));
         cluster.run_for(milliseconds(pause_after));
@@ -170,7 +171,7 @@ fn worker_does_not_wait_forever_for_a_silent_gateways_release() {
         cluster.run_for(milliseconds(10));
         let paused_at = cluster.now;
         cluster.expect_idle();
-        assert_milliseconds(cluster.now - paused_at, 900..1110);
+        assert_milliseconds(cluster.now - paused_at, expected);
     }
 }
 

@@ -9,7 +9,9 @@ use crate::cluster::*;
 
 #[test]
 fn resync_starts_a_stream_that_replays_attempts_and_extents() {
-    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let mut config = Config::default();
+    config.hardware.ssd_capacity = "0B".parse().unwrap();
+    let mut cluster = Cluster::new(config, 1, 1);
     let request = create_reader(0, &[], 1).with_max_tokens(500);
     let limits = request.limits;
     let attempt = cluster.submit(request);

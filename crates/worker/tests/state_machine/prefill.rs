@@ -185,3 +185,50 @@ fn inconsistent_plan_is_rejected() {
     }
     cluster.expect_idle();
 }
+
+#[test]
+fn recomputation_after_a_failed_fetch_makes_no_accepted_work_late() {
+    let mut cluster = Cluster::new(Config::default(), 2, 1);
+    cluster.nodes[1].is_paused = true;
+    let stale: Vec<_> = (0..8)
+        .map(|document| {
+            let mut request =
+                Request::new(create_tokens(document, 160_000), 0, &[(0..312, &[1])], 2);
+            request.plan.prefill[0].due_after = milliseconds(100);
+            cluster.submit(request)
+        })
+        .collect();
+    cluster.run_for(milliseconds(200));
+    assert_milliseconds(
+        cluster
+            .complete(Request::new(create_tokens(9, 60_000), 0, &[], 2))
+            .run_times[0],
+        0..2000,
+    );
+    let outcomes: Vec<_> = stale
+        .iter()
+        .map(|&attempt| cluster.wait_for_outcome(attempt).abort)
+        .collect();
+    assert!(outcomes.contains(&None), "{outcomes:?}");
+    cluster.expect_idle();
+}
+
+#[test]
+fn task_that_is_stuck_in_the_queue_is_handed_back() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let mut blocker = Request::new(create_tokens(1, 800_000), 0, &[], 1);
+    blocker.plan.prefill[0].due_after = milliseconds(0);
+    cluster.submit(blocker);
+    cluster.run_for(milliseconds(1));
+    let mut request = Request::new(create_tokens(2, 700), 0, &[], 1);
+    request.plan.predicted_first_token_after = milliseconds(5000);
+    let attempt = cluster.submit(request);
+    assert_eq!(
+        cluster.wait_for_outcome(attempt).abort,
+        Some(AbortReason::TooLate)
+    );
+    assert_milliseconds(
+        cluster.now - cluster.get_record(attempt).submitted_at,
+        2000..2060,
+    );
+}

@@ -100,6 +100,8 @@ fn run_scenario(seed: u64) -> usize {
     config.hardware.ssd_capacity = "2GB".parse().unwrap();
     config.hardware.decode_memory_tokens = 60_000;
     config.worker.jitter = 0.1;
+    config.worker.stream_interval = milliseconds(seed % 3 * 50);
+    config.worker.report_interval = milliseconds(50 + seed % 2 * 50);
     let mut cluster = Cluster::new(config, PREFILL_COUNT, WORKER_COUNT - PREFILL_COUNT);
     let mut attempts = Vec::new();
     for _ in 0..150 {
