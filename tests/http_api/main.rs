@@ -5,6 +5,7 @@ mod client;
 #[path = "../common/mod.rs"]
 mod common;
 mod failures;
+mod http2;
 mod limits;
 mod security;
 

@@ -22,8 +22,12 @@ pub struct GatewayConfig {
     /// Memory for all request bodies that one gateway holds at a time. Beyond it, requests get
     /// status 429.
     pub body_memory_limit: ByteSize,
-    /// The most client connections of one gateway. A request on a further one gets status 429.
+    /// The most client connections of one gateway, and the most requests in progress on them.
+    /// Further requests get status 429.
     pub max_connections: usize,
+    /// Threads that serve client connections. 0 means one for each core, up to 8. Where gateways
+    /// share cores with other processes, fewer threads take less CPU time.
+    pub http_threads: usize,
     /// The longest pause while a client sends a request or reads a response.
     #[serde(with = "humantime_serde")]
     pub client_timeout: Duration,
@@ -41,6 +45,7 @@ impl Default for GatewayConfig {
             max_body_size: ByteSize::mib(32),
             body_memory_limit: ByteSize::mib(256),
             max_connections: 16_384,
+            http_threads: 0,
             client_timeout: Duration::from_secs(10),
             drain_delay: Duration::from_secs(1),
         }
@@ -66,6 +71,12 @@ impl GatewayConfig {
             "gateway.body_memory_limit",
             self.body_memory_limit,
             "at least twice gateway.max_body_size",
+        )?;
+        require(
+            self.http_threads <= 256,
+            "gateway.http_threads",
+            self.http_threads,
+            "at most 256",
         )?;
         require(
             self.max_connections > 0,

@@ -30,6 +30,7 @@ pub(crate) struct Metrics {
     pub output_tokens: Counter,
     pub estimated_requests: Counter,
     pub connections: Gauge,
+    pub active_requests: Gauge,
     pub body_bytes: Gauge,
     pub open_requests: Gauge,
     pub connected_workers: Gauge,
@@ -90,6 +91,11 @@ impl Metrics {
                 "Requests submitted on an estimate of their length",
             ),
             connections: add_metric(registry, "connections", "Open client connections"),
+            active_requests: add_metric(
+                registry,
+                "active_requests",
+                "Completion requests between their headers and the end of their response",
+            ),
             body_bytes: add_metric(
                 registry,
                 "body_bytes",
@@ -161,4 +167,26 @@ fn add_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, 
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric
+}
+
+/// Adds 1 to a gauge until it is dropped.
+pub(crate) struct GaugeGuard {
+    gauge: Gauge,
+    /// The gauge's value just after the addition.
+    pub count: usize,
+}
+
+impl GaugeGuard {
+    pub fn new(gauge: &Gauge) -> Self {
+        Self {
+            count: gauge.inc() as usize + 1,
+            gauge: gauge.clone(),
+        }
+    }
+}
+
+impl Drop for GaugeGuard {
+    fn drop(&mut self) {
+        self.gauge.dec();
+    }
 }

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cpu_pool::CpuPool;
 use crate::driver::Driver;
-use crate::http::{Service, serve_connections};
+use crate::http::{HttpThreads, Service, serve_connections};
 use crate::metrics::Metrics;
 use crate::tokenizer::Tokenizer;
 
@@ -41,7 +41,10 @@ pub async fn run_gateway(
         .as_deref()
         .map(load_https_config)
         .transpose()?;
-    let tls_acceptor = https_config.map(|config| TlsAcceptor::from(Arc::new(config)));
+    let tls_acceptor = https_config.map(|mut config| {
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        TlsAcceptor::from(Arc::new(config))
+    });
     // Loading blocks, so it precedes everything that peers or clients could wait for.
     let tokenizer = Tokenizer::load(&config)?;
     let listener = bind_listener(http_address)
@@ -63,6 +66,10 @@ pub async fn run_gateway(
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     // With two threads or more, one long prompt does not block the rest.
     let cpu_pool = CpuPool::start((core_count - 1).clamp(2, MAX_THREAD_COUNT))?;
+    let http_threads = HttpThreads::start(match config.gateway.http_threads {
+        0 => core_count.min(MAX_THREAD_COUNT),
+        thread_count => thread_count,
+    })?;
     let service = Service::new(
         config,
         tokenizer,
@@ -81,17 +88,18 @@ pub async fn run_gateway(
     };
     let routes = Router::new().route("/state", get(get_state));
     let listener = listener.into_std()?;
-    let http_runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((core_count / 2).clamp(1, MAX_THREAD_COUNT))
-        .thread_name("http")
-        .enable_all()
-        .build()?;
-    let result = tokio::select! {
-        () = admin_server.serve(move || health.is_healthy(), registry, routes) => Ok(Ok(())),
-        result = http_runtime.spawn(serve_connections(listener, tls_acceptor, Arc::new(service))) => result,
-    };
-    http_runtime.shutdown_background();
-    result??;
+    // The accept loop runs on the first HTTP thread.
+    let server = http_threads.handles[0].spawn(serve_connections(
+        listener,
+        tls_acceptor,
+        Arc::new(service),
+        http_threads.handles.clone(),
+    ));
+    tokio::select! {
+        () = admin_server.serve(move || health.is_healthy(), registry, routes) => {}
+        result = server => result??,
+    }
+    drop(http_threads);
     Ok(driver.await?)
 }
 

@@ -4,11 +4,11 @@
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -20,28 +20,34 @@ const OVERLOAD_WAIT: Duration = Duration::from_millis(4);
 /// The number of recent requests in that mean. A shorter burst is served whole.
 const MEAN_REQUEST_COUNT: u64 = 64;
 
-/// How far the reader of one connection is behind its client, and when that was measured.
+/// What the tasks of one connection can learn from its socket.
 #[derive(Default)]
-pub(super) struct SocketWait(Mutex<Option<(Duration, Instant)>>);
+pub(super) struct SocketActivity {
+    wait_milliseconds: AtomicU64,
+    has_written: AtomicBool,
+}
 
-impl SocketWait {
-    pub fn get_duration(&self) -> Duration {
-        self.0.lock().map_or(Duration::ZERO, |(wait, _)| wait)
+impl SocketActivity {
+    /// Returns how far the reader is behind the client.
+    pub fn get_wait(&self) -> Duration {
+        Duration::from_millis(self.wait_milliseconds.load(Ordering::Relaxed))
     }
 
-    pub fn take_duration(&self) -> Duration {
-        self.0
-            .lock()
-            .take()
-            .map_or(Duration::ZERO, |(wait, _)| wait)
+    /// Returns whether anything was written since the last call.
+    pub fn take_has_written(&self) -> bool {
+        self.has_written.swap(false, Ordering::Relaxed)
     }
+}
 
-    /// An earlier wait fades instead of being replaced: reading opens the receive window, so bytes
-    /// that the client wrote long ago can arrive just now.
-    fn add_sample(&self, sample: Duration, now: Instant) {
-        let mut state = self.0.lock();
-        let earlier = state.map_or(Duration::ZERO, |(wait, at)| wait.saturating_sub(now - at));
-        *state = Some((earlier.max(sample), now)).filter(|&(wait, _)| wait >= MIN_MEASURABLE_WAIT);
+/// Returns the wait after a new `sample`. An `earlier` wait of the same upload fades instead of
+/// being replaced: reading opens the receive window, so bytes that the client wrote long ago can
+/// arrive just now.
+fn combine_waits(sample: Duration, earlier: Duration, since_earlier: Duration) -> Duration {
+    let wait = sample.max(earlier.saturating_sub(since_earlier));
+    if wait < MIN_MEASURABLE_WAIT {
+        Duration::ZERO
+    } else {
+        wait
     }
 }
 
@@ -63,24 +69,49 @@ impl BacklogMonitor {
     }
 }
 
-/// A socket that updates `wait` each time that it becomes readable.
-pub(super) struct MeasuredStream<'a> {
+/// A socket that measures the wait each time that it becomes readable.
+pub(super) struct MeasuredStream {
     stream: TcpStream,
-    wait: &'a SocketWait,
+    activity: Arc<SocketActivity>,
     was_empty: bool,
+    /// The time of the last sample. A write, which ends an upload, clears it.
+    sampled_at: Option<Instant>,
 }
 
-impl<'a> MeasuredStream<'a> {
-    pub fn new(stream: TcpStream, wait: &'a SocketWait) -> Self {
+impl MeasuredStream {
+    pub fn new(stream: TcpStream, activity: Arc<SocketActivity>) -> Self {
         Self {
             stream,
-            wait,
+            activity,
             was_empty: true,
+            sampled_at: None,
         }
+    }
+
+    fn sample_wait(&mut self) {
+        let now = Instant::now();
+        let since_earlier = self
+            .sampled_at
+            .replace(now)
+            .map_or(Duration::MAX, |at| now - at);
+        let wait = combine_waits(
+            get_time_since_receipt(&self.stream),
+            self.activity.get_wait(),
+            since_earlier,
+        );
+        self.activity
+            .wait_milliseconds
+            .store(wait.as_millis() as u64, Ordering::Relaxed);
+    }
+
+    fn prepare_write(&mut self) -> Pin<&mut TcpStream> {
+        self.sampled_at = None;
+        self.activity.has_written.store(true, Ordering::Relaxed);
+        Pin::new(&mut self.stream)
     }
 }
 
-impl AsyncRead for MeasuredStream<'_> {
+impl AsyncRead for MeasuredStream {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -93,8 +124,7 @@ impl AsyncRead for MeasuredStream<'_> {
                 SockRef::from(&self.stream).peek(&mut [MaybeUninit::uninit()]),
                 Ok(1)
             ) {
-                self.wait
-                    .add_sample(get_time_since_receipt(&self.stream), Instant::now());
+                self.sample_wait();
             }
         }
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
@@ -103,13 +133,13 @@ impl AsyncRead for MeasuredStream<'_> {
     }
 }
 
-impl AsyncWrite for MeasuredStream<'_> {
+impl AsyncWrite for MeasuredStream {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, data)
+        self.prepare_write().poll_write(context, data)
     }
 
     fn poll_write_vectored(
@@ -117,7 +147,7 @@ impl AsyncWrite for MeasuredStream<'_> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        self.prepare_write().poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -176,14 +206,17 @@ mod tests {
 
     #[test]
     fn an_earlier_wait_fades() {
-        let (wait, start) = (SocketWait::default(), Instant::now());
-        let durations = [(30, 0), (0, 10), (0, 1000), (4, 1001)].map(|(sample, offset)| {
-            wait.add_sample(
-                Duration::from_millis(sample),
-                start + Duration::from_millis(offset),
+        for (milliseconds, expected) in [
+            ([30, 0, 0], 30),
+            ([0, 30, 10], 20),
+            ([0, 30, 99], 0),
+            ([4, 0, 0], 0),
+        ] {
+            let [sample, earlier, since_earlier] = milliseconds.map(Duration::from_millis);
+            assert_eq!(
+                combine_waits(sample, earlier, since_earlier).as_millis(),
+                expected
             );
-            wait.get_duration().as_millis()
-        });
-        assert_eq!(durations, [30, 20, 0, 0]);
+        }
     }
 }

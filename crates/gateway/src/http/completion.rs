@@ -20,7 +20,7 @@ use super::response::{AnswerWriter, Response, build_error_response, build_json_r
 use super::stream::build_stream_response;
 use crate::driver::OpenRequest;
 use crate::error::ApiError;
-use crate::parsing::{Api, RequestOptions};
+use crate::parsing::{Api, RequestOptions, has_token_id_prompt};
 use crate::preparation::{Estimate, PreparedRequest, prepare_request};
 use crate::requests::{ADMISSION_TIMEOUT, Submission};
 
@@ -30,6 +30,9 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_PER_TOKEN: Duration = Duration::from_millis(50);
 /// A body up to this size costs less to prepare than to hand to another thread.
 const INLINE_BODY_BYTES: usize = 1024;
+/// Token ids up to this size take under 0.5 ms while they are in the cache of the core that read
+/// them, and twice that on another. They go to the pool only if the HTTP thread is behind.
+const INLINE_TOKEN_ID_BYTES: usize = 512 << 10;
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
 
@@ -53,7 +56,7 @@ impl Service {
         connection: &ConnectionState,
     ) -> Response {
         let mut record = RequestRecord::new(id, self.metrics.clone());
-        let head = self.check_head(api, headers, connection);
+        let head = self.check_head(api, headers, connection, &record);
         // Boxed, so that an open stream does not keep the memory of this stage.
         let result = Box::pin(self.submit_request(head, incoming, connection, &mut record)).await;
         match result {
@@ -70,17 +73,18 @@ impl Service {
         api: Api,
         headers: HeaderMap,
         connection: &ConnectionState,
+        record: &RequestRecord,
     ) -> Result<RequestHead, ApiError> {
         let tenant = self.authenticate_tenant(&headers)?.to_owned();
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
-        if connection.is_excess {
+        if connection.is_excess
+            || record.active_requests.count > self.config.gateway.max_connections
+        {
             return Err(ApiError::refuse_locally(
                 "gateway.max_connections is reached",
             ));
         }
-        if self
-            .backlog
-            .record_and_check(connection.socket_wait.get_duration())
+        if self.backlog.record_and_check(connection.socket.get_wait())
             || self.cpu_pool.is_congested()
         {
             return Err(refuse_for_cpu());
@@ -104,7 +108,8 @@ impl Service {
         let received: Result<_, ApiError> =
             async { Ok((head?, read_body(&mut incoming, config, &mut charge).await?)) }.await;
         discard_body(incoming, config.client_timeout).await;
-        record.arrived_at = Instant::now() - connection.socket_wait.take_duration();
+        let socket_wait = connection.socket.get_wait();
+        record.arrived_at = Instant::now() - socket_wait;
         let (head, body) = received?;
 
         let (id, arrived_at) = (record.id, record.arrived_at);
@@ -123,7 +128,11 @@ impl Service {
             self.submitter
                 .submit(submission, estimated_tokens, options.is_streaming)
         };
-        let (mut preparation, estimates) = self.start_preparation(head, body, charge);
+        let is_inline = body.len() <= INLINE_BODY_BYTES
+            || (body.len() <= INLINE_TOKEN_ID_BYTES
+                && socket_wait.is_zero()
+                && has_token_id_prompt(&body, api));
+        let (mut preparation, estimates) = self.start_preparation(head, body, charge, is_inline);
         let estimate = tokio::select! {
             biased;
             result = &mut preparation => {
@@ -160,13 +169,13 @@ impl Service {
         head: RequestHead,
         body: Vec<u8>,
         charge: MemoryCharge,
+        is_inline: bool,
     ) -> (
         oneshot::Receiver<Preparation>,
         watch::Receiver<Option<Estimate>>,
     ) {
         let (result_sender, result) = oneshot::channel();
         let (estimate_sender, estimates) = watch::channel(None);
-        let is_inline = body.len() <= INLINE_BODY_BYTES;
         let service = self.clone();
         let job = move || {
             let report_estimate = |estimate| {

@@ -3,24 +3,26 @@
 use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::FutureExt;
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::Service;
-use super::backlog::{MeasuredStream, SocketWait};
+use super::backlog::{MeasuredStream, SocketActivity};
+use crate::metrics::GaugeGuard;
 
 /// Longer than the idle timeouts of common clients, so that the client closes first and never
 /// sends a request into a closing connection.
@@ -28,6 +30,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The most that hyper buffers in each direction, and so the limit on a request's headers. A
 /// connection keeps its read buffer for life. See `journal/gateway-cpu-and-memory.md`.
 const BUFFER_BYTES: usize = 32 << 10;
+const HTTP2_STREAM_COUNT: u32 = 4096;
+const HTTP2_FRAME_BYTES: u32 = 64 << 10;
+/// Bodies are read as they arrive, so the windows bound bytes in flight, not memory.
+const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// The time that a connection beyond `gateway.max_connections` has to collect its refusal.
 const EXCESS_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -40,22 +47,29 @@ pub(crate) async fn serve_connections(
     listener: std::net::TcpListener,
     tls_acceptor: Option<TlsAcceptor>,
     service: Arc<Service>,
+    threads: Vec<Handle>,
 ) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
     let config = &service.config.gateway;
     let closing = CancellationToken::new();
     let mut tasks = JoinSet::new();
-    let spawn_connection = |tasks: &mut JoinSet<()>, stream| {
+    let mut threads = threads.iter().cycle();
+    let mut spawn_connection = |tasks: &mut JoinSet<()>, stream: TcpStream| {
+        let counted = GaugeGuard::new(&service.metrics.connections);
         let connection = Connection {
-            state: ConnectionState {
-                is_excess: service.metrics.connections.inc() as usize >= config.max_connections,
-                socket_wait: SocketWait::default(),
-            },
-            _counted: CountedConnection(service.metrics.connections.clone()),
+            state: Arc::new(ConnectionState {
+                is_excess: counted.count > config.max_connections,
+                ..ConnectionState::default()
+            }),
             service: service.clone(),
             closing: closing.child_token(),
+            _counted: counted,
         };
-        tasks.spawn(connection.run(stream, tls_acceptor.clone()));
+        let thread = threads.next().expect("there is an HTTP thread");
+        tasks.spawn_on(
+            connection.run(stream.into_std(), tls_acceptor.clone()),
+            thread,
+        );
     };
     let mut drain_delay = pin!(async {
         service.health.shutdown.cancelled().await;
@@ -103,30 +117,26 @@ pub(crate) async fn serve_connections(
     Ok(())
 }
 
-struct CountedConnection(Gauge);
-
-impl Drop for CountedConnection {
-    fn drop(&mut self) {
-        self.0.dec();
-    }
-}
-
 /// What a request needs to know about its connection.
+#[derive(Default)]
 pub(super) struct ConnectionState {
     /// The connection is beyond `gateway.max_connections`.
     pub is_excess: bool,
-    pub socket_wait: SocketWait,
+    pub socket: Arc<SocketActivity>,
+    has_request: AtomicBool,
+    /// Requests that wait for their status line.
+    unanswered_requests: Gauge,
 }
 
 struct Connection {
     service: Arc<Service>,
     closing: CancellationToken,
-    state: ConnectionState,
-    _counted: CountedConnection,
+    state: Arc<ConnectionState>,
+    _counted: GaugeGuard,
 }
 
 impl Connection {
-    async fn run(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
+    async fn run(self, stream: io::Result<std::net::TcpStream>, tls_acceptor: Option<TlsAcceptor>) {
         let result = tokio::select! {
             result = self.serve_socket(stream, tls_acceptor) => result,
             () = sleep(EXCESS_CONNECTION_LIFETIME), if self.state.is_excess => Ok(()),
@@ -138,10 +148,11 @@ impl Connection {
 
     async fn serve_socket(
         &self,
-        stream: TcpStream,
+        stream: io::Result<std::net::TcpStream>,
         tls_acceptor: Option<TlsAcceptor>,
     ) -> io::Result<()> {
         let client_timeout = self.service.config.gateway.client_timeout;
+        let stream = TcpStream::from_std(stream?)?;
         configure_socket(&stream, client_timeout)?;
         // A pool may connect long before its first request.
         tokio::select! {
@@ -149,7 +160,7 @@ impl Connection {
             () = self.wait_for_close() => return Ok(()),
         }
         let header_deadline = Instant::now() + client_timeout;
-        let stream = MeasuredStream::new(stream, &self.state.socket_wait);
+        let stream = MeasuredStream::new(stream, self.state.socket.clone());
         match tls_acceptor {
             None => self.serve_http(stream, header_deadline).await,
             // Boxed, or the TLS state would enlarge the task of every plain connection.
@@ -170,40 +181,58 @@ impl Connection {
         sleep(DRAIN_CHECK_INTERVAL).await;
     }
 
+    /// Completes if the first request is late, or if a connection stays without requests and output.
+    async fn wait_for_timeout(&self, header_deadline: Instant) {
+        let state = &self.state;
+        sleep_until(header_deadline).await;
+        let mut is_active = state.has_request.load(Ordering::Relaxed);
+        while is_active {
+            sleep(IDLE_TIMEOUT).await;
+            is_active = state.socket.take_has_written() || state.unanswered_requests.get() > 0;
+        }
+    }
+
     async fn serve_http(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         header_deadline: Instant,
     ) -> io::Result<()> {
-        let has_request = AtomicBool::new(false);
         let handler = service_fn(|request| {
-            has_request.store(true, Ordering::Relaxed);
-            self.service
-                .handle_request(request, &self.state)
-                .map(Ok::<_, Infallible>)
-        });
-        let mut connection = pin!(
-            http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(IDLE_TIMEOUT)
-                .max_buf_size(BUFFER_BYTES)
-                .serve_connection(TokioIo::new(stream), handler)
-        );
-        let wait_for_header_timeout = async {
-            sleep_until(header_deadline).await;
-            if has_request.load(Ordering::Relaxed) {
-                std::future::pending().await
+            let (service, state) = (self.service.clone(), self.state.clone());
+            state.has_request.store(true, Ordering::Relaxed);
+            async move {
+                let _counted = GaugeGuard::new(&state.unanswered_requests);
+                Ok::<_, Infallible>(service.handle_request(request, &state).await)
             }
-        };
+        });
+        let mut connection = pin!(HTTP_SETTINGS.serve_connection(TokioIo::new(stream), handler));
         tokio::select! {
             biased;
             result = &mut connection => return result.map_err(io::Error::other),
-            () = wait_for_header_timeout => return Err(io::ErrorKind::TimedOut.into()),
+            () = self.wait_for_timeout(header_deadline) => return Err(io::ErrorKind::TimedOut.into()),
             () = self.wait_for_close() => connection.as_mut().graceful_shutdown(),
         }
         connection.await.map_err(io::Error::other)
     }
 }
+
+static HTTP_SETTINGS: LazyLock<auto::Builder<TokioExecutor>> = LazyLock::new(|| {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(BUFFER_BYTES);
+    builder
+        .http2()
+        .max_concurrent_streams(HTTP2_STREAM_COUNT)
+        .max_frame_size(HTTP2_FRAME_BYTES)
+        .initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES)
+        .max_header_list_size(BUFFER_BYTES as u32)
+        .max_send_buf_size(BUFFER_BYTES);
+    builder
+});
 
 fn configure_socket(stream: &TcpStream, client_timeout: Duration) -> io::Result<()> {
     // The kernel then queues little for a client that stops reading, and disconnects it.

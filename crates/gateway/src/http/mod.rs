@@ -8,8 +8,10 @@ mod record;
 mod response;
 mod routes;
 mod stream;
+mod threads;
 
 pub use backlog::get_time_since_receipt;
 pub(crate) use connections::serve_connections;
 pub(crate) use response::write_token_ids;
 pub(crate) use routes::Service;
+pub(crate) use threads::HttpThreads;

@@ -8,7 +8,7 @@ use kvfleet_protocol::RequestId;
 use super::response::{Usage, get_finish_reason_name};
 use crate::driver::Completion;
 use crate::error::{ApiError, ErrorKind};
-use crate::metrics::Metrics;
+use crate::metrics::{GaugeGuard, Metrics};
 
 /// A request that is dropped without another outcome counts as cancelled.
 pub(super) struct RequestRecord {
@@ -16,6 +16,7 @@ pub(super) struct RequestRecord {
     /// The time of the last byte, or of the headers until then.
     pub arrived_at: Instant,
     pub admitted_after: Option<Duration>,
+    pub active_requests: GaugeGuard,
     metrics: Arc<Metrics>,
     outcome: &'static str,
     reason: &'static str,
@@ -27,6 +28,7 @@ impl RequestRecord {
             id,
             arrived_at: Instant::now(),
             admitted_after: None,
+            active_requests: GaugeGuard::new(&metrics.active_requests),
             metrics,
             outcome: "cancelled",
             reason: "disconnect",

@@ -94,7 +94,6 @@ impl Service {
             }
             route => {
                 discard_body(incoming, self.config.gateway.client_timeout).await;
-                connection.socket_wait.take_duration();
                 match route.and_then(|route| self.answer_query(route, &head.headers)) {
                     Ok(value) => build_json_response(value.to_string().into()),
                     Err(error) => build_error_response(&error),

@@ -16,6 +16,7 @@ use serde_json::Value;
 use self::bulk::Bulk;
 use self::fields::Fields;
 pub(crate) use self::fields::Message;
+use self::structure::{BulkRange, scan_structure};
 use self::token_ids::is_json_whitespace;
 use crate::error::ApiError;
 
@@ -75,6 +76,13 @@ pub(crate) struct ParsedRequest {
     pub options: RequestOptions,
     pub cache_salt: Option<String>,
     pub input: PromptInput,
+}
+
+/// Returns whether `body` needs no tokenizing.
+pub(crate) fn has_token_id_prompt(body: &[u8], api: Api) -> bool {
+    let is_token_ids = |range: &BulkRange| matches!(range, BulkRange::TokenIds(_));
+    api == Api::Completions
+        && scan_structure(body).is_ok_and(|ranges| ranges.iter().any(is_token_ids))
 }
 
 pub(crate) fn parse_request(

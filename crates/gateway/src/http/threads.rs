@@ -1,0 +1,33 @@
+//! The threads that serve connections. Each has its own runtime: without work stealing a batch of
+//! tokens wakes no extra thread, and the chunks of one HTTP/2 connection leave in one write.
+//! See `journal/gateway-cpu-and-memory.md`.
+
+use std::io;
+
+use tokio::runtime::{Builder, Handle};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+/// The threads exit when this is dropped.
+pub(crate) struct HttpThreads {
+    pub handles: Vec<Handle>,
+    _stop_guard: DropGuard,
+}
+
+impl HttpThreads {
+    pub fn start(thread_count: usize) -> io::Result<Self> {
+        let stop = CancellationToken::new();
+        let mut threads = Self {
+            handles: Vec::new(),
+            _stop_guard: stop.clone().drop_guard(),
+        };
+        for _ in 0..thread_count {
+            let runtime = Builder::new_current_thread().enable_all().build()?;
+            threads.handles.push(runtime.handle().clone());
+            let stopped = stop.clone().cancelled_owned();
+            std::thread::Builder::new()
+                .name("http".into())
+                .spawn(move || runtime.block_on(stopped))?;
+        }
+        Ok(threads)
+    }
+}

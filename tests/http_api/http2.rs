@@ -1,0 +1,65 @@
+//! Several requests on one HTTP/2 connection.
+
+use http_body_util::BodyExt;
+use hyper_util::client::legacy::Client;
+use hyper_util::rt::TokioExecutor;
+use nix::sys::signal::Signal;
+use serde_json::json;
+use ureq::http::Request;
+
+use crate::client::*;
+use crate::common::wait_until;
+use crate::start_cluster;
+
+#[test]
+fn streams_share_a_connection_within_the_limit_and_survive_a_drain() {
+    let (cluster, _) = start_cluster(&["gateway.max_connections=2", "gateway.drain_delay=0s"]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = Client::builder(TokioExecutor::new())
+        .http2_only(true)
+        .build_http();
+    let prompt: Vec<u32> = (0..30_000).collect();
+    let send_request = |max_tokens: u32| {
+        let body = json!({
+            "prompt": prompt, "max_tokens": max_tokens, "ignore_eos": true, "stream": true,
+            "return_token_ids": true,
+        });
+        let request = Request::post(format!("{}{COMPLETIONS}", cluster.get_gateway_url(0)));
+        runtime
+            .block_on(client.request(request.body(body.to_string()).unwrap()))
+            .unwrap()
+    };
+    let open_stream = |max_tokens| {
+        wait_until("the request is not refused", || {
+            Some(send_request(max_tokens)).filter(|reply| reply.status() == 200)
+        })
+    };
+    let read_body = |reply: ureq::http::Response<_>| {
+        read_text(
+            &runtime
+                .block_on(BodyExt::collect(reply.into_body()))
+                .unwrap()
+                .to_bytes()[..],
+        )
+    };
+
+    let endless_streams = [open_stream(100_000), open_stream(100_000)];
+    assert!(read_body(send_request(1)).contains("gateway.max_connections"));
+    drop(endless_streams);
+    wait_for_metric(
+        &cluster,
+        r#"requests_total{outcome="cancelled",reason="disconnect"} 2"#,
+    );
+    wait_for_metric(&cluster, "open_requests 0");
+    wait_for_metric(&cluster, "connections 1");
+
+    let stream = open_stream(100);
+    cluster.send_signal("gateway-0", Signal::SIGTERM);
+    let body = read_body(stream);
+    let events = body
+        .strip_suffix("data: [DONE]\n\n")
+        .unwrap()
+        .split_terminator("\n\n");
+    let chunks: Vec<_> = events.map(parse_data_line).collect();
+    assert_eq!(collect_token_ids(&chunks), compute_answer(&prompt, 100));
+}
