@@ -149,9 +149,16 @@ impl HomeDirectory {
                     state: StripeState::Stored,
                 });
             let stored_end = stored.as_ref().map_or(position, |stripe| stripe.blocks.end);
-            let ordered = self.find_order(now, chain, position).filter(|stripe| {
-                stripe.blocks.end > stored_end && placement.accepts_copies(stripe.worker)
-            });
+            // An order for a stripe that the index shows whole adds nothing.
+            let stripe_end = (position + 1)
+                .next_multiple_of(self.stripe_blocks)
+                .min(chain.len() as u32);
+            let ordered = (stored_end < stripe_end)
+                .then(|| self.find_order(now, chain, position))
+                .flatten()
+                .filter(|stripe| {
+                    stripe.blocks.end > stored_end && placement.accepts_copies(stripe.worker)
+                });
             position = visit(match ordered.or(stored) {
                 Some(stripe) => ChainRange::Homed(stripe),
                 None => {
