@@ -60,7 +60,8 @@ fn assert_answers_verified(report: &Report) {
 #[test]
 fn own_cluster_serves_tenants_through_several_generator_processes() {
     let directory = TempDir::new().unwrap();
-    let arguments = "--prefill 2 --load 0.5 --duration 3s --tenants a:1,b:1:-1 --processes 2";
+    let arguments =
+        "--prefill 2 --load 0.5 --duration 3s --tenants a:1,b:1:-1 --processes 2 --http2";
     let report = run_for_report(directory.path(), &format!("{arguments} {SHORT_ANSWERS}"));
     assert_answers_verified(&report);
     assert_eq!(report.by_tenant.len(), 2);

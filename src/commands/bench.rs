@@ -70,6 +70,9 @@ struct GeneratorArgs {
     /// Generator processes [default: from the peak rate]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=256))]
     processes: Option<u64>,
+    /// Multiplex requests over HTTP/2, which takes less CPU at high rates
+    #[arg(long)]
+    http2: bool,
     /// Send only this part of the arrivals, to share one run among machines
     #[arg(long, value_name = "INDEX/COUNT", requires_all = ["urls", "start_at", "history"])]
     shard: Option<Shard>,
@@ -333,6 +336,7 @@ async fn record_run(
     is_audited: bool,
 ) -> anyhow::Result<(Recorder, FleetObservations)> {
     job.process_count = args.processes.unwrap_or(job.process_count);
+    job.client.is_http2 = args.http2;
     if let Some(seconds) = args.start_at {
         job.started_at = UNIX_EPOCH + Duration::from_secs(seconds);
         ensure!(

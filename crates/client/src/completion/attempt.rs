@@ -131,7 +131,7 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
         let connect = Box::pin(gateway.take_connection());
         let mut connection = wait_within_limits(connect, &silent, self.get_expiry()).await?;
         let timer = connection.timer.clone();
-        let response = {
+        let (response, received_at) = {
             let body = self
                 .request
                 .encode_body(self.state.get_tokens(), attempt.limits);
@@ -145,11 +145,7 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
             }
         };
         gateway.mark_received();
-        let head = ResponseHead::new(
-            response.status(),
-            response.headers(),
-            timer.take_received_time(),
-        );
+        let head = ResponseHead::new(response.status(), response.headers(), received_at);
         (self.handle_event)(CompletionEvent::Response(head));
         let (expiry, body) = (self.get_expiry(), response.into_body());
         // The gateway's outcome stands, whatever its connection does next.

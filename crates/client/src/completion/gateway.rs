@@ -1,4 +1,4 @@
-//! One gateway as the client sees it: its idle connections and its liveness.
+//! One gateway as the client sees it: its pooled connections and its liveness.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,8 +21,10 @@ const MAX_IDLE_TIME: Duration = Duration::from_secs(30);
 
 pub(super) struct Gateway {
     pub endpoint: Endpoint,
-    /// With the time each became idle, oldest first.
-    idle_connections: Mutex<VecDeque<(Instant, Connection)>>,
+    /// Idle HTTP/1.1 connections or shared HTTP/2 ones, with the time of their last use.
+    pooled_connections: Mutex<VecDeque<(Instant, Connection)>>,
+    /// Held while an HTTP/2 connection opens, so that concurrent requests share it.
+    connect_lock: tokio::sync::Mutex<()>,
     is_healthy: AtomicBool,
     has_received: AtomicBool,
     /// Cancelled and replaced when the gateway goes silent.
@@ -33,7 +35,8 @@ impl Gateway {
     pub fn new(endpoint: Endpoint) -> Self {
         Self {
             endpoint,
-            idle_connections: Mutex::default(),
+            pooled_connections: Mutex::default(),
+            connect_lock: Default::default(),
             is_healthy: AtomicBool::new(true),
             has_received: AtomicBool::new(false),
             silence: Mutex::default(),
@@ -58,32 +61,48 @@ impl Gateway {
         self.silence.lock().clone()
     }
 
+    fn take_pooled_connection(&self) -> Option<Connection> {
+        let mut connections = self.pooled_connections.lock();
+        let index = connections
+            .iter()
+            .rposition(|(_, connection)| connection.is_ready())?;
+        let (used_at, connection) = &mut connections[index];
+        *used_at = Instant::now();
+        connection
+            .share_socket()
+            .or_else(|| Some(connections.remove(index)?.1))
+    }
+
     pub async fn take_connection(&self) -> anyhow::Result<Connection> {
-        let idle = {
-            let mut connections = self.idle_connections.lock();
-            // The newest one that has finished its last response.
-            let index = connections
-                .iter()
-                .rposition(|(_, connection)| connection.is_ready());
-            index.and_then(|index| connections.remove(index))
+        let _guard = match self.endpoint.is_http2 {
+            true => Some(self.connect_lock.lock().await),
+            false => None,
         };
-        match idle {
-            Some((_, connection)) => Ok(connection),
-            None => self.endpoint.open_connection().await,
+        if let Some(connection) = self.take_pooled_connection() {
+            return Ok(connection);
         }
+        let connection = self.endpoint.open_connection().await?;
+        if let Some(shared) = connection.share_socket() {
+            self.pooled_connections
+                .lock()
+                .push_back((Instant::now(), shared));
+        }
+        Ok(connection)
     }
 
     /// `connection` has delivered its whole response.
     pub fn return_connection(&self, connection: Connection) {
-        self.idle_connections
-            .lock()
-            .push_back((Instant::now(), connection));
+        if !self.endpoint.is_http2 {
+            self.pooled_connections
+                .lock()
+                .push_back((Instant::now(), connection));
+        }
     }
 
     async fn probe_health(&self) -> anyhow::Result<bool> {
         let mut connection = self.take_connection().await?;
         let request = self.endpoint.start_request(Method::GET, "/health");
-        let response = connection.send_request(request, Vec::new()).await?;
+        let (response, _) = connection.send_request(request, Vec::new()).await?;
         let is_healthy = response.status().is_success();
         if Limited::new(response.into_body(), MAX_MESSAGE_BYTES)
             .collect()
@@ -117,11 +136,11 @@ impl Gateway {
                 result = self.probe_health() => self.is_healthy.store(result.unwrap_or(false), Ordering::Relaxed),
                 () = self.wait_for_silence(interval) => {
                     self.mark_unhealthy();
-                    self.idle_connections.lock().clear();
+                    self.pooled_connections.lock().clear();
                     std::mem::take(&mut *self.silence.lock()).cancel();
                 }
             }
-            (self.idle_connections.lock()).retain(|(since, connection)| {
+            (self.pooled_connections.lock()).retain(|(since, connection)| {
                 since.elapsed() < MAX_IDLE_TIME && !connection.is_closed()
             });
             sleep(interval).await;

@@ -38,6 +38,9 @@ pub struct ClientOptions {
     pub ca_file: Option<PathBuf>,
     /// The time without a byte from a gateway, probes included, after which its requests move.
     pub silence_timeout: Duration,
+    /// Multiplexes requests over HTTP/2, which takes less CPU at thousands of open streams. It is
+    /// off because not every proxy accepts it without TLS. See `journal/load-generator.md`.
+    pub is_http2: bool,
 }
 
 impl ClientOptions {
@@ -47,6 +50,7 @@ impl ClientOptions {
             api_key: None,
             ca_file: None,
             silence_timeout: Duration::from_secs(1),
+            is_http2: false,
         }
     }
 }
@@ -98,13 +102,13 @@ impl CompletionClient {
         );
         let tls = (options.ca_file.as_deref())
             .map(|path| {
-                create_tls_connector(path)
+                create_tls_connector(path, options.is_http2)
                     .with_context(|| format!("invalid CA file {}", path.display()))
             })
             .transpose()?;
         let mut gateways = Vec::new();
         for url in &options.gateway_urls {
-            let endpoint = Endpoint::new(url, tls.as_ref())
+            let endpoint = Endpoint::new(url, tls.as_ref(), options.is_http2)
                 .with_context(|| format!("invalid gateway URL {url:?}"))?;
             gateways.push(Arc::new(Gateway::new(endpoint)));
         }

@@ -39,16 +39,28 @@ impl ExchangeTimer {
         };
     }
 
+    /// Counts bytes that were written at `now`.
+    pub fn add_sent_bytes(&self, now: Instant, byte_count: usize) {
+        let mut times = self.0.lock();
+        times.unsent_bytes = times.unsent_bytes.saturating_sub(byte_count);
+        if times.unsent_bytes == 0 {
+            times.sent_at = Some(now);
+        }
+    }
+
     /// Returns when the last byte was written, once.
     pub fn take_sent_time(&self) -> Option<Instant> {
         self.0.lock().sent_at.take()
     }
 
-    /// Returns when the bytes that were read last reached this machine, and stops timing reads.
-    pub fn take_received_time(&self) -> Instant {
-        let mut times = self.0.lock();
-        times.is_awaiting_response = false;
-        times.received_at.take().unwrap_or_else(Instant::now)
+    /// Returns when the bytes that were read last reached this machine.
+    pub fn get_received_time(&self) -> Instant {
+        self.0.lock().received_at.unwrap_or_else(Instant::now)
+    }
+
+    /// Stops timing reads, because a plain read is cheaper.
+    pub fn finish_exchange(&self) {
+        self.0.lock().is_awaiting_response = false;
     }
 }
 
@@ -130,11 +142,7 @@ impl AsyncWrite for TimedStream {
         // Taken first, because the receiver's wake-up can preempt this thread inside the call.
         let now = Instant::now();
         let byte_count = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        let mut times = self.timer.0.lock();
-        times.unsent_bytes = times.unsent_bytes.saturating_sub(byte_count);
-        if times.unsent_bytes == 0 {
-            times.sent_at = Some(now);
-        }
+        self.timer.add_sent_bytes(now, byte_count);
         Poll::Ready(Ok(byte_count))
     }
 
