@@ -116,9 +116,10 @@ fn summaries_and_counters_become_rates_and_ratios() {
     let mut harness = start_fleet(2);
     let mut summary = TrafficSummary::default();
     summary.record_first_token(Duration::from_millis(300));
-    summary.record_completion(2048, 1536, true);
+    summary.record_completion(2148, 1611, true);
     summary.refused_count = 2;
     for _ in 0..200 {
+        harness.plan_cached_blocks(&extend_chain(&[], 1, 4));
         harness.receive(GATEWAY, Message::TrafficSummary(Box::new(summary)));
         let counters = &mut harness.get_worker_mut(1).counters;
         counters.remote_ssd_hit_blocks += 1;
@@ -130,7 +131,7 @@ fn summaries_and_counters_become_rates_and_ratios() {
     assert_eq!((sample.good_rate, sample.refused_rate), (20.0, 40.0));
     assert_eq!(
         (sample.hit_ratio, sample.ssd_hit_ratio),
-        (Some(0.75), Some(0.25))
+        (Some(0.75), Some(512.0 / 2148.0))
     );
     assert!((0.25..0.33).contains(&sample.first_token_p99_seconds.unwrap()));
     assert_eq!(status.workers[0].usage.load_ratio, 0.5);

@@ -162,6 +162,7 @@ impl Scheduler {
             Message::PlanShared(request, plan) => {
                 self.planner
                     .handle_shared(now, &request, &plan, &self.index);
+                self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
                 self.prefix_sampler.record_chain(now, &request.chain);
             }
             Message::PlanCancelled(attempt) => {
@@ -188,6 +189,9 @@ impl Scheduler {
         tracing::debug!(request_id = %request.attempt.request, attempt = request.attempt.number, ?plan, ?explanation, "decided");
         self.decisions
             .record_decision(now, request, plan, explanation);
+        if plan.is_ok() {
+            self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
+        }
         self.prefix_sampler.record_chain(now, &request.chain);
         let attempt = request.attempt;
         self.send(gateway, Message::PlanReply(PlanReply { attempt, result }));

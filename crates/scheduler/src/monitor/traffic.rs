@@ -18,6 +18,8 @@ pub(crate) struct TrafficInterval {
     duration: Duration,
     pub summary: TrafficSummary,
     pub ssd_hit_tokens: u64,
+    /// The divisor of `ssd_hit_tokens`. The summary counts a prompt seconds later, when it ends.
+    pub planned_tokens: u64,
 }
 
 pub(crate) struct TrafficHistory {
@@ -60,13 +62,14 @@ impl TrafficHistory {
             total.duration += interval.duration;
             total.summary.add_summary(&interval.summary);
             total.ssd_hit_tokens += interval.ssd_hit_tokens;
+            total.planned_tokens += interval.planned_tokens;
         }
         let summary = total.summary;
         let get_rate = |count: u64| count as f32 / total.duration.as_secs_f32();
         let get_quantile = |quantile| Some(summary.estimate_first_token_quantile(quantile)? as f32);
-        let get_token_ratio = |token_count: u64| {
-            (summary.prompt_tokens > 0).then(|| token_count as f32 / summary.prompt_tokens as f32)
-        };
+        let divide = |part: u64, whole: u64| (whole > 0).then(|| part as f32 / whole as f32);
+        let hit_ratio = divide(summary.cached_tokens, summary.prompt_tokens);
+        let ssd_hit_ratio = divide(total.ssd_hit_tokens, total.planned_tokens).unwrap_or(0.0);
         TrafficSample {
             completed_rate: get_rate(summary.completed_count),
             good_rate: get_rate(summary.good_count),
@@ -74,8 +77,8 @@ impl TrafficHistory {
             failed_rate: get_rate(summary.failed_count),
             first_token_p50_seconds: get_quantile(0.5),
             first_token_p99_seconds: get_quantile(0.99),
-            hit_ratio: get_token_ratio(summary.cached_tokens),
-            ssd_hit_ratio: get_token_ratio(total.ssd_hit_tokens.min(summary.cached_tokens)),
+            hit_ratio,
+            ssd_hit_ratio: hit_ratio.map(|ratio| ratio.min(ssd_hit_ratio)),
         }
     }
 }
