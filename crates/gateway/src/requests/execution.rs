@@ -40,6 +40,19 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn handle_token_batch(&mut self, now: Timestamp, batch: &TokenBatch) {
+        // Each run misses the cache in the map, in its request and in the request's output. This
+        // loop is short enough for the processor to overlap the misses of many runs.
+        for run in &batch.runs {
+            if let Some(&slot) = self.slots.get(&run.attempt.request) {
+                let request = &self.requests[slot];
+                let last_token = request.output.last().copied();
+                std::hint::black_box((
+                    request.attempt.number,
+                    request.submission.limits.max_tokens,
+                    last_token,
+                ));
+            }
+        }
         let mut remaining_tokens = batch.tokens.as_slice();
         for run in &batch.runs {
             let Some((tokens, rest)) = remaining_tokens.split_at_checked(run.token_count as usize)
