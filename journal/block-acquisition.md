@@ -49,3 +49,20 @@ read the document. A stream now waits for a local request that will read the blo
 **Slow sources.** A fixed timeout either fails split prompts, which legitimately wait for seconds, or
 is too long for follow-ups. The rule is rent-or-buy: once overdue, a source gets as long as
 recomputation would take, plus 200 ms for each hop so that the waiter nearest to the cause acts first.
+
+## Found by fault runs
+
+- **Message storm.** Sending every change of a hop count at once, decreases included, multiplied
+  the replies at each hop of a cycle with several streams: over 10 million events in 2 ms of virtual
+  time. Only growth is sent at once now, so the limit bounds the replies between two ticks.
+- **Damaged SSD.** A stream answered `Missing` for a block that failed its checksum, although the
+  worker's own prefill was about to recompute it, and the decode worker aborted. It now looks again.
+- **Overtaking `Start`.** The second of 100 first readers started before the first, whose split plan
+  has more participants, and fetched the blocks that the first was to compute. The cycle cost 1.46
+  prefills of the document. An earlier reservation now counts as a claim, and the cost is 1.0.
+- **Recomputation at the head of the queue.** After a partition, requests on one worker waited over
+  10 s on real processes. I did not get a trace of that run; the mechanism that fits is failed or slow
+  fetches turning into compute that admission never saw, with due times in the past. Such compute now
+  moves behind accepted work, a slow source's price includes the queue, and a task that waits 2 s for
+  its first chunk goes back to its gateway. In the simulated replay the p99 stall went from 6.6 to 5.0 s;
+  that run resumes 385 requests at once, and other components changed between the two runs.

@@ -27,3 +27,14 @@ a second in a fleet of 600, and with 18 MB blocks a step that completes a block 
 machine for milliseconds. So a job generates up to 1,024 tokens ahead and a step only advances a
 counter. The length of an answer is therefore known inside the batch before it ends; neither admission
 nor reports read it.
+
+## Wake-ups
+
+With 1,000 processes on one machine, each wake-up costs a worker 70 to 100 us, nearly all of it cold
+caches, and a worker had about 350 a second. A step or chunk whose end sends nothing now sets no
+timer. The next input replays it at its own time, and the jitter is a function of a counter, so the
+time of the next output can be computed ahead. A test checks that first and last tokens come at the
+same nanosecond with and without the timers. Token flushes share the report tick. In return, a paused
+process can gain the work up to its next timer, which is at most 100 ms.
+
+An SSD read was 20 ms long, or 7 blocks, which made 40% of all slices half empty. It now fills a slice.

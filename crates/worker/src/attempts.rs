@@ -44,7 +44,7 @@ impl<E: Engine> Worker<E> {
                 let attempt_id = reservation.attempt;
                 let result = self.reserve_attempt(now, gateway, *reservation);
                 if let Err(reason) = result {
-                    tracing::debug!(request = %attempt_id.request, ?reason, "rejected a reservation");
+                    tracing::debug!(request_id = %attempt_id.request, ?reason, "rejected a reservation");
                 }
                 self.send_to_gateway(now, gateway, Message::ReserveReply(attempt_id, result));
             }
@@ -306,7 +306,7 @@ impl<E: Engine> Worker<E> {
         }
         self.forget_attempt(attempt_id, output_tokens, false);
         if let Some(reason) = reason {
-            tracing::debug!(request = %attempt_id.request, ?reason, "aborted an attempt");
+            tracing::debug!(request_id = %attempt_id.request, ?reason, "aborted an attempt");
             self.send_to_gateway(now, gateway, Message::Aborted(attempt_id, reason));
         }
     }

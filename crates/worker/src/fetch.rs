@@ -183,10 +183,10 @@ impl<E: Engine> Worker<E> {
         let fetch = &self.fetches[fetch_id];
         let task_id = fetch.task;
         let task = &mut self.tasks[task_id];
-        let request = task
+        let request_id = task
             .get_attempt()
             .map(|attempt| tracing::field::display(attempt.id.request));
-        tracing::debug!(request, source = %fetch.source, blocks = ?fetch.unanswered, "fetch failed");
+        tracing::debug!(request_id, source = %fetch.source, blocks = ?fetch.unanswered, "fetch failed");
         task.record_failure(fetch.source, &fetch.unanswered);
         self.counters.failed_fetches += 1;
         self.close_fetches(task_id, |id| id == fetch_id);

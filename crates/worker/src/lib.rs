@@ -10,6 +10,7 @@ mod drain;
 pub mod driver;
 mod engine;
 mod fetch;
+mod forwarding;
 mod gateways;
 mod job;
 mod limiter;

@@ -3,15 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfleet_protocol::{
-    BlockRange, Chain, FetchReply, FetchRequest, Payload, Role, Tier, Timestamp,
-};
+use kvfleet_protocol::{BlockRange, Chain, FetchReply, FetchRequest, Payload, Tier, Timestamp};
 use kvfleet_store::{Pin, ReservedBytes};
 use smallvec::SmallVec;
 
 use crate::acquisition::is_within_chain;
 use crate::limiter::Priority;
-use crate::prefix::find_shared_blocks;
 use crate::range_set::RangeSet;
 use crate::ssd::{SsdReader, SsdReads};
 use crate::{Engine, Output, ServeId, Worker};
@@ -50,15 +47,15 @@ pub(crate) struct Serve<P> {
     pub priority: Priority,
     pub ssd_reads: SsdReads,
     /// Held until the driver has flushed every block or closed the stream.
-    pin: Pin,
+    pub pin: Pin,
     /// Covers the buffers of SSD reads, which do not enter the store.
-    reserved_bytes: ReservedBytes,
+    pub reserved_bytes: ReservedBytes,
     /// Blocks that a task of this worker will bring into DRAM.
-    awaited: RangeSet,
+    pub awaited: RangeSet,
     /// Blocks that were only on SSD when the stream opened.
-    on_ssd: RangeSet,
+    pub on_ssd: RangeSet,
     opened_at: Timestamp,
-    grace_until: Timestamp,
+    pub grace_until: Timestamp,
     ready: VecDeque<Slice<P>>,
     /// The sizes of the slices in the egress limiter and the driver, oldest first.
     window: VecDeque<u64>,
@@ -66,9 +63,9 @@ pub(crate) struct Serve<P> {
     unflushed_count: usize,
     last_flushed_at: Timestamp,
     last_sent_at: Timestamp,
-    sent_hop_count: u32,
-    has_unsent_hop_count: bool,
-    is_aborted: bool,
+    pub sent_hop_count: u32,
+    pub has_unsent_hop_count: bool,
+    pub is_aborted: bool,
 }
 
 impl<E: Engine> Worker<E> {
@@ -140,7 +137,7 @@ impl<E: Engine> Worker<E> {
             is_aborted: false,
         });
         if is_within_chain(&blocks, &chain) {
-            self.locate_served_blocks(now, serve_id, blocks);
+            self.serves[serve_id].on_ssd = self.locate_served_blocks(now, serve_id, blocks);
         } else {
             self.outputs
                 .push_back(Output::ServeReply(serve_id, FetchReply::Missing(blocks)));
@@ -148,63 +145,6 @@ impl<E: Engine> Worker<E> {
         self.review_serve(now, serve_id);
         self.advance(now);
         serve_id
-    }
-
-    fn locate_served_blocks(&mut self, now: Timestamp, serve_id: ServeId, blocks: BlockRange) {
-        let serve = &mut self.serves[serve_id];
-        let chain = serve.chain.clone();
-        let mut awaited = RangeSet::from(blocks.clone());
-        for location in self.store.pin(now, &chain, blocks, &mut serve.pin) {
-            match location.tier {
-                Tier::Dram => {
-                    awaited.remove(location.blocks.clone());
-                    self.queue_dram_blocks(serve_id, location.blocks, Origin::Dram);
-                }
-                Tier::Ssd => self.serves[serve_id].on_ssd.insert(location.blocks),
-            }
-        }
-        if !awaited.is_empty() {
-            self.serves[serve_id].awaited = awaited;
-            self.awaiting_serves.insert(&chain, serve_id);
-        }
-    }
-
-    /// Reads the awaited blocks that are on SSD, except those that a task will read anyway.
-    fn claim_served_ssd_blocks(&mut self, now: Timestamp, serve_id: ServeId) {
-        let serve = &self.serves[serve_id];
-        let mut blocks = serve.awaited.intersect(&serve.on_ssd);
-        for task in self
-            .acquiring
-            .find_related(&serve.chain)
-            .into_iter()
-            .map(|id| &self.tasks[id])
-        {
-            if !task.priority.is_background {
-                let mut read_by_task = task
-                    .missing
-                    .intersect_range(find_shared_blocks(&serve.chain, &task.chain));
-                task.fetches
-                    .iter()
-                    .for_each(|&id| read_by_task.remove_all(&self.fetches[id].unanswered));
-                blocks.remove_all(&read_by_task);
-            }
-        }
-        let serve = &mut self.serves[serve_id];
-        let buffer_blocks = blocks
-            .count_blocks()
-            .min(SsdReads::MAX_BUFFERED_JOBS * self.settings.ssd_read_blocks);
-        let shortfall = self
-            .settings
-            .get_byte_count(buffer_blocks)
-            .saturating_sub(serve.reserved_bytes.get_byte_count());
-        if self
-            .store
-            .reserve(now, shortfall, &mut serve.reserved_bytes)
-            .is_ok()
-        {
-            serve.awaited.remove_all(&blocks);
-            serve.ssd_reads.pending.insert_all(&blocks);
-        }
     }
 
     fn remove_serve(&mut self, now: Timestamp, serve_id: ServeId) -> Option<Chain> {
@@ -218,7 +158,12 @@ impl<E: Engine> Worker<E> {
         Some(serve.chain)
     }
 
-    fn queue_dram_blocks(&mut self, serve_id: ServeId, range: BlockRange, origin: Origin) {
+    pub(crate) fn queue_dram_blocks(
+        &mut self,
+        serve_id: ServeId,
+        range: BlockRange,
+        origin: Origin,
+    ) {
         let blocks = self
             .store
             .get_blocks(&self.serves[serve_id].chain, range.clone());
@@ -257,115 +202,7 @@ impl<E: Engine> Worker<E> {
         }
     }
 
-    /// Queues `blocks`, which have just entered DRAM, on the serves that await them.
-    pub(crate) fn forward_blocks(
-        &mut self,
-        now: Timestamp,
-        chain: &Chain,
-        blocks: BlockRange,
-        origin: Origin,
-    ) {
-        for serve_id in self.awaiting_serves.find_related(chain) {
-            let serve = &mut self.serves[serve_id];
-            let shared_end = find_shared_blocks(chain, &serve.chain).end;
-            let arrived = serve
-                .awaited
-                .take_range(blocks.start..blocks.end.min(shared_end));
-            if arrived.is_empty() {
-                continue;
-            }
-            if serve.awaited.is_empty() {
-                self.awaiting_serves.remove(serve_id);
-            }
-            for range in arrived.iter() {
-                self.store
-                    .pin(now, chain, range.clone(), &mut self.serves[serve_id].pin);
-                self.queue_dram_blocks(serve_id, range, origin);
-            }
-            self.update_serve(now, serve_id);
-        }
-    }
-
-    /// Returns the blocks of `chain` that other workers wait for.
-    pub(crate) fn find_awaited_blocks(&self, chain: &Chain) -> RangeSet {
-        let mut awaited = RangeSet::default();
-        for serve_id in self.awaiting_serves.find_related(chain) {
-            let serve = &self.serves[serve_id];
-            awaited.insert_all(
-                &serve
-                    .awaited
-                    .intersect_range(find_shared_blocks(chain, &serve.chain)),
-            );
-        }
-        awaited
-    }
-
-    pub(crate) fn queue_awaiting_serve_reviews(&mut self, chain: &Chain) {
-        self.serve_reviews
-            .extend(self.awaiting_serves.find_related(chain));
-    }
-
-    pub(crate) fn handle_grace_timeout(&mut self) {
-        self.grace_timeout_at = Timestamp::MAX;
-        self.serve_reviews.extend(self.awaiting_serves.iter());
-    }
-
-    /// Answers `Missing` for awaited blocks that will not come, and passes on a changed hop count.
-    /// In a cycle of waits the count grows at network speed until it passes a worker's limit.
-    pub(crate) fn review_serve(&mut self, now: Timestamp, serve_id: ServeId) {
-        let Some(serve) = self.serves.get(serve_id) else {
-            return;
-        };
-        if !serve.awaited.is_empty() {
-            if !serve.on_ssd.is_empty() {
-                self.claim_served_ssd_blocks(now, serve_id);
-            }
-            let serve = &self.serves[serve_id];
-            let mut missing = self.find_unexpected_blocks(&serve.chain, &serve.awaited);
-            if !missing.is_empty() && now < serve.grace_until {
-                self.grace_timeout_at = self.grace_timeout_at.min(serve.grace_until);
-                missing = RangeSet::default();
-            }
-            let (hop_count, cyclic) = self.measure_hop_count(serve);
-            missing.insert_all(&cyclic);
-            let serve = &mut self.serves[serve_id];
-            serve.awaited.remove_all(&missing);
-            if serve.awaited.is_empty() {
-                self.awaiting_serves.remove(serve_id);
-            } else if hop_count != serve.sent_hop_count {
-                // A prefill worker that forwards one fetch is the usual case, so that waits for a tick.
-                serve.has_unsent_hop_count = true;
-                if self.settings.role == Role::Decode || hop_count.max(serve.sent_hop_count) > 1 {
-                    self.send_pending(now, serve_id, hop_count);
-                }
-            }
-            self.send_missing(serve_id, &missing);
-        }
-        self.update_serve(now, serve_id);
-    }
-
-    /// Returns the longest chain of fetches that the serve waits for, and the awaited blocks whose
-    /// chain is over the limit.
-    fn measure_hop_count(&self, serve: &Serve<E::Payload>) -> (u32, RangeSet) {
-        let (mut hop_count, mut cyclic) = (0, RangeSet::default());
-        for task_id in self.acquiring.find_related(&serve.chain) {
-            let task = &self.tasks[task_id];
-            let awaited = serve
-                .awaited
-                .intersect_range(find_shared_blocks(&serve.chain, &task.chain));
-            for fetch in task.fetches.iter().map(|&fetch_id| &self.fetches[fetch_id]) {
-                let blocks = awaited.intersect(&fetch.unanswered);
-                if fetch.hop_count >= self.settings.max_hop_count {
-                    cyclic.insert_all(&blocks);
-                } else if !blocks.is_empty() {
-                    hop_count = hop_count.max(fetch.hop_count + 1);
-                }
-            }
-        }
-        (hop_count, cyclic)
-    }
-
-    fn send_pending(&mut self, now: Timestamp, serve_id: ServeId, hop_count: u32) {
+    pub(crate) fn send_pending(&mut self, now: Timestamp, serve_id: ServeId, hop_count: u32) {
         let serve = &mut self.serves[serve_id];
         (serve.last_sent_at, serve.sent_hop_count) = (now, hop_count);
         serve.has_unsent_hop_count = false;
@@ -373,15 +210,6 @@ impl<E: Engine> Worker<E> {
             serve_id,
             FetchReply::Pending { hop_count },
         ));
-    }
-
-    pub(crate) fn send_missing(&mut self, serve_id: ServeId, blocks: &RangeSet) {
-        if !self.serves[serve_id].is_aborted {
-            let replies = blocks
-                .iter()
-                .map(|range| Output::ServeReply(serve_id, FetchReply::Missing(range)));
-            self.outputs.extend(replies);
-        }
     }
 
     /// Fills the stream's window, and ends the stream once everything is answered and flushed.
@@ -409,10 +237,14 @@ impl<E: Engine> Worker<E> {
         }
         if !serve.ssd_reads.is_finished() {
             let unreadable = self.queue_ssd_reads(now, SsdReader::Serve(serve_id));
-            self.send_missing(serve_id, &unreadable);
+            self.relocate_served_blocks(now, serve_id, &unreadable);
         }
         let serve = &self.serves[serve_id];
-        if serve.window.is_empty() && serve.awaited.is_empty() && serve.ssd_reads.is_finished() {
+        if serve.window.is_empty()
+            && serve.ready.is_empty()
+            && serve.awaited.is_empty()
+            && serve.ssd_reads.is_finished()
+        {
             self.remove_serve(now, serve_id);
             self.outputs.push_back(Output::FinishServe(serve_id));
         }

@@ -15,8 +15,6 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_SLICE_BYTES: u64 = 4 << 20;
 /// The most bytes of one engine job or SSD job, unless one block is larger.
 const MAX_JOB_BYTES: u64 = 16 << 20;
-/// One SSD read takes up to this many times `worker.transfer_quantum`.
-const SSD_READ_QUANTUM_FACTOR: u32 = 4;
 /// What is assumed of a link without a limiter.
 const MAX_LINK_SPEEDUP: u64 = 8;
 
@@ -106,9 +104,10 @@ impl Settings {
                 } else {
                     MAX_PREFILL_HOP_COUNT
                 },
+            // A read fills one slice of the link, or one job where no limiter applies.
             ssd_read_blocks: count_job_blocks(get_bytes_in(
-                profile.ssd_read_bytes_per_second,
-                SSD_READ_QUANTUM_FACTOR * worker.transfer_quantum,
+                profile.link_bytes_per_second,
+                worker.transfer_quantum,
             )),
             ssd_write_blocks: count_job_blocks(profile.dram_bytes / 32)
                 .min(config.pool.stripe_blocks),

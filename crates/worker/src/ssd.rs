@@ -86,7 +86,7 @@ impl<E: Engine> Worker<E> {
                 if let Some(serve) = self.serves.get_mut(serve_id) {
                     serve.ssd_reads.outstanding_count -= 1;
                     self.queue_served_blocks(serve_id, range.start, blocks, Origin::Ssd);
-                    self.send_missing(serve_id, &failed);
+                    self.relocate_served_blocks(now, serve_id, &failed);
                     self.update_serve(now, serve_id);
                 }
             }

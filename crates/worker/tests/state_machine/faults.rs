@@ -82,6 +82,18 @@ fn ssd_path_checks_blocks_like_the_dram_path() {
 }
 
 #[test]
+fn handoff_from_a_damaged_ssd_waits_for_the_prefill_workers_blocks() {
+    let mut cluster = create_cluster_with_ssd_document(Config::default());
+    cluster.nodes[0].disk.damage(1, 1.0);
+    cluster.nodes[1].is_paused = true;
+    assert_eq!(
+        cluster.complete(create_reader(0, &[1], 2)).computed_tokens,
+        51_300
+    );
+    cluster.expect_idle();
+}
+
+#[test]
 fn cancelled_requests_late_transfer_does_not_reach_the_next_request() {
     let mut cluster = Cluster::new(Config::default(), 2, 2);
     cluster.complete(create_reader(0, &[], 2));
