@@ -8,6 +8,7 @@ mod disk;
 mod events;
 mod eviction;
 mod extent;
+mod insertion;
 mod jobs;
 mod ledger;
 mod slots;

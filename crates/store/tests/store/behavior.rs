@@ -1,7 +1,7 @@
 //! Extent shapes, demotion timing and failing disks.
 
-use kvfleet_protocol::{Block, ExtentEvent, Retention, Tier, Timestamp, WorkerLoad};
-use kvfleet_store::{MemoryDisk, Pin, ReservedBytes, Store, StoreFull};
+use kvfleet_protocol::{Block, ExtentEvent, MAX_POOL_KEYS, Retention, Tier, Timestamp, WorkerLoad};
+use kvfleet_store::{MemoryDisk, Pin, ReservedBytes, Store, StoreFull, StoreOptions};
 
 use crate::support::*;
 
@@ -233,4 +233,55 @@ fn damaged_memory_disk_returns_only_right_blocks() {
     }
     let verified_count = store.get_digest().ssd.block_count;
     assert!(140 < verified_count && verified_count < recovered_count && recovered_count < 200);
+}
+
+#[test]
+fn longest_chain_of_unequal_values_is_stored_and_evicted_from_its_tail() {
+    let chain = extend_chain(&[], 1, MAX_POOL_KEYS);
+    let sizes = [260, 340].into_iter().cycle();
+    let payloads: Vec<_> = chain
+        .iter()
+        .zip(sizes)
+        .map(|(&key, size)| create_block(key, size))
+        .collect();
+    let options = StoreOptions {
+        dram_bytes: 300 * MAX_POOL_KEYS as u64,
+        ..create_options(0, 0)
+    };
+    let (mut store, mut reserved) = (Store::new(options, Vec::new()), ReservedBytes::default());
+    store
+        .insert(
+            Timestamp::ZERO,
+            &chain,
+            0,
+            &payloads,
+            Retention::Home,
+            &mut reserved,
+        )
+        .unwrap();
+    assert!(store.get_blocks(&chain, 0..u32::MAX) == payloads);
+    store
+        .reserve(Timestamp::ZERO, options.dram_bytes - 6000, &mut reserved)
+        .unwrap();
+    assert_eq!(locate_tier(&store, &chain, Tier::Dram), [(0, 20)]);
+}
+
+#[test]
+fn empty_values_count_against_the_capacity() {
+    let mut store = Store::new(create_options(10, 0), Vec::new());
+    for seed in 0..100 {
+        let chain = extend_chain(&[], seed, 1);
+        let (payloads, mut reserved) = ([create_block(chain[0], 0)], ReservedBytes::default());
+        store
+            .insert(
+                Timestamp::ZERO,
+                &chain,
+                0,
+                &payloads,
+                Retention::Home,
+                &mut reserved,
+            )
+            .unwrap();
+    }
+    assert_eq!(store.get_digest().dram.block_count, 2);
 }

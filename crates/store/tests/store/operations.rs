@@ -29,8 +29,8 @@ pub static CHAINS: LazyLock<Vec<Vec<BlockKey>>> = LazyLock::new(|| {
 /// One block in eight is not of the model's size.
 pub fn get_block_bytes(key: BlockKey) -> u64 {
     match key.0[3] % 16 {
-        0 => BLOCK_BYTES / 2,
-        1 => BLOCK_BYTES * 3,
+        0 => BLOCK_BYTES * 4,
+        1 => BLOCK_BYTES * 5 + 7,
         _ => BLOCK_BYTES,
     }
 }

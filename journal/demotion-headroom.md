@@ -1,0 +1,50 @@
+# When to write a home copy to SSD
+
+## Problem
+
+Writing at once makes DRAM a copy of the SSD's newest part, which wastes 11% of the pool. Writing late
+loses blocks: a reservation for a 200,000-token prompt takes 7 GB at once, and the SSD writes 3 GB/s.
+The target is 98% of the hit ratio of one LRU cache with all the bytes. With a quarter of the capacity,
+a lost 5% of capacity costs about 2% of the hits, because each miss also writes new blocks.
+
+While the SSD has free space, writing early costs nothing, so idle copies are written then. The rest of
+this entry is about a full SSD.
+
+## Options
+
+Hit ratio as a share of the reference, simulator, 300 ms report delay. "Short" is `rated` at load 1.0 on
+40+60 in a short run (51 GB of DRAM). "Quarter" is load 0.8 with 128 GB and 1 TB, scored from 900 s.
+
+| Headroom that is free or evictable without loss | Stripe | Short | Quarter |
+| --- | --- | --- | --- |
+| 15% of DRAM, surplus copies not counted as headroom | 48 | 99.17% | 97.60% |
+| the same, and at least 1,200 blocks | 48 | 99.73% | 97.92% |
+| the same | 32 | 99.80% | 98.06% |
+| 5% and at least 1,000 blocks, surplus copies counted | 32 | 99.73% | 98.99% |
+| the same (chosen) | 24 | 99.84% | 99.07% |
+| the same with 500 blocks | 24 | 95.47% | 96.36% |
+
+Counting surplus copies as headroom was the largest gain: they were already evictable, so the first
+rule set the same space aside twice. (That step also halved the SSD's spare slots, which is 0.2% of the
+capacity.) The cliff at 500 blocks is about the size of one long prompt.
+
+**Adaptive headroom, not kept.** The cliff suggested following each worker's recent peak of pinned and
+reserved bytes (half-life 90 s) plus a margin. On 20+30:
+
+| Rule | Quarter | Hit ratio at load 1.5, short |
+| --- | --- | --- |
+| fixed 1,000 blocks | 98.99% | 68.9% |
+| fixed 1,500 | 98.67% | 69.1% |
+| fixed 3,000 (writes at once) | not run | 69.0% |
+| peak + 300 | 98.95% | 69.3% |
+| peak + 500 | 98.91% | 68.9% |
+| peak + 800 | 98.67% | 69.0% |
+
+No variant is clearly better than the constant, and even writing at once gains nothing in overload, so
+the constant is not losing blocks there.
+
+## A limit that remains
+
+A short run at a quarter of the capacity has 12.8 GB of DRAM, 700 blocks. Two long prompts fill it, so
+home copies are evicted before they are written whatever the rule: with writing at once, the hit ratio
+was 86% of the reference and 8% of requests were refused.
