@@ -1,9 +1,11 @@
 //! `kvfleet simulate`.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::value_parser;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -79,7 +81,7 @@ struct FaultArgs {
     #[arg(long = "fault", value_name = "WHEN:KIND:TARGET[:DURATION]")]
     scripts: Vec<ScriptedFault>,
     /// Random faults of every kind, drawn from --seed, and then a healed phase
-    #[arg(long = "faults")]
+    #[arg(long = "faults", conflicts_with = "find")]
     has_random_faults: bool,
     /// Share of the workers that are killed and restarted each minute of the scored time
     #[arg(long, value_name = "SHARE", default_value = "0", value_parser = parse_share)]
@@ -138,7 +140,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .num_threads(args.runs.jobs.unwrap_or(0))
         .build()?;
     threads.install(|| match args.faults.seeds.clone() {
-        Some(seeds) => check_seeds(seeds, &args.report),
+        Some(seeds) if seeds.end - seeds.start == 1 => replay_seed(seeds.start, &args.report),
+        Some(seeds) => check_seeds(seeds),
         None => run_scenarios(&args),
     })
 }
@@ -150,7 +153,7 @@ fn run_scenarios(args: &Args) -> anyhow::Result<()> {
     )?);
     let has_several_runs = scenarios.len() > 1 || args.runs.find.is_some();
     let run = |scenario: &Scenario| {
-        let report = run_quietly(scenario, &|| progress.inc(1))?;
+        let report = run_quietly(|| run_simulation(scenario, &|| progress.inc(1)))?;
         if has_several_runs {
             progress.suspend(|| eprintln!("{}", summarize_run(&report)));
         }
@@ -167,22 +170,23 @@ fn run_scenarios(args: &Args) -> anyhow::Result<()> {
         [report] => args.report.write_report(report)?,
         reports => args.report.write_sweep(reports)?,
     }
-    for report in &reports {
+    for (scenario, report) in scenarios.iter().zip(&reports) {
         if args.runs.find.is_some() {
             println!("found: {}", summarize_run(report));
         }
         if args.faults.has_random_faults {
-            check_fault_run(report)?;
+            run_quietly(|| check_fault_run(scenario, report))?;
         }
     }
     reports.iter().try_for_each(Report::require_no_violations)
 }
 
 /// The nodes' own log lines carry no virtual time, so they appear only if RUST_LOG asks for them.
-fn run_quietly(scenario: &Scenario, report_progress: &dyn Fn()) -> anyhow::Result<Report> {
-    let is_quiet = std::env::var_os("RUST_LOG").is_none();
-    let _guard = is_quiet.then(|| tracing::subscriber::set_default(NoSubscriber::default()));
-    run_simulation(scenario, report_progress)
+fn run_quietly<T>(run: impl FnOnce() -> T) -> T {
+    match std::env::var_os("RUST_LOG") {
+        Some(_) => run(),
+        None => tracing::subscriber::with_default(NoSubscriber::default(), run),
+    }
 }
 
 fn summarize_run(report: &Report) -> String {
@@ -278,51 +282,43 @@ fn create_base_scenario(args: &Args) -> anyhow::Result<Scenario> {
     Ok(scenario)
 }
 
-fn check_seeds(seeds: Range<u64>, report_options: &ReportOptions) -> anyhow::Result<()> {
+fn replay_seed(seed: u64, report_options: &ReportOptions) -> anyhow::Result<()> {
+    let scenario = generate_scenario(seed);
+    println!("{scenario}");
+    let report = run_quietly(|| run_simulation(&scenario, &|| {}))?;
+    report_options.write_report(&report)?;
+    run_quietly(|| check_fault_run(&scenario, &report))
+}
+
+fn check_seeds(seeds: Range<u64>) -> anyhow::Result<()> {
     let seed_count = seeds.end - seeds.start;
-    if seed_count == 1 {
-        let scenario = generate_scenario(seeds.start);
-        println!("{scenario}");
-        let report = run_quietly(&scenario, &|| {})?;
-        report_options.write_report(&report)?;
-        return check_fault_run(&report);
-    }
     let progress = ProgressBar::new(seed_count);
+    let (fault_count, answer_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let check_seed = |seed: u64| {
-        let mut totals = [0, 0, 0];
-        // The thread's name puts the seed in the message of a panic.
-        let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-        let report = thread
-            .spawn(move || run_quietly(&generate_scenario(seed), &|| {}))?
-            .join();
-        let result = report
-            .unwrap_or_else(|_| Err(anyhow::anyhow!("panicked")))
-            .and_then(|report| {
-                totals[1] = report.check.verified_answer_count;
-                totals[2] = report
-                    .recovery
-                    .as_ref()
-                    .map_or(0, |recovery| recovery.faults.len() as u64);
-                check_fault_run(&report)
-            });
-        if let Err(error) = result {
-            totals[0] = 1;
-            progress.suspend(|| println!("seed {seed}: {error:#}"));
-        }
+        let scenario = generate_scenario(seed);
+        let report = run_simulation(&scenario, &|| {})?;
+        fault_count.fetch_add(scenario.faults.len() as u64, Ordering::Relaxed);
+        answer_count.fetch_add(report.check.verified_answer_count, Ordering::Relaxed);
+        check_fault_run(&scenario, &report)
+    };
+    let is_failing = |&seed: &u64| {
+        let result = thread::scope(|scope| {
+            // The thread's name puts the seed in the message of a panic.
+            let builder = thread::Builder::new().name(format!("seed {seed}"));
+            let handle = builder.spawn_scoped(scope, || run_quietly(|| check_seed(seed)))?;
+            handle.join().unwrap_or_else(|_| Err(anyhow!("panicked")))
+        });
         progress.inc(1);
-        anyhow::Ok(totals)
+        let print_error = |error: &_| progress.suspend(|| println!("seed {seed}: {error:#}"));
+        result.inspect_err(print_error).is_err()
     };
-    let add_totals = |first: [u64; 3], second: [u64; 3]| {
-        Ok(std::array::from_fn(|index| first[index] + second[index]))
-    };
-    let [failed_count, answer_count, fault_count] = seeds
-        .into_par_iter()
-        .map(check_seed)
-        .try_reduce(|| [0; 3], add_totals)?;
+    let failed_count = seeds.into_par_iter().filter(is_failing).count() as u64;
     progress.finish_and_clear();
     println!(
-        "{} of {seed_count} seeds passed, with {fault_count} node faults and {answer_count} verified answers",
-        seed_count - failed_count
+        "{} of {seed_count} seeds passed, with {} faults and {} verified answers",
+        seed_count - failed_count,
+        fault_count.into_inner(),
+        answer_count.into_inner()
     );
     ensure!(
         failed_count == 0,

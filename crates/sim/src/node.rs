@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvfleet_gateway::requests::{Output, RequestCounters, RequestManager};
 use kvfleet_model::mix;
-use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, Role, Timestamp};
+use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp};
 use kvfleet_scheduler::Scheduler;
 use kvfleet_store::MemoryDisk;
 use kvfleet_worker::Worker;
@@ -227,6 +227,21 @@ impl<E: Fidelity> Shard<E> {
             _ => {}
         }
         while let Some(command) = scheduler.poll_output() {
+            if let NetworkCommand::Send(
+                _,
+                Message::PlanReply(PlanReply {
+                    attempt,
+                    result: Err(_),
+                }),
+            ) = &command
+            {
+                tracing::debug!(
+                    time = ?self.now - self.setup.origin,
+                    node = self.get_node(node).name,
+                    decision = ?scheduler.find_decisions(attempt.request).last(),
+                    "refused"
+                );
+            }
             self.execute_command(node, command);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use kvfleet_bench::{Report, WorkloadName, WorkloadOptions};
@@ -12,14 +13,17 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::topology::ROLES;
-use crate::{FaultKind, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology};
+use crate::{
+    FaultKind, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology, run_simulation,
+};
 
 /// Every fault of a seeded scenario starts in this time.
 const FAULT_PHASE: Duration = Duration::from_secs(12);
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 /// The report allows 10 s for recovery, and scores the arrivals after that.
 const HEALED_PHASE: Duration = Duration::from_secs(16);
-/// A fleet of a few workers refuses some bursts of long prompts even without faults.
+/// Of the arrivals after healing, or else of those that complete when the scenario has no faults:
+/// a few workers with tiny caches can be overloaded without any.
 const MIN_HEALED_COMPLETED_SHARE: f64 = 0.7;
 
 /// Returns the scenario of `seed`.
@@ -54,7 +58,7 @@ pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
     let scored_time = scenario.create_workload()?.1.get_plan().scored_time.clone();
     let quiet_time = MAX_FAULT_DURATION + HEALED_PHASE;
     let fault_time = scored_time.start..scored_time.end.saturating_sub(quiet_time);
-    anyhow::ensure!(
+    ensure!(
         !fault_time.is_empty(),
         "--faults needs a --duration over {quiet_time:?}"
     );
@@ -66,32 +70,54 @@ pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
 }
 
 /// Returns an error if a promise was broken, or if the healed cluster made too little progress.
-pub fn check_fault_run(report: &Report) -> anyhow::Result<()> {
+pub fn check_fault_run(scenario: &Scenario, report: &Report) -> anyhow::Result<()> {
     if let Err(error) = report.require_no_violations() {
         let summaries = report.check.violations.0.values();
         let examples: Vec<_> = summaries
             .flat_map(|summary| summary.examples.first())
             .cloned()
             .collect();
-        anyhow::bail!("{error}: {}", examples.join("; "));
+        bail!("{error}: {}", examples.join("; "));
     }
-    let healed = report
-        .recovery
-        .as_ref()
-        .map_or(report.total.counts, |recovery| recovery.healed.counts);
-    // Without admission control, a backlog outgrows DRAM and fails requests with no fault at all.
-    let has_admission_control =
-        PolicyName::from_str(&report.plan.policy, false) != Ok(PolicyName::LeastLoaded);
-    let has_recovered = healed.get_failed_count() == 0
-        && healed.completed as f64 >= MIN_HEALED_COMPLETED_SHARE * healed.offered as f64;
-    anyhow::ensure!(
-        healed.completed > 0 && (has_recovered || !has_admission_control),
-        "after healing, {} of {} requests completed and {} failed",
-        healed.completed,
-        healed.offered,
-        healed.get_failed_count()
+    let Some(recovery) = &report.recovery else {
+        return Ok(());
+    };
+    let healed = recovery.healed.counts;
+    let (completed, failed) = (healed.completed, healed.get_failed_count());
+    let description = format!(
+        "after healing, {completed} of {} requests completed",
+        healed.offered
     );
+    ensure!(completed > 0, "{description}");
+    // Without admission control, a backlog outgrows DRAM and fails requests with no fault at all.
+    if scenario.config.policy.name == PolicyName::LeastLoaded {
+        return Ok(());
+    }
+    ensure!(failed == 0, "{description} and {failed} failed");
+    if (completed as f64) < MIN_HEALED_COMPLETED_SHARE * healed.offered as f64 {
+        let expected = count_completed_without_faults(scenario, healed.offered)?;
+        ensure!(
+            completed as f64 >= MIN_HEALED_COMPLETED_SHARE * expected,
+            "{description}, against {expected:.0} without faults"
+        );
+    }
     Ok(())
+}
+
+/// Returns how many of the last `request_count` arrivals complete when `scenario` has no faults.
+fn count_completed_without_faults(scenario: &Scenario, request_count: u64) -> anyhow::Result<f64> {
+    let control = Scenario {
+        faults: Vec::new(),
+        restart_share_per_minute: 0.0,
+        ..scenario.clone()
+    };
+    let (mut remaining_count, mut completed) = (request_count, 0.0);
+    for second in run_simulation(&control, &|| {})?.by_second.iter().rev() {
+        let count = second.counts.offered.min(remaining_count);
+        completed += (second.counts.completed * count) as f64 / second.counts.offered.max(1) as f64;
+        remaining_count -= count;
+    }
+    Ok(completed)
 }
 
 fn pick<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {

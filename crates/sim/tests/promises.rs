@@ -38,8 +38,9 @@ fn create_scenario(prefill_workers: u32, seconds: u64, faults: &[&str]) -> Scena
 #[test]
 fn a_fixed_sample_of_seeds_keeps_every_promise() {
     for seed in 0..24 {
-        let report = run_scenario(&generate_scenario(seed));
-        check_fault_run(&report).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        let scenario = generate_scenario(seed);
+        let report = run_scenario(&scenario);
+        check_fault_run(&scenario, &report).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
     }
 }
 
