@@ -17,13 +17,16 @@ use tokio::net::TcpStream;
 const MIN_MEASURABLE_WAIT: Duration = Duration::from_millis(5);
 /// The mean wait at which the HTTP threads count as overloaded.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(4);
-/// The number of recent requests in that mean. A shorter burst is served whole.
-const MEAN_REQUEST_COUNT: u64 = 64;
+/// The number of recent requests in that mean. A shorter burst is served up to `MAX_WAIT`.
+const MEAN_REQUEST_COUNT: u64 = 512;
+/// A request that has waited longer is refused at once, since admission would most likely be late.
+const MAX_WAIT: Duration = Duration::from_millis(28);
 
 /// What the tasks of one connection can learn from its socket.
 #[derive(Default)]
 pub(super) struct SocketActivity {
     wait_milliseconds: AtomicU64,
+    has_read: AtomicBool,
     has_written: AtomicBool,
 }
 
@@ -31,6 +34,11 @@ impl SocketActivity {
     /// Returns how far the reader is behind the client.
     pub fn get_wait(&self) -> Duration {
         Duration::from_millis(self.wait_milliseconds.load(Ordering::Relaxed))
+    }
+
+    /// Returns whether a read has completed since the last call.
+    pub fn take_has_read(&self) -> bool {
+        self.has_read.swap(false, Ordering::Relaxed)
     }
 
     /// Returns whether anything was written since the last call.
@@ -62,10 +70,10 @@ impl BacklogMonitor {
     pub fn record_and_check(&self, wait: Duration) -> bool {
         // A lost update only drops one sample.
         let previous = self.mean_wait_nanoseconds.load(Ordering::Relaxed);
-        let sample = wait.min(16 * OVERLOAD_WAIT).as_nanos() as u64;
+        let sample = wait.min(MAX_WAIT).as_nanos() as u64;
         let mean = (previous * (MEAN_REQUEST_COUNT - 1) + sample) / MEAN_REQUEST_COUNT;
         self.mean_wait_nanoseconds.store(mean, Ordering::Relaxed);
-        !wait.is_zero() && Duration::from_nanos(mean) > OVERLOAD_WAIT
+        wait > MAX_WAIT || (!wait.is_zero() && Duration::from_nanos(mean) > OVERLOAD_WAIT)
     }
 }
 
@@ -129,6 +137,9 @@ impl AsyncRead for MeasuredStream {
         }
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
         self.was_empty = result.is_pending();
+        self.activity
+            .has_read
+            .fetch_or(result.is_ready(), Ordering::Relaxed);
         result
     }
 }
@@ -150,8 +161,9 @@ impl AsyncWrite for MeasuredStream {
         self.prepare_write().poll_write_vectored(context, slices)
     }
 
+    /// With `true`, the `h2` crate would flush after every frame of 256 bytes or more.
     fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        false
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -194,13 +206,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_standing_queue_sheds_and_only_requests_that_waited() {
+    fn sheds_late_requests_and_those_in_a_standing_queue() {
         let monitor = BacklogMonitor::default();
-        assert!(!monitor.record_and_check(Duration::from_secs(10)));
-        let decisions: Vec<_> = (0..100)
+        assert!(monitor.record_and_check(Duration::from_secs(10)));
+        let decisions: Vec<_> = (0..500)
             .map(|_| monitor.record_and_check(2 * OVERLOAD_WAIT))
             .collect();
-        assert!(!decisions[30] && decisions[99]);
+        assert!(!decisions[300] && decisions[499]);
         assert!(!monitor.record_and_check(Duration::ZERO));
     }
 

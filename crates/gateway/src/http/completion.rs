@@ -31,7 +31,7 @@ const TIMEOUT_PER_TOKEN: Duration = Duration::from_millis(50);
 /// A body up to this size costs less to prepare than to hand to another thread.
 const INLINE_BODY_BYTES: usize = 1024;
 /// Token ids up to this size take under 0.5 ms while they are in the cache of the core that read
-/// them, and twice that on another. They go to the pool only if the HTTP thread is behind.
+/// them, and twice that on another.
 const INLINE_TOKEN_ID_BYTES: usize = 512 << 10;
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
@@ -108,8 +108,7 @@ impl Service {
         let received: Result<_, ApiError> =
             async { Ok((head?, read_body(&mut incoming, config, &mut charge).await?)) }.await;
         discard_body(incoming, config.client_timeout).await;
-        let socket_wait = connection.socket.get_wait();
-        record.arrived_at = Instant::now() - socket_wait;
+        record.arrived_at = Instant::now() - connection.socket.get_wait();
         let (head, body) = received?;
 
         let (id, arrived_at) = (record.id, record.arrived_at);
@@ -129,9 +128,7 @@ impl Service {
                 .submit(submission, estimated_tokens, options.is_streaming)
         };
         let is_inline = body.len() <= INLINE_BODY_BYTES
-            || (body.len() <= INLINE_TOKEN_ID_BYTES
-                && socket_wait.is_zero()
-                && has_token_id_prompt(&body, api));
+            || (body.len() <= INLINE_TOKEN_ID_BYTES && has_token_id_prompt(&body, api));
         let (mut preparation, estimates) = self.start_preparation(head, body, charge, is_inline);
         let estimate = tokio::select! {
             biased;

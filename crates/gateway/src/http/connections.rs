@@ -1,10 +1,12 @@
 //! Accepts client connections, bounds what each can hold, and drains them at shutdown.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -30,6 +32,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The most that hyper buffers in each direction, and so the limit on a request's headers. A
 /// connection keeps its read buffer for life. See `journal/gateway-cpu-and-memory.md`.
 const BUFFER_BYTES: usize = 32 << 10;
+const MAX_READS_PER_TURN: usize = 32;
 const HTTP2_STREAM_COUNT: u32 = 4096;
 const HTTP2_FRAME_BYTES: u32 = 64 << 10;
 /// Bodies are read as they arrive, so the windows bound bytes in flight, not memory.
@@ -192,6 +195,23 @@ impl Connection {
         }
     }
 
+    /// hyper yields after each buffer of a body. All uploads would then advance together and end
+    /// late together, with their wait hidden from `MeasuredStream`. This serves them in order.
+    fn poll_while_reading<F: Future>(
+        &self,
+        mut connection: Pin<&mut F>,
+    ) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            for _ in 0..MAX_READS_PER_TURN {
+                let result = connection.as_mut().poll(context);
+                if result.is_ready() || !self.state.socket.take_has_read() {
+                    return result;
+                }
+            }
+            Poll::Pending
+        })
+    }
+
     async fn serve_http(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
@@ -208,11 +228,13 @@ impl Connection {
         let mut connection = pin!(HTTP_SETTINGS.serve_connection(TokioIo::new(stream), handler));
         tokio::select! {
             biased;
-            result = &mut connection => return result.map_err(io::Error::other),
+            result = self.poll_while_reading(connection.as_mut()) => return result.map_err(io::Error::other),
             () = self.wait_for_timeout(header_deadline) => return Err(io::ErrorKind::TimedOut.into()),
             () = self.wait_for_close() => connection.as_mut().graceful_shutdown(),
         }
-        connection.await.map_err(io::Error::other)
+        self.poll_while_reading(connection)
+            .await
+            .map_err(io::Error::other)
     }
 }
 
@@ -222,6 +244,7 @@ static HTTP_SETTINGS: LazyLock<auto::Builder<TokioExecutor>> = LazyLock::new(|| 
         .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
+        .writev(true)
         .max_buf_size(BUFFER_BYTES);
     builder
         .http2()

@@ -62,7 +62,7 @@ impl RequestRecord {
                 "refused"
             }
             ErrorKind::Failed => {
-                tracing::warn!(request = %self.id, reason = error.code, "an admitted request failed");
+                tracing::warn!(request_id = %self.id, reason = error.code, "an admitted request failed");
                 "failed"
             }
         };
@@ -78,7 +78,7 @@ impl Drop for RequestRecord {
                 .observe(admitted_after.as_secs_f64());
         }
         tracing::debug!(
-            request = %self.id,
+            request_id = %self.id,
             outcome = self.outcome,
             reason = self.reason,
             admitted_after = ?self.admitted_after,
