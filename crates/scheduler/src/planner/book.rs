@@ -88,11 +88,11 @@ impl Planner {
                 generation: self.fleet[worker].generation,
                 block_count: assignment.block_count,
                 ready_time: due_time,
-
                 is_finished: false,
             });
         }
         let booking = Booking {
+            attempt: request.attempt,
             chain: request.chain.clone(),
             participants: progress.participants,
             is_admitted,
@@ -100,7 +100,7 @@ impl Planner {
                 + 2.0 * plan.predicted_first_token_after.as_secs_f64()
                 + EXPIRY_SLACK_SECONDS,
         };
-        self.bookings.insert(now, request.attempt, booking);
+        self.bookings.insert(now, booking);
     }
 
     /// Books the first source of each step. Returns the number of blocks that are left to compute.
@@ -118,6 +118,7 @@ impl Planner {
         let held_blocks = local.count_blocks(&all_blocks, None);
         let mut local_ssd_blocks = held_blocks - local.count_blocks(&all_blocks, Some(Tier::Dram));
         let mut missing_blocks = assignment.block_count - held_blocks;
+        let (mut received_blocks, mut received_queued_blocks) = (0, 0);
         for step in &assignment.fetches {
             let source = step
                 .sources
@@ -163,10 +164,12 @@ impl Planner {
                     view.forward_free_time = view.forward_free_time.max(end_time);
                 }
             }
-            if let Some(view) = self.fleet.get_worker_mut(worker) {
-                view.ingress
-                    .book_transfer(now, end_time, block_count, queued_blocks);
-            }
+            received_blocks += block_count;
+            received_queued_blocks += queued_blocks;
+        }
+        if let Some(view) = self.fleet.get_worker_mut(worker) {
+            view.ingress
+                .book_transfer(now, end_time, received_blocks, received_queued_blocks);
         }
         if local_ssd_blocks > 0 && !progress.ssd_sources.contains(&worker) {
             self.book_ssd_read(now, worker, local_ssd_blocks);

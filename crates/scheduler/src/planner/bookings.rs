@@ -4,14 +4,18 @@ use std::collections::VecDeque;
 
 use kvfleet_protocol::{AttemptId, BlockKey, Chain};
 use rustc_hash::FxHashMap;
+use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
+use crate::prefetch::prefetch_value;
 
 /// The time between checks of a booking. One that is not admitted at its first check expires.
 const CHECK_INTERVAL_SECONDS: f64 = 1.0;
-/// The most bookings that are listed under one key.
-const BOOKINGS_PER_KEY: usize = 6;
+/// As many as fit a cache line.
+const BOOKINGS_PER_BUCKET: usize = 5;
+/// Keeps an entry for about half a second at 30,000 requests/s.
+const BUCKET_COUNT: usize = 16_384;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Participant {
@@ -27,25 +31,59 @@ pub struct Participant {
 
 #[derive(Clone, Debug)]
 pub struct Booking {
+    pub attempt: AttemptId,
     pub chain: Chain,
     pub participants: SmallVec<[Participant; 2]>,
     pub is_admitted: bool,
     pub expiry_time: f64,
 }
 
-#[derive(Debug, Default)]
-pub struct Bookings {
-    bookings: FxHashMap<AttemptId, Booking>,
-    /// The newest bookings whose chains contain a key, for the keys of `iter_checkpoints`.
-    attempts_by_key: FxHashMap<u64, SmallVec<[AttemptId; 1]>>,
-    checks: VecDeque<(f64, AttemptId)>,
+/// Names a booking in the slab. The serial number tells it from later ones in the same position.
+#[derive(Clone, Copy, Debug, Default)]
+struct Handle {
+    position: u32,
+    serial_number: u32,
 }
 
-/// Returns the keys of blocks 0, 3, 15, 63 and so on, so that a booking takes a few map entries
-/// and chains that share `n` blocks share a key at `n / 4` or later.
-fn iter_checkpoints(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = u64> {
+/// The newest bookings whose chains contain a key with this hash, newest first.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(64))]
+struct Bucket([(u32, Handle); BOOKINGS_PER_BUCKET]);
+
+#[derive(Debug)]
+pub struct Bookings {
+    bookings: Slab<(u32, Booking)>,
+    handles: FxHashMap<AttemptId, Handle>,
+    /// A lossy table of the keys of `iter_checkpoints`. Entries are overwritten, never removed:
+    /// a lost one costs a computation that could have been shared.
+    buckets: Vec<Bucket>,
+    checks: VecDeque<(f64, Handle)>,
+    last_serial_number: u32,
+}
+
+impl Default for Bookings {
+    fn default() -> Self {
+        Self {
+            bookings: Slab::new(),
+            handles: FxHashMap::default(),
+            buckets: vec![Bucket::default(); BUCKET_COUNT],
+            checks: VecDeque::new(),
+            last_serial_number: 0,
+        }
+    }
+}
+
+/// Returns the bucket and the fingerprint of blocks 0, 3, 15, 63 and so on, so that a booking takes
+/// a few entries and chains that share `n` blocks share a key at `n / 4` or later.
+fn iter_checkpoints(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = (usize, u32)> {
     let checkpoint_count = chain.len().checked_ilog2().map_or(0, |bits| bits / 2 + 1);
-    (0..checkpoint_count).map(|level| chain[(1 << (2 * level)) - 1].to_head_fingerprint())
+    let keys = (0..checkpoint_count).map(|level| chain[(1 << (2 * level)) - 1]);
+    keys.map(|key| {
+        (
+            key.to_head_fingerprint() as usize % BUCKET_COUNT,
+            key.to_fingerprint(),
+        )
+    })
 }
 
 /// Returns the length of the common prefix. A key commits to all earlier ones, so it bisects.
@@ -68,41 +106,40 @@ impl Bookings {
     }
 
     pub fn get_mut(&mut self, attempt: AttemptId) -> Option<&mut Booking> {
-        self.bookings.get_mut(&attempt)
+        Some(&mut self.bookings[self.handles.get(&attempt)?.position as usize].1)
     }
 
-    /// `attempt` must not have a booking.
-    pub fn insert(&mut self, now: f64, attempt: AttemptId, booking: Booking) {
-        for key in iter_checkpoints(&booking.chain) {
-            let attempts = self.attempts_by_key.entry(key).or_default();
-            if attempts.len() == BOOKINGS_PER_KEY {
-                attempts.remove(0);
-            }
-            attempts.push(attempt);
+    fn get_booking(&self, handle: Handle) -> Option<&Booking> {
+        let (serial_number, booking) = self.bookings.get(handle.position as usize)?;
+        (*serial_number == handle.serial_number).then_some(booking)
+    }
+
+    /// The booking's attempt must not have another.
+    pub fn insert(&mut self, now: f64, booking: Booking) {
+        self.last_serial_number = self.last_serial_number.wrapping_add(1);
+        let handle = Handle {
+            position: self.bookings.vacant_key() as u32,
+            serial_number: self.last_serial_number,
+        };
+        for (bucket, fingerprint) in iter_checkpoints(&booking.chain) {
+            let entries = &mut self.buckets[bucket].0;
+            entries.copy_within(..BOOKINGS_PER_BUCKET - 1, 1);
+            entries[0] = (fingerprint, handle);
         }
-        self.bookings.insert(attempt, booking);
+        self.handles.insert(booking.attempt, handle);
         self.checks
-            .push_back((now + CHECK_INTERVAL_SECONDS, attempt));
+            .push_back((now + CHECK_INTERVAL_SECONDS, handle));
+        self.bookings.insert((handle.serial_number, booking));
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Booking> {
-        let booking = self.bookings.remove(&attempt)?;
-        for key in iter_checkpoints(&booking.chain) {
-            if let std::collections::hash_map::Entry::Occupied(mut entry) =
-                self.attempts_by_key.entry(key)
-            {
-                entry.get_mut().retain(|listed| *listed != attempt);
-                if entry.get().is_empty() {
-                    entry.remove();
-                }
-            }
-        }
-        Some(booking)
+        let handle = self.handles.remove(&attempt)?;
+        Some(self.bookings.remove(handle.position as usize).1)
     }
 
     /// Records that `worker` reported the end of its part. The last such report ends the booking.
     pub fn finish_participant(&mut self, attempt: AttemptId, worker: WorkerIndex) {
-        let Some(booking) = self.bookings.get_mut(&attempt) else {
+        let Some(booking) = self.get_mut(attempt) else {
             return;
         };
         for participant in &mut booking.participants {
@@ -117,22 +154,26 @@ impl Bookings {
         }
     }
 
+    /// Starts loading what `visit_overlapping` and `insert` use for `chain`.
+    pub fn prefetch_chain(&self, chain: &[BlockKey]) {
+        iter_checkpoints(chain).for_each(|(bucket, _)| prefetch_value(&self.buckets[bucket]));
+    }
+
     /// Visits the newest bookings that share the most blocks with `chain`, and that block count.
-    pub fn visit_overlapping(
-        &self,
-        chain: &[BlockKey],
-        mut visit: impl FnMut(AttemptId, &Booking, u32),
-    ) {
-        let attempts = iter_checkpoints(chain)
-            .rev()
-            .find_map(|key| self.attempts_by_key.get(&key));
-        for attempt in attempts.into_iter().flatten() {
-            let booking = &self.bookings[attempt];
-            visit(
-                *attempt,
-                booking,
-                count_common_blocks(chain, &booking.chain),
-            );
+    pub fn visit_overlapping(&self, chain: &[BlockKey], mut visit: impl FnMut(&Booking, u32)) {
+        for (bucket, fingerprint) in iter_checkpoints(chain).rev() {
+            let entries = self.buckets[bucket]
+                .0
+                .iter()
+                .filter(|entry| entry.0 == fingerprint);
+            let mut is_found = false;
+            for booking in entries.filter_map(|entry| self.get_booking(entry.1)) {
+                is_found = true;
+                visit(booking, count_common_blocks(chain, &booking.chain));
+            }
+            if is_found {
+                return;
+            }
         }
     }
 
@@ -140,19 +181,18 @@ impl Bookings {
         self.checks.front().map(|&(time, _)| time)
     }
 
-    /// Returns an attempt whose booking has expired by `now`, if there is one.
-    pub fn poll_expired(&mut self, now: f64) -> Option<AttemptId> {
-        while let Some((_, attempt)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
-            match self.bookings.get(&attempt) {
+    /// Reports end the workers' side of an expired booking.
+    pub fn remove_expired(&mut self, now: f64) {
+        while let Some((_, handle)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
+            match self.get_booking(handle) {
                 Some(booking) if !booking.is_admitted || booking.expiry_time <= now => {
-                    return Some(attempt);
+                    drop(self.remove(booking.attempt))
                 }
                 Some(_) => self
                     .checks
-                    .push_back((now + CHECK_INTERVAL_SECONDS, attempt)),
+                    .push_back((now + CHECK_INTERVAL_SECONDS, handle)),
                 None => {}
             }
         }
-        None
     }
 }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::bookings::Bookings;
 use super::load::{Fleet, get_certain_tokens};
 use crate::WorkerIndex;
-use crate::index::{BlockIndex, ChainLookup};
+use crate::index::{BlockIndex, ChainLookup, SAMPLED_HOLDERS_PER_CLASS};
 
 /// Covers the messages between gateway and workers, and the wait for a prefill chunk to end.
 pub const MESSAGE_DELAY_SECONDS: f64 = 0.01;
@@ -32,6 +32,10 @@ pub struct LocalBlocks {
 }
 
 impl LocalBlocks {
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
     /// Counts the held blocks of `blocks`, in `tier` or with `None` in any tier.
     pub fn count_blocks(&self, blocks: &BlockRange, tier: Option<Tier>) -> u32 {
         let (mut position, mut count) = (blocks.start, 0);
@@ -65,6 +69,8 @@ pub struct ChainSources {
     /// The usable holdings, then the blocks in flight.
     pub sources: Vec<Source>,
     first_in_flight: usize,
+    /// The lookup may have left holdings out.
+    is_sampled: bool,
 }
 
 impl ChainSources {
@@ -81,11 +87,21 @@ impl ChainSources {
             let view = fleet.get_worker(worker)?;
             (view.is_reachable() && !request.excluded_workers.contains(&view.id)).then_some(view)
         };
+        if let Some(bookings) = bookings {
+            bookings.prefetch_chain(&request.chain);
+        }
         index.find_holdings(&request.chain, seed, &mut self.lookup);
+        let holdings = self.lookup.get_holdings();
+        holdings
+            .iter()
+            .for_each(|holding| fleet.prefetch_source(holding.worker));
+        self.is_sampled = holdings.windows(SAMPLED_HOLDERS_PER_CLASS).any(|window| {
+            window[0].blocks.start == window[SAMPLED_HOLDERS_PER_CLASS - 1].blocks.start
+        });
         self.sources.clear();
-        let holdings = self.lookup.get_holdings().iter();
         self.sources.extend(
             holdings
+                .iter()
                 .filter(|holding| get_usable(holding.worker).is_some())
                 .map(|holding| Source {
                     worker: holding.worker,
@@ -99,9 +115,9 @@ impl ChainSources {
         let Some(bookings) = bookings else {
             return;
         };
-        bookings.visit_overlapping(&request.chain, |attempt, booking, common_blocks| {
+        bookings.visit_overlapping(&request.chain, |booking, common_blocks| {
             // An earlier attempt of this request is being released.
-            if attempt.request == request.attempt.request {
+            if booking.attempt.request == request.attempt.request || common_blocks == 0 {
                 return;
             }
             // The last segment and the decode worker get the whole chain.
@@ -127,16 +143,21 @@ impl ChainSources {
 
     /// Returns what `worker` holds or is booked to hold.
     pub fn get_local_blocks(&self, index: &BlockIndex, worker: WorkerIndex) -> LocalBlocks {
-        let in_flight = self
-            .get_in_flight_sources()
+        let mut ranges = SmallVec::new();
+        let (stored, in_flight) = self.sources.split_at(self.first_in_flight);
+        for source in in_flight
             .iter()
-            .filter(|source| source.worker == worker);
-        let mut ranges: SmallVec<_> = in_flight
-            .map(|source| (source.blocks.clone(), Tier::Dram))
-            .collect();
-        index.visit_worker_holdings(&self.lookup, worker, |holding| {
-            ranges.push((holding.blocks, holding.tier))
-        });
+            .chain(if self.is_sampled { &[] } else { stored })
+        {
+            if source.worker == worker {
+                ranges.push((source.blocks.clone(), source.tier));
+            }
+        }
+        if self.is_sampled {
+            index.visit_worker_holdings(&self.lookup, worker, |holding| {
+                ranges.push((holding.blocks, holding.tier))
+            });
+        }
         LocalBlocks { ranges }
     }
 }
@@ -176,6 +197,7 @@ impl PlanContext<'_> {
                 && self.is_candidate(source.worker, role)
                 && holders.iter().all(|&(_, worker)| worker != source.worker)
             {
+                self.fleet.prefetch_candidate(source.worker);
                 holders.truncate(count - 1);
                 holders.insert(position, (source.blocks.len(), source.worker));
             }
@@ -194,12 +216,8 @@ impl PlanContext<'_> {
 
     /// Returns the candidates of `role`, the least loaded first.
     pub fn iter_least_loaded(&self, role: Role) -> impl Iterator<Item = WorkerIndex> {
-        let ranking = if role == Role::Prefill {
-            &self.fleet.prefill_ranking
-        } else {
-            &self.fleet.decode_ranking
-        };
-        ranking
+        self.fleet
+            .get_ranking(role)
             .iter()
             .filter(move |&worker| self.is_candidate(worker, role))
     }

@@ -198,6 +198,7 @@ impl Planner {
                 explanation,
             };
         }
+        self.fleet.prefetch_least_loaded();
         self.prepare_attempt(now, request, index);
         let context = PlanContext {
             now: now.as_secs_f64(),
@@ -275,10 +276,7 @@ impl Planner {
         if let Some(pool) = &mut self.pool {
             pool.handle_timeout(now, index);
         }
-        // Reports end the workers' side of an expired booking.
-        while let Some(attempt) = self.bookings.poll_expired(now.as_secs_f64()) {
-            self.bookings.remove(attempt);
-        }
+        self.bookings.remove_expired(now.as_secs_f64());
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {

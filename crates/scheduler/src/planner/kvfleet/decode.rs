@@ -10,7 +10,7 @@ use crate::planner::context::PlanContext;
 use crate::planner::load::DecodeLoad;
 
 const LEAST_LOADED_CANDIDATES: usize = 3;
-const HOLDER_CANDIDATES: usize = 4;
+const HOLDER_CANDIDATES: usize = 3;
 const BEST_FIT_CANDIDATES: usize = 3;
 /// What filling a worker's whole capacity costs, in seconds of latency.
 const FILL_COST_SECONDS: f64 = 0.25;

@@ -18,15 +18,15 @@ const STREAM_COST_SECONDS: f64 = 0.004;
 /// The cost of the risk that a surplus copy has been evicted since the last report.
 const SURPLUS_COST_SECONDS: f64 = 0.002;
 
-/// Returns the cost of moving `block_count` blocks over `link` around `time`, in seconds of latency.
+/// Returns the cost of moving `block_count` blocks over `link` , in seconds of latency.
 /// It rises steeply with the load, so links fill evenly.
-pub fn price_link_time(link: &Channel, time: f64, block_count: u32) -> f64 {
+pub fn price_link_time(link: &Channel, now: f64, block_count: u32) -> f64 {
     if block_count == 0 {
         return 0.0;
     }
     price_seconds(
         f64::from(block_count) * link.seconds_per_block,
-        link.get_load(time),
+        link.get_load(now),
     )
 }
 
@@ -56,7 +56,7 @@ pub struct Route {
     pub is_in_flight: bool,
 }
 
-pub type Routes = SmallVec<[Route; 8]>;
+pub type Routes = SmallVec<[Route; 16]>;
 
 pub fn count_routed_blocks<'a>(routes: impl IntoIterator<Item = &'a Route>) -> u32 {
     routes
@@ -138,6 +138,8 @@ pub struct Router {
     senders: Vec<Sender>,
     /// Between two consecutive ones, the set of senders is constant.
     boundaries: Vec<u32>,
+    /// The positions of the senders that hold the range that is being routed.
+    covering: Vec<usize>,
 }
 
 impl Router {
@@ -166,13 +168,13 @@ impl Router {
     ) -> Routes {
         // Blocks on an SSD are read once, and come through the prefill worker.
         self.senders.retain(|sender| {
-            prefill_routes.iter().any(|route| {
-                let is_overlapping = sender.blocks.start < route.blocks.end
-                    && route.blocks.start < sender.blocks.end;
-                is_overlapping
-                    && (sender.ssd.is_none()
-                        || (route.is_from_ssd && sender.worker == decode && route.source == decode))
-            })
+            sender.ssd.is_none()
+                || (sender.worker == decode
+                    && prefill_routes.iter().any(|route| {
+                        route.is_from_ssd
+                            && route.source == decode
+                            && sender.blocks.contains(&route.blocks.start)
+                    }))
         });
         let source = Source {
             worker: last_prefill,
@@ -211,9 +213,22 @@ impl Router {
         );
         self.boundaries.sort_unstable();
         self.boundaries.dedup();
+        self.senders.sort_by_key(|sender| sender.blocks.start);
+        self.covering.clear();
+        let mut next_sender = 0;
         let mut routes = Routes::new();
         for position in 1..self.boundaries.len() {
             let blocks = self.boundaries[position - 1]..self.boundaries[position];
+            while self
+                .senders
+                .get(next_sender)
+                .is_some_and(|sender| sender.blocks.start <= blocks.start)
+            {
+                self.covering.push(next_sender);
+                next_sender += 1;
+            }
+            self.covering
+                .retain(|&sender| self.senders[sender].blocks.end > blocks.start);
             let previous = routes
                 .last()
                 .filter(|route| route.blocks.end == blocks.start)
@@ -245,10 +260,10 @@ impl Router {
         reader: Option<WorkerIndex>,
     ) -> Option<Route> {
         let block_count = blocks.len() as f64;
-        let costs: SmallVec<[(f64, &Sender); 32]> = self
-            .senders
+        let costs: SmallVec<[(f64, &Sender); 24]> = self
+            .covering
             .iter()
-            .filter(|sender| sender.blocks.start <= blocks.start && blocks.end <= sender.blocks.end)
+            .map(|&sender| &self.senders[sender])
             .map(|sender| {
                 let cost = if Some(sender.worker) == reader {
                     f64::NEG_INFINITY
@@ -315,6 +330,7 @@ pub fn append_fetch_steps(
     blocks: BlockRange,
     steps: &mut Vec<FetchStep>,
 ) {
+    steps.reserve(routes.len());
     for route in routes {
         let blocks = route.blocks.start.max(blocks.start)..route.blocks.end.min(blocks.end);
         // As a source, the reader's own id means its SSD. Its DRAM needs no step.

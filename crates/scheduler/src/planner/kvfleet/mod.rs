@@ -317,6 +317,10 @@ impl Policy for KvfleetPolicy {
         let work = PrefillWork {
             routes: &routes,
             fetched_blocks: explanation.cached_blocks,
+            fetch_time: routes
+                .iter()
+                .map(|route| route.finish_time)
+                .fold(now, f64::max),
             computed_tokens: context.count_uncached_tokens(explanation.cached_blocks),
             latest_finish_time: budget.get_latest_prefill_time(now),
         };

@@ -15,7 +15,7 @@ const STRAGGLER_SPEED_SHARE: f64 = 0.75;
 /// The most entries of the ranking that are examined, stragglers included.
 const MAX_SCANNED_WORKERS: usize = 48;
 const EARLIEST_CANDIDATES: usize = 3;
-const HOLDER_CANDIDATES: usize = 4;
+const HOLDER_CANDIDATES: usize = 3;
 const RANDOM_CANDIDATES: usize = 2;
 /// A job's due time is later than its predicted finish by this, and by a share of its wait, so
 /// that short jobs can overtake it without making it late.
@@ -56,6 +56,7 @@ impl EarliestWorkers {
                 found.straggler.get_or_insert(worker);
                 continue;
             }
+            fleet[worker].prefill.prefetch_jobs();
             found.workers.push(worker);
             if found.workers.len() == MAX_PREFILL_SEGMENTS {
                 break;
@@ -86,6 +87,8 @@ impl EarliestWorkers {
 pub struct PrefillWork<'a> {
     pub routes: &'a [Route],
     pub fetched_blocks: u32,
+    /// When the last route ends.
+    pub fetch_time: f64,
     pub computed_tokens: f64,
     /// A later finish misses the first-token budget.
     pub latest_finish_time: f64,
@@ -126,18 +129,18 @@ pub fn compute_due_time(
 }
 
 /// Returns when `worker` has the routed blocks, and how many of them it receives.
-fn predict_fetch(context: &PlanContext, routes: &[Route], worker: WorkerIndex) -> (f64, u32) {
-    let (mut fetch_time, mut received_blocks) = (context.now, 0);
-    if routes.is_empty() {
-        return (fetch_time, received_blocks);
-    }
+fn predict_fetch(context: &PlanContext, work: &PrefillWork, worker: WorkerIndex) -> (f64, u32) {
     let local = context.get_local_blocks(worker);
-    for route in routes {
-        let missing_blocks =
-            route.blocks.len() as u32 - local.count_blocks(&route.blocks, Some(Tier::Dram));
-        received_blocks += missing_blocks;
-        if missing_blocks > 0 || route.is_in_flight {
-            fetch_time = fetch_time.max(route.finish_time);
+    let (mut fetch_time, mut received_blocks) = (work.fetch_time, work.fetched_blocks);
+    if !local.is_empty() {
+        (fetch_time, received_blocks) = (context.now, 0);
+        for route in work.routes {
+            let missing_blocks =
+                route.blocks.len() as u32 - local.count_blocks(&route.blocks, Some(Tier::Dram));
+            received_blocks += missing_blocks;
+            if missing_blocks > 0 || route.is_in_flight {
+                fetch_time = fetch_time.max(route.finish_time);
+            }
         }
     }
     if received_blocks > 0 {
@@ -158,7 +161,7 @@ fn evaluate_worker(
     worker: WorkerIndex,
 ) -> (Segment, f64) {
     let (now, view) = (context.now, &context.fleet[worker]);
-    let (fetch_time, received_blocks) = predict_fetch(context, work.routes, worker);
+    let (fetch_time, received_blocks) = predict_fetch(context, work, worker);
     let compute_seconds = work.computed_tokens * view.prefill.get_seconds_per_token();
     let jobs = view.prefill.get_unfinished_jobs(now);
     let predict_finish = |position: usize| {
@@ -239,22 +242,31 @@ pub fn select_worker(
     earliest: &EarliestWorkers,
     rng: &mut Random,
 ) -> Segment {
+    let sampled: SmallVec<[WorkerIndex; RANDOM_CANDIDATES]> = (0..RANDOM_CANDIDATES)
+        .filter_map(|_| context.fleet.prefill_ranking.sample_worker(rng))
+        .collect();
+    sampled
+        .iter()
+        .for_each(|&worker| context.fleet.prefetch_candidate(worker));
     let mut candidates = context.find_holders(Role::Prefill, HOLDER_CANDIDATES);
-    let sampled =
-        (0..RANDOM_CANDIDATES).filter_map(|_| context.fleet.prefill_ranking.sample_worker(rng));
     let others = earliest
         .workers
         .iter()
         .copied()
         .take(EARLIEST_CANDIDATES)
         .chain(earliest.straggler);
-    for worker in
-        others.chain(sampled.filter(|&worker| context.is_candidate(worker, Role::Prefill)))
-    {
+    for worker in others.chain(
+        sampled
+            .into_iter()
+            .filter(|&worker| context.is_candidate(worker, Role::Prefill)),
+    ) {
         if !candidates.contains(&worker) {
             candidates.push(worker);
         }
     }
+    candidates
+        .iter()
+        .for_each(|&worker| context.fleet[worker].prefill.prefetch_jobs());
     let evaluated = candidates
         .into_iter()
         .map(|worker| evaluate_worker(context, config, work, worker));

@@ -140,11 +140,6 @@ pub fn split_prompt(
     }
 
     let (now, schedule) = (context.now, best?.1);
-    let fetch_time = work
-        .routes
-        .iter()
-        .map(|route| route.finish_time)
-        .fold(now, f64::max);
     let mut summed_blocks = 0.0;
     let create_segment = |(position, &(blocks, end_time)): (usize, &(f64, f64))| {
         summed_blocks += blocks;
@@ -155,7 +150,7 @@ pub fn split_prompt(
             find_block_after_missing(work.routes, summed_blocks as u32)
         };
         let link_time = now + f64::from(block_count) * lanes[position].link_seconds_per_block;
-        let finish_time = end_time.max(link_time).max(fetch_time);
+        let finish_time = end_time.max(link_time).max(work.fetch_time);
         let previous = context.fleet[workers[position]]
             .prefill
             .get_unfinished_jobs(now)

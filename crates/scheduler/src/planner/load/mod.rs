@@ -10,10 +10,13 @@ mod prefill;
 mod ranking;
 mod speed;
 
+use std::mem::offset_of;
 use std::ops::Index;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{NodeId, Role, WorkerCounters, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{
+    MAX_PREFILL_SEGMENTS, NodeId, Role, WorkerCounters, WorkerProfile, WorkerReport,
+};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
@@ -26,9 +29,12 @@ pub use prefill::{PrefillJob, PrefillQueue};
 use ranking::Ranking;
 
 use crate::WorkerIndex;
+use crate::prefetch::prefetch_line;
 
 /// A booking ends if a report written this long after it does not list its attempt.
 const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
+/// Bounds what cancelled readers can leave booked on a worker that forwards blocks.
+const MAX_FORWARD_WAIT_SECONDS: f64 = 2.0;
 /// The rates assumed for workers without rate limiters, in bytes per second.
 const UNLIMITED_LINK_RATE: f64 = 50e9;
 const UNLIMITED_SSD_RATE: f64 = 7e9;
@@ -55,25 +61,27 @@ impl FleetTotals {
     }
 }
 
+/// A decision reads dozens of views, so fields that are used together share cache lines.
 #[derive(Clone, Debug)]
+#[repr(C)]
 pub struct WorkerView {
     pub id: NodeId,
     pub role: Role,
-    /// Distinguishes the workers and report streams that have had one index.
-    pub generation: u64,
     is_suspended: bool,
     is_draining: bool,
-    counters: Option<WorkerCounters>,
-    /// This worker's part of the fleet's totals.
-    totals: FleetTotals,
-    pub prefill: PrefillQueue,
-    pub decode: DecodeLoad,
-    pub egress: Channel,
-    pub ingress: Channel,
-    pub ssd: Channel,
-    pub pins: PinnedBlocks,
+    /// Distinguishes the workers and report streams that have had one index.
+    pub generation: u64,
     /// When the booked readers of blocks that are in flight to this worker have received them.
     pub forward_free_time: f64,
+    pub egress: Channel,
+    pub ssd: Channel,
+    pub ingress: Channel,
+    pub pins: PinnedBlocks,
+    pub prefill: PrefillQueue,
+    pub decode: DecodeLoad,
+    /// This worker's part of the fleet's totals.
+    totals: FleetTotals,
+    counters: WorkerCounters,
 }
 
 impl WorkerView {
@@ -137,6 +145,43 @@ impl Fleet {
         self.workers.get_mut(worker as usize)?.as_mut()
     }
 
+    /// Starts loading what a decision reads of a source.
+    pub fn prefetch_source(&self, worker: WorkerIndex) {
+        self.prefetch_view(worker, offset_of!(WorkerView, ingress));
+    }
+
+    /// Starts loading what a decision reads of a candidate.
+    pub fn prefetch_candidate(&self, worker: WorkerIndex) {
+        self.prefetch_view(worker, offset_of!(WorkerView, totals));
+    }
+
+    fn prefetch_view(&self, worker: WorkerIndex, byte_count: usize) {
+        let view = self
+            .workers
+            .as_ptr()
+            .wrapping_add(worker as usize)
+            .cast::<u8>();
+        (0..byte_count)
+            .step_by(64)
+            .for_each(|offset| prefetch_line(view.wrapping_add(offset)));
+    }
+
+    pub fn get_ranking(&self, role: Role) -> &Ranking {
+        if role == Role::Prefill {
+            &self.prefill_ranking
+        } else {
+            &self.decode_ranking
+        }
+    }
+
+    /// Starts loading the workers that are candidates for every request.
+    pub fn prefetch_least_loaded(&self) {
+        let prefill = self.prefill_ranking.iter().take(MAX_PREFILL_SEGMENTS);
+        prefill
+            .chain(self.decode_ranking.iter().take(3))
+            .for_each(|worker| self.prefetch_candidate(worker));
+    }
+
     pub fn find_worker(&self, id: NodeId) -> Option<WorkerIndex> {
         self.indices.get(&id).copied()
     }
@@ -186,7 +231,7 @@ impl Fleet {
             generation: self.next_generation,
             is_suspended: false,
             is_draining: false,
-            counters: None,
+            counters: WorkerCounters::default(),
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(profile.prefill_tokens_per_second),
             decode: DecodeLoad::new(profile, self.token_interval_target),
@@ -219,19 +264,35 @@ impl Fleet {
         report_time: f64,
         report: &WorkerReport,
     ) {
+        let block_bytes = self.block_bytes as f64;
+        self.prefetch_view(worker, size_of::<WorkerView>());
         self.update_worker(now, worker, |view, lengths| {
             let (load, counters) = (&report.load, &report.counters);
             // The first report's totals measure the speed since the worker started.
-            let previous = view.counters.replace(*counters).unwrap_or_default();
+            let previous = std::mem::replace(&mut view.counters, *counters);
             let busy_seconds = counters
                 .busy_time
                 .saturating_sub(previous.busy_time)
                 .as_secs_f64();
             view.is_draining = load.is_draining;
-            view.egress
-                .reconcile_backlog(report_time, load.egress_backlog_bytes);
-            view.ssd
-                .reconcile_backlog(report_time, load.ssd_read_backlog_bytes);
+            view.forward_free_time = view
+                .forward_free_time
+                .min(report_time + MAX_FORWARD_WAIT_SECONDS);
+            view.ingress.reconcile_backlog(
+                now,
+                report_time,
+                load.ingress_backlog_bytes as f64 / block_bytes,
+            );
+            view.egress.reconcile_backlog(
+                now,
+                report_time,
+                load.egress_backlog_bytes as f64 / block_bytes,
+            );
+            view.ssd.reconcile_backlog(
+                now,
+                report_time,
+                load.ssd_read_backlog_bytes as f64 / block_bytes,
+            );
             if view.role == Role::Prefill {
                 let tokens = counters
                     .prefill_charged_tokens

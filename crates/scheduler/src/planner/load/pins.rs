@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 pub struct PinnedBlocks {
     capacity_blocks: f64,
     /// Each booking's end time and block count.
-    bookings: SmallVec<[(f64, u32); 4]>,
+    bookings: SmallVec<[(f64, u32); 6]>,
 }
 
 impl PinnedBlocks {

@@ -4,6 +4,7 @@ use kvfleet_protocol::{AttemptId, AttemptUpdate, WorkerReport};
 
 use super::UNCLAIMED_TIMEOUT_SECONDS;
 use super::speed::Slowdown;
+use crate::prefetch::prefetch_value;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PrefillJob {
@@ -34,6 +35,10 @@ impl PrefillQueue {
         }
     }
 
+    pub fn prefetch_jobs(&self) {
+        self.jobs.iter().rev().take(4).for_each(prefetch_value);
+    }
+
     pub fn get_slowdown(&self) -> f64 {
         self.slowdown.get_factor()
     }
@@ -53,7 +58,12 @@ impl PrefillQueue {
     }
 
     pub fn get_unfinished_jobs(&self, now: f64) -> &[PrefillJob] {
-        &self.jobs[self.jobs.partition_point(|job| job.finish_time <= now)..]
+        let unfinished = self
+            .jobs
+            .iter()
+            .rev()
+            .take_while(|job| job.finish_time > now);
+        &self.jobs[self.jobs.len() - unfinished.count()..]
     }
 
     /// Adds `job` and sets its finish time, unless a report has already listed its attempt.

@@ -54,6 +54,34 @@ fn cancellation_releases_prefill_time_and_decode_memory() {
 }
 
 #[test]
+fn report_clears_the_ssd_backlog_of_cancelled_attempts() {
+    for name in [PolicyName::Kvfleet, PolicyName::Mooncake] {
+        let mut harness = Harness::new(name, 1, 2);
+        let stored = harness.create_request(1, 200_000);
+        harness.store_blocks(1, &stored, 0..390, Tier::Ssd);
+        let first_plan = harness.plan(&stored).unwrap();
+        for _ in 0..50 {
+            harness
+                .planner
+                .handle_shared(harness.now, &stored, &first_plan, &harness.index);
+        }
+        harness
+            .planner
+            .handle_cancelled(harness.now, stored.attempt);
+        harness.advance_time(Duration::from_secs(3));
+        for worker in 0..3 {
+            harness.send_report(worker, Duration::from_millis(300), &WorkerReport::default());
+        }
+        let plan = harness.plan_document(1, 200_000).unwrap();
+        assert_close(
+            plan.predicted_first_token_after.as_secs_f64(),
+            first_plan.predicted_first_token_after.as_secs_f64(),
+            0.05,
+        );
+    }
+}
+
+#[test]
 fn unclaimed_bookings_expire() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
     let request = harness.create_request(1, 16_000);
