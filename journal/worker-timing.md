@@ -37,4 +37,8 @@ time of the next output can be computed ahead. A test checks that first and last
 same nanosecond with and without the timers. Token flushes share the report tick. In return, a paused
 process can gain the work up to its next timer, which is at most 100 ms.
 
+At 100+150 workers and load 1.0, with 100 ms reports and 96-block stripes, these changes together left
+256 wake-ups a second on decode workers and 316 on prefill workers. They were not measured one by one.
+Most of the rest are transfer slices, two wake-ups each.
+
 An SSD read was 20 ms long, or 7 blocks, which made 40% of all slices half empty. It now fills a slice.
