@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::value_parser;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -20,6 +20,30 @@ use tracing::subscriber::NoSubscriber;
 
 /// The largest fleet whose fault runs use real payloads without `--real-payloads`.
 const MAX_REAL_PAYLOAD_WORKERS: u32 = 100;
+
+/// The flags and groups of flags that `--seeds` replaces.
+const SCENARIO_FLAGS: [&str; 20] = [
+    "prefill",
+    "decode",
+    "gateways",
+    "schedulers",
+    "latency",
+    "report_delay",
+    "jitter",
+    "stragglers",
+    "straggler_speed",
+    "real_payloads",
+    "threads",
+    "scripts",
+    "has_random_faults",
+    "restarts_per_minute",
+    "loads",
+    "policies",
+    "find",
+    "Objective",
+    "WorkloadOptions",
+    "ConfigArgs",
+];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -87,9 +111,8 @@ struct FaultArgs {
     #[arg(long, value_name = "SHARE", default_value = "0", value_parser = parse_share)]
     restarts_per_minute: f64,
     /// Check the promises on one generated scenario for each seed. The seed chooses the cluster,
-    /// the workload and the faults, so flags that describe those are ignored. A single seed
-    /// prints its scenario and report
-    #[arg(long, value_name = "FIRST..END", value_parser = parse_seeds, conflicts_with_all = ["find", "loads", "policies"])]
+    /// the workload and the faults. A single seed prints its scenario and report
+    #[arg(long, value_name = "FIRST..END", value_parser = parse_seeds, conflicts_with_all = SCENARIO_FLAGS)]
     seeds: Option<Range<u64>>,
 }
 
@@ -141,6 +164,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .build()?;
     threads.install(|| match args.faults.seeds.clone() {
         Some(seeds) if seeds.end - seeds.start == 1 => replay_seed(seeds.start, &args.report),
+        Some(_) if args.report.json.is_some() || args.report.html.is_some() => {
+            bail!("--json and --html need a single seed, because a range has no report")
+        }
         Some(seeds) => check_seeds(seeds),
         None => run_scenarios(&args),
     })

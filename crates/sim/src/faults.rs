@@ -22,6 +22,7 @@ const CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The real transport's `TCP_USER_TIMEOUT`.
 const CONNECTION_TIMEOUT: Duration = Duration::from_millis(2500);
 const RESTART_DOWNTIME: Duration = Duration::from_secs(2);
+const MAX_FAULT_DURATION: Duration = Duration::from_secs(3600);
 const DAMAGED_SLOT_SHARE: f64 = 0.05;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +58,15 @@ impl<E: Fidelity> Simulation<E> {
             names.iter().map(find_node).collect()
         };
         for script in self.setup.scenario.faults.clone() {
+            let end = self.setup.plan.scored_time.end;
+            anyhow::ensure!(
+                !matches!(script.trigger, FaultTrigger::Time(start) if start > end),
+                "--fault {script} starts after the last arrival, at {end:?}"
+            );
+            anyhow::ensure!(
+                script.duration <= MAX_FAULT_DURATION,
+                "--fault {script} lasts longer than the limit of {MAX_FAULT_DURATION:?}"
+            );
             let (nodes, peers) = match &script.target {
                 FaultTarget::Nodes { names, peers } => (find_nodes(names)?, find_nodes(peers)?),
                 FaultTarget::HotHolder => {

@@ -1,0 +1,30 @@
+# Seeded fault runs
+
+The problem: a run that keeps P1 to P4 by refusing everything forever is safe and useless, so each
+seed needs a test of recovery. That test found more bugs than the safety checks did.
+
+## What counts as recovery
+
+| Criterion for arrivals from 10 s after the last fault | Result |
+| --- | --- |
+| None fails and 70% complete | `least-loaded` missed it in about 7% of all seeds. It fails 227 requests in 32 s with no fault at all (3+3 workers, load 2, 25 GB of DRAM), because it admits more than fits. The criterion was wrong for a policy without admission control, which now only has to complete some requests |
+| The same for the other policies | 9 seeds in about 9,000 only refused too much. The guess was that tiny fleets with tiny caches were simply overloaded |
+| Below 70%, compare with the same scenario without faults | The guess was wrong: where a seed still fell short, its control run completed every request. The scheduler had a bug (below). The comparison stays, because it is what tells the two cases apart |
+
+## Bugs found
+
+| Symptom | Cause |
+| --- | --- |
+| 13% of seeds never became idle | With an SSD smaller than DRAM, demotion evicted the SSD copy of a block that was still in DRAM, which made it dirty again |
+| A request failed five times in 70 ms with no fault active | In a wait cycle between two split prefills, the worker answered `Missing` to every reader, the decode worker included. The gateway also spent all its attempts without a backoff |
+| Over 10 million events in one network hop, in 1 seed of 10,000 | In a wait cycle, each changed hop count sent a `Pending` on every related stream, and each of those changed more counts |
+| A request failed on a worker with a damaged disk | A damaged block was reported as missing although the worker was about to recompute it; each retry found the next one |
+| An idle fleet refused half its requests long after healing | The scheduler predicted 20 to 104 s to the first token: its link and SSD backlogs grew with each booking, and no report lowered them |
+
+## Checking P4 from outside
+
+A worker counts its own pin violations, which shows nothing if the pin was never taken. So the
+simulated driver keeps replies in the holder while their reader is paused or cut off, and checks
+that the store still has those blocks when they finally leave. The planted bug for P4 confirms the
+flush early, as a lease that ran out would. All four planted bugs are in the simulator's drivers, so
+the production crates contain no switch for them.
