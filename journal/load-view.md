@@ -39,3 +39,16 @@ which worker is free now. Decisions must also not scan 1,000 or 10,000 workers.
    the pinned share alone changed little (721), because the whole pool is then full. Counting SSD
    queues 1.3 and 1.6 times as long as booked gave 627 and 409 rejections, and 99.69% and 99.86%
    of admitted requests good, against 99.53%. The factor is 1.5.
+4. *Backlogs only grew.* A report raised a link's or an SSD's backlog but never lowered it. After
+   faults, with many cancelled attempts, an idle fleet predicted 100 s and refused half of its
+   requests; the simulator's fault seeds found it. A report now caps the backlog at what it and the
+   recent calendar explain.
+
+## Decision time
+
+With 1,000 workers, 246 million indexed blocks and 3,000 requests/s, a decision (lookup, policy,
+pool and reply) took 28.3 us on average. The profile was cache misses, and loops over stripes times
+stripes. Five changes together, not measured alone, gave 23.6 us and moved the p99 from the 100 us
+bucket to the 80 us bucket: a channel in one cache line; prefetching of sources and candidates; a
+lossy table for blocks in flight, with no removal; one sweep over the stripes; and a worker's
+holdings taken from the lookup's list unless that was sampled.

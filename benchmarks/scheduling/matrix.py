@@ -71,7 +71,7 @@ def list_scenarios(args):
 
 
 def run_scenarios(args):
-    command = REAL_COMMAND if args.real else SIMULATED_COMMAND
+    command = REAL_COMMAND if args.real else f"{SIMULATED_COMMAND} --threads {args.threads}"
     shard_index, shard_count = map(int, args.shard.split("/"))
     scenarios = [scenario for scenario in list_scenarios(args) if re.search(args.filter, scenario[0])]
     args.directory.mkdir(parents=True, exist_ok=True)
@@ -160,6 +160,7 @@ def main():
     parser.add_argument("--trace", type=Path, help="a Mooncake JSONL trace to replay as well")
     parser.add_argument("--filter", default="", help="run only the names that match this regular expression")
     parser.add_argument("--jobs", type=int, default=4, help="simulations at a time")
+    parser.add_argument("--threads", type=int, default=1, help="threads for each simulation")
     parser.add_argument("--shard", default="0/1", metavar="INDEX/COUNT", help="this machine's share of the runs")
     args = parser.parse_args()
     (run_scenarios if args.action == "run" else summarize_reports)(args)

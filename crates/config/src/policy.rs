@@ -19,6 +19,8 @@ pub enum PolicyName {
 #[serde(rename_all = "kebab-case")]
 pub enum QueueOrder {
     Slack,
+    /// Never reorders work. Off because follow-ups then wait behind uploads, pin DRAM and miss
+    /// their targets; for engines that cannot preempt a prefill. See journal/prefill-placement.md.
     Fifo,
 }
 
@@ -26,7 +28,11 @@ pub enum QueueOrder {
 #[serde(rename_all = "kebab-case")]
 pub enum SplitMode {
     Adaptive,
+    /// Halves the p99 time to first token in overload. Off because it then costs 6 points of
+    /// goodput; for fleets that value latency over throughput. See journal/split-prefill.md.
     Always,
+    /// Saves about 5% of prefill time and some link time. Off because it more than doubles the p99
+    /// time to first token; for engines that cannot split. See journal/split-prefill.md.
     Never,
 }
 
@@ -34,6 +40,9 @@ pub enum SplitMode {
 #[serde(rename_all = "kebab-case")]
 pub enum PrefillScoring {
     Cost,
+    /// Queued and new tokens times the queue length, with no weights. Off because it saturates
+    /// links and has a longer tail; for links that are never the limit. See journal/prefill-
+    /// placement.md.
     Lmetric,
 }
 
@@ -41,7 +50,11 @@ pub enum PrefillScoring {
 #[serde(rename_all = "kebab-case")]
 pub enum DecodeForecast {
     Hazard,
+    /// Fills decode memory completely. Off because admitted requests then wait past their target;
+    /// for comparison only. See journal/decode-forecast.md.
     Mean,
+    /// No admitted request waits for memory. Off because it loses up to a point of goodput in
+    /// overload; for output lengths that change abruptly. See journal/decode-forecast.md.
     None,
 }
 
@@ -49,6 +62,8 @@ pub enum DecodeForecast {
 #[serde(rename_all = "kebab-case")]
 pub enum DecodePacking {
     BestFit,
+    /// Admits more short requests to a full pool. Off because long prompts then find no room; for
+    /// prompts of one length. See journal/decode-forecast.md.
     LeastLoaded,
 }
 
@@ -56,6 +71,8 @@ pub enum DecodePacking {
 #[serde(rename_all = "kebab-case")]
 pub enum Shedding {
     Fair,
+    /// Refuses nothing until the queues are full. Off because it starves long prompts and ignores
+    /// tenants; for comparison only. See journal/admission.md.
     Infeasible,
 }
 

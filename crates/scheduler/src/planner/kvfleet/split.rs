@@ -12,11 +12,27 @@ use super::fetch::Route;
 use super::prefill::{PrefillWork, Segment, Segments, compute_due_time};
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
+use crate::planner::load::PrefillJob;
 
 /// A shorter segment is not worth another participant.
 const MIN_SEGMENT_BLOCKS: f64 = 4.0;
 /// The delay that each further segment adds by forwarding.
 const HOP_SECONDS: f64 = 0.005;
+
+/// A segment of a resumed request, whose stream has stalled, overtakes a queue shorter than this.
+const MAX_OVERTAKEN_SECONDS: f64 = 0.8;
+
+/// Returns the jobs of `worker` that come before a segment, and those that come after it.
+fn split_queue<'a>(
+    context: &PlanContext<'a>,
+    worker: WorkerIndex,
+) -> (&'a [PrefillJob], &'a [PrefillJob]) {
+    let queue = &context.fleet[worker].prefill;
+    let jobs = queue.get_unfinished_jobs(context.now);
+    let is_overtaking = context.request.is_resumed
+        && queue.get_free_time(context.now) - context.now < MAX_OVERTAKEN_SECONDS;
+    jobs.split_at(if is_overtaking { 0 } else { jobs.len() })
+}
 
 /// A worker's speeds for a split prompt.
 #[derive(Clone, Copy)]
@@ -32,7 +48,10 @@ impl Lane {
     fn new(context: &PlanContext, worker: WorkerIndex) -> Self {
         let view = &context.fleet[worker];
         Self {
-            start_time: view.prefill.get_free_time(context.now),
+            start_time: split_queue(context, worker)
+                .0
+                .last()
+                .map_or(context.now, |job| job.finish_time),
             compute_seconds_per_block: view.prefill.get_seconds_per_token()
                 * f64::from(context.block_tokens)
                 * SPLIT_OVERHEAD,
@@ -151,15 +170,17 @@ pub fn split_prompt(
         };
         let link_time = now + f64::from(block_count) * lanes[position].link_seconds_per_block;
         let finish_time = end_time.max(link_time).max(work.fetch_time);
-        let previous = context.fleet[workers[position]]
-            .prefill
-            .get_unfinished_jobs(now)
-            .last();
+        let (earlier_jobs, later_jobs) = split_queue(context, workers[position]);
         Segment {
             worker: workers[position],
             block_count,
             finish_time,
-            due_time: compute_due_time(context, finish_time, previous, None),
+            due_time: compute_due_time(
+                context,
+                finish_time,
+                earlier_jobs.last(),
+                later_jobs.first(),
+            ),
         }
     };
     Some(schedule.iter().enumerate().map(create_segment).collect())

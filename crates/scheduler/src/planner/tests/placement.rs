@@ -89,6 +89,27 @@ fn only_long_prompts_are_split_and_later_segments_are_longer() {
 }
 
 #[test]
+fn segments_of_a_resumed_request_overtake_uploads() {
+    let mut harness = create_harness(4, 2);
+    let uploads: Vec<_> = (0..4)
+        .map(|document| harness.plan_document(document, 64_000).unwrap())
+        .collect();
+    let request = PlanRequest {
+        is_resumed: true,
+        ..harness.create_request(9, 160_000)
+    };
+    let plan = harness.plan(&request).unwrap();
+    assert!(
+        plan.prefill.len() > 1 && plan.predicted_first_token_after < Duration::from_millis(550)
+    );
+    assert!(
+        plan.prefill
+            .iter()
+            .all(|segment| segment.due_after < uploads[0].prefill[0].due_after)
+    );
+}
+
+#[test]
 fn simultaneous_first_readers_share_one_computation_through_a_tree() {
     let mut harness = create_harness(40, 60);
     let mut readers = vec![BTreeSet::new(); 100];
