@@ -180,13 +180,13 @@ impl<E: Fidelity> Simulation<E> {
             let name = node.name.clone();
             match &node.process {
                 Some(Process::Scheduler(scheduler)) => {
-                    drop(state.schedulers.insert(name, scheduler.get_state()))
+                    state.schedulers.insert(name, scheduler.get_state());
                 }
                 Some(Process::Gateway(gateway)) => {
-                    drop(state.gateways.insert(name, gateway.get_state()))
+                    state.gateways.insert(name, gateway.get_state());
                 }
                 Some(Process::Worker(process)) => {
-                    drop(state.workers.insert(name, process.worker.get_state()))
+                    state.workers.insert(name, process.worker.get_state());
                 }
                 None => {}
             }
