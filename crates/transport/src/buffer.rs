@@ -8,10 +8,11 @@ use std::ptr::NonNull;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use memmap2::{MmapMut, MmapRaw, UncheckedAdvice};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use slab::Slab;
+
+use crate::region::{Region, VacantRegions};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Smaller buffers come from the heap.
@@ -32,10 +33,12 @@ struct PoolState {
     empty: BTreeSet<usize>,
     mapped_bytes: usize,
     retained_bytes: usize,
+    /// Used without the pool's lock, because its system calls are slow.
+    vacant_regions: Arc<VacantRegions>,
 }
 
 struct MappedSlab {
-    memory: MmapRaw,
+    memory: Region,
     slot_bytes: usize,
     free_offsets: Vec<usize>,
     /// Slots in use whose pages must not be written again.
@@ -85,16 +88,16 @@ impl BufferPool {
             if let Some(slot) = state.take_slot(slot_bytes) {
                 break slot;
             }
-            // Mapping waits for other threads' page faults, and the lock must not.
-            let slab = MutexGuard::unlocked(&mut state, || MappedSlab::map(slot_bytes));
+            let regions = state.vacant_regions.clone();
+            let slab = MutexGuard::unlocked(&mut state, || MappedSlab::new(slot_bytes, &regions));
             state.add_slab(slab);
         };
         let start = state.slabs[slab_index]
             .memory
-            .as_mut_ptr()
+            .get_start()
             .wrapping_add(offset);
         let start = NonNull::new(start).expect("a mapping is not null");
-        Self::unmap_excess(state);
+        Self::release_excess(state);
         Buffer(Storage::Slot(Slot {
             pool: self.clone(),
             slab_index,
@@ -131,8 +134,8 @@ impl BufferPool {
             let offset = bytes
                 .as_ptr()
                 .addr()
-                .wrapping_sub(slab.memory.as_ptr().addr());
-            if offset < slab.memory.len() {
+                .wrapping_sub(slab.memory.get_start().addr());
+            if offset < slab.memory.length {
                 slab.retired_offsets
                     .insert(offset - offset % slab.slot_bytes);
                 return;
@@ -140,7 +143,7 @@ impl BufferPool {
         }
     }
 
-    fn unmap_excess(mut state: MutexGuard<'_, PoolState>) {
+    fn release_excess(mut state: MutexGuard<'_, PoolState>) {
         let mut excess = Vec::new();
         while state.mapped_bytes > state.retained_bytes
             && let Some(slab_index) = state.empty.pop_last()
@@ -151,11 +154,17 @@ impl BufferPool {
                 .entry(slab.slot_bytes)
                 .or_default()
                 .remove(&slab_index);
-            state.mapped_bytes -= slab.memory.len();
+            state.mapped_bytes -= slab.memory.length;
             excess.push(slab);
         }
-        // Unmapping is slow, so it happens after the unlock.
-        drop(state);
+        if !excess.is_empty() {
+            let regions = state.vacant_regions.clone();
+            drop(state);
+            for slab in excess {
+                // SAFETY: the slab is empty, so no slot refers to it.
+                unsafe { regions.return_region(slab.memory) };
+            }
+        }
     }
 }
 
@@ -166,7 +175,7 @@ fn get_page_bytes() -> usize {
 
 impl PoolState {
     fn add_slab(&mut self, slab: MappedSlab) {
-        self.mapped_bytes += slab.memory.len();
+        self.mapped_bytes += slab.memory.length;
         let available = self.available.entry(slab.slot_bytes).or_default();
         let slab_index = self.slabs.insert(slab);
         available.insert(slab_index);
@@ -190,18 +199,13 @@ impl PoolState {
 }
 
 impl MappedSlab {
-    fn map(slot_bytes: usize) -> Self {
-        // Linux aligns a mapping to huge pages if its length is a multiple of their size.
+    fn new(slot_bytes: usize, regions: &VacantRegions) -> Self {
         let length = (1..)
             .map(|slot_count| (slot_count * slot_bytes).next_multiple_of(HUGE_PAGE_BYTES))
             .find(|length| length % slot_bytes <= length / WASTE_DIVISOR)
             .expect("the waste is below one slot, so a long enough slab exists");
-        let memory = MmapMut::map_anon(length)
-            .unwrap_or_else(|error| panic!("cannot map {length} bytes for blocks: {error}"));
-        // Fails only on kernels without transparent huge pages.
-        let _ = memory.advise(memmap2::Advice::HugePage);
         Self {
-            memory: memory.into(),
+            memory: regions.take_region(length),
             retired_offsets: BTreeSet::new(),
             slot_bytes,
             free_offsets: (0..length / slot_bytes)
@@ -219,11 +223,8 @@ impl Drop for Slot {
         if slab.retired_offsets.remove(&self.offset) {
             // SAFETY: the range is this slot, to which no reference remains.
             let result = unsafe {
-                slab.memory.unchecked_advise_range(
-                    UncheckedAdvice::DontNeed,
-                    self.offset,
-                    slab.slot_bytes,
-                )
+                slab.memory
+                    .discard_pages(self.offset..self.offset + slab.slot_bytes)
             };
             if result.is_err() {
                 // The slot stays out of use.
@@ -232,7 +233,7 @@ impl Drop for Slot {
         }
         slab.free_offsets.push(self.offset);
         let slot_bytes = slab.slot_bytes;
-        if slab.free_offsets.len() == slab.memory.len() / slot_bytes {
+        if slab.free_offsets.len() == slab.memory.length / slot_bytes {
             state.empty.insert(self.slab_index);
         }
         state
@@ -240,7 +241,7 @@ impl Drop for Slot {
             .entry(slot_bytes)
             .or_default()
             .insert(self.slab_index);
-        BufferPool::unmap_excess(state);
+        BufferPool::release_excess(state);
     }
 }
 
@@ -281,7 +282,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reuses_memory_within_the_limit_and_unmaps_the_rest() {
+    fn reuses_memory_within_the_limit_and_releases_the_rest() {
         let block_bytes = 512 * 35_840;
         let slab_bytes = 18 << 20;
         let pool = BufferPool::new(2 * slab_bytes);

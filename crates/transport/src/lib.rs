@@ -15,9 +15,11 @@ mod handshake;
 mod listener;
 mod metrics;
 mod pool_query;
+mod region;
 mod run;
 mod socket;
 mod splice;
+mod time_slice;
 mod tls;
 
 pub use buffer::{Buffer, BufferPool};
