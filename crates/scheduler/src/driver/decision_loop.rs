@@ -15,7 +15,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::metrics::DecisionMetrics;
 use crate::Scheduler;
-use crate::prefetch::{prefetch_line, prefetch_value};
 use crate::status::Overview;
 
 /// The time that one iteration gives to gateways. The limit keeps a flood of plan requests from
@@ -24,7 +23,7 @@ const GATEWAY_SLICE: Duration = Duration::from_micros(200);
 /// The time that one iteration gives to reports, and again to timeouts.
 const BACKGROUND_SLICE: Duration = Duration::from_micros(100);
 /// Reports whose cache misses overlap.
-const EVENT_BATCH_SIZE: usize = 8;
+const EVENT_BATCH_SIZE: usize = 16;
 /// Input that has not run dry for this time is backlogged.
 const MAX_DRAIN_INTERVAL: Duration = Duration::from_millis(50);
 /// Sent plans stay referenced here until the gateways' thread has encoded them. They are then
@@ -125,8 +124,8 @@ impl DecisionLoop {
         let mut events = SmallVec::<[NetworkEvent; EVENT_BATCH_SIZE]>::new();
         loop {
             let received = std::iter::from_fn(|| self.endpoint.try_receive());
-            events.extend(received.inspect(prefetch_report).take(EVENT_BATCH_SIZE));
-            events.iter().for_each(prefetch_report_contents);
+            events.extend(received.take(EVENT_BATCH_SIZE));
+            self.scheduler.prefetch_reports(&events);
             match events
                 .drain(..)
                 .map(|event| self.handle_event(event))
@@ -181,20 +180,5 @@ impl DecisionLoop {
             }
             self.endpoint.execute(command);
         }
-    }
-}
-
-/// Another core decoded the report, so each of its cache lines is a miss here.
-fn prefetch_report(event: &NetworkEvent) {
-    if let NetworkEvent::Received(_, Message::Report(report)) = event {
-        prefetch_value(&**report);
-    }
-}
-
-fn prefetch_report_contents(event: &NetworkEvent) {
-    if let NetworkEvent::Received(_, Message::Report(report)) = event {
-        prefetch_line(report.load.prefill_queue.as_ptr());
-        prefetch_line(report.updates.as_ptr());
-        prefetch_line(report.events.as_ptr());
     }
 }

@@ -20,6 +20,12 @@ const CLASS_SHIFT: u32 = 30;
 pub(super) const MAX_RUN_BLOCKS: usize = (1 << LENGTH_BITS) - 1;
 pub(super) const MAX_OWNERS: usize = 1 << (CLASS_SHIFT - LENGTH_BITS);
 
+/// Loads as many as a long document has, and leaves the rest to the hardware prefetcher.
+#[inline]
+pub(super) fn prefetch_fingerprints(fingerprints: &[u32]) {
+    prefetch_value(&fingerprints[..fingerprints.len().min(192)]);
+}
+
 /// A copy's tier and retention. A run's holders are sorted by class first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CopyClass {
@@ -115,13 +121,6 @@ impl Run {
         &self.fingerprints
     }
 
-    /// Starts loading the fingerprints from `offset` on, up to those of a long document.
-    #[inline]
-    pub fn prefetch_fingerprints(&self, offset: usize) {
-        let fingerprints = self.fingerprints.get(offset..).unwrap_or_default();
-        prefetch_value(&fingerprints[..fingerprints.len().min(192)]);
-    }
-
     /// Returns the key of the branch that leaves this run after `offset` blocks.
     #[inline]
     pub fn get_branch_key(&self, offset: usize, fingerprint: u32) -> u64 {
@@ -142,7 +141,7 @@ impl Run {
         if keys.get(length - 1).map(|key| key.to_fingerprint()) == Some(self.last_fingerprint) {
             return length;
         }
-        self.prefetch_fingerprints(0);
+        prefetch_fingerprints(&self.fingerprints);
         let fingerprints = self.get_fingerprints();
         let (mut low, mut high) = (0, length.min(keys.len()));
         // The usual difference is in the last block, so the first probe goes there.

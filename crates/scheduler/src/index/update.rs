@@ -1,12 +1,15 @@
 //! Applies workers' extent events.
 
 use kvfleet_protocol::{ExtentEvent, Tier, TierDigest};
+use smallvec::SmallVec;
 
-use super::run::{CopyClass, Holder, MAX_RUN_BLOCKS, NO_RUN, OwnerId, RunId};
+use super::run::{
+    CopyClass, Holder, MAX_RUN_BLOCKS, NO_RUN, OwnerId, RunId, prefetch_fingerprints,
+};
 use super::{BlockIndex, Owner};
 use crate::WorkerIndex;
 
-const PREFETCH_BATCH_EVENTS: usize = 8;
+const PREFETCH_BATCH_EVENTS: usize = 16;
 
 /// The position after an extent's last block.
 #[derive(Clone, Copy)]
@@ -38,39 +41,43 @@ impl BlockIndex {
     /// Applies events in order, and faster than one by one.
     pub fn apply_events(&mut self, worker: WorkerIndex, events: &[ExtentEvent]) {
         for batch in events.chunks(PREFETCH_BATCH_EVENTS) {
-            self.prefetch_events(batch);
+            self.prefetch_events(batch.iter());
             batch
                 .iter()
                 .for_each(|event| self.apply_event(worker, event));
         }
     }
 
-    /// An event follows up to three dependent pointers. Each pass loads one level for all events.
-    fn prefetch_events(&self, events: &[ExtentEvent]) {
-        for event in events {
+    /// An event follows up to three dependent pointers. Each pass loads one level for all of the
+    /// first few `events`.
+    pub(crate) fn prefetch_events<'a>(&self, events: impl Iterator<Item = &'a ExtentEvent>) {
+        let events: SmallVec<[_; PREFETCH_BATCH_EVENTS]> =
+            events.take(PREFETCH_BATCH_EVENTS).collect();
+        for event in &events {
             self.table.prefetch_slot(get_head(event));
             if let ExtentEvent::Stored {
-                root, offset: 0, ..
-            } = *event
+                root, fingerprints, ..
+            } = event
             {
-                self.table.prefetch_root(root);
+                self.table.prefetch_root(*root);
+                prefetch_fingerprints(fingerprints);
             }
         }
-        let mut runs = [None; PREFETCH_BATCH_EVENTS];
-        for (run, event) in std::iter::zip(&mut runs, events) {
-            *run = self.table.prefetch_run(get_head(event));
-        }
-        for (run, event) in std::iter::zip(runs, events) {
-            match (run, event) {
-                (Some(run), &ExtentEvent::Stored { offset, .. }) => {
-                    run.prefetch_fingerprints(offset as usize);
-                }
-                (Some(run), &ExtentEvent::Truncated { block_count, .. }) => {
-                    run.prefetch_fingerprints(block_count as usize);
-                    self.table.prefetch_root(run.root);
-                }
-                (None, _) => {}
-            }
+        let runs: SmallVec<[_; PREFETCH_BATCH_EVENTS]> = (events.iter())
+            .filter_map(|&event| Some((self.table.prefetch_run(get_head(event))?, event)))
+            .collect();
+        for (run, event) in runs {
+            let (ExtentEvent::Stored { offset, .. }
+            | ExtentEvent::Truncated {
+                block_count: offset,
+                ..
+            }) = *event;
+            prefetch_fingerprints(
+                run.get_fingerprints()
+                    .get(offset as usize..)
+                    .unwrap_or_default(),
+            );
+            self.table.prefetch_root(run.root);
         }
     }
 

@@ -39,14 +39,14 @@ impl EventBacklog {
         if events.is_empty() {
             return;
         }
+        if events.len() <= IMMEDIATE_EVENTS && self.get_worker_event_count(worker) == 0 {
+            return index.apply_events(worker, &events);
+        }
         if self.queues.len() <= worker as usize {
             self.queues
                 .resize_with(worker as usize + 1, WorkerQueue::default);
         }
         let queue = &mut self.queues[worker as usize];
-        if queue.event_count == 0 && events.len() <= IMMEDIATE_EVENTS {
-            return index.apply_events(worker, &events);
-        }
         queue.event_count += events.len();
         self.event_count += events.len();
         queue.batches.push_back(events.into_iter());
@@ -92,6 +92,10 @@ impl EventBacklog {
     }
 
     pub fn get_worker_event_count(&self, worker: WorkerIndex) -> usize {
+        // The usual case, which saves a cache miss for each report.
+        if self.event_count == 0 {
+            return 0;
+        }
         self.queues
             .get(worker as usize)
             .map_or(0, |queue| queue.event_count)

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{INITIAL_SNAPSHOT_BLOCKS, Message, PingEcho, Role, Timestamp, WorkerReport};
+use kvfleet_protocol::{
+    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkEvent, PingEcho, Role, Timestamp, WorkerReport,
+};
 
 use super::Scheduler;
 use crate::WorkerIndex;
 use crate::monitor::{USAGE_WINDOW, UsageMeter};
+use crate::prefetch::{prefetch_line, prefetch_value};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A report older than this may only look old because the ping was delayed, so it is measured
@@ -51,6 +54,29 @@ impl ReportStream {
 }
 
 impl Scheduler {
+    /// Starts the loads that handling the reports among `events` needs. Another core decoded them,
+    /// and each concerns another worker, so one by one nearly every load would be a serial miss.
+    pub(crate) fn prefetch_reports(&self, events: &[NetworkEvent]) {
+        let reports = events.iter().filter_map(|event| match event {
+            NetworkEvent::Received(peer, Message::Report(report)) => Some((peer, &**report)),
+            _ => None,
+        });
+        reports
+            .clone()
+            .for_each(|(_, report)| prefetch_value(report));
+        for (peer, report) in reports.clone() {
+            prefetch_line(report.load.prefill_queue.as_ptr());
+            prefetch_line(report.updates.as_ptr());
+            prefetch_line(report.events.as_ptr());
+            if let Some(&index) = self.worker_indices.get(peer) {
+                prefetch_value(&self.workers[index as usize]);
+                self.planner.prefetch_worker(index);
+            }
+        }
+        self.index
+            .prefetch_events(reports.flat_map(|(_, report)| &report.events));
+    }
+
     pub(super) fn handle_report(
         &mut self,
         now: Timestamp,

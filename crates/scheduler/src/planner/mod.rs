@@ -165,6 +165,11 @@ impl Planner {
         }
     }
 
+    /// Starts loading what `handle_report` reads of `worker`.
+    pub fn prefetch_worker(&self, worker: WorkerIndex) {
+        self.fleet.prefetch_candidate(worker);
+    }
+
     /// Applies the load, counters and updates of a report that was written `age` ago.
     pub fn handle_report(
         &mut self,

@@ -1,0 +1,69 @@
+# The block index
+
+## Problem
+
+Full tiers hold 246 million blocks, and the index may take 10 bytes for each. A 32-bit fingerprint
+takes 4 of them. Homes are stripes of 24 blocks, so an extent of about 22 blocks has some 130 bytes
+for everything else. A lookup must find extents that start at any block, because a chain's stripes
+are on different workers and any of them can be missing. A hot prefix can be on every worker, and
+block 0 of a system prompt can have thousands of branches.
+
+All times are from a 32-vCPU AMD EPYC guest on which other builds and simulations ran. One cache
+miss costs about 260 ns there, so the number of serial misses decides nearly everything.
+
+## Structure
+
+Extents with the same head share a run of fingerprints, which has a sorted list of 8-byte holder
+entries. Where an extent's blocks differ, it continues in a branch run. Runs never split, because
+each holder has its own length. A run with up to four blocks and two holders is one cache line.
+
+| Option | Why not, or what it gave |
+| --- | --- |
+| A map entry for each block | `dynamo-kv-router` takes 80 bytes a block, measured below. |
+| One record for each extent, no sharing | Not built. A prefix on 1,000 workers would cost 1,000 comparisons a lookup, and a stripe in both tiers twice the memory. |
+| Probe for a head at every block | Not built: 117 misses a lookup, also for a new document. |
+| Probe only where the chain's root has a head | Chosen. Events carry the fingerprint of block 0 and the head's index. A root has a 64-bit mask of head positions modulo 64, so a new document costs one probe and a stored one about ten. |
+| One contiguous record for each root | Not built. It would save two more misses and about 2 bytes a block, but a root with thousands of branches needs a second structure. It is the next thing to try. |
+
+A key commits to its predecessors, so one comparison of a run's last fingerprint proves a full match
+and a binary search finds a partial one. The planner gets the 8 longest holders of each kind, rotated
+by a seed, and exact answers for a single worker or block.
+
+Entries name an owner, which is one report stream of one worker. Removing a worker retires its
+owner in constant time. A list of each worker's runs would cost 8 bytes or more in every entry, so a
+sweep over all runs frees the entries instead, in slices of about 100 us each millisecond. After the
+loss of 100 of 1,000 workers it took 6.7 s.
+
+## Changes and their gains
+
+`benchmarks/index`, 100,000 chains of 117 blocks, one core. The first row is one run, and the
+others are the median of three alternating runs.
+
+| Version | Stored/s | Bytes/block | p50 in ns: full | partial | miss | 400 holders |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,024 `hashbrown` shards | 1.35 M | 5.0 | 951 | 1,483 | 80 | 931 |
+| Linear probing with prefetch passes | 2.35 M | 5.1 | 411 | 852 | 90 | 611 |
+| Dynamo `RadixTree` | 0.061 M | 80.3 | 1,622 | 1,522 | 60 | 13,139 |
+| Dynamo `ConcurrentRadixTreeCompressed` | 0.046 M | 81.1 | 1,833 | 1,623 | 70 | 3,566 |
+
+- `hashbrown` reads a control byte and then a slot, and cannot say where either is, so the probes of
+  one lookup ran one after another. The table here stores a 32-bit hash beside each value, and a
+  lookup prefetches all slots, then all runs. Filling 60 million blocks over sockets fell from 6.4 s
+  to 3.6 s, measured together with batched report reads.
+- A miss is 10 to 30 ns slower than Dynamo's. The likely cause is that its control bytes fit the L2
+  cache at this size, and our 16-byte root slots do not. We left it: a decision takes 20 us.
+- The third of our three runs was disturbed (1.22 M stored/s, full match 651 ns, miss 230 ns).
+
+Whole-process memory at 246 million blocks, with `examples/load`:
+
+| Version | Extent length | Bytes/block |
+| --- | --- | --- |
+| Snapshots sent as fast as workers can | 18 | 12.6 |
+| Snapshots paced by credits | 18 | 9.2 |
+| The same, with follow-ups appended to the last stripe as the pool does | 22 | 8.4 |
+
+We first blamed the 12.6 on the run layout and planned an arena. It was the backlog of queued
+snapshot events, which the allocator kept. No block of this data is in both tiers; such copies share
+their fingerprints, so real fleets are cheaper.
+
+In a 400+600 simulation the index is 2.6% of the CPU time, and the rest of the state machine 1.5%.
