@@ -14,6 +14,8 @@ pub fn mix(value: u64) -> u64 {
 }
 
 /// Fills `buffer`, whose length is a multiple of 8, with the SplitMix64 stream of `seed`.
+/// Baseline x86-64 has no 64-bit vector multiplication, so the CPU's features select the code.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 pub fn fill_block(seed: u64, buffer: &mut [u8]) {
     let mut state = seed;
     for word in buffer.as_chunks_mut::<8>().0 {
