@@ -53,7 +53,7 @@ fn main() -> anyhow::Result<()> {
     let (disk, recovered) = FileDisk::open(directory.path(), options)?;
     let mut store = Store::new(options, recovered);
 
-    let buffers = BufferPool::new(1 << 30);
+    let buffers = BufferPool::new(usize::MAX);
     let block_count = (options.ssd_bytes / args.block_bytes) as u32;
     let create_key = |index: u32| BlockKey::from_bits(mix(index.into()).into());
     let chain: Vec<_> = (0..block_count).map(create_key).collect();

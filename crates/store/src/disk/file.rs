@@ -21,6 +21,7 @@ use crate::{SsdRead, SsdWrite, StoreOptions};
 
 /// Blocks of at least this size are read into a buffer each and bypass the page cache.
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
+const PREALLOCATION_BYTES: u64 = 1 << 30;
 const MAX_BATCH_BYTES: usize = 16 << 20;
 /// `IOV_MAX`.
 const MAX_BATCH_BLOCKS: usize = 1024;
@@ -43,6 +44,8 @@ pub struct FileDisk {
     /// `data_file` with `O_DIRECT`, where the block size and the file system allow it.
     direct_file: Option<File>,
     block_bytes: usize,
+    max_data_bytes: u64,
+    allocated_bytes: AtomicU64,
     next_sequence_number: AtomicU64,
 }
 
@@ -85,6 +88,8 @@ impl FileDisk {
             data_file,
             direct_file,
             block_bytes,
+            max_data_bytes: u64::from(slot_count) * options.block_bytes,
+            allocated_bytes: data_bytes.into(),
             next_sequence_number: sequence_numbers.max().unwrap_or(0).wrapping_add(1).into(),
         };
         Ok((disk, rebuild_extents(records)))
@@ -121,6 +126,9 @@ impl FileDisk {
     }
 
     pub fn write(&self, job: &SsdWrite<Block>) -> io::Result<()> {
+        if self.direct_file.is_some() {
+            self.preallocate_slots(job.first_slot + job.keys.len() as u32);
+        }
         for (blocks, offset) in self.split_batches(&job.payloads, job.first_slot) {
             let slices: Vec<_> = blocks
                 .iter()
@@ -141,6 +149,25 @@ impl FileDisk {
         }
         let record_offset = u64::from(job.first_slot) * RECORD_BYTES as u64;
         self.record_file.write_all_at(&records, record_offset)
+    }
+
+    /// Allocates the data file in large steps, because direct writes that extend a file run one at a
+    /// time. If this fails, the write that follows reports why.
+    fn preallocate_slots(&self, slot_count: u32) {
+        let required_bytes = u64::from(slot_count) * self.block_bytes as u64;
+        let end = required_bytes
+            .next_multiple_of(PREALLOCATION_BYTES)
+            .min(self.max_data_bytes);
+        let start = self.allocated_bytes.fetch_max(end, Ordering::Relaxed);
+        if start < end {
+            #[cfg(target_os = "linux")]
+            let _ = nix::fcntl::fallocate(
+                &self.data_file,
+                nix::fcntl::FallocateFlags::empty(),
+                start as i64,
+                (end - start) as i64,
+            );
+        }
     }
 
     /// Splits a job's `items`, one for each block, into the parts for one system call, each with its
