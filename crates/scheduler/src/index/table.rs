@@ -175,12 +175,17 @@ impl<T: Copy + Default> ShardedTable<T> {
 pub(super) struct ChunkedSlab<T> {
     chunks: Vec<Box<[T; 1 << CHUNK_BITS]>>,
     slot_count: u32,
-    vacant_slots: Vec<u32>,
+    occupied_count: usize,
+    /// A stack in non-empty chunks: one `Vec` would copy megabytes after the loss of many workers.
+    vacant_slots: Vec<Vec<u32>>,
 }
 
 impl<T: Default> ChunkedSlab<T> {
     pub fn insert(&mut self, value: T) -> u32 {
-        let slot = self.vacant_slots.pop().unwrap_or_else(|| {
+        self.occupied_count += 1;
+        let vacant_slot = self.vacant_slots.last_mut().and_then(Vec::pop);
+        self.vacant_slots.pop_if(|chunk| chunk.is_empty());
+        let slot = vacant_slot.unwrap_or_else(|| {
             if self.slot_count as usize == self.chunks.len() << CHUNK_BITS {
                 let chunk = Box::new(std::array::from_fn(|_| T::default()));
                 self.chunks.push(chunk);
@@ -193,7 +198,11 @@ impl<T: Default> ChunkedSlab<T> {
     }
 
     pub fn remove(&mut self, slot: u32) -> T {
-        self.vacant_slots.push(slot);
+        self.occupied_count -= 1;
+        match self.vacant_slots.last_mut() {
+            Some(chunk) if chunk.len() < 1 << CHUNK_BITS => chunk.push(slot),
+            _ => self.vacant_slots.push(vec![slot]),
+        }
         std::mem::take(&mut self[slot])
     }
 
@@ -203,7 +212,7 @@ impl<T: Default> ChunkedSlab<T> {
     }
 
     pub fn get_occupied_count(&self) -> usize {
-        self.slot_count as usize - self.vacant_slots.len()
+        self.occupied_count
     }
 }
 
