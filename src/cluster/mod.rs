@@ -30,6 +30,26 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long the nodes of one role may drain before they are killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+/// From this size, the nodes of one machine compete for its cores.
+const MIN_LARGE_FLEET_PROCESSES: usize = 200;
+const LARGE_FLEET_WORKER_NICENESS: i32 = 10;
+
+/// Keeps the calling process's wake-ups from preempting gateways and schedulers, whose delay counts
+/// against every request's admission time. See `journal/thousand-processes.md`.
+fn lower_priority() -> std::io::Result<()> {
+    // Both calls are optimizations, so a failure is ignored.
+    let _ = rustix::process::nice(LARGE_FLEET_WORKER_NICENESS);
+    #[cfg(target_os = "linux")]
+    // SAFETY: the parameter points to a valid structure for the duration of the call.
+    unsafe {
+        nix::libc::sched_setscheduler(
+            0,
+            nix::libc::SCHED_BATCH,
+            &nix::libc::sched_param { sched_priority: 0 },
+        );
+    }
+    Ok(())
+}
 
 /// Children are killed when this is dropped, and when the thread that spawned them exits.
 pub struct LocalCluster {
@@ -129,6 +149,7 @@ impl LocalCluster {
     }
 
     fn spawn_node(&mut self, index: usize) -> anyhow::Result<()> {
+        let is_large_fleet = self.children.len() >= MIN_LARGE_FLEET_PROCESSES;
         let entry = &mut self.layout.manifest.processes[index];
         let log_path = self.state_directory.get_log_path(&entry.name);
         let log = File::options().create(true).append(true).open(log_path)?;
@@ -142,6 +163,10 @@ impl LocalCluster {
         command.process_group(0).kill_on_drop(true);
         // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
         unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
+        if is_large_fleet && entry.role.is_worker() {
+            // SAFETY: the function makes only system calls and does not allocate.
+            unsafe { command.pre_exec(lower_priority) };
+        }
         let child = command
             .spawn()
             .with_context(|| format!("cannot start {}", entry.name))?;

@@ -27,6 +27,7 @@ pub use job::{LoadJob, Shard};
 /// The arguments with which the current executable must call [`run_generator_process`].
 const GENERATOR_ARGUMENTS: [&str; 2] = ["bench", "--generator-process"];
 const VERIFIER_THREAD_COUNT: usize = 4;
+const VERIFIER_NICENESS: i32 = 10;
 
 /// The main function of a child process. It exits when its parent closes standard input.
 pub fn run_generator_process() -> anyhow::Result<()> {
@@ -46,6 +47,8 @@ pub fn run_generator_process() -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(VERIFIER_THREAD_COUNT)
+        // Verification is not timed, so it yields to whatever is. Linux applies this to one thread.
+        .on_thread_start(|| _ = rustix::process::nice(VERIFIER_NICENESS))
         .build()?
         .block_on(generate_load(&job, write_record))
 }
