@@ -2,7 +2,8 @@
 //!
 //! Nodes allocate a message on one thread and free it on another, which mimalloc does without
 //! locks (journal/scheduler-driver.md). Its heap uses small pages by default, so that an idle
-//! worker takes a few megabytes.
+//! worker takes a few megabytes. `MIMALLOC_ALLOW_THP=2` makes a scheduler's decisions a quarter
+//! faster but stalled some for 10 ms in a virtual machine; set it where huge page faults are cheap.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
