@@ -20,6 +20,7 @@ seed needs a test of recovery. That test found more bugs than the safety checks 
 | Over 10 million events in one network hop, in 1 seed of 10,000 | In a wait cycle, each changed hop count sent a `Pending` on every related stream, and each of those changed more counts |
 | A request failed on a worker with a damaged disk | A damaged block was reported as missing although the worker was about to recompute it; each retry found the next one |
 | An idle fleet refused half its requests long after healing | The scheduler predicted 20 to 104 s to the first token: its link and SSD backlogs grew with each booking, and no report lowered them |
+| A worker looped forever, in more than 1 seed of 1,000 | Priority inheritance between tasks that share blocks, against the deferral of a prefill that would delay accepted work. The sweep itself hung without a word, so each seed now has a timeout |
 
 ## Checking P4 from outside
 

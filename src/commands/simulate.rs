@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::value_parser;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -20,6 +21,9 @@ use tracing::subscriber::NoSubscriber;
 
 /// The largest fleet whose fault runs use real payloads without `--real-payloads`.
 const MAX_REAL_PAYLOAD_WORKERS: u32 = 100;
+
+/// About a hundred times what one seed takes.
+const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The flags and groups of flags that `--seeds` replaces.
 const SCENARIO_FLAGS: [&str; 20] = [
@@ -322,18 +326,25 @@ fn check_seeds(seeds: Range<u64>) -> anyhow::Result<()> {
     let (fault_count, answer_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let check_seed = |seed: u64| {
         let scenario = generate_scenario(seed);
-        let report = run_simulation(&scenario, &|| {})?;
         fault_count.fetch_add(scenario.faults.len() as u64, Ordering::Relaxed);
-        answer_count.fetch_add(report.check.verified_answer_count, Ordering::Relaxed);
-        check_fault_run(&scenario, &report)
+        let run = move || {
+            let report = run_simulation(&scenario, &|| {})?;
+            check_fault_run(&scenario, &report).map(|()| report.check.verified_answer_count)
+        };
+        // The thread's name puts the seed in the message of a panic. A thread that is stuck in a
+        // state machine is left to run until the process exits.
+        let (sender, receiver) = mpsc::channel();
+        thread::Builder::new()
+            .name(format!("seed {seed}"))
+            .spawn(move || sender.send(run_quietly(run)))?;
+        let result = receiver.recv_timeout(SEED_TIMEOUT);
+        let verified_count =
+            result.with_context(|| format!("no result within {SEED_TIMEOUT:?}"))??;
+        answer_count.fetch_add(verified_count, Ordering::Relaxed);
+        anyhow::Ok(())
     };
     let is_failing = |&seed: &u64| {
-        let result = thread::scope(|scope| {
-            // The thread's name puts the seed in the message of a panic.
-            let builder = thread::Builder::new().name(format!("seed {seed}"));
-            let handle = builder.spawn_scoped(scope, || run_quietly(|| check_seed(seed)))?;
-            handle.join().unwrap_or_else(|_| Err(anyhow!("panicked")))
-        });
+        let result = check_seed(seed);
         progress.inc(1);
         let print_error = |error: &_| progress.suspend(|| println!("seed {seed}: {error:#}"));
         result.inspect_err(print_error).is_err()
