@@ -11,9 +11,6 @@ use crate::parsing::{
 };
 use crate::tokenizer::Tokenizer;
 
-/// The estimate before any text is tokenized.
-const TYPICAL_BYTES_PER_TOKEN: usize = 4;
-
 /// What is known of a request whose prompt is not hashed yet.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Estimate {
@@ -29,7 +26,7 @@ pub(crate) struct PreparedRequest {
     pub prompt_token_ids: Option<Vec<u8>>,
 }
 
-/// `report_estimate` is called once the body is parsed and again as tokenizing advances. An error
+/// `report_estimate` is called once the options are parsed and again as tokenizing advances. An error
 /// from it ends the work.
 pub(crate) fn prepare_request(
     body: Vec<u8>,
@@ -39,15 +36,24 @@ pub(crate) fn prepare_request(
     tokenizer: &Tokenizer,
     report_estimate: impl Fn(Estimate) -> Result<(), ApiError>,
 ) -> Result<PreparedRequest, ApiError> {
+    let get_max_prompt_tokens =
+        |options: RequestOptions| (model.context_limit - options.limits.max_tokens) as usize;
+    let report_length = |options, token_count: usize| {
+        let prompt_tokens = token_count.clamp(1, get_max_prompt_tokens(options)) as u32;
+        report_estimate(Estimate {
+            options,
+            prompt_tokens,
+        })
+    };
     let ParsedRequest {
         options,
         cache_salt,
         input,
-    } = parse_request(&body, api, model)?;
+    } = parse_request(&body, api, model, report_length)?;
     drop(body);
     let namespace = derive_namespace(model, tenant, cache_salt.as_deref());
     let max_tokens = options.limits.max_tokens;
-    let max_prompt_tokens = (model.context_limit - max_tokens) as usize;
+    let max_prompt_tokens = get_max_prompt_tokens(options);
     let check_length = |token_count: usize, qualifier: &str| match token_count > max_prompt_tokens {
         true => Err(ApiError::reject_length(format!(
             "`{}` has {qualifier}{token_count} tokens and `max_tokens` is {max_tokens}, but their \
@@ -57,17 +63,9 @@ pub(crate) fn prepare_request(
         ))),
         false => Ok(()),
     };
-    let report_length = |token_count: usize| {
-        let prompt_tokens = token_count.clamp(1, max_prompt_tokens) as u32;
-        report_estimate(Estimate {
-            options,
-            prompt_tokens,
-        })
-    };
     let text = match input {
         PromptInput::TokenIds(ids) => {
             check_length(ids.len(), "")?;
-            report_length(ids.len())?;
             let prompt = Arc::new(build_prompt(namespace, &ids, model.block_tokens));
             return Ok(PreparedRequest {
                 options,
@@ -78,7 +76,6 @@ pub(crate) fn prepare_request(
         PromptInput::Text(text) => text,
         PromptInput::Chat(conversation) => tokenizer.chat_template.render(conversation)?,
     };
-    report_length(text.len() / TYPICAL_BYTES_PER_TOKEN)?;
     let check_progress = |byte_count, id_count| {
         check_length(
             id_count,
@@ -88,7 +85,7 @@ pub(crate) fn prepare_request(
                 ""
             },
         )?;
-        report_length(id_count * text.len() / byte_count)
+        report_length(options, id_count * text.len() / byte_count)
     };
     // A chat template writes the special tokens itself.
     let adds_special_tokens = api == Api::Completions;

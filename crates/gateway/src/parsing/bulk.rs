@@ -10,20 +10,29 @@ use super::structure::{BulkRange, scan_structure};
 use super::token_ids::{TokenIdError, parse_token_ids};
 use crate::error::ApiError;
 
-#[derive(Default)]
-pub(super) struct Bulk {
+const TYPICAL_TEXT_BYTES_PER_TOKEN: usize = 4;
+const ID_SAMPLE_BYTES: usize = 1024;
+
+/// The bulk, not yet decoded.
+pub(super) struct Bulk<'a> {
     /// The content of the first array in `prompt`, which is left empty.
-    pub token_ids: Option<Vec<u32>>,
+    token_ids: Option<&'a [u8]>,
     /// Each is replaced by `marker` and its index.
-    strings: Vec<String>,
+    strings: Vec<&'a [u8]>,
     /// Random, so that no client can write it.
     marker: String,
+    byte_count: usize,
 }
 
-impl Bulk {
+impl<'a> Bulk<'a> {
     /// Returns the bulk of `body`, and the JSON that remains.
-    pub fn extract(body: &[u8], context_limit: u32) -> Result<(Self, Cow<'_, [u8]>), ApiError> {
-        let mut bulk = Self::default();
+    pub fn extract(body: &'a [u8]) -> Result<(Self, Cow<'a, [u8]>), ApiError> {
+        let mut bulk = Self {
+            token_ids: None,
+            strings: Vec::new(),
+            marker: String::new(),
+            byte_count: body.len(),
+        };
         let ranges = scan_structure(body)?;
         if ranges.is_empty() {
             return Ok((bulk, body.into()));
@@ -34,17 +43,11 @@ impl Bulk {
         for range in ranges {
             let (range, replacement) = match range {
                 BulkRange::TokenIds(range) => {
-                    let ids = parse_token_ids(&body[range.clone()], context_limit as usize);
-                    bulk.token_ids =
-                        Some(ids.map_err(|error| describe_error(error, context_limit))?);
+                    bulk.token_ids = Some(&body[range.clone()]);
                     (range, String::new())
                 }
                 BulkRange::String(range) => {
-                    // An invalid string stays, for `serde_json` to describe.
-                    let Some(text) = decode_string(&body[range.clone()]) else {
-                        continue;
-                    };
-                    bulk.strings.push(text);
+                    bulk.strings.push(&body[range.clone()]);
                     (range, format!("{}{}", bulk.marker, bulk.strings.len() - 1))
                 }
             };
@@ -56,24 +59,48 @@ impl Bulk {
         Ok((bulk, rest.into()))
     }
 
-    /// Puts the extracted strings back into `value`.
-    pub fn restore_strings(&mut self, value: &mut Value) {
+    pub fn estimate_token_count(&self) -> usize {
+        match self.token_ids {
+            Some(elements) => {
+                let sample = &elements[..elements.len().min(ID_SAMPLE_BYTES)];
+                (memchr::memchr_iter(b',', sample).count() + 1) * elements.len() / sample.len()
+            }
+            None => self.byte_count / TYPICAL_TEXT_BYTES_PER_TOKEN,
+        }
+    }
+
+    pub fn decode_token_ids(&self, context_limit: u32) -> Result<Option<Vec<u32>>, ApiError> {
+        let ids = self
+            .token_ids
+            .map(|elements| parse_token_ids(elements, context_limit as usize));
+        ids.transpose()
+            .map_err(|error| describe_error(error, context_limit))
+    }
+
+    /// Decodes the strings that were taken out of `value`, and puts them back.
+    pub fn restore_strings(&self, value: &mut Value) -> Result<(), ApiError> {
         match value {
             Value::String(text) if !self.strings.is_empty() => {
                 let index = text
                     .strip_prefix(&self.marker)
                     .and_then(|index| index.parse::<usize>().ok());
                 if let Some(index) = index {
-                    *text = std::mem::take(&mut self.strings[index]);
+                    *text = decode_string(self.strings[index]).ok_or_else(|| {
+                        ApiError::reject_json(
+                            "the body is not valid JSON: a string of the prompt has an invalid \
+                             escape, a control character or invalid UTF-8",
+                        )
+                    })?;
                 }
+                Ok(())
             }
             Value::Array(values) => values
                 .iter_mut()
-                .for_each(|value| self.restore_strings(value)),
+                .try_for_each(|value| self.restore_strings(value)),
             Value::Object(map) => map
                 .values_mut()
-                .for_each(|value| self.restore_strings(value)),
-            _ => {}
+                .try_for_each(|value| self.restore_strings(value)),
+            _ => Ok(()),
         }
     }
 }

@@ -85,24 +85,16 @@ pub(crate) fn has_token_id_prompt(body: &[u8], api: Api) -> bool {
         && scan_structure(body).is_ok_and(|ranges| ranges.iter().any(is_token_ids))
 }
 
+/// Once the options are valid, and before the slow work on the prompt, `report_estimate` receives
+/// them and an estimate of the prompt's length. An error from it ends the work.
 pub(crate) fn parse_request(
     body: &[u8],
     api: Api,
     model: &ModelConfig,
+    report_estimate: impl FnOnce(RequestOptions, usize) -> Result<(), ApiError>,
 ) -> Result<ParsedRequest, ApiError> {
-    let (mut bulk, rest) = Bulk::extract(body, model.context_limit)?;
+    let (bulk, rest) = Bulk::extract(body)?;
     let mut fields = parse_fields(&rest)?;
-    let message_values = fields
-        .messages
-        .iter_mut()
-        .flatten()
-        .flat_map(Message::values_mut);
-    for value in message_values
-        .chain(&mut fields.prompt)
-        .chain(&mut fields.tools)
-    {
-        bulk.restore_strings(value);
-    }
     if let Some(name) = fields.model.as_ref().filter(|&name| *name != model.name) {
         return Err(ApiError::reject_model(name, &model.name));
     }
@@ -115,8 +107,21 @@ pub(crate) fn parse_request(
             "`cache_salt` has {length} characters, but must have 1 to {MAX_CACHE_SALT_CHARACTERS}"
         )));
     }
+    report_estimate(options, bulk.estimate_token_count())?;
+    let token_ids = bulk.decode_token_ids(model.context_limit)?;
+    let message_values = fields
+        .messages
+        .iter_mut()
+        .flatten()
+        .flat_map(Message::values_mut);
+    for value in message_values
+        .chain(&mut fields.prompt)
+        .chain(&mut fields.tools)
+    {
+        bulk.restore_strings(value)?;
+    }
     let input = match api {
-        Api::Completions => validate_prompt(fields.prompt, bulk.token_ids)?,
+        Api::Completions => validate_prompt(fields.prompt, token_ids)?,
         Api::Chat => PromptInput::Chat(Conversation {
             messages: validate_messages(fields.messages.unwrap_or_default())?,
             tools: fields.tools,

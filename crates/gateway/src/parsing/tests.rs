@@ -13,6 +13,10 @@ fn get_fuzz_case_count() -> u64 {
     std::env::var("KVFLEET_FUZZ_CASES").map_or(30_000, |count| count.parse().unwrap())
 }
 
+fn parse_request(body: &[u8], api: Api, model: &ModelConfig) -> Result<ParsedRequest, ApiError> {
+    super::parse_request(body, api, model, |_, _| Ok(()))
+}
+
 fn parse_prompt_ids(body: &[u8]) -> Result<Vec<u32>, ApiError> {
     match parse_request(body, Api::Completions, &ModelConfig::default())?.input {
         PromptInput::TokenIds(ids) => Ok(ids),
@@ -165,6 +169,26 @@ fn long_strings_return_to_their_positions() {
     assert_eq!(conversation.messages[0]["content"], a);
     assert_eq!(conversation.messages[1]["content"], format!("{b}\n{c}"));
     assert_eq!(conversation.tools, Some(tools));
+}
+
+#[test]
+fn length_is_estimated_before_the_prompt_is_decoded() {
+    let ids = format!(r#"{{"prompt":[{}oops]}}"#, "4000000000, ".repeat(100_000));
+    let text = format!(r#"{{"prompt":"{}\x"}}"#, "word".repeat(100_000));
+    for (body, expected_message) in [(ids, "`prompt[100000]`"), (text, "invalid escape")] {
+        let mut estimate = 0;
+        let result = super::parse_request(
+            body.as_bytes(),
+            Api::Completions,
+            &ModelConfig::default(),
+            |_, token_count| {
+                estimate = token_count;
+                Ok(())
+            },
+        );
+        assert!((98_000..102_000).contains(&estimate), "{estimate}");
+        assert!(result.unwrap_err().message.contains(expected_message));
+    }
 }
 
 #[test]
