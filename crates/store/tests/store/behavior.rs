@@ -1,6 +1,8 @@
 //! Extent shapes, demotion timing and failing disks.
 
-use kvfleet_protocol::{Block, ExtentEvent, MAX_POOL_KEYS, Retention, Tier, Timestamp, WorkerLoad};
+use kvfleet_protocol::{
+    Block, BlockKey, ExtentEvent, MAX_POOL_KEYS, Retention, Tier, Timestamp, WorkerLoad,
+};
 use kvfleet_store::{MemoryDisk, Pin, ReservedBytes, Store, StoreFull, StoreOptions};
 
 use crate::support::*;
@@ -17,6 +19,20 @@ fn demote_due_blocks(
         store.finish_demotion(now, job, is_written);
     }
     block_count
+}
+
+fn insert_values(store: &mut Store<Block>, chain: &[BlockKey], values: &[Block]) {
+    let mut reserved = ReservedBytes::default();
+    store
+        .insert(
+            Timestamp::ZERO,
+            chain,
+            0,
+            values,
+            Retention::Home,
+            &mut reserved,
+        )
+        .unwrap();
 }
 
 #[test]
@@ -249,16 +265,7 @@ fn longest_chain_of_unequal_values_is_stored_and_evicted_from_its_tail() {
         ..create_options(0, 0)
     };
     let (mut store, mut reserved) = (Store::new(options, Vec::new()), ReservedBytes::default());
-    store
-        .insert(
-            Timestamp::ZERO,
-            &chain,
-            0,
-            &payloads,
-            Retention::Home,
-            &mut reserved,
-        )
-        .unwrap();
+    insert_values(&mut store, &chain, &payloads);
     assert!(store.get_blocks(&chain, 0..u32::MAX) == payloads);
     store
         .reserve(Timestamp::ZERO, options.dram_bytes - 6000, &mut reserved)
@@ -271,17 +278,8 @@ fn empty_values_count_against_the_capacity() {
     let mut store = Store::new(create_options(10, 0), Vec::new());
     for seed in 0..100 {
         let chain = extend_chain(&[], seed, 1);
-        let (payloads, mut reserved) = ([create_block(chain[0], 0)], ReservedBytes::default());
-        store
-            .insert(
-                Timestamp::ZERO,
-                &chain,
-                0,
-                &payloads,
-                Retention::Home,
-                &mut reserved,
-            )
-            .unwrap();
+        let payloads = [create_block(chain[0], 0)];
+        insert_values(&mut store, &chain, &payloads);
     }
     assert_eq!(store.get_digest().dram.block_count, 2);
 }
