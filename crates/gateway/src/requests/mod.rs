@@ -8,6 +8,7 @@ mod execution;
 mod interface;
 mod placement;
 mod request;
+mod round_trip;
 mod schedulers;
 mod summary;
 #[cfg(test)]
@@ -32,8 +33,8 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 pub use interface::*;
-use placement::MIN_PLACEMENT_TIME;
 use request::{Phase, Request};
+use round_trip::{MIN_PLACEMENT_TIME, RoundTripEstimate};
 use schedulers::SchedulerSet;
 use workers::WorkerLink;
 
@@ -82,6 +83,7 @@ pub struct RequestManager<C> {
     timers: BinaryHeap<Reverse<(Timestamp, RequestId)>>,
     outputs: VecDeque<QueuedOutput>,
     schedulers: SchedulerSet,
+    round_trip: RoundTripEstimate,
     workers: FxHashMap<NodeId, WorkerLink>,
     /// Sorted. The known workers that are disconnected or owe an overdue `ReserveReply`.
     excluded_workers: Vec<NodeId>,
@@ -109,6 +111,7 @@ impl<C> RequestManager<C> {
             timers: BinaryHeap::new(),
             outputs: VecDeque::new(),
             schedulers: SchedulerSet::default(),
+            round_trip: RoundTripEstimate::default(),
             workers: FxHashMap::default(),
             excluded_workers: Vec::new(),
             next_check_at: None,

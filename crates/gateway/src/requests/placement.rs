@@ -14,12 +14,6 @@ use smallvec::SmallVec;
 use super::request::{Participant, Phase, Placement};
 use super::{Failure, QueuedEvent, Refusal, RequestManager};
 
-/// The wait for a scheduler's reply before the next scheduler is asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(15);
-/// The wait for the workers' replies before a new plan is requested.
-const RESERVATION_TIMEOUT: Duration = Duration::from_millis(15);
-/// The least part of the admission window in which a new attempt is worth starting.
-pub(super) const MIN_PLACEMENT_TIME: Duration = Duration::from_millis(3);
 /// The wait when only excluded workers could serve: one that is merely slow may answer meanwhile.
 const EXCLUSION_RETRY_DELAY: Duration = Duration::from_millis(6);
 /// The wait for the last scheduler or for the workers, for a request that is already admitted.
@@ -49,7 +43,7 @@ impl<C> RequestManager<C> {
         request.attempt.number += 1;
         request.attempt_offset = request.output.len() as u32;
         request.unplaced_attempt_count += 1;
-        request.plan_requested_at = now;
+        request.asked_at = now;
         let mut first_token_budget = (submission.arrived_at + self.config.first_token_target) - now;
         if request.is_admitted {
             first_token_budget = first_token_budget.max(RESUMED_FIRST_TOKEN_BUDGET);
@@ -92,13 +86,18 @@ impl<C> RequestManager<C> {
         placement.booking_schedulers.push(scheduler);
         let message = Message::PlanRequest(placement.plan_request.clone());
         self.push_command(NetworkCommand::Send(scheduler, message));
-        self.enter_phase(now, slot, Phase::Planning, now + HEDGE_DELAY);
+        self.enter_phase(
+            now,
+            slot,
+            Phase::Planning,
+            now + self.round_trip.get_reply_timeout(),
+        );
         true
     }
 
     pub(super) fn handle_planning_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        let (is_admitted, plan_requested_at) = (request.is_admitted, request.plan_requested_at);
+        let (is_admitted, asked_at) = (request.is_admitted, request.asked_at);
         if let Some(placement) = &request.placement {
             for &scheduler in &placement.booking_schedulers {
                 if let Some(link) = self.schedulers.get_mut(scheduler) {
@@ -106,7 +105,7 @@ impl<C> RequestManager<C> {
                 }
             }
         }
-        let reply_due_at = plan_requested_at + RESUMED_REPLY_TIMEOUT;
+        let reply_due_at = asked_at + RESUMED_REPLY_TIMEOUT;
         if self.ask_next_scheduler(now, slot) {
             self.counters.hedge_count += 1;
         } else if !is_admitted {
@@ -128,9 +127,13 @@ impl<C> RequestManager<C> {
         let Some(slot) = self.find_attempt(reply.attempt, Phase::Planning) else {
             return;
         };
-        let Some(placement) = &mut self.requests[slot].placement else {
+        let request = &mut self.requests[slot];
+        let Some(placement) = &mut request.placement else {
             return;
         };
+        if placement.asked_schedulers.first() == Some(&scheduler) {
+            self.round_trip.add_sample(now - request.asked_at);
+        }
         placement.booking_schedulers.retain(|id| *id != scheduler);
         match reply.result {
             Ok(plan) => {
@@ -176,6 +179,7 @@ impl<C> RequestManager<C> {
             return self.retry_placement(now, slot);
         }
         placement.plan = Some(plan.clone());
+        request.asked_at = now;
         let reservation = Reservation {
             attempt: request.attempt,
             prompt: placement.prompt.clone(),
@@ -187,7 +191,7 @@ impl<C> RequestManager<C> {
         let timeout_at = if request.is_admitted {
             now + RESUMED_REPLY_TIMEOUT
         } else {
-            now + RESERVATION_TIMEOUT
+            now + self.round_trip.get_reply_timeout()
         };
         for worker in workers {
             self.requests[slot].participants.push(Participant {
@@ -202,7 +206,8 @@ impl<C> RequestManager<C> {
 
     pub(super) fn handle_reservation_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        let is_too_late_to_retry = now + MIN_PLACEMENT_TIME > request.get_expiry_time();
+        let is_too_late_to_retry =
+            now + self.round_trip.get_placement_time() > request.get_expiry_time();
         let pending = request.participants.iter().filter(|entry| entry.is_pending);
         for worker in pending.map(|entry| entry.worker).collect::<Vec<_>>() {
             self.counters.failed_reservation_count += 1;
@@ -246,6 +251,7 @@ impl<C> RequestManager<C> {
 
     fn handle_reservations_accepted(&mut self, now: Timestamp, slot: usize) {
         let request = &mut self.requests[slot];
+        self.round_trip.add_sample(now - request.asked_at);
         request.unplaced_attempt_count = 0;
         let is_estimate = request.placement.as_ref().is_some_and(|p| p.is_estimate);
         if !std::mem::replace(&mut request.is_admitted, true) {
@@ -344,7 +350,7 @@ impl<C> RequestManager<C> {
     pub(super) fn retry_placement(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
         if request.unplaced_attempt_count < MAX_IMMEDIATE_ATTEMPTS
-            && now + MIN_PLACEMENT_TIME <= request.get_expiry_time()
+            && now + self.round_trip.get_placement_time() <= request.get_expiry_time()
         {
             self.abandon_attempt(now, slot);
             self.request_plan(now, slot);
@@ -362,7 +368,7 @@ impl<C> RequestManager<C> {
                 refusal
             } else if request.busy_workers.is_empty()
                 && !self.excluded_workers.is_empty()
-                && retry_at + MIN_PLACEMENT_TIME <= request.get_expiry_time()
+                && retry_at + self.round_trip.get_placement_time() <= request.get_expiry_time()
             {
                 self.abandon_attempt(now, slot);
                 return self.enter_phase(now, slot, Phase::Waiting, retry_at);

@@ -75,7 +75,8 @@ pub(super) struct Request<C> {
     pub unplaced_attempt_count: u32,
     /// When the last started attempt was abandoned.
     pub unplaced_since: Timestamp,
-    pub plan_requested_at: Timestamp,
+    /// When the live attempt asked for its plan or, later, for its reservations.
+    pub asked_at: Timestamp,
     pub started_attempt_count: u32,
     pub starts_without_token: u32,
     pub computed_tokens: u32,
@@ -105,7 +106,7 @@ impl<C> Request<C> {
             refusal: Refusal::Unavailable,
             unplaced_attempt_count: 0,
             unplaced_since: submission.arrived_at,
-            plan_requested_at: submission.arrived_at,
+            asked_at: submission.arrived_at,
             started_attempt_count: 0,
             starts_without_token: 0,
             computed_tokens: 0,

@@ -196,3 +196,24 @@ fn forgets_a_worker_only_when_it_is_unlisted_and_has_no_attempts() {
     harness.receive_tokens(0, get_attempt(1), 0, &[1], true);
     assert!(is_forgotten(&harness));
 }
+
+#[test]
+fn a_slow_network_admits_on_the_first_attempt_once_its_round_trip_is_known() {
+    let mut harness = Harness::new();
+    for request in (0..30).map(RequestId) {
+        harness.events.clear();
+        harness.submit(request);
+        let attempt = AttemptId { request, number: 1 };
+        harness.advance_milliseconds(17);
+        harness.receive_plan(0, attempt, 0);
+        harness.advance_milliseconds(17);
+        for worker in [get_prefill(0), get_decode(0)] {
+            harness.receive(worker, Message::ReserveReply(attempt, Ok(())));
+        }
+        if request.0 >= 10 {
+            assert_eq!(harness.events, [Observed::Admitted], "request {request}");
+        }
+        harness.manager.cancel(harness.now, request);
+        harness.collect_outputs();
+    }
+}
