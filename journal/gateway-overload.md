@@ -20,5 +20,6 @@ lower priority for the CPU threads, which would starve them beside 1,000 workers
 connections unread, which resets clients before they read the refusal.
 
 What remains: a refusal still costs the receipt of its body, about 0.2 ms for 350 KB. Two cores fall
-behind at about 7,000 such requests/s. With every core saturated, p99 stays under 50 ms but the
-maximum is 70-120 ms; the cause of that tail was not isolated.
+behind at about 7,000 such requests/s. Under steady saturation, p99 stays under 35 ms but the
+maximum is 45-125 ms. Bursts of 150 requests on 2 cores or 300 on 8 still get refusals after up to
+90 ms. The cause of these tails was not isolated; the host was busy with other work.
