@@ -115,19 +115,13 @@ impl<E: Engine> Worker<E> {
         if task.started_at.is_none() {
             return;
         }
-        let has_new_sources = std::mem::take(&mut task.needs_sources);
-        if has_new_sources && !self.assign_sources(now, task_id) {
+        if std::mem::take(&mut task.needs_sources) && !self.assign_sources(now, task_id) {
             return self.abort_task(now, task_id, AbortReason::BlocksUnavailable);
         }
         self.queue_task_ssd_reads(now, task_id);
         let task = &self.tasks[task_id];
         match task.purpose {
-            Purpose::Prefill(..) => {
-                self.update_prefill_task(now, task_id);
-                if has_new_sources {
-                    self.defer_disruptive_prefill(now, task_id);
-                }
-            }
+            Purpose::Prefill(..) => self.update_prefill_task(now, task_id),
             Purpose::Decode(..) => self.update_decode_task(now, task_id),
             Purpose::Copy(_) if task.missing.is_empty() => {
                 self.apply_retention(now, task_id);
@@ -166,6 +160,8 @@ impl<E: Engine> Worker<E> {
             Purpose::Prefill(_, work) => {
                 task.claimed.insert_all(&unassigned);
                 work.add_blocks(now, &unassigned);
+                // Only new compute is deferred. Otherwise priorities only rise, so inheritance ends.
+                self.defer_disruptive_prefill(now, task_id);
                 true
             }
             Purpose::Decode(attempt, _) => {

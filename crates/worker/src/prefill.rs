@@ -74,7 +74,10 @@ impl PrefillWork {
     pub fn get_remaining_tokens(&self, attempt: &Attempt, block_tokens: u32) -> u32 {
         let uncharged_tokens =
             self.uncharged.count_blocks() * block_tokens + self.uncharged_tail_tokens;
-        add_split_overhead(attempt, self.estimated_tokens.unwrap_or(uncharged_tokens))
+        add_split_overhead(
+            attempt,
+            self.estimated_tokens.unwrap_or(0).max(uncharged_tokens),
+        )
     }
 }
 
