@@ -66,3 +66,7 @@ recomputation would take, plus 200 ms for each hop so that the waiter nearest to
   moves behind accepted work, a slow source's price includes the queue, and a task that waits 2 s for
   its first chunk goes back to its gateway. In the simulated replay the p99 stall went from 6.6 to 5.0 s;
   that run resumes 385 requests at once, and other components changed between the two runs.
+- **Livelock from that fix.** The deferral ran whenever a task looked for sources. Two tasks that
+  waited for each other's blocks then raised and lowered their priorities in turn, forever, in about
+  one of 1,000 fault seeds; the 420 seeds that I had run missed it. A task is now deferred only when it
+  gains compute, so priorities otherwise only rise.
