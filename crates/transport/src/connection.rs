@@ -21,7 +21,6 @@ use tokio_util::either::Either;
 use tokio_util::io::poll_read_buf;
 
 use crate::buffer::MIN_SLOT_BYTES;
-use crate::time_slice::mark_bulk_thread;
 
 /// The unit of hashing and of socket calls for large blocks: it stays in the L2 cache.
 pub(crate) const CHUNK_BYTES: usize = 512 << 10;
@@ -147,12 +146,7 @@ impl Connection {
             match destination.len() {
                 0 => return Ok(()),
                 1..MIN_DIRECT_BYTES => poll_fn(|context| self.poll_fill(context)).await?,
-                length => {
-                    if length >= MIN_SLOT_BYTES {
-                        mark_bulk_thread();
-                    }
-                    return self.stream.read_exact(destination).await.map(drop);
-                }
+                _ => return self.stream.read_exact(destination).await.map(drop),
             }
         }
     }
@@ -229,9 +223,6 @@ impl Connection {
     /// Writes what is queued and then `slices`, which more bytes must follow. If
     /// [`Self::can_splice`], the kernel reads `slices` until the peer has.
     pub(crate) async fn write_payload(&mut self, slices: &[&[u8]]) -> io::Result<()> {
-        if slices.iter().any(|slice| slice.len() >= MIN_SLOT_BYTES) {
-            mark_bulk_thread();
-        }
         if self.can_splice(slices.iter().copied()) {
             while self.get_queued_byte_count() > 0 {
                 let (socket, bytes) = (self.get_socket(), &self.write_buffer[self.write_offset..]);

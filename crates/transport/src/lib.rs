@@ -19,7 +19,6 @@ mod region;
 mod run;
 mod socket;
 mod splice;
-mod time_slice;
 mod tls;
 
 pub use buffer::{Buffer, BufferPool};

@@ -14,6 +14,8 @@ const TAG_BYTES: usize = 8;
 pub const MIN_VALUE_BYTES: usize = 2 * TAG_BYTES;
 /// The warm-up writes this many working sets, which exceeds the workers' DRAM.
 const WARM_UP_ROUNDS: usize = 6;
+const WARM_UP_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const WARM_UP_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Unique for each value of a run. It is also the value's key.
 type Tag = [u8; TAG_BYTES];
@@ -81,7 +83,8 @@ impl<'a> WorkloadClient<'a> {
             let resident_index =
                 self.next_batch_index.saturating_sub(resident_count) + batch_count % resident_count;
             match phase {
-                Phase::WarmUp | Phase::Put | Phase::Fill => self.put_batch()?,
+                Phase::WarmUp => self.put_batch_with_retries()?,
+                Phase::Put | Phase::Fill => self.put_batch()?,
                 Phase::Get => self.get_batch(resident_index)?,
                 Phase::Compare => self.compare_batch(resident_index)?,
             }
@@ -122,6 +125,18 @@ impl<'a> WorkloadClient<'a> {
         self.next_batch_index += 1;
         self.write_source_tags(&tags);
         Ok(self.client.put(&tags, 0, &self.sources)?)
+    }
+
+    /// On a virtual machine, the first touch of gigabytes can stall workers for so long that the
+    /// scheduler counts them as silent. Only the untimed warm-up tolerates that.
+    fn put_batch_with_retries(&mut self) -> Result<()> {
+        let deadline = Instant::now() + WARM_UP_RETRY_TIMEOUT;
+        loop {
+            match self.put_batch() {
+                Err(_) if Instant::now() < deadline => std::thread::sleep(WARM_UP_RETRY_DELAY),
+                result => return result,
+            }
+        }
     }
 
     /// The client verifies each value's checksum; this checks its length and tags as well.

@@ -1,0 +1,100 @@
+# Bulk transfer
+
+## Problem
+
+Real blocks have 64 KiB to 18 MB. The goal is twice Mooncake Store's throughput, or 85% of plain TCP,
+with checksums on. All figures are from 16 of 32 vCPUs of an EPYC (family 26) guest on Linux 7.3, over
+loopback, while builds loaded the other 16. Two runs of the same binary differ by up to 20%, so smaller
+differences below mean nothing. Most steps were single runs; only the final comparison has three.
+
+## Roofline
+
+Blocking sockets that send a 1 GiB working set into 256 MiB, with no protocol:
+
+| Variant | Streams | GB/s | CPU-s/GB |
+| --- | --- | --- | --- |
+| `write`, cubic | 1 / 8 / 16 / 32 | 3.1 / 21.1 / 38.0 / 27.2 | 0.37 to 0.43 |
+| reno / BBR | 8 | 23.1 / 14.9 | 0.38 / 0.60 |
+| 4 KiB pages | 8 | 19.6 | 0.42 |
+| 256 KiB socket buffers | 8 | 21.9 | 0.40 |
+| `MSG_ZEROCOPY` | 8 | 15.1 | 0.59 |
+| io_uring `send` / `send_zc`, depth 1 | 8 | 21.8 / 15.2 | 0.51 / 0.74 |
+| `vmsplice` and `splice` | 8 / 16 | 33.8 / 47.2 | 0.32 / 0.26 |
+| the same with 4 KiB pages | 16 | 31.2 | 0.33 |
+
+Both zero-copy socket calls lose, as loopback copies their pages anyway, and io_uring saves nothing at
+one call for each MiB. `vmsplice` wins because it avoids the sender's copy and also the zeroing of
+socket pages, which this kernel does on allocation (15% of a profile).
+
+XXH3 hashes 32 GB/s in cache and 15.5 from DRAM; CRC-64 with VPCLMULQDQ does 37 and 16.8, but 10
+against 16 on 512-byte blocks. That gain is 1% of a transfer, so XXH3 stayed. The checksums follow a
+run's bytes, so both sides hash each chunk next to its socket call.
+
+## Steps
+
+GB/s of `bench-pool`, as put / get:
+
+| Change | Case | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| cubic in place of the system's BBR | 1 MiB, 1 client | 11.9 / 11.1 | 15.1 / 16.2 | yes |
+| | 16 MiB, 4 clients | 15.8 / 19.3 | 21.5 / 21.8 | |
+| `vmsplice` | 1 MiB, 1 client | 16.4 / 13.0 | 16.2 / 22.1 | yes |
+| | 16 MiB, 4 clients | 18.7 / 17.8 | 27.6 / 33.1 | |
+| Slices of 4 MiB, not 1 | 1 MiB, 1 client | 16.2 / 22.1 | 17.0 / 22.9 | yes: get CPU 0.46 to 0.40 |
+| Chunks of 512 KiB and pipes of 1 MiB, not half | 16 MiB, 4 clients | 28.0 / 35.0 | 31.8 / 39.4 | yes |
+| An event loop for each thread, not work stealing | 16 MiB, 1 client | 19.1 / 20.3 | 21.3 / 27.4 | yes |
+| Chunks of 2 MiB | 16 MiB, 1 client | 19.9 / 23.6 | 20.2 / 22.5 | no |
+| `SO_RCVLOWAT` of one chunk | 16 MiB, 1 client | 19.9 / 23.6 | 20.5 / 20.9 | no |
+| Socket buffers of 512 KiB | 16 MiB, 4 clients | 28.0 / 35.0 | 25.8 / 34.7 | no |
+| 32 client threads | 1 MiB, 1 client | 17.0 / 22.9 | 17.6 / 20.1 | no |
+| Pieces of 4 MiB, for work stealing | 1 MiB, 1 client | 17.0 / 22.9 | 18.5 / 21.6 | no |
+| Client threads pinned to cores | 16 MiB, 1 client | 17.8 / 20.6 | 17.5 / 18.0 | no |
+
+One client keeps only about 10 of 16 cores busy. A call waits for its slowest stream, and in a trace of
+16 values of 16 MiB the streams ended between 4 and 10 ms. Calls of 64 values reached 28 GB/s for get.
+
+A worker fetches a 2.1 GB prefix over 8 streams and has its first token after 83 to 133 ms. With 16
+streams it took 85 to 120 ms, which did not justify twice the connections.
+
+## Zero-copy and buffer reuse
+
+After `splice` returns, the reader's socket still references the holder's pages, even after a reset.
+So the reader confirms each run, and only that counts as flushed and ends the pin. When a stalled
+reader is dropped instead, its blocks' pages go back to the kernel on eviction and are never reused.
+Without that step the test's stalled reader finds its queued bytes overwritten by a later value.
+Discarding the pages of every block that was ever sent would need no confirmation, but would add a
+fault and zeroing to nearly every block.
+
+A reader that confirms early could still watch those pages. That is acceptable only because zero-copy
+needs plain TCP, which needs loopback, where every process is trusted. It also means that **a cluster
+on several machines does not get this gain**: it runs TLS, at 9 to 12 GB/s and 1.2 to 1.4 CPU-s/GB.
+Kernel TLS was not tried.
+
+## Small gets beside bulk transfers
+
+A whole 4 KiB `get`, with its scheduler lookup, beside one bulk client has p50 0.7 ms and p99 5.3 to
+5.8 ms (up to 10 ms when the machine is busier). Beside four clients, with 100 runnable threads on 16
+cores, p99 is about 20 ms. The target of 5 ms is missed. The likely cause is the wait for a running
+bulk thread's 3 ms time slice.
+
+| Attempt | p99, 1 client | p99, 4 clients | Cost |
+| --- | --- | --- | --- |
+| Tokio yields and event interval 1 | 5.1 to 5.5 | 18 to 22 | none, and no gain |
+| `sched_yield` after each hashed chunk | 7.4 to 5.0 | 20 to 8 | about 12% of get throughput |
+| the same, also before each `splice` | 7.4 to 3.8 | 20 to 19 | about 15% |
+| A 4 ms slice for bulk threads, so that others preempt them | 8.3 to 7.8 | 22 to 21 | none, and no gain |
+
+None was kept.
+
+## First touch of memory
+
+In steady state the control thread answered within 5 to 23 ms at full bulk load. But while four clients
+first filled the workers' DRAM, it sometimes stalled for 350 to 950 ms, and the scheduler counted the
+workers as silent. A fresh huge page can cost this guest tens of milliseconds, presumably while the
+host backs it. It happens only some of the time.
+
+The first guess was the address space lock, taken by an `mmap` for each slab. Slabs now come from
+1 GiB mappings, which cut the usual stall from 93 to 44 ms but not the rare long one. Faulting pages on
+at most a quarter of the cores showed no gain in four pairs of runs, none of which had the long stall,
+and was dropped. This remains open. It costs retries, never an answer. Touching all of DRAM at start
+would avoid it, at the price of the start time and of memory that a small run never needs.
