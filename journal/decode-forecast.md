@@ -55,3 +55,10 @@ now starts only when no worker has room for 1.5 of the longest recent prompts.
 | 0.975 to 1.02 | 98.2% | 31.9% | 88.7% |
 
 It is 0.955 to 1.01.
+
+## A worker that starts empty
+
+It is the least loaded by far, so it received at 88% of its link rate for a second (40+60, load
+1.0). With four times the price on decode ingress, that is 68%. Load 1.0 keeps its p99 TTFT (0.646
+against 0.644 s), and overload its goodput (`rated` 97.4% against 97.2%, `decode-bound` 98.6%
+against 99.5%, at load 1.5).

@@ -14,6 +14,8 @@ const HOLDER_CANDIDATES: usize = 3;
 const BEST_FIT_CANDIDATES: usize = 3;
 /// What filling a worker's whole capacity costs, in seconds of latency.
 const FILL_COST_SECONDS: f64 = 0.25;
+/// Keeps the link of a worker that has just started from saturating while its memory fills.
+const INGRESS_PRICE_FACTOR: f64 = 4.0;
 /// While packing: what leaving a worker's whole capacity free costs.
 const GAP_COST_SECONDS: f64 = 2.0;
 /// Packing starts when the emptiest worker has less free than this many of the longest prompts...
@@ -110,7 +112,7 @@ fn evaluate_worker(
     let cost = (link_time - work.ready_time).max(0.0)
         + link_seconds
         + price_pins(context, worker, received_blocks)
-        + price_link_time(&view.ingress, context.now, received_blocks)
+        + price_link_time(&view.ingress, context.now, received_blocks) * INGRESS_PRICE_FACTOR
         + spare_share
             * if is_packing && has_room {
                 GAP_COST_SECONDS
