@@ -4,7 +4,9 @@
 
 The targets are a decision p99 under 50 us with 246 million blocks indexed, 30,000 admissions a
 second with 10,000 workers at a p99 under 2 ms, and no decision delayed by more than 5 ms when 100
-workers are lost or all resync. **The first two are not met.**
+workers are lost or all resync. **The first two are not met, and the third only at p99:** in four
+runs the longest round trip was 3.2 to 6.3 ms during the loss and 4.4 to 7.0 ms during the resync,
+where a background step over 5 ms remains unexplained. In steady state it was 1.6 to 12.1 ms.
 
 `crates/scheduler/examples/load` drives a real `kvfleet scheduler` over loopback with synthetic
 workers and gateways. The machine is a 32-vCPU AMD EPYC guest. The runs had 16 vCPUs, while builds
