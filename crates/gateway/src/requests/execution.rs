@@ -129,8 +129,18 @@ impl<C> RequestManager<C> {
             return;
         }
         tracing::debug!(request_id = %attempt.request, %worker, ?reason, "attempt aborted");
-        if matches!(reason, AbortReason::OutOfMemory | AbortReason::Draining) {
-            request.busy_workers.push(worker);
+        match reason {
+            AbortReason::OutOfMemory | AbortReason::Draining => request.busy_workers.push(worker),
+            // Either end of the handoff may be cut off from other workers while it looks healthy
+            // to the scheduler, so successive attempts avoid each end in turn.
+            AbortReason::BlocksUnavailable if request.starts_without_token % 2 == 1 => {
+                let prefill_workers = request.participants.iter().skip(1);
+                request
+                    .busy_workers
+                    .extend(prefill_workers.map(|entry| entry.worker));
+            }
+            AbortReason::BlocksUnavailable => request.busy_workers = vec![worker],
+            AbortReason::TooLate | AbortReason::Expired => {}
         }
         self.handle_participant_lost(now, slot, worker);
     }
@@ -141,6 +151,9 @@ impl<C> RequestManager<C> {
             return;
         };
         let is_pending = request.participants.remove(index).is_pending;
+        if is_pending && request.phase == Phase::Prefilling {
+            request.count_unreported_prefill(self.block_tokens);
+        }
         let phase = request.phase;
         self.detach_worker(worker, slot);
         // A prefill worker that has finished is only a source. If its blocks are still needed,
@@ -154,7 +167,11 @@ impl<C> RequestManager<C> {
 
     /// Abandons a started attempt and continues from the prompt plus the tokens already relayed.
     pub(super) fn migrate_request(&mut self, now: Timestamp, slot: usize) {
+        if self.requests[slot].has_pending_participant() {
+            self.requests[slot].count_unreported_prefill(self.block_tokens);
+        }
         self.abandon_attempt(now, slot);
+        let pacing_delay = self.draw_pacing_delay();
         let request = &mut self.requests[slot];
         if now >= request.get_failure_time() {
             self.expire_request(now, slot);
@@ -163,12 +180,12 @@ impl<C> RequestManager<C> {
         } else {
             request.unplaced_since = now;
             self.counters.migration_count += 1;
-            match request.starts_without_token.checked_sub(2) {
-                None => self.request_plan(now, slot),
-                Some(exponent) => {
-                    let retry_at = now + RESTART_BACKOFF * (1 << exponent);
-                    self.enter_phase(now, slot, Phase::Waiting, retry_at);
-                }
+            let exponent = request.starts_without_token.checked_sub(2);
+            let backoff =
+                exponent.map_or(Duration::ZERO, |exponent| RESTART_BACKOFF * (1 << exponent));
+            match backoff + pacing_delay {
+                Duration::ZERO => self.request_plan(now, slot),
+                delay => self.enter_phase(now, slot, Phase::Waiting, now + delay),
             }
         }
     }

@@ -22,6 +22,8 @@ const RESUMED_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 4;
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_UNPACED_EXCLUSIONS: usize = 100;
+const PACING_PER_EXCLUSION: Duration = Duration::from_millis(3);
 /// How long an admitted request may stay without workers.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time-to-first-token budget of an admitted request that is planned again.
@@ -71,6 +73,20 @@ impl<C> RequestManager<C> {
         }));
         if !self.ask_next_scheduler(now, slot) {
             self.handle_refusal(now, slot, Refusal::Unavailable);
+        }
+    }
+
+    /// Returns an extra delay for an admitted request's next plan. A gateway that has lost much of
+    /// a large fleet replans thousands of streams, each with the list of lost workers, and must
+    /// still refuse new requests in time.
+    pub(super) fn draw_pacing_delay(&mut self) -> Duration {
+        match self
+            .excluded_workers
+            .len()
+            .saturating_sub(MAX_UNPACED_EXCLUSIONS)
+        {
+            0 => Duration::ZERO,
+            count => PACING_PER_EXCLUSION.mul_f64(self.random.random_range(0.0..count as f64)),
         }
     }
 
@@ -384,7 +400,8 @@ impl<C> RequestManager<C> {
         } else {
             request.busy_workers.clear();
             let backoff = (now - request.unplaced_since).clamp(MIN_BACKOFF, MAX_BACKOFF);
-            let retry_at = now + backoff.mul_f64(self.random.random_range(0.5..1.0));
+            let backoff = backoff.mul_f64(self.random.random_range(0.5..1.0));
+            let retry_at = now + backoff + self.draw_pacing_delay();
             self.abandon_attempt(now, slot);
             self.enter_phase(now, slot, Phase::Waiting, retry_at);
         }

@@ -8,8 +8,9 @@ use smallvec::SmallVec;
 
 use super::{ADMISSION_TIMEOUT, Refusal, Submission};
 
-/// The time left for the final error to reach the client, at most a tenth of the timeout.
-const DELIVERY_MARGIN: Duration = Duration::from_millis(100);
+/// Bounds of the time left for the final error to reach the client: a tenth of the timeout.
+const MIN_DELIVERY_MARGIN: Duration = Duration::from_millis(25);
+const MAX_DELIVERY_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -118,7 +119,8 @@ impl<C> Request<C> {
     /// Returns when the request fails, which is early enough for the error to arrive.
     pub fn get_failure_time(&self) -> Timestamp {
         let timeout = self.submission.timeout;
-        self.submission.arrived_at + (timeout - DELIVERY_MARGIN.min(timeout / 10))
+        let margin = (timeout / 10).clamp(MIN_DELIVERY_MARGIN, MAX_DELIVERY_MARGIN);
+        self.submission.arrived_at + timeout.saturating_sub(margin)
     }
 
     /// Returns when the request is refused or, once admitted, fails.
@@ -134,6 +136,31 @@ impl<C> Request<C> {
     pub fn get_cached_tokens(&self, block_tokens: u32) -> u32 {
         let prompt_tokens = self.submission.prompt.get_token_count(block_tokens);
         prompt_tokens.saturating_sub(self.computed_tokens)
+    }
+
+    /// Accounts for a started attempt that ends before its prefill workers have all reported.
+    /// The next attempt may find their blocks cached, although they were computed for this
+    /// request, so every token that the plan did not fetch counts as computed.
+    pub fn count_unreported_prefill(&mut self, block_tokens: u32) {
+        let Some(placement) = &self.placement else {
+            return;
+        };
+        let segments = placement.plan.iter().flat_map(|plan| &plan.prefill);
+        let mut first_block = 0;
+        let mut fetched_blocks = 0;
+        for segment in segments {
+            // Earlier blocks come from the previous segment.
+            let steps = segment
+                .fetches
+                .iter()
+                .filter(|step| step.blocks.start >= first_block);
+            let fetches = steps.filter(|step| !step.sources.is_empty());
+            fetched_blocks += fetches.map(|step| step.blocks.len() as u32).sum::<u32>();
+            first_block = segment.block_count;
+        }
+        let planned_tokens = (placement.plan_request.prompt_tokens)
+            .saturating_sub(fetched_blocks.saturating_mul(block_tokens));
+        self.computed_tokens = self.computed_tokens.max(planned_tokens);
     }
 
     pub fn find_participant(&self, worker: NodeId) -> Option<usize> {

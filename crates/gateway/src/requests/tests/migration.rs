@@ -211,3 +211,33 @@ fn the_summary_counts_an_answer_with_a_long_gap_as_completed_but_not_good() {
         assert_eq!(harness.find_recipients(is_expected), [get_scheduler(0)]);
     }
 }
+
+#[test]
+fn failed_handoffs_avoid_the_prefill_worker_and_then_the_decode_worker() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    for (number, expected) in [(1, get_prefill(0)), (2, get_decode(0))] {
+        harness.accept_attempt(get_attempt(number), 0);
+        let abort = Message::Aborted(get_attempt(number), AbortReason::BlocksUnavailable);
+        harness.receive(get_decode(0), abort);
+        harness.advance_milliseconds(100 * (number - 1));
+        assert_eq!(harness.get_last_plan_request().1.busy_workers, [expected]);
+    }
+}
+
+#[test]
+fn blocks_of_an_abandoned_prefill_do_not_count_as_cached() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.accept_attempt(get_attempt(1), 0);
+    harness.handle_event(NetworkEvent::Disconnected(get_prefill(0)));
+    harness.prefill_attempt(get_attempt(2), 1);
+    harness.receive_tokens(1, get_attempt(2), 0, &[7], true);
+    assert!(matches!(
+        harness.events[1..],
+        [Observed::Completed {
+            cached_tokens: 0,
+            ..
+        }]
+    ));
+}
