@@ -31,7 +31,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long the nodes of one role may drain before they are killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// From this size, the nodes of one machine compete for its cores.
-const MIN_LARGE_FLEET_PROCESSES: usize = 200;
+const MIN_LARGE_FLEET_PROCESSES: usize = 64;
 const LARGE_FLEET_WORKER_NICENESS: i32 = 10;
 
 /// Keeps the calling process's wake-ups from preempting gateways and schedulers, whose delay counts
