@@ -1,5 +1,9 @@
 //! Prefill timing, order and admission.
 
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
 use kvfleet_config::Config;
 use kvfleet_protocol::*;
 
@@ -231,4 +235,46 @@ fn task_that_is_stuck_in_the_queue_is_handed_back() {
         cluster.now - cluster.get_record(attempt).submitted_at,
         2000..2060,
     );
+}
+
+/// Deferral lowers a task's priority, and inheritance raises it. If both ran on every update, two
+/// tasks that wait for each other's blocks would never let `handle_timeout` return.
+#[test]
+fn tasks_that_wait_for_each_other_do_not_livelock() {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || sender.send(run_mutually_waiting_tasks()));
+    // Virtual time stops in a livelock, so only a real timeout can detect one.
+    let computed_tokens = receiver
+        .recv_timeout(Duration::from_secs(30))
+        .expect("the scenario neither livelocks nor panics");
+    // Each task computed one half of the shared blocks, so each waited for the other. The second
+    // started with nothing to compute, which adds the minimum of one token.
+    assert_eq!(computed_tokens, [240 * 512, 241 * 512 + 1, 140_000]);
+}
+
+/// Returns the computed tokens of two requests that share 480 blocks, and of an unrelated one that
+/// is on time with the compute of either but late with that of both.
+fn run_mutually_waiting_tasks() -> [u32; 3] {
+    let mut cluster = Cluster::new(Config::default(), 2, 2);
+    cluster.nodes[1].is_paused = true;
+    cluster.nodes[3].is_paused = true;
+    let create_request = |block_count: u32, steps: &[(BlockRange, &[usize])], decode| {
+        let mut request = Request::new(create_tokens(1, block_count * 512), 0, steps, decode);
+        request.plan.prefill[0].due_after = milliseconds(100);
+        request
+    };
+    // This reservation never starts. Blocks 0..240 are left to it until it expires after 1 s.
+    cluster.submit(create_request(240, &[(0..240, &[1])], 3));
+    cluster.run_for(milliseconds(800));
+    let requests = [
+        // Claims blocks 240..480.
+        create_request(480, &[], 2),
+        // Its fetch times out in the tick of that expiry, so it is updated first and claims 0..240.
+        create_request(481, &[(480..481, &[1])], 2),
+        Request::new(create_tokens(2, 140_000), 0, &[], 2),
+    ];
+    let attempts = requests.map(|request| cluster.submit(request));
+    let computed_tokens = attempts.map(|attempt| cluster.expect_answer(attempt).computed_tokens);
+    cluster.expect_idle();
+    computed_tokens
 }
