@@ -213,7 +213,8 @@ fn late_decisions_and_work_for_refused_requests_break_p3() {
 
 #[test]
 fn unclean_state_breaks_p4_and_the_cleanup_checks() {
-    let cases: [(fn(&mut WorkerState, &mut SchedulerState), &[_]); 6] = [
+    type ModifyState = fn(&mut WorkerState, &mut SchedulerState);
+    let cases: [(ModifyState, &[_]); 6] = [
         (|_, _| {}, &[]),
         (
             |worker, _| worker.pin_violation_count = 1,
