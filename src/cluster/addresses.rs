@@ -21,7 +21,10 @@ impl AddressReservations {
 
     /// The lock file excludes another cluster that has reserved `address` but does not listen yet.
     pub fn reserve_address(&mut self, address: SocketAddr) -> anyhow::Result<SocketAddr> {
-        let lock = File::create(std::env::temp_dir().join(format!("kvfleet-{address}.lock")))?;
+        let lock = File::options()
+            .append(true)
+            .create(true)
+            .open(std::env::temp_dir().join(format!("kvfleet-{address}.lock")))?;
         lock.try_lock()
             .with_context(|| format!("another cluster uses {address}"))?;
         let address = self.bind_socket(address)?;

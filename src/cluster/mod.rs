@@ -15,7 +15,7 @@ use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use kvfleet_admin::AdminClient;
 use kvfleet_config::Config;
-use kvfleet_protocol::{Role, SchedulerState};
+use kvfleet_protocol::{GatewayState, Role, SchedulerState};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
@@ -133,7 +133,13 @@ impl LocalCluster {
                     .await?
                     .index
                     .len() as u64,
-                Role::Gateway | Role::Prefill | Role::Decode => return Ok(()),
+                Role::Gateway => {
+                    client
+                        .get_json::<GatewayState>(admin_url, "/state")
+                        .await?
+                        .connected_worker_count
+                }
+                Role::Prefill | Role::Decode => return Ok(()),
             };
             ensure!(
                 count >= expected_count,

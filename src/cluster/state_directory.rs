@@ -1,8 +1,8 @@
 //! The directory of a local cluster's configuration, logs and SSD tiers.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -78,5 +78,6 @@ fn write_config(mut config: Config, path: &Path) -> anyhow::Result<()> {
         .truncate(true)
         .mode(0o600)
         .open(path)?;
+    file.set_permissions(Permissions::from_mode(0o600))?;
     Ok(file.write_all(config.to_toml()?.as_bytes())?)
 }

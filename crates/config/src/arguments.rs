@@ -45,8 +45,10 @@ impl ConfigArgs {
             None => Config::default(),
         };
         for assignment in &self.assignments {
+            // The value may be a secret.
+            let key = assignment.split('=').next().unwrap_or_default();
             config = apply_assignment(&config, assignment)
-                .with_context(|| format!("invalid --set {assignment}"))?;
+                .with_context(|| format!("invalid --set {key}"))?;
         }
         let Config {
             model,
@@ -152,6 +154,8 @@ mod tests {
         assert_eq!(expected.hardware.dram_capacity, ByteSize::gb(64));
         let text = "\u{feff}\r\n[hardware]\r\n\r\ndram_capacity = \"64 gb\"";
         assert_eq!(parse_config(text).unwrap(), expected);
+        let config = parse_config("[worker]\nstream_interval = \"100 MS\"").unwrap();
+        assert_eq!(config.worker.stream_interval, Duration::from_millis(100));
     }
 
     #[test]

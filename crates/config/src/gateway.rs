@@ -16,11 +16,14 @@ pub struct GatewayConfig {
     pub tokenizer: Option<String>,
     /// Memory for the token ids of recently tokenized text, which a follow-up reuses. 0 disables
     /// the cache.
+    #[serde(serialize_with = "kvfleet_model::serialize_exact_size")]
     pub tokenizer_cache_size: ByteSize,
     /// The largest request body. A larger one gets status 413.
+    #[serde(serialize_with = "kvfleet_model::serialize_exact_size")]
     pub max_body_size: ByteSize,
     /// Memory for all request bodies that one gateway holds at a time. Beyond it, requests get
     /// status 429.
+    #[serde(serialize_with = "kvfleet_model::serialize_exact_size")]
     pub body_memory_limit: ByteSize,
     /// The most client connections of one gateway, and the most requests in progress on them.
     /// Further requests get status 429.
@@ -29,11 +32,11 @@ pub struct GatewayConfig {
     /// share cores with other processes, fewer threads take less CPU time.
     pub http_threads: usize,
     /// The longest pause while a client sends a request or reads a response.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub client_timeout: Duration,
     /// How long a gateway still accepts requests after SIGTERM while `/health` answers 503. Set
     /// it above the time that the load balancer needs to notice.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub drain_delay: Duration,
 }
 

@@ -13,10 +13,10 @@ const MAX_PROMPT_BLOCKS: u32 = 1 << 16;
 
 pub(crate) fn validate_model(model: &ModelConfig) -> Result<(), String> {
     require(
-        !model.name.is_empty(),
+        (1..=255).contains(&model.name.len()),
         "model.name",
         &model.name,
-        "non-empty",
+        "1 to 255 bytes",
     )?;
     for (key, value) in [
         ("model.block_tokens", model.block_tokens),

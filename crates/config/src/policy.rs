@@ -86,7 +86,7 @@ pub struct PolicyConfig {
     /// Whether `mooncake` writes a prefix to SSD once, instead of on every worker that used it.
     pub deduplicate_ssd_writes: bool,
     /// `kvfleet` splits a prompt whose prefill would end later than this, while capacity is spare.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub split_target: Duration,
     /// When `kvfleet` splits: `adaptive` (while capacity is spare), `always` or `never`.
     pub split_mode: SplitMode,

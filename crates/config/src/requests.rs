@@ -10,13 +10,13 @@ use crate::require;
 #[serde(default, deny_unknown_fields)]
 pub struct RequestsConfig {
     /// The time-to-first-token target.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub first_token_target: Duration,
     /// The target for the mean time between tokens.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub token_interval_target: Duration,
     /// The silence after which a gateway moves a worker's requests.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub worker_timeout: Duration,
 }
 

@@ -11,10 +11,10 @@ use crate::require;
 pub struct SchedulerConfig {
     /// The time without a report after which a worker is suspended: it gets no work until it
     /// reports again.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub worker_timeout: Duration,
     /// The time without a report after which a worker and its index entries are removed.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub worker_removal_timeout: Duration,
     /// How many recent decisions `/requests/<id>` can explain.
     pub decision_history: usize,

@@ -29,13 +29,13 @@ pub struct SecurityConfig {
 
 /// Returns whether `secret` can be sent in an `Authorization` header unchanged.
 fn is_valid_secret(secret: &str) -> bool {
-    !secret.is_empty() && secret.bytes().all(|byte| byte.is_ascii_graphic())
+    (1..=1024).contains(&secret.len()) && secret.bytes().all(|byte| byte.is_ascii_graphic())
 }
 
 impl SecurityConfig {
     /// Messages name a secret's position, never its value.
     pub(crate) fn validate(&self) -> Result<(), String> {
-        const SECRET_RULE: &str = "must be non-empty printable ASCII without spaces";
+        const SECRET_RULE: &str = "must be 1 to 1024 printable ASCII characters without spaces";
         let mut earlier_keys = HashSet::new();
         for (index, ApiKey { key, tenant }) in self.api_keys.iter().enumerate() {
             let entry = format!("security.api_keys entry {}", index + 1);

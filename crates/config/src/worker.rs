@@ -10,23 +10,23 @@ use crate::require;
 #[serde(default, deny_unknown_fields)]
 pub struct WorkerConfig {
     /// Coalesces the tokens after the first; zero sends each decode step.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub stream_interval: Duration,
     /// The time between reports to a scheduler.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub report_interval: Duration,
     /// The longest silence towards a gateway that has attempts on the worker.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub heartbeat_interval: Duration,
     /// The most tokens that prefill computes without a queue decision.
     pub prefill_chunk_tokens: u32,
     /// The link time of one slice of a transfer. Larger slices make large simulations faster, at
     /// nearly the same transfer times, but on real sockets they are bursts above the link rate.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub transfer_quantum: Duration,
     /// On SIGTERM, how long a worker finishes requests and writes home copies to SSD before it
     /// hands the remaining requests over to other workers.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "kvfleet_model::duration")]
     pub drain_timeout: Duration,
     /// For tests: each compute delay varies uniformly by up to this fraction.
     pub jitter: f64,

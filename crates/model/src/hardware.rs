@@ -18,7 +18,7 @@ pub struct HardwareProfile {
     /// Uncached tokens that a prefill worker computes in a second.
     pub prefill_tokens_per_second: f64,
     /// The time of a decode step with an empty batch.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub decode_step_base: Duration,
     /// Added to a decode step for each context token in the batch.
     pub decode_step_nanoseconds_per_token: f64,

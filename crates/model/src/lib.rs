@@ -3,6 +3,7 @@
 
 mod block;
 mod config;
+pub mod duration;
 mod hardware;
 mod prompt;
 mod sequence;
