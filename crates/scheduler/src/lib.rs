@@ -1,11 +1,12 @@
 //! Block index, bookings, forecast and policies.
 
+mod chain;
 mod driver;
 pub mod index;
 mod machine;
 pub mod monitor;
-pub mod planner;
-pub mod pool;
+mod planner;
+mod pool;
 mod prefetch;
 pub mod status;
 

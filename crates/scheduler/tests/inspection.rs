@@ -16,7 +16,7 @@ fn start_fleet(worker_count: u16) -> Harness {
     for port in 1..=worker_count {
         harness.start_worker(port, [Role::Decode, Role::Prefill][usize::from(port % 2)]);
     }
-    harness.advance(Duration::from_millis(300));
+    harness.advance_time(Duration::from_millis(300));
     harness
 }
 
@@ -32,7 +32,7 @@ fn recent_decisions_are_explained_and_old_ones_forgotten() {
     let mut harness = start_fleet(2);
     let plan = harness.plan(&extend_chain(&[], 1, 10)).unwrap();
     let admitted = harness.last_attempt;
-    harness.receive(GATEWAY, Message::PlanAdmitted(admitted));
+    harness.receive_message(GATEWAY, Message::PlanAdmitted(admitted));
     let records = harness.scheduler.find_decisions(admitted.request);
     assert!(matches!(
         records[0].result,
@@ -92,7 +92,7 @@ fn hot_prefixes_are_listed_with_their_replicas_until_demand_ends() {
     for content in 0..100 {
         let prefix = [&document[..], &system_prompt, &[], &[]][content % 4];
         let _ = harness.plan(&extend_chain(prefix, content as u64 + 10, 3));
-        harness.advance(Duration::from_millis(20));
+        harness.advance_time(Duration::from_millis(20));
     }
     let prefixes = harness.scheduler.get_status(harness.now).hot_prefixes;
     let figures: Vec<_> = (prefixes.iter())
@@ -107,7 +107,7 @@ fn hot_prefixes_are_listed_with_their_replicas_until_demand_ends() {
         .collect();
     assert_eq!(figures, [(2, 0.5, 3, 1), (100, 0.25, 2, 1)]);
 
-    harness.advance(Duration::from_secs(11));
+    harness.advance_time(Duration::from_secs(11));
     assert_eq!(harness.scheduler.get_status(harness.now).hot_prefixes, []);
 }
 
@@ -120,11 +120,11 @@ fn summaries_and_counters_become_rates_and_ratios() {
     summary.refused_count = 2;
     for _ in 0..200 {
         harness.plan_cached_blocks(&extend_chain(&[], 1, 4));
-        harness.receive(GATEWAY, Message::TrafficSummary(Box::new(summary)));
+        harness.receive_message(GATEWAY, Message::TrafficSummary(Box::new(summary)));
         let counters = &mut harness.get_worker_mut(1).counters;
         counters.remote_ssd_hit_blocks += 1;
         counters.busy_time += Duration::from_millis(25);
-        harness.advance(Duration::from_millis(50));
+        harness.advance_time(Duration::from_millis(50));
     }
     let status = harness.scheduler.get_status(harness.now);
     let sample = status.history.last().unwrap();
@@ -180,7 +180,7 @@ fn a_put_goes_to_existing_homes_and_spreads_over_available_workers() {
     );
     harness.disconnect(5);
     harness.get_worker_mut(6).is_draining = true;
-    harness.advance(Duration::from_millis(100));
+    harness.advance_time(Duration::from_millis(100));
     let query = PoolQuery::Place {
         chain: chain.into(),
         blocks: 10..5000,

@@ -1,4 +1,4 @@
-//! The scheduler's state machine, driven with hand-made messages.
+//! The scheduler's state machine, driven with synthetic messages.
 
 mod common;
 
@@ -22,7 +22,7 @@ fn start_fleet() -> Harness {
     DECODE
         .iter()
         .for_each(|&port| harness.start_worker(port, Role::Decode));
-    harness.advance(Duration::from_millis(300));
+    harness.advance_time(Duration::from_millis(300));
     assert!(harness.get_last_heartbeat().is_index_complete);
     harness
 }
@@ -50,16 +50,16 @@ fn a_scheduler_is_ready_once_both_roles_have_reported_and_joins_have_stopped() {
     assert_eq!(harness.plan(&[]).unwrap_err(), RefusalReason::Unavailable);
     for port in 2..10 {
         harness.start_worker(port, Role::Decode);
-        harness.advance(Duration::from_millis(100));
+        harness.advance_time(Duration::from_millis(100));
         assert!(!harness.get_last_heartbeat().is_ready);
     }
-    harness.advance(Duration::from_millis(100));
+    harness.advance_time(Duration::from_millis(100));
     assert!(harness.get_last_heartbeat().is_ready);
     assert_eq!(harness.get_last_heartbeat().active_worker_count, 9);
     assert!(harness.plan(&[]).is_ok());
 
     harness.disconnect(1);
-    harness.advance(REPORT_INTERVAL);
+    harness.advance_time(REPORT_INTERVAL);
     assert!(!harness.get_last_heartbeat().is_ready);
 }
 
@@ -72,13 +72,13 @@ fn failover_does_not_start_with_an_empty_index() {
     }
     harness.get_worker_mut(2).is_snapshot_complete = false;
     harness.restart_stream(2);
-    harness.advance(Duration::from_secs(5));
+    harness.advance_time(Duration::from_secs(5));
     let heartbeat = harness.get_last_heartbeat();
     assert!(heartbeat.is_ready && !heartbeat.is_index_complete);
 
     harness.get_worker_mut(2).is_snapshot_complete = true;
     harness.send_report(2, store_chain(&chain));
-    harness.advance(REPORT_INTERVAL);
+    harness.advance_time(REPORT_INTERVAL);
     assert!(harness.get_last_heartbeat().is_index_complete);
     // This scheduler never planned the chain, like a standby.
     assert_eq!(harness.plan_cached_blocks(&chain), 100);
@@ -90,7 +90,7 @@ fn a_paused_worker_is_noticed_while_its_socket_stays_open() {
     let mut harness = start_fleet();
     harness.send_report(1, store_chain(&chain));
     harness.get_worker_mut(1).is_paused = true;
-    harness.advance(Duration::from_millis(450));
+    harness.advance_time(Duration::from_millis(450));
     assert_eq!(harness.get_last_heartbeat().active_worker_count, 3);
     let plan = harness.plan(&chain).unwrap();
     assert!(
@@ -101,10 +101,10 @@ fn a_paused_worker_is_noticed_while_its_socket_stays_open() {
     assert_eq!(harness.plan_cached_blocks(&chain), 0);
 
     // Gateways may still reach it, and its extents are valid if it resumes.
-    harness.advance(Duration::from_secs(10));
+    harness.advance_time(Duration::from_secs(10));
     assert_eq!(harness.get_gateway_members().len(), 4);
     harness.get_worker_mut(1).is_paused = false;
-    harness.advance(2 * REPORT_INTERVAL);
+    harness.advance_time(2 * REPORT_INTERVAL);
     assert_eq!(harness.plan_cached_blocks(&chain), 100);
 }
 
@@ -113,7 +113,7 @@ fn a_worker_that_stays_silent_is_removed_with_its_entries() {
     let mut harness = start_fleet();
     harness.send_report(1, store_many_chains(1000));
     harness.get_worker_mut(1).is_paused = true;
-    harness.advance(Duration::from_secs(31));
+    harness.advance_time(Duration::from_secs(31));
     assert!(!harness.get_gateway_members().contains(&get_node_id(1)));
     assert!(
         harness.outputs.iter().any(
@@ -138,7 +138,7 @@ fn a_worker_that_restarts_empty_loses_its_old_entries() {
     harness.disconnect(1);
     harness.start_worker(1, Role::Prefill);
     assert_eq!(harness.plan_cached_blocks(&chain), 0);
-    harness.advance(Duration::from_millis(100));
+    harness.advance_time(Duration::from_millis(100));
     assert_eq!(harness.scheduler.get_overview().index, IndexSize::default());
     assert_eq!(harness.get_gateway_members().len(), 4);
 }
@@ -169,7 +169,7 @@ fn a_sequence_gap_suspends_the_worker_until_its_resync() {
     harness.send_report(1, store_chain(&lost));
     harness.get_worker_mut(1).sequence_number += 1;
     harness.send_report(1, store_chain(&later));
-    harness.advance(Duration::from_secs(1));
+    harness.advance_time(Duration::from_secs(1));
     let count_resyncs = |harness: &Harness| {
         harness
             .get_messages_to(1)
@@ -178,7 +178,7 @@ fn a_sequence_gap_suspends_the_worker_until_its_resync() {
     };
     assert_eq!(count_resyncs(&harness), 1);
     assert_eq!(harness.get_last_heartbeat().active_worker_count, 3);
-    harness.advance(Duration::from_millis(1500));
+    harness.advance_time(Duration::from_millis(1500));
     assert_eq!(count_resyncs(&harness), 2);
 
     harness.restart_stream(1);
@@ -250,13 +250,13 @@ fn disconnects_do_not_leak_bookings() {
     for content in 0..4 {
         harness.plan(&extend_chain(&[], content, 10)).unwrap();
         if content % 2 == 0 {
-            harness.receive(GATEWAY, Message::PlanAdmitted(harness.last_attempt));
+            harness.receive_message(GATEWAY, Message::PlanAdmitted(harness.last_attempt));
         }
     }
     assert_eq!(harness.scheduler.get_state().booking_count, 4);
     harness.disconnect(GATEWAY);
     harness.disconnect(DECODE[0]);
-    harness.advance(Duration::from_secs(60));
+    harness.advance_time(Duration::from_secs(60));
     assert_eq!(harness.scheduler.get_state().booking_count, 0);
 }
 
@@ -267,7 +267,7 @@ fn ties_do_not_always_break_the_same_way() {
     for content in 0..40 {
         let plan = harness.plan(&extend_chain(&[], content, 2)).unwrap();
         workers.extend([plan.prefill[0].worker, plan.decode.worker]);
-        harness.receive(GATEWAY, Message::PlanCancelled(harness.last_attempt));
+        harness.receive_message(GATEWAY, Message::PlanCancelled(harness.last_attempt));
     }
     assert_eq!(workers.len(), 4);
 }
@@ -276,7 +276,7 @@ fn ties_do_not_always_break_the_same_way() {
 fn a_reports_age_is_measured_with_pings() {
     let mut harness = start_fleet();
     harness.get_worker_mut(1).report_delay = Duration::from_millis(300);
-    harness.advance(Duration::from_secs(3));
+    harness.advance_time(Duration::from_secs(3));
     let status = harness.scheduler.get_status(harness.now);
     let ages: Vec<_> = status
         .workers
@@ -291,9 +291,9 @@ fn messages_from_the_wrong_role_or_an_unknown_peer_are_ignored() {
     let mut harness = start_fleet();
     harness.outputs.clear();
     let request = harness.create_request(&[]);
-    harness.receive(1, Message::PlanRequest(request.clone()));
-    harness.receive(99, Message::PlanRequest(request));
-    harness.receive(GATEWAY, Message::Report(Box::default()));
+    harness.receive_message(1, Message::PlanRequest(request.clone()));
+    harness.receive_message(99, Message::PlanRequest(request));
+    harness.receive_message(GATEWAY, Message::Report(Box::default()));
     harness.handle_event(NetworkEvent::Disconnected(get_node_id(99)));
     assert!(harness.outputs.is_empty());
     assert_eq!(harness.scheduler.get_state().booking_count, 0);
@@ -323,8 +323,8 @@ fn its_own_backlog_delays_suspensions_but_does_not_prevent_them() {
     let mut harness = start_fleet();
     harness.scheduler.set_input_backlogged(true);
     harness.get_worker_mut(1).is_paused = true;
-    harness.advance(Duration::from_secs(2));
+    harness.advance_time(Duration::from_secs(2));
     assert_eq!(harness.get_last_heartbeat().active_worker_count, 4);
-    harness.advance(Duration::from_secs(2));
+    harness.advance_time(Duration::from_secs(2));
     assert_eq!(harness.get_last_heartbeat().active_worker_count, 3);
 }

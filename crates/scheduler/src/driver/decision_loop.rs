@@ -24,7 +24,7 @@ const GATEWAY_SLICE: Duration = Duration::from_micros(200);
 const BACKGROUND_SLICE: Duration = Duration::from_micros(100);
 /// Reports whose cache misses overlap.
 const EVENT_BATCH_SIZE: usize = 16;
-/// Input that has not run dry for this time is backlogged.
+/// The input is backlogged if its queue has not been empty for this time.
 const MAX_DRAIN_INTERVAL: Duration = Duration::from_millis(50);
 /// Sent plans stay referenced here until the gateways' thread has encoded them. They are then
 /// freed on the thread that allocated them, which keeps its free lists in its cache.
@@ -126,19 +126,20 @@ impl DecisionLoop {
             let received = std::iter::from_fn(|| self.endpoint.try_receive());
             events.extend(received.take(EVENT_BATCH_SIZE));
             self.scheduler.prefetch_reports(&events);
-            match events
-                .drain(..)
-                .map(|event| self.handle_event(event))
-                .last()
-            {
-                None => return false,
-                Some(now) if now >= slice_end => return true,
-                Some(_) => {}
+            if events.is_empty() {
+                return false;
+            }
+            let mut last_started_at = Timestamp::ZERO;
+            for event in events.drain(..) {
+                last_started_at = self.handle_event(event);
+            }
+            if last_started_at >= slice_end {
+                return true;
             }
         }
     }
 
-    /// Returns the time at which it started.
+    /// Returns the time at which the handling of `event` started.
     fn handle_event(&mut self, event: NetworkEvent) -> Timestamp {
         let is_decision = matches!(event, NetworkEvent::Received(_, Message::PlanRequest(_)));
         let started_at = self.clock.now();

@@ -47,7 +47,12 @@ impl DecisionMetrics {
             "Time that the decision thread spent on one plan request",
             metrics.durations.clone(),
         );
-        registry.register("background_duration_seconds", "Time that the decision thread spent on other work between two checks for plan requests", metrics.background_durations.clone());
+        registry.register(
+            "background_duration_seconds",
+            "Time that the decision thread spent on other work between two checks for plan \
+             requests",
+            metrics.background_durations.clone(),
+        );
         registry.register_collector(Box::new(OverviewCollector(overview)));
         metrics
     }

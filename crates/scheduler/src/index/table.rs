@@ -33,12 +33,12 @@ struct Shard<T> {
 
 impl<T: Copy + Default> Shard<T> {
     #[inline]
-    fn get_home(&self, hash: u32) -> usize {
+    fn get_home_position(&self, hash: u32) -> usize {
         ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
     }
 
     #[inline]
-    fn get_next(&self, position: usize) -> usize {
+    fn get_next_position(&self, position: usize) -> usize {
         if position + 1 == self.slots.len() {
             0
         } else {
@@ -48,20 +48,20 @@ impl<T: Copy + Default> Shard<T> {
 
     #[inline]
     fn find_position(&self, hash: u32, is_match: impl Fn(&T) -> bool) -> Option<usize> {
-        let mut position = self.get_home(hash);
+        let mut position = self.get_home_position(hash);
         loop {
             let slot = self.slots.get(position).filter(|slot| slot.hash != 0)?;
             if slot.hash == hash && is_match(&slot.value) {
                 return Some(position);
             }
-            position = self.get_next(position);
+            position = self.get_next_position(position);
         }
     }
 
-    fn place_slot(&mut self, slot: Slot<T>) {
-        let mut position = self.get_home(slot.hash);
+    fn insert_slot(&mut self, slot: Slot<T>) {
+        let mut position = self.get_home_position(slot.hash);
         while self.slots[position].hash != 0 {
-            position = self.get_next(position);
+            position = self.get_next_position(position);
         }
         self.slots[position] = slot;
     }
@@ -70,7 +70,7 @@ impl<T: Copy + Default> Shard<T> {
         let slots = vec![Slot::default(); self.slots.len() * 3 / 2 + 4].into();
         for slot in std::mem::replace(&mut self.slots, slots) {
             if slot.hash != 0 {
-                self.place_slot(slot);
+                self.insert_slot(slot);
             }
         }
     }
@@ -85,14 +85,14 @@ impl<T: Copy + Default> Shard<T> {
                 to + slot_count - from
             }
         };
-        let mut position = self.get_next(vacancy);
+        let mut position = self.get_next_position(vacancy);
         while self.slots[position].hash != 0 {
-            let home = self.get_home(self.slots[position].hash);
+            let home = self.get_home_position(self.slots[position].hash);
             if get_distance(home, position) >= get_distance(vacancy, position) {
                 self.slots[vacancy] = self.slots[position];
                 vacancy = position;
             }
-            position = self.get_next(position);
+            position = self.get_next_position(position);
         }
         self.slots[vacancy] = Slot::default();
         self.entry_count -= 1;
@@ -127,7 +127,10 @@ impl<T: Copy + Default> ShardedTable<T> {
     pub fn prefetch(&self, key: u64) {
         let (shard, hash) = split_hash(key);
         let shard = &self.shards[shard];
-        let home = shard.slots.as_ptr().wrapping_add(shard.get_home(hash));
+        let home = shard
+            .slots
+            .as_ptr()
+            .wrapping_add(shard.get_home_position(hash));
         prefetch_line(home);
         prefetch_line(home.wrapping_byte_add(PROBED_BYTES));
     }
@@ -154,7 +157,7 @@ impl<T: Copy + Default> ShardedTable<T> {
         if shard.entry_count * 10 > shard.slots.len() * 7 {
             shard.grow();
         }
-        shard.place_slot(Slot { hash, value });
+        shard.insert_slot(Slot { hash, value });
     }
 
     pub fn remove(&mut self, key: u64, is_match: impl Fn(&T) -> bool) {

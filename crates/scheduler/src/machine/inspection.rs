@@ -102,7 +102,6 @@ impl Scheduler {
 
     fn find_hot_prefixes(&self, now: Timestamp) -> Vec<HotPrefix> {
         let mut lookup = ChainLookup::default();
-        let replicated = self.planner.list_hot_prefixes(now);
         let mut hot_prefixes = Vec::new();
         for (prefix, request_ratio) in self.prefix_sampler.find_hot_prefixes(now) {
             let last_index = prefix.len() - 1;
@@ -113,10 +112,7 @@ impl Scheduler {
                 request_ratio,
                 dram_replica_count: 0,
                 ssd_replica_count: 0,
-                target_replica_count: replicated
-                    .iter()
-                    .find(|summary| summary.fingerprint == fingerprint)
-                    .map(|summary| summary.target_copy_count),
+                target_replica_count: self.planner.get_target_copy_count(now, prefix[last_index]),
             };
             self.index.find_holdings(prefix, 0, &mut lookup);
             self.index

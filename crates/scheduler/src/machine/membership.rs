@@ -29,7 +29,7 @@ pub(super) struct Worker {
     /// Outside `meter`, which most reports then need not load.
     pub metered_at: Timestamp,
     /// The scheduler's running time at the last report, or at the connection.
-    pub last_heard_at: Timestamp,
+    pub last_seen_at: Timestamp,
     pub stream: ReportStream,
 }
 
@@ -40,7 +40,7 @@ impl Scheduler {
             let worker = &mut self.workers[index as usize];
             if (worker.role, worker.incarnation) == (peer.role, peer.incarnation) {
                 worker.is_connected = true;
-                worker.last_heard_at = self.running_time;
+                worker.last_seen_at = self.running_time;
                 worker.stream = ReportStream::default();
                 return;
             }
@@ -70,7 +70,7 @@ impl Scheduler {
         let mut silent_workers = Vec::new();
         for (index, worker) in &self.workers {
             let index = index as WorkerIndex;
-            let silence = self.running_time - worker.last_heard_at;
+            let silence = self.running_time - worker.last_seen_at;
             if silence > self.config.scheduler.worker_removal_timeout
                 || worker.is_active && silence > self.config.scheduler.worker_timeout
             {
@@ -138,7 +138,7 @@ impl Scheduler {
             is_draining: false,
             meter: None,
             metered_at: Timestamp::ZERO,
-            last_heard_at: self.running_time,
+            last_seen_at: self.running_time,
             stream: ReportStream::default(),
         });
         self.worker_indices.insert(peer.id, index as WorkerIndex);

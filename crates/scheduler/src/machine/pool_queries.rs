@@ -1,26 +1,17 @@
 //! Answers to pool clients: where blocks are, and where new ones go.
 
 use kvfleet_protocol::{BlockKey, BlockRange, FetchStep, NodeId, PoolAnswer, PoolQuery};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::Scheduler;
+use crate::chain::append_fetch_step;
 use crate::index::Holding;
 
 type Sources = SmallVec<[NodeId; 2]>;
 
-/// Appends a step, or extends the last one if it is adjacent and has the same sources.
-fn append_step(steps: &mut Vec<FetchStep>, blocks: BlockRange, sources: Sources) {
-    match steps.last_mut() {
-        Some(last) if last.blocks.end == blocks.start && last.sources == sources => {
-            last.blocks.end = blocks.end;
-        }
-        _ => steps.push(FetchStep { blocks, sources }),
-    }
-}
-
-/// Cuts `blocks` at every boundary of the sorted `holdings`, and visits each piece with the
+/// Splits `blocks` at every boundary of the sorted `holdings`, and visits each subrange with the
 /// holdings that cover it.
-fn visit_pieces(
+fn visit_subranges(
     holdings: &[Holding],
     blocks: BlockRange,
     mut visit: impl FnMut(BlockRange, &mut [&Holding]),
@@ -58,7 +49,7 @@ impl Scheduler {
 
     fn locate_blocks(&self, block_count: u32, seed: u64) -> Vec<FetchStep> {
         let mut steps = Vec::new();
-        visit_pieces(
+        visit_subranges(
             self.lookup.get_holdings(),
             0..block_count,
             |blocks, holdings| {
@@ -76,7 +67,7 @@ impl Scheduler {
                         sources.push(id);
                     }
                 }
-                append_step(&mut steps, blocks, sources);
+                append_fetch_step(&mut steps, FetchStep { blocks, sources });
             },
         );
         steps
@@ -87,23 +78,28 @@ impl Scheduler {
         let stripe_blocks = self.config.pool.stripe_blocks;
         let mut steps = Vec::new();
         let mut is_complete = true;
-        visit_pieces(self.lookup.get_holdings(), blocks, |mut piece, holdings| {
-            let home = holdings.iter().find_map(|holding| {
-                let worker = &self.workers[holding.worker as usize];
-                (holding.is_home && !worker.is_draining).then_some(worker.id)
-            });
-            while !piece.is_empty() {
-                let stripe_start = piece.start - piece.start % stripe_blocks;
-                let end = piece.end.min(stripe_start.saturating_add(stripe_blocks));
-                match home.or_else(|| self.select_stripe_worker(chain[stripe_start as usize])) {
-                    Some(id) => {
-                        append_step(&mut steps, piece.start..end, [id].into_iter().collect())
+        visit_subranges(
+            self.lookup.get_holdings(),
+            blocks,
+            |mut subrange, holdings| {
+                let home = holdings.iter().find_map(|holding| {
+                    let worker = &self.workers[holding.worker as usize];
+                    (holding.is_home && !worker.is_draining).then_some(worker.id)
+                });
+                while !subrange.is_empty() {
+                    let stripe_start = subrange.start - subrange.start % stripe_blocks;
+                    let end = subrange.end.min(stripe_start.saturating_add(stripe_blocks));
+                    match home.or_else(|| self.select_stripe_worker(chain[stripe_start as usize])) {
+                        Some(id) => {
+                            let (blocks, sources) = (subrange.start..end, smallvec![id]);
+                            append_fetch_step(&mut steps, FetchStep { blocks, sources });
+                        }
+                        None => is_complete = false,
                     }
-                    None => is_complete = false,
+                    subrange.start = end;
                 }
-                piece.start = end;
-            }
-        });
+            },
+        );
         is_complete.then_some(steps)
     }
 

@@ -19,8 +19,8 @@ const SLOW_PING_INTERVAL: Duration = Duration::from_millis(200);
 const RESYNC_TIMEOUT: Duration = Duration::from_secs(2);
 /// Beyond this backlog of one worker, a resync is cheaper than catching up.
 const MAX_QUEUED_EVENTS: usize = 200_000;
-/// The snapshot credit of all workers together. Without a limit, a
-/// fleet's snapshots arrive faster than they apply, and the backlog outgrows the index.
+/// The snapshot credit of all workers together. Without a limit, a fleet's snapshots arrive faster
+/// than they apply, and the backlog outgrows the index.
 const FLEET_SNAPSHOT_CREDIT_BLOCKS: u32 = 4 << 20;
 const MAX_SNAPSHOT_CREDIT_BLOCKS: u32 = 16_384;
 
@@ -87,7 +87,7 @@ impl Scheduler {
         if !worker.is_connected {
             return;
         }
-        worker.last_heard_at = self.running_time;
+        worker.last_seen_at = self.running_time;
         if let (0, Some(profile)) = (report.sequence_number, &report.profile) {
             let meter = Box::new(UsageMeter::new(worker.role, profile, &report));
             worker.metered_at = now;

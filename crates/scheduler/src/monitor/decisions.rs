@@ -15,7 +15,7 @@ const STATE_CHANGES_PER_DECISION: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum PlanState {
-    /// The gateway has not said what became of it.
+    /// The gateway has neither admitted nor cancelled it.
     Proposed,
     Admitted,
     /// Another scheduler answered first, a worker rejected it, or the request ended early.
@@ -57,7 +57,7 @@ pub(crate) struct DecisionLog {
     /// Apart from `records`, so that a search reads 8 bytes for each.
     request_ids: VecDeque<RequestId>,
     records: VecDeque<DecisionRecord>,
-    /// Joined with `records` only when someone asks, so that recording needs no search.
+    /// Joined with `records` only in `find_decisions`, so that recording needs no search.
     state_changes: VecDeque<(AttemptId, PlanState)>,
 }
 

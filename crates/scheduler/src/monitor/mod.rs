@@ -5,6 +5,7 @@ mod prefixes;
 mod traffic;
 mod usage;
 
+pub use crate::planner::Explanation;
 pub(crate) use decisions::DecisionLog;
 pub use decisions::{DecisionRecord, DecisionResult, PlanState};
 pub(crate) use prefixes::PrefixSampler;

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use kvfleet_protocol::{BlockKey, Chain, Timestamp};
 
+use crate::chain::count_common_blocks;
+
 const MAX_SAMPLE_COUNT: usize = 256;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
@@ -17,21 +19,8 @@ pub(crate) struct PrefixSampler {
     samples: VecDeque<(Timestamp, Chain)>,
 }
 
-/// A key commits to its predecessors, so a binary search finds the first difference.
-fn count_shared_blocks(left: &[BlockKey], right: &[BlockKey]) -> usize {
-    let shared = &left[..left.len().min(right.len())];
-    if shared.first() != right.first() {
-        return 0;
-    }
-    shared.partition_point(|key| {
-        shared
-            .element_offset(key)
-            .is_some_and(|index| right[index] == *key)
-    })
-}
-
 fn compare_chains(left: &[BlockKey], right: &[BlockKey]) -> Ordering {
-    let index = count_shared_blocks(left, right);
+    let index = count_common_blocks(left, right);
     left.get(index).cmp(&right.get(index))
 }
 
@@ -61,7 +50,7 @@ impl PrefixSampler {
         let mut stack = vec![(0, 0)];
         for (position, chain) in chains.iter().enumerate() {
             let next = chains.get(position + 1);
-            let shared_count = next.map_or(0, |next| count_shared_blocks(chain, next));
+            let shared_count = next.map_or(0, |next| count_common_blocks(chain, next));
             let mut first = position;
             while let Some((length, node_first)) = stack.pop_if(|node| node.0 > shared_count) {
                 first = node_first;

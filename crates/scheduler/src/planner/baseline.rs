@@ -12,12 +12,12 @@ use rand::Rng;
 use smallvec::{SmallVec, smallvec};
 
 use super::context::{MESSAGE_DELAY_SECONDS, PlanContext, Source};
-use super::{Explanation, Policy, Random, convert_to_duration};
+use super::{Explanation, PlannerRng, Policy, convert_to_duration};
 use crate::WorkerIndex;
 
 /// The first entries of the ranking that are compared, because their speeds may differ.
 const LEAST_LOADED_CANDIDATES: usize = 4;
-const REPLICA_KEEP_FOR: Duration = Duration::from_secs(1);
+const REPLICA_RETENTION_TIME: Duration = Duration::from_secs(1);
 
 /// Mooncake's Algorithm 1: the least predicted sum of queue, transfer and compute time, with
 /// prediction-based early rejection. An infinite threshold never fetches, which is `local-cache`.
@@ -125,7 +125,7 @@ impl CacheAwarePolicy {
 
     /// Workers that hold nothing differ only in their queues, so the holders and the first
     /// entries of the ranking contain the optimum of a full scan.
-    fn select_prefill(&self, context: &PlanContext, rng: &mut Random) -> Option<PrefillChoice> {
+    fn select_prefill(&self, context: &PlanContext, rng: &mut PlannerRng) -> Option<PrefillChoice> {
         let mut holders = SmallVec::<[Prefix; 16]>::new();
         for source in context
             .sources
@@ -164,7 +164,7 @@ impl Policy for CacheAwarePolicy {
     fn plan(
         &mut self,
         context: &PlanContext,
-        rng: &mut Random,
+        rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
         let prefill = self
@@ -189,8 +189,9 @@ impl Policy for CacheAwarePolicy {
             return Err(RefusalReason::PrefillOverload);
         }
 
-        // Early rejection assumes one duration for all sequences, and predicts the load of the
-        // pool for the time when this prefill ends.
+        // Early rejection assumes one duration for all sequences. It counts every booked sequence,
+        // less those that have ended since the last report. Also subtracting those that end during
+        // this prefill lowers the baseline's goodput (journal/design-review-scheduler.md).
         let totals = &context.fleet.totals;
         let decode = &context.fleet[select_decode(context)?].decode;
         let mean_tokens = context
@@ -215,7 +216,7 @@ impl Policy for LeastLoadedPolicy {
     fn plan(
         &mut self,
         context: &PlanContext,
-        _: &mut Random,
+        _: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
         let worker = context
@@ -256,9 +257,9 @@ fn iter_continuations(
 
 /// Every copy is kept in DRAM, but only blocks without a home may go to SSD, on one worker.
 /// Writing every copy exceeds the SSDs' rate, which loses blocks at random.
-fn keep_one_home(context: &PlanContext, plan: &mut Plan, rng: &mut Random) {
+fn keep_one_home(context: &PlanContext, plan: &mut Plan, rng: &mut PlannerRng) {
     let homes = iter_continuations(&context.sources.sources, 0, |source| source.is_home);
-    let homeless_blocks =
+    let unassigned_blocks =
         homes.last().map_or(0, |(_, blocks)| blocks.end)..context.get_block_count();
     let prefill_count = context.fleet.prefill_ranking.get_worker_count();
     let is_home_on_prefill = rng
@@ -269,10 +270,10 @@ fn keep_one_home(context: &PlanContext, plan: &mut Plan, rng: &mut Random) {
         (&mut plan.decode, !is_home_on_prefill),
     ] {
         assignment.retention = Retention::Surplus {
-            keep_for: REPLICA_KEEP_FOR,
+            keep_for: REPLICA_RETENTION_TIME,
         };
-        if is_home && !homeless_blocks.is_empty() {
-            assignment.home_ranges.push(homeless_blocks.clone());
+        if is_home && !unassigned_blocks.is_empty() {
+            assignment.home_ranges.push(unassigned_blocks.clone());
         }
     }
 }

@@ -8,6 +8,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
+use crate::chain::count_common_blocks;
 use crate::prefetch::prefetch_value;
 
 /// The time between checks of a booking. One that is not admitted at its first check expires.
@@ -24,8 +25,7 @@ pub struct Participant {
     pub block_count: u32,
     /// When it is expected to hold `0..block_count`.
     pub ready_time: f64,
-
-    /// Its reports have taken over: the index lists whatever it holds.
+    /// The worker has reported the end of its part, so the index lists its blocks.
     pub is_finished: bool,
 }
 
@@ -38,7 +38,7 @@ pub struct Booking {
     pub expiry_time: f64,
 }
 
-/// Names a booking in the slab. The serial number tells it from later ones in the same position.
+/// Identifies a booking in the slab. `serial_number` distinguishes reuses of one `position`.
 #[derive(Clone, Copy, Debug, Default)]
 struct Handle {
     position: u32,
@@ -84,20 +84,6 @@ fn iter_checkpoints(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = (usiz
             key.to_fingerprint(),
         )
     })
-}
-
-/// Returns the length of the common prefix. A key commits to all earlier ones, so it bisects.
-fn count_common_blocks(first: &[BlockKey], second: &[BlockKey]) -> u32 {
-    let (mut low, mut high) = (0, first.len().min(second.len()));
-    while low < high {
-        let middle = low.midpoint(high);
-        if first[middle] == second[middle] {
-            low = middle + 1;
-        } else {
-            high = middle;
-        }
-    }
-    low as u32
 }
 
 impl Bookings {
@@ -169,7 +155,7 @@ impl Bookings {
             let mut is_found = false;
             for booking in entries.filter_map(|entry| self.get_booking(entry.1)) {
                 is_found = true;
-                visit(booking, count_common_blocks(chain, &booking.chain));
+                visit(booking, count_common_blocks(chain, &booking.chain) as u32);
             }
             if is_found {
                 return;
@@ -181,7 +167,7 @@ impl Bookings {
         self.checks.front().map(|&(time, _)| time)
     }
 
-    /// Reports end the workers' side of an expired booking.
+    /// Leaves the workers' booked jobs and sequences, which `reconcile_report` removes.
     pub fn remove_expired(&mut self, now: f64) {
         while let Some((_, handle)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
             match self.get_booking(handle) {

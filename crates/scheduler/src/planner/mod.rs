@@ -17,22 +17,22 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, NodeId, Plan, PlanRequest, PoolOrder, RefusalReason, Role, Timestamp,
-    WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, BlockKey, NodeId, Plan, PlanRequest, PoolOrder, RefusalReason, Role,
+    Timestamp, WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
-use crate::pool::{HotPrefixSummary, Pool};
+use crate::pool::Pool;
 use baseline::{CacheAwarePolicy, LeastLoadedPolicy};
 use bookings::Bookings;
 use context::{ChainSources, PlanContext};
 use kvfleet::KvfleetPolicy;
 use load::Fleet;
 
-type Random = rand_xoshiro::Xoshiro256PlusPlus;
+type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
 
 /// Expired bookings are collected in batches, at most this much later than they expire.
 const EXPIRY_BATCH_SECONDS: f64 = 0.02;
@@ -41,7 +41,7 @@ trait Policy: Send {
     fn plan(
         &mut self,
         context: &PlanContext,
-        rng: &mut Random,
+        rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason>;
 }
@@ -57,7 +57,8 @@ pub struct Explanation {
     pub in_flight_blocks: u32,
     pub predicted_first_token_seconds: f32,
     pub first_token_budget_seconds: f32,
-    /// The backlog of each pool: shedding starts above 0 and refuses everything at 1.
+    /// The backlog of each pool: shedding starts above 0, and at 1 spares only the tenants that
+    /// are within their fair share.
     pub prefill_pressure: f32,
     pub decode_pressure: f32,
     /// The demand that outranks this request, as a share of the capacity of the shedding pool.
@@ -72,20 +73,6 @@ pub struct Decision {
     pub explanation: Explanation,
 }
 
-/// One worker's load as the planner sees it, bookings included.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct WorkerSummary {
-    /// The learned speed, relative to the worker's profile.
-    pub relative_speed: f64,
-    pub prefill_backlog_seconds: f64,
-    /// The committed share of the decode memory.
-    pub decode_memory_share: f64,
-    /// The booked share of about one second around now.
-    pub egress_load: f64,
-    pub ingress_load: f64,
-    pub ssd_read_load: f64,
-}
-
 pub struct Planner {
     policy: Box<dyn Policy>,
     /// Only the `kvfleet` policy has one.
@@ -96,7 +83,7 @@ pub struct Planner {
     bookings: Bookings,
     sources: ChainSources,
     last_report_time: Timestamp,
-    rng: Random,
+    rng: PlannerRng,
 }
 
 fn convert_to_duration(seconds: f64) -> Duration {
@@ -105,7 +92,7 @@ fn convert_to_duration(seconds: f64) -> Duration {
 
 impl Planner {
     pub fn new(config: &Config, seed: u64) -> Self {
-        let mut rng = Random::seed_from_u64(seed);
+        let mut rng = PlannerRng::seed_from_u64(seed);
         let policy: Box<dyn Policy> = match config.policy.name {
             PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(&config.policy)),
             PolicyName::Mooncake => Box::new(CacheAwarePolicy {
@@ -298,31 +285,13 @@ impl Planner {
         self.pool.as_mut()?.poll_order()
     }
 
-    pub fn list_hot_prefixes(&self, now: Timestamp) -> Vec<HotPrefixSummary> {
-        self.pool
-            .as_ref()
-            .map_or_else(Vec::new, |pool| pool.list_hot_prefixes(now))
+    /// Returns the DRAM copies that the pool aims for, if the prefix that ends at `key` is hot.
+    pub fn get_target_copy_count(&self, now: Timestamp, key: BlockKey) -> Option<u32> {
+        self.pool.as_ref()?.get_target_copy_count(now, key)
     }
 
     pub fn get_booking_count(&self) -> u64 {
         self.bookings.get_count() as u64
-    }
-
-    pub fn get_worker_summary(&self, now: Timestamp, worker: WorkerIndex) -> Option<WorkerSummary> {
-        let (now, view) = (now.as_secs_f64(), self.fleet.get_worker(worker)?);
-        let slowdown = if view.role == Role::Prefill {
-            view.prefill.get_slowdown()
-        } else {
-            view.decode.get_slowdown()
-        };
-        Some(WorkerSummary {
-            relative_speed: 1.0 / slowdown,
-            prefill_backlog_seconds: view.prefill.get_free_time(now) - now,
-            decode_memory_share: view.decode.get_committed_tokens() / view.decode.memory_tokens,
-            egress_load: view.egress.get_load(now),
-            ingress_load: view.ingress.get_load(now),
-            ssd_read_load: view.ssd.get_load(now),
-        })
     }
 
     fn prepare_attempt(&mut self, now: Timestamp, request: &PlanRequest, index: &BlockIndex) {

@@ -31,7 +31,6 @@ pub(super) struct Demand {
     pub block_count: u32,
     /// About the number of requests in the last `SLOW_TIME_CONSTANT` seconds.
     pub recent_request_count: f64,
-    pub requests_per_second: f64,
     /// The time that one link takes to send the prefix. Zero if links are unlimited.
     pub transfer_time: Duration,
     /// The links that the forecast request rate would fill, at one transfer for each request.
@@ -98,7 +97,6 @@ impl DemandTracker {
         Demand {
             block_count,
             recent_request_count: counts.slow,
-            requests_per_second: slow_rate,
             transfer_time: Duration::from_secs_f64(transfer_seconds),
             forecast_link_count: forecast_rate * transfer_seconds,
             is_branch: counts.slow > BRANCH_REQUEST_COUNT,

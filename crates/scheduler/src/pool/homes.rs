@@ -93,12 +93,12 @@ impl HomeDirectory {
         };
         let chain = &request.chain;
         self.visit_ranges(order_time, chain, lookup, placement, |range| match range {
-            ChainRange::Homed(stripe) => {
+            ChainRange::Assigned(stripe) => {
                 let end = stripe.blocks.end;
                 stripes.push(stripe);
                 end
             }
-            ChainRange::Homeless(blocks) => {
+            ChainRange::Unassigned(blocks) => {
                 let start = blocks.start;
                 let end = (start + 1)
                     .next_multiple_of(self.stripe_blocks)
@@ -160,12 +160,12 @@ impl HomeDirectory {
                     stripe.blocks.end > stored_end && placement.accepts_copies(stripe.worker)
                 });
             position = visit(match ordered.or(stored) {
-                Some(stripe) => ChainRange::Homed(stripe),
+                Some(stripe) => ChainRange::Assigned(stripe),
                 None => {
                     let end = homes
                         .peek()
                         .map_or(chain.len() as u32, |home| home.blocks.start);
-                    ChainRange::Homeless(position..end)
+                    ChainRange::Unassigned(position..end)
                 }
             });
         }
@@ -185,6 +185,6 @@ impl HomeDirectory {
 }
 
 pub(super) enum ChainRange {
-    Homed(Stripe),
-    Homeless(BlockRange),
+    Assigned(Stripe),
+    Unassigned(BlockRange),
 }

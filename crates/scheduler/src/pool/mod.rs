@@ -30,7 +30,6 @@ use expiring_map::ExpiringMap;
 use homes::{HomeDirectory, Stripe, StripeState, Stripes};
 use placement::Placement;
 use repair::RepairScan;
-pub use replication::HotPrefixSummary;
 use replication::Replicator;
 
 /// Participants keep their copies until the homes have theirs and the index lists them.
@@ -192,7 +191,7 @@ impl Pool {
                         .orders
                         .push((*worker, build_step(sources), Retention::Home));
                 }
-                // A home that other copies shield from reads would otherwise age out.
+                // A home that is not read, because other copies are, would otherwise be evicted.
                 StripeState::Stored if demand.is_refresh_due && !is_read_by_plan(plan, home) => {
                     prepared
                         .orders

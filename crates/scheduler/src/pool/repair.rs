@@ -102,8 +102,8 @@ impl Pool {
         self.homes
             .visit_ranges(now, chain, &self.lookup, &self.placement, |range| {
                 let blocks = match range {
-                    ChainRange::Homed(stripe) => return stripe.blocks.end,
-                    ChainRange::Homeless(blocks) => blocks,
+                    ChainRange::Assigned(stripe) => return stripe.blocks.end,
+                    ChainRange::Unassigned(blocks) => blocks,
                 };
                 let holder = (self.lookup.get_holdings().iter())
                     .filter(|holding| holding.blocks.contains(&blocks.start))

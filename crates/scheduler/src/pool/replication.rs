@@ -9,7 +9,6 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::Serialize;
 use smallvec::{SmallVec, smallvec};
 
 use super::demand::Demand;
@@ -34,20 +33,9 @@ const COOLING_TIME: Duration = Duration::from_secs(10);
 const DROP_INTERVAL: Duration = Duration::from_secs(5);
 const DROP_TIMEOUT: Duration = Duration::from_secs(120);
 
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct HotPrefixSummary {
-    /// The fingerprint of the prefix's last block.
-    pub fingerprint: u32,
-    pub block_count: u32,
-    pub requests_per_second: f64,
-    /// Workers that hold the last block in DRAM.
-    pub copy_count: u32,
-    pub target_copy_count: u32,
-}
-
 struct HotPrefix {
     chain: Chain,
-    summary: HotPrefixSummary,
+    target_copy_count: u32,
     transfer_time: Duration,
     last_hot_at: Timestamp,
     /// This scheduler planned the last request, so it is the one that orders replicas.
@@ -59,7 +47,7 @@ pub(super) struct Replicator {
     /// By the prefix's last key. Each has one entry in `checks`.
     prefixes: FxHashMap<BlockKey, HotPrefix>,
     checks: BinaryHeap<Reverse<(Timestamp, BlockKey)>>,
-    random: Xoshiro256PlusPlus,
+    rng: Xoshiro256PlusPlus,
 }
 
 impl Replicator {
@@ -67,7 +55,7 @@ impl Replicator {
         Self {
             prefixes: FxHashMap::default(),
             checks: BinaryHeap::new(),
-            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
     }
 
@@ -89,21 +77,14 @@ impl Replicator {
             self.checks.push(Reverse((now, key)));
             HotPrefix {
                 chain: keys.into(),
-                summary: HotPrefixSummary {
-                    fingerprint: key.to_fingerprint(),
-                    block_count: demand.block_count,
-                    requests_per_second: 0.0,
-                    copy_count: 0,
-                    target_copy_count,
-                },
+                target_copy_count,
                 transfer_time: demand.transfer_time,
                 last_hot_at: now,
                 is_planned_here,
                 ordered_copies: Vec::new(),
             }
         });
-        prefix.summary.requests_per_second = demand.requests_per_second;
-        prefix.summary.target_copy_count = target_copy_count;
+        prefix.target_copy_count = target_copy_count;
         prefix.last_hot_at = now;
         prefix.is_planned_here = is_planned_here;
         true
@@ -115,19 +96,10 @@ impl Replicator {
 }
 
 impl Pool {
-    /// Returns the hot prefixes, by falling request rate.
-    pub fn list_hot_prefixes(&self, now: Timestamp) -> Vec<HotPrefixSummary> {
-        let prefixes = self.replicator.prefixes.values();
-        let mut summaries: Vec<_> = prefixes
-            .filter(|prefix| now < prefix.last_hot_at + COOLING_TIME)
-            .map(|prefix| prefix.summary.clone())
-            .collect();
-        summaries.sort_by(|left, right| {
-            right
-                .requests_per_second
-                .total_cmp(&left.requests_per_second)
-        });
-        summaries
+    /// Returns `None` unless the prefix that ends at `key` is hot.
+    pub fn get_target_copy_count(&self, now: Timestamp, key: BlockKey) -> Option<u32> {
+        let prefix = self.replicator.prefixes.get(&key)?;
+        (now < prefix.last_hot_at + COOLING_TIME).then_some(prefix.target_copy_count)
     }
 
     pub(super) fn check_next_hot_prefix(&mut self, now: Timestamp, index: &BlockIndex) {
@@ -140,7 +112,7 @@ impl Pool {
         else {
             return;
         };
-        index.find_holdings(&prefix.chain, replicator.random.random(), &mut self.lookup);
+        index.find_holdings(&prefix.chain, replicator.rng.random(), &mut self.lookup);
         let idle_time = now - prefix.last_hot_at;
         let next_check_after = if idle_time < COOLING_TIME {
             self.order_replicas(now, &mut prefix, index)
@@ -163,7 +135,7 @@ impl Pool {
         prefix: &mut HotPrefix,
         index: &BlockIndex,
     ) -> Duration {
-        let block_count = prefix.summary.block_count;
+        let block_count = prefix.chain.len() as u32;
         let mut holders = FxHashSet::<NodeId>::default();
         // The home of the last block has only its stripe; other holders have the whole prefix.
         let mut sources = Vec::new();
@@ -177,7 +149,6 @@ impl Pool {
                 sources.extend((!is_home).then_some(id));
             }
         });
-        prefix.summary.copy_count = holders.len() as u32;
         prefix
             .ordered_copies
             .retain(|&(_, ordered_at)| now < ordered_at + ORDER_TIMEOUT);
@@ -185,8 +156,7 @@ impl Pool {
             let id = self.placement.get_active_id(worker);
             sources.extend(id.filter(|&id| holders.insert(id)));
         }
-        let missing_count =
-            (prefix.summary.target_copy_count as usize).saturating_sub(holders.len());
+        let missing_count = (prefix.target_copy_count as usize).saturating_sub(holders.len());
         if missing_count == 0
             || !prefix.is_planned_here
             || now > prefix.last_hot_at + CHECK_INTERVAL
@@ -198,10 +168,10 @@ impl Pool {
         self.homes
             .visit_ranges(now, &prefix.chain, &self.lookup, &self.placement, |range| {
                 let (blocks, home) = match range {
-                    ChainRange::Homed(stripe) => {
+                    ChainRange::Assigned(stripe) => {
                         (stripe.blocks, self.placement.get_active_id(stripe.worker))
                     }
-                    ChainRange::Homeless(blocks) => (blocks, None),
+                    ChainRange::Unassigned(blocks) => (blocks, None),
                 };
                 let end = blocks.end;
                 home_steps.push(FetchStep {
@@ -210,7 +180,7 @@ impl Pool {
                 });
                 end
             });
-        sources.shuffle(&mut self.replicator.random);
+        sources.shuffle(&mut self.replicator.rng);
         let retention = Retention::Surplus {
             keep_for: HOT_SURPLUS_KEEP_FOR,
         };
@@ -218,7 +188,7 @@ impl Pool {
             .min(sources.len().max(1))
             .min(MAX_ORDERS_PER_ROUND)
         {
-            let key = self.replicator.random.random();
+            let key = self.replicator.rng.random();
             let Some(worker) = self
                 .placement
                 .select_worker(key, |id| !holders.contains(&id))

@@ -350,10 +350,13 @@ fn replicas_of_a_hot_prefix_double_each_round() {
         }
     }
     assert_eq!(round_sizes, [1, 1, 2, 4, 8, 16, 32]);
-    assert_eq!(
-        fixture.pool.list_hot_prefixes(fixture.now)[0].block_count,
-        156
-    );
+    let is_hot = |&index: &usize| {
+        let target = fixture
+            .pool
+            .get_target_copy_count(fixture.now, prefix[index]);
+        target.is_some()
+    };
+    assert_eq!(Vec::from_iter((0..prefix.len()).filter(is_hot)), [155]);
 }
 
 #[test]

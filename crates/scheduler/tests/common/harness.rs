@@ -70,7 +70,7 @@ impl Harness {
         self.collect_outputs();
     }
 
-    pub fn receive(&mut self, port: u16, message: Message) {
+    pub fn receive_message(&mut self, port: u16, message: Message) {
         self.handle_event(NetworkEvent::Received(get_node_id(port), message));
     }
 
@@ -136,7 +136,7 @@ impl Harness {
             ..WorkerReport::default()
         };
         worker.sequence_number += 1;
-        self.receive(port, Message::Report(Box::new(report)));
+        self.receive_message(port, Message::Report(Box::new(report)));
     }
 
     pub fn run_due_timeouts(&mut self) {
@@ -151,7 +151,7 @@ impl Harness {
     }
 
     /// Lets time pass while every worker that is not paused reports.
-    pub fn advance(&mut self, duration: Duration) {
+    pub fn advance_time(&mut self, duration: Duration) {
         let end = self.now + duration;
         while self.now < end {
             let due = self
@@ -194,7 +194,7 @@ impl Harness {
 
     pub fn plan(&mut self, chain: &[BlockKey]) -> Result<Arc<Plan>, RefusalReason> {
         let request = self.create_request(chain);
-        self.receive(GATEWAY, Message::PlanRequest(request));
+        self.receive_message(GATEWAY, Message::PlanRequest(request));
         let reply = self
             .get_messages_to(GATEWAY)
             .find_map(|message| match message {
@@ -207,7 +207,7 @@ impl Harness {
     /// Returns how many stored blocks a plan for `chain` reuses, and cancels the plan.
     pub fn plan_cached_blocks(&mut self, chain: &[BlockKey]) -> u32 {
         self.plan(chain).unwrap();
-        self.receive(GATEWAY, Message::PlanCancelled(self.last_attempt));
+        self.receive_message(GATEWAY, Message::PlanCancelled(self.last_attempt));
         let decisions = self.scheduler.find_decisions(self.last_attempt.request);
         let explanation = decisions[0].explanation.unwrap();
         explanation.cached_blocks - explanation.in_flight_blocks

@@ -15,7 +15,7 @@ pub struct Budget {
     pub first_token_seconds: f64,
     /// From the end of prefill to the first token, on a full decode worker.
     pub handoff_seconds: f64,
-    /// When the work becomes worthless.
+    /// With a later first token, the answer cannot meet its deadline.
     pub limit_seconds: f64,
 }
 

@@ -5,7 +5,7 @@ use kvfleet_protocol::{Role, Tier};
 
 use super::fetch::{price_link_time, price_pins};
 use crate::WorkerIndex;
-use crate::planner::Random;
+use crate::planner::PlannerRng;
 use crate::planner::context::PlanContext;
 use crate::planner::load::DecodeLoad;
 
@@ -18,7 +18,7 @@ const FILL_COST_SECONDS: f64 = 0.25;
 const INGRESS_PRICE_FACTOR: f64 = 4.0;
 /// While packing: what leaving a worker's whole capacity free costs.
 const GAP_COST_SECONDS: f64 = 2.0;
-/// Packing starts when the emptiest worker has less free than this many of the longest prompts...
+/// Packing starts when the least loaded worker has less free than this many of the longest prompts...
 const PACKING_PROMPT_COUNT: f64 = 1.5;
 /// ...and less than this share of its memory. Until then, even batches give the most throughput.
 const PACKING_FREE_SHARE: f64 = 0.35;
@@ -156,15 +156,15 @@ impl DecodePlacer {
         context: &PlanContext,
         config: &PolicyConfig,
         work: &DecodeWork,
-        rng: &mut Random,
+        rng: &mut PlannerRng,
     ) -> Option<DecodeChoice> {
         let fleet = context.fleet;
-        let emptiest = &fleet[context.iter_least_loaded(Role::Decode).next()?].decode;
+        let least_loaded = &fleet[context.iter_least_loaded(Role::Decode).next()?].decode;
         self.longest_prompt_tokens =
             (self.longest_prompt_tokens * LONGEST_PROMPT_RETENTION).max(work.final_tokens);
         let kept_tokens = (self.longest_prompt_tokens * PACKING_PROMPT_COUNT)
-            .min(emptiest.memory_tokens * PACKING_FREE_SHARE);
-        let is_nearly_full = emptiest.get_free_tokens() + self.credit_tokens < kept_tokens;
+            .min(least_loaded.memory_tokens * PACKING_FREE_SHARE);
+        let is_nearly_full = least_loaded.get_free_tokens() + self.credit_tokens < kept_tokens;
         if is_nearly_full && let Some(worker) = fleet.decode_ranking.sample_worker(rng) {
             let credit_tokens = forecast_credit_tokens(
                 context,
@@ -183,7 +183,7 @@ impl DecodePlacer {
                 .take(LEAST_LOADED_CANDIDATES),
         );
         if is_packing {
-            let needed_tokens = count_needed_tokens(emptiest, work);
+            let needed_tokens = count_needed_tokens(least_loaded, work);
             for free_tokens in [needed_tokens - self.credit_tokens, needed_tokens] {
                 let fits = fleet
                     .iter_decode_fits(free_tokens)

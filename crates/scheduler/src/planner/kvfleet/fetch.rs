@@ -4,6 +4,7 @@ use kvfleet_protocol::{BlockRange, FetchStep, Tier};
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
+use crate::chain::append_fetch_step;
 use crate::planner::context::{PlanContext, Source};
 use crate::planner::load::Channel;
 
@@ -18,7 +19,7 @@ const STREAM_COST_SECONDS: f64 = 0.004;
 /// The cost of the risk that a surplus copy has been evicted since the last report.
 const SURPLUS_COST_SECONDS: f64 = 0.002;
 
-/// Returns the cost of moving `block_count` blocks over `link` , in seconds of latency.
+/// Returns the cost of moving `block_count` blocks over `link`, in seconds of latency.
 /// It rises steeply with the load, so links fill evenly.
 pub fn price_link_time(link: &Channel, now: f64, block_count: u32) -> f64 {
     if block_count == 0 {
@@ -236,7 +237,7 @@ impl Router {
             let Some(route) = self.select_route(blocks, previous, reader) else {
                 continue;
             };
-            self.take_blocks(&route, reader);
+            self.book_route(&route, reader);
             match routes.last_mut() {
                 Some(last)
                     if previous == Some(route.source)
@@ -304,7 +305,7 @@ impl Router {
         })
     }
 
-    fn take_blocks(&mut self, route: &Route, reader: Option<WorkerIndex>) {
+    fn book_route(&mut self, route: &Route, reader: Option<WorkerIndex>) {
         let block_count = route.blocks.len() as f64;
         for sender in self
             .senders
@@ -342,11 +343,6 @@ pub fn append_fetch_steps(
         if blocks.is_empty() || sources.is_empty() {
             continue;
         }
-        match steps.last_mut() {
-            Some(last) if last.blocks.end == blocks.start && last.sources == sources => {
-                last.blocks.end = blocks.end
-            }
-            _ => steps.push(FetchStep { blocks, sources }),
-        }
+        append_fetch_step(steps, FetchStep { blocks, sources });
     }
 }

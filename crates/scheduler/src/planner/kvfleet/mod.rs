@@ -15,7 +15,7 @@ use smallvec::smallvec;
 
 use super::context::{MESSAGE_DELAY_SECONDS, PlanContext};
 use super::load::predict_final_tokens;
-use super::{Explanation, Policy, Random, convert_to_duration};
+use super::{Explanation, PlannerRng, Policy, convert_to_duration};
 use crate::WorkerIndex;
 use budget::Budget;
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
@@ -68,7 +68,7 @@ impl KvfleetPolicy {
         &mut self,
         context: &PlanContext,
         wait_seconds: f64,
-        rng: &mut Random,
+        rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<(), RefusalReason> {
         let (request, fleet) = (context.request, context.fleet);
@@ -143,10 +143,10 @@ impl KvfleetPolicy {
             let remaining_blocks = cached_blocks - route.blocks.len() as u32;
             let compute_time = queue.get_free_time(context.now)
                 + context.count_uncached_tokens(remaining_blocks) * queue.get_seconds_per_token();
-            let is_quicker = compute_time - context.now
+            let is_faster = compute_time - context.now
                 < (route.finish_time - context.now) * RECOMPUTE_GAIN_SHARE
                 || (compute_time..route.finish_time).contains(&latest_time);
-            let is_fetched = route.finish_time <= accepted_time || !is_quicker;
+            let is_fetched = route.finish_time <= accepted_time || !is_faster;
             if !is_fetched {
                 cached_blocks = remaining_blocks;
             }
@@ -159,7 +159,7 @@ impl KvfleetPolicy {
         context: &PlanContext,
         earliest: &EarliestWorkers,
         work: &PrefillWork,
-        rng: &mut Random,
+        rng: &mut PlannerRng,
     ) -> Segments {
         let now = context.now;
         let single = prefill::select_worker(context, &self.config, work, earliest, rng);
@@ -195,7 +195,7 @@ impl KvfleetPolicy {
         context: &PlanContext,
         budget: &Budget,
         ready_time: f64,
-        rng: &mut Random,
+        rng: &mut PlannerRng,
     ) -> Result<DecodeChoice, RefusalReason> {
         let (now, request, fleet) = (context.now, context.request, context.fleet);
         let tail_tokens = fleet
@@ -288,18 +288,18 @@ impl Policy for KvfleetPolicy {
     fn plan(
         &mut self,
         context: &PlanContext,
-        rng: &mut Random,
+        rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
         let (now, request) = (context.now, context.request);
         let earliest = EarliestWorkers::find(context).ok_or(RefusalReason::PrefillOverload)?;
-        let emptiest = context
+        let least_loaded = context
             .iter_least_loaded(Role::Decode)
             .next()
             .ok_or(RefusalReason::DecodeOverload)?;
         let mut routes = self.router.route_prefill_blocks(context);
         explanation.cached_blocks = count_routed_blocks(&routes);
-        let budget = Budget::compute(context, &earliest, emptiest, &routes)?;
+        let budget = Budget::compute(context, &earliest, least_loaded, &routes)?;
         explanation.first_token_budget_seconds = budget.first_token_seconds as f32;
         self.shed_load(
             context,

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::fetch::{Route, price_link_time, price_pins};
 use crate::WorkerIndex;
-use crate::planner::Random;
+use crate::planner::PlannerRng;
 use crate::planner::context::PlanContext;
 use crate::planner::load::PrefillJob;
 
@@ -240,7 +240,7 @@ pub fn select_worker(
     config: &PolicyConfig,
     work: &PrefillWork,
     earliest: &EarliestWorkers,
-    rng: &mut Random,
+    rng: &mut PlannerRng,
 ) -> Segment {
     let sampled: SmallVec<[WorkerIndex; RANDOM_CANDIDATES]> = (0..RANDOM_CANDIDATES)
         .filter_map(|_| context.fleet.prefill_ranking.sample_worker(rng))

@@ -24,7 +24,7 @@ const TOLERATED_RANK: f64 = 1.1;
 /// The demand is averaged over the service time of this many typical requests.
 const DEMAND_WINDOW_REQUESTS: f64 = 80.0;
 
-/// Tells sustained overload from a burst, by the backlog that admitting everything would cause.
+/// Distinguishes sustained overload from a burst by the backlog that full admission would cause.
 #[derive(Clone, Copy, Debug, Default)]
 struct OverloadDetector {
     excess_seconds: f64,

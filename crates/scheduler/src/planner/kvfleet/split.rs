@@ -34,17 +34,17 @@ fn split_queue<'a>(
     jobs.split_at(if is_overtaking { 0 } else { jobs.len() })
 }
 
-/// A worker's speeds for a split prompt.
+/// One worker in the pipeline of a split prompt, with its speeds.
 #[derive(Clone, Copy)]
-struct Lane {
+struct Stage {
     start_time: f64,
     compute_seconds_per_block: f64,
     link_seconds_per_block: f64,
 }
 
-type Lanes = SmallVec<[Lane; MAX_PREFILL_SEGMENTS]>;
+type Stages = SmallVec<[Stage; MAX_PREFILL_SEGMENTS]>;
 
-impl Lane {
+impl Stage {
     fn new(context: &PlanContext, worker: WorkerIndex) -> Self {
         let view = &context.fleet[worker];
         Self {
@@ -60,42 +60,42 @@ impl Lane {
     }
 }
 
-/// Each lane's block count, and when it has passed its last block on.
+/// Each stage's block count, and when it has passed its last block on.
 type Schedule = SmallVec<[(f64, f64); MAX_PREFILL_SEGMENTS]>;
 
-/// Returns the schedule in which the first lane ends at `first_end` and no lane waits.
-fn fill_lanes(lanes: &[Lane], first_end: f64) -> Schedule {
+/// Returns the schedule in which the first stage ends at `first_end` and no stage waits.
+fn fill_stages(stages: &[Stage], first_end: f64) -> Schedule {
     let mut end_time = first_end;
-    let fill_lane = |(position, lane): (usize, &Lane)| {
+    let fill_stage = |(position, stage): (usize, &Stage)| {
         let link_seconds = if position == 0 {
             0.0
         } else {
-            lane.link_seconds_per_block
+            stage.link_seconds_per_block
         };
         // Computing goes on while the first blocks are sent, unless the link is the slower one.
-        let net_seconds = (lane.compute_seconds_per_block - link_seconds)
-            .max(lane.compute_seconds_per_block / 2.0);
-        let block_count = (end_time - lane.start_time) / net_seconds;
+        let net_seconds = (stage.compute_seconds_per_block - link_seconds)
+            .max(stage.compute_seconds_per_block / 2.0);
+        let block_count = (end_time - stage.start_time) / net_seconds;
         end_time += block_count * link_seconds + HOP_SECONDS;
         (block_count, end_time)
     };
-    lanes.iter().enumerate().map(fill_lane).collect()
+    stages.iter().enumerate().map(fill_stage).collect()
 }
 
-/// Returns the fastest schedule for `block_count` blocks that uses every lane, if there is one.
-fn solve_schedule(lanes: &[Lane], block_count: f64) -> Option<Schedule> {
-    // The total is linear in the first lane's end time.
-    let origin = lanes[0].start_time;
+/// Returns the fastest schedule for `block_count` blocks that uses every stage, if there is one.
+fn solve_schedule(stages: &[Stage], block_count: f64) -> Option<Schedule> {
+    // The total is linear in the first stage's end time.
+    let origin = stages[0].start_time;
     let count_blocks = |first_end| {
-        fill_lanes(lanes, first_end)
+        fill_stages(stages, first_end)
             .iter()
             .map(|(blocks, _)| blocks)
             .sum::<f64>()
     };
     let blocks_at_origin = count_blocks(origin);
     let blocks_per_second = count_blocks(origin + 1.0) - blocks_at_origin;
-    let schedule = fill_lanes(
-        lanes,
+    let schedule = fill_stages(
+        stages,
         origin + (block_count - blocks_at_origin) / blocks_per_second,
     );
     schedule
@@ -111,9 +111,9 @@ pub fn predict_idle_seconds(
     worker_count: usize,
     computed_tokens: f64,
 ) -> Option<f64> {
-    let lanes: Lanes =
-        smallvec![Lane { start_time: 0.0, ..Lane::new(context, worker) }; worker_count];
-    let schedule = solve_schedule(&lanes, computed_tokens / f64::from(context.block_tokens))?;
+    let stages: Stages =
+        smallvec![Stage { start_time: 0.0, ..Stage::new(context, worker) }; worker_count];
+    let schedule = solve_schedule(&stages, computed_tokens / f64::from(context.block_tokens))?;
     Some(schedule[worker_count - 1].1)
 }
 
@@ -135,17 +135,17 @@ pub fn split_prompt(
     workers: &[WorkerIndex],
     target_time: f64,
 ) -> Option<Segments> {
-    let lanes: Lanes = workers
+    let stages: Stages = workers
         .iter()
-        .map(|&worker| Lane::new(context, worker))
+        .map(|&worker| Stage::new(context, worker))
         .collect();
     let computed_blocks = work.computed_tokens / f64::from(context.block_tokens);
     let mut best: Option<(f64, Schedule)> = None;
-    for lane_count in 2..=lanes.len() {
-        let Some(schedule) = solve_schedule(&lanes[..lane_count], computed_blocks) else {
+    for stage_count in 2..=stages.len() {
+        let Some(schedule) = solve_schedule(&stages[..stage_count], computed_blocks) else {
             break;
         };
-        let end_time = schedule[lane_count - 1].1;
+        let end_time = schedule[stage_count - 1].1;
         if best
             .as_ref()
             .is_some_and(|(best_time, _)| *best_time <= end_time)
@@ -168,7 +168,7 @@ pub fn split_prompt(
         } else {
             find_block_after_missing(work.routes, summed_blocks as u32)
         };
-        let link_time = now + f64::from(block_count) * lanes[position].link_seconds_per_block;
+        let link_time = now + f64::from(block_count) * stages[position].link_seconds_per_block;
         let finish_time = end_time.max(link_time).max(work.fetch_time);
         let (earlier_jobs, later_jobs) = split_queue(context, workers[position]);
         Segment {

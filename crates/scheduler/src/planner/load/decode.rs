@@ -69,7 +69,7 @@ impl DecodeLoad {
         }
     }
 
-    pub fn get_slowdown(&self) -> f64 {
+    fn get_slowdown(&self) -> f64 {
         self.slowdown.get_factor()
     }
 

@@ -1,4 +1,4 @@
-//! The load view: what every worker is doing now, as far as old reports and bookings tell.
+//! The load view: what every worker is doing now, estimated from reports and bookings.
 //!
 //! Times are seconds on the scheduler's clock.
 

@@ -39,22 +39,12 @@ impl PrefillQueue {
         self.jobs.iter().rev().take(4).for_each(prefetch_value);
     }
 
-    pub fn get_slowdown(&self) -> f64 {
-        self.slowdown.get_factor()
-    }
-
     pub fn get_seconds_per_token(&self) -> f64 {
         self.nominal_seconds_per_token * self.slowdown.get_factor()
     }
 
-    /// Returns when the last job finishes, which may be in the past.
-    pub fn get_last_finish_time(&self) -> Option<f64> {
-        self.jobs.last().map(|job| job.finish_time)
-    }
-
     pub fn get_free_time(&self, now: f64) -> f64 {
-        self.get_last_finish_time()
-            .map_or(now, |time| time.max(now))
+        self.jobs.last().map_or(now, |job| job.finish_time.max(now))
     }
 
     pub fn get_unfinished_jobs(&self, now: f64) -> &[PrefillJob] {

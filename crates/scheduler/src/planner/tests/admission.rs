@@ -2,15 +2,23 @@ use kvfleet_protocol::AttemptUpdate;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::planner::Random;
+use crate::planner::PlannerRng;
 
 #[test]
 fn idle_fleet_refuses_no_prompt_length() {
-    for name in [PolicyName::Kvfleet, PolicyName::Mooncake, PolicyName::LocalCache] {
+    for name in [
+        PolicyName::Kvfleet,
+        PolicyName::Mooncake,
+        PolicyName::LocalCache,
+    ] {
         for (prefill_count, decode_count) in [(1, 1), (2, 3), (8, 12)] {
             for prompt_tokens in (1..1_048_000).step_by(7919) {
-                let result = Harness::new(name, prefill_count, decode_count).plan_document(1, prompt_tokens);
-                assert!(result.is_ok(), "{name:?}, {prefill_count} prefill workers, {prompt_tokens} tokens: {result:?}");
+                let result =
+                    Harness::new(name, prefill_count, decode_count).plan_document(1, prompt_tokens);
+                assert!(
+                    result.is_ok(),
+                    "{name:?}, {prefill_count} prefill workers, {prompt_tokens} tokens: {result:?}"
+                );
             }
         }
     }
@@ -32,8 +40,14 @@ fn resumed_request_is_placed_on_a_full_fleet() {
     let refusal = (0..10).find_map(|document| harness.plan_document(document, 80_000).err());
     assert_eq!(refusal, Some(RefusalReason::PrefillOverload));
     harness.report_decode_tokens(1, 3_990_000);
-    assert_eq!(harness.plan_document(20, 10_000), Err(RefusalReason::DecodeOverload));
-    let request = PlanRequest { is_resumed: true, ..harness.create_request(21, 80_000) };
+    assert_eq!(
+        harness.plan_document(20, 10_000),
+        Err(RefusalReason::DecodeOverload)
+    );
+    let request = PlanRequest {
+        is_resumed: true,
+        ..harness.create_request(21, 80_000)
+    };
     assert!(harness.plan(&request).is_ok());
 }
 
@@ -41,11 +55,28 @@ fn resumed_request_is_placed_on_a_full_fleet() {
 fn forecast_counts_on_sequences_that_end_in_time() {
     let is_admitted = |max_tokens| {
         let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-        let limits = OutputLimits { max_tokens, min_tokens: 0, ignore_eos: true };
+        let limits = OutputLimits {
+            max_tokens,
+            min_tokens: 0,
+            ignore_eos: true,
+        };
         let mut report = WorkerReport::default();
         for number in 0..39 {
-            let attempt = AttemptId { request: RequestId(u64::MAX), number };
-            report.updates.extend([AttemptUpdate::Reserved { attempt, prompt_tokens: 100_000, limits }, AttemptUpdate::DecodeStarted { attempt, at_step: 0 }]);
+            let attempt = AttemptId {
+                request: RequestId(u64::MAX),
+                number,
+            };
+            report.updates.extend([
+                AttemptUpdate::Reserved {
+                    attempt,
+                    prompt_tokens: 100_000,
+                    limits,
+                },
+                AttemptUpdate::DecodeStarted {
+                    attempt,
+                    at_step: 0,
+                },
+            ]);
         }
         harness.send_report(1, Duration::ZERO, &report);
         harness.plan_document(1, 150_000).is_ok()
@@ -69,17 +100,20 @@ struct Stream {
 fn measure_admitted_shares<const N: usize>(streams: [Stream; N]) -> [f64; N] {
     const TICK_SECONDS: f64 = 0.0005;
     let mut harness = Harness::new(PolicyName::Kvfleet, 100, 100);
-    let mut rng = Random::seed_from_u64(1);
+    let mut rng = PlannerRng::seed_from_u64(1);
     let mut counts = [(0.0, 0.0); N];
     for tick in 0..60_000 {
         harness.advance_time(Duration::from_secs_f64(TICK_SECONDS));
         harness.send_report(100 + tick % 100, Duration::ZERO, &WorkerReport::default());
         for (stream, (offered, admitted)) in streams.iter().zip(&mut counts) {
-            if !rng.random_bool(stream.load * 100.0 * 160_000.0 / f64::from(stream.prompt_tokens) * TICK_SECONDS) {
+            if !rng.random_bool(
+                stream.load * 100.0 * 160_000.0 / f64::from(stream.prompt_tokens) * TICK_SECONDS,
+            ) {
                 continue;
             }
             let mut request = harness.create_request(rng.random(), stream.prompt_tokens);
-            (request.tenant, request.priority, request.limits.max_tokens) = (TenantId(stream.tenant), stream.priority, 1);
+            (request.tenant, request.priority, request.limits.max_tokens) =
+                (TenantId(stream.tenant), stream.priority, 1);
             let is_admitted = harness.plan(&request).is_ok();
             if tick >= 20_000 {
                 *offered += 1.0;
@@ -90,16 +124,36 @@ fn measure_admitted_shares<const N: usize>(streams: [Stream; N]) -> [f64; N] {
     counts.map(|(offered, admitted)| admitted / offered)
 }
 
-const STREAM: Stream = Stream { tenant: 0, priority: 0, prompt_tokens: 60_000, load: 1.0 };
+const STREAM: Stream = Stream {
+    tenant: 0,
+    priority: 0,
+    prompt_tokens: 60_000,
+    load: 1.0,
+};
 
 #[test]
 fn nothing_is_shed_below_capacity() {
-    assert_eq!(measure_admitted_shares([Stream { load: 0.92, ..STREAM }]), [1.0]);
+    assert_eq!(
+        measure_admitted_shares([Stream {
+            load: 0.92,
+            ..STREAM
+        }]),
+        [1.0]
+    );
 }
 
 #[test]
 fn shedding_is_even_across_lengths_and_fills_the_pool() {
-    let [short, long] = measure_admitted_shares([Stream { prompt_tokens: 20_000, ..STREAM }, Stream { prompt_tokens: 200_000, ..STREAM }]);
+    let [short, long] = measure_admitted_shares([
+        Stream {
+            prompt_tokens: 20_000,
+            ..STREAM
+        },
+        Stream {
+            prompt_tokens: 200_000,
+            ..STREAM
+        },
+    ]);
     assert_close(short, 0.5, 0.04);
     assert_close(long, 0.5, 0.04);
 }
@@ -107,9 +161,20 @@ fn shedding_is_even_across_lengths_and_fills_the_pool() {
 #[test]
 fn tenants_get_max_min_fair_shares_whatever_their_priority() {
     let [small, large, largest] = measure_admitted_shares([
-        Stream { load: 0.2, ..STREAM },
-        Stream { tenant: 1, ..STREAM },
-        Stream { tenant: 2, priority: -5, load: 4.0, ..STREAM },
+        Stream {
+            load: 0.2,
+            ..STREAM
+        },
+        Stream {
+            tenant: 1,
+            ..STREAM
+        },
+        Stream {
+            tenant: 2,
+            priority: -5,
+            load: 4.0,
+            ..STREAM
+        },
     ]);
     assert_eq!(small, 1.0);
     assert_close(large, 0.4, 0.04);
@@ -118,7 +183,14 @@ fn tenants_get_max_min_fair_shares_whatever_their_priority() {
 
 #[test]
 fn lower_priority_value_is_admitted_first_within_a_tenant() {
-    let [first, second] = measure_admitted_shares([Stream { priority: -1, load: 0.5, ..STREAM }, STREAM]);
+    let [first, second] = measure_admitted_shares([
+        Stream {
+            priority: -1,
+            load: 0.5,
+            ..STREAM
+        },
+        STREAM,
+    ]);
     assert!(first > 0.995, "{first}");
     assert_close(second, 0.5, 0.04);
 }

@@ -27,7 +27,10 @@ fn mooncake_computes_below_its_threshold() {
     let (mut harness, request) = create_busy_holder(&config);
     harness.store_blocks(1, &request, 0..60, Tier::Dram);
     let plan = harness.plan(&request).unwrap();
-    assert_eq!((plan.prefill[0].worker, plan.prefill[0].fetches.len()), (get_id(1), 0));
+    assert_eq!(
+        (plan.prefill[0].worker, plan.prefill[0].fetches.len()),
+        (get_id(1), 0)
+    );
 }
 
 #[test]
@@ -35,35 +38,53 @@ fn mooncake_reads_a_decode_workers_ssd() {
     let mut harness = Harness::new(PolicyName::Mooncake, 1, 1);
     let request = harness.create_request(1, 52_000);
     harness.store_blocks(1, &request, 0..100, Tier::Ssd);
-    assert_eq!(list_first_sources(&harness.plan(&request).unwrap().prefill[0]), [(0..100, 1)]);
+    assert_eq!(
+        list_first_sources(&harness.plan(&request).unwrap().prefill[0]),
+        [(0..100, 1)]
+    );
 }
 
 #[test]
 fn local_cache_prefers_the_holder_but_never_fetches() {
     let (mut harness, request) = create_busy_holder(&create_config(PolicyName::LocalCache));
     let plan = harness.plan(&request).unwrap();
-    assert_eq!((plan.prefill[0].worker, plan.prefill[0].fetches.len()), (get_id(1), 0));
+    assert_eq!(
+        (plan.prefill[0].worker, plan.prefill[0].fetches.len()),
+        (get_id(1), 0)
+    );
     harness.advance_time(Duration::from_millis(400));
-    assert_eq!(harness.plan_document(1, 52_000).unwrap().prefill[0].worker, get_id(0));
+    assert_eq!(
+        harness.plan_document(1, 52_000).unwrap().prefill[0].worker,
+        get_id(0)
+    );
 }
 
 #[test]
 fn mooncake_rejects_early_and_least_loaded_never() {
     let count_admitted = |name| {
         let mut harness = Harness::new(name, 1, 1);
-        (0..100).filter(|&document| harness.plan_document(document, 80_000).is_ok()).count()
+        (0..100)
+            .filter(|&document| harness.plan_document(document, 80_000).is_ok())
+            .count()
     };
     assert_eq!(count_admitted(PolicyName::Mooncake), 3);
     assert_eq!(count_admitted(PolicyName::LeastLoaded), 100);
 
     let mut harness = Harness::new(PolicyName::Mooncake, 1, 1);
     harness.report_decode_tokens(1, 3_990_000);
-    assert_eq!(harness.plan_document(1, 80_000), Err(RefusalReason::DecodeOverload));
+    assert_eq!(
+        harness.plan_document(1, 80_000),
+        Err(RefusalReason::DecodeOverload)
+    );
 }
 
 #[test]
 fn ties_break_by_seed() {
-    for name in [PolicyName::Kvfleet, PolicyName::Mooncake, PolicyName::LeastLoaded] {
+    for name in [
+        PolicyName::Kvfleet,
+        PolicyName::Mooncake,
+        PolicyName::LeastLoaded,
+    ] {
         let config = create_config(name);
         let select_workers = |seed| {
             let mut harness = Harness::with_config(&config, 0, 0);

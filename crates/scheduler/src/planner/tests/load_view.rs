@@ -2,7 +2,7 @@ use kvfleet_protocol::{AttemptUpdate, QueuedPrefill, WorkerCounters};
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::planner::Random;
+use crate::planner::PlannerRng;
 use crate::planner::load::OutputLengths;
 
 fn create_queue_report(attempt: AttemptId, remaining_tokens: u32) -> WorkerReport {
@@ -218,7 +218,7 @@ fn suspended_draining_and_removed_workers_get_no_work() {
 
 #[test]
 fn output_lengths_are_learned_despite_censoring() {
-    let mut rng = Random::seed_from_u64(1);
+    let mut rng = PlannerRng::seed_from_u64(1);
     let mut lengths = OutputLengths::default();
     let cut_limits = OutputLimits {
         max_tokens: 1000,

@@ -1,4 +1,4 @@
-//! Tests of the planner against a real index and hand-made reports.
+//! Tests of the planner against a real index and synthetic reports.
 
 mod admission;
 mod baselines;
@@ -13,14 +13,31 @@ use std::time::Duration;
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_model::mix;
 use kvfleet_protocol::{
-    AttemptId, BlockKey, BlockRange, ExtentEvent, NodeId, OutputLimits, Plan, PlanRequest, RefusalReason, RequestId, Role, TenantId, Tier, Timestamp, WorkerLoad, WorkerReport,
+    AttemptId, BlockKey, BlockRange, ExtentEvent, NodeId, OutputLimits, Plan, PlanRequest,
+    RefusalReason, RequestId, Role, TenantId, Tier, Timestamp, WorkerLoad, WorkerReport,
 };
 
-use super::{Planner, WorkerSummary};
+use super::Planner;
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
 
-const LIMITS: OutputLimits = OutputLimits { max_tokens: 2048, min_tokens: 0, ignore_eos: false };
+const LIMITS: OutputLimits = OutputLimits {
+    max_tokens: 2048,
+    min_tokens: 0,
+    ignore_eos: false,
+};
+
+/// One worker's load as the planner sees it, bookings included.
+#[derive(Debug)]
+struct WorkerSummary {
+    /// The learned prefill speed, relative to the worker's profile.
+    relative_speed: f64,
+    prefill_backlog_seconds: f64,
+    /// The committed share of the decode memory.
+    decode_memory_share: f64,
+    egress_load: f64,
+    ssd_read_load: f64,
+}
 
 /// Prefill workers have the first indices.
 struct Harness {
@@ -28,6 +45,7 @@ struct Harness {
     index: BlockIndex,
     now: Timestamp,
     request_count: u64,
+    prefill_tokens_per_second: f64,
 }
 
 fn get_id(worker: WorkerIndex) -> NodeId {
@@ -50,17 +68,31 @@ impl Harness {
     }
 
     fn with_config(config: &Config, prefill_count: u32, decode_count: u32) -> Self {
-        let mut harness = Self { planner: Planner::new(config, 1), index: BlockIndex::default(), now: Timestamp::ZERO + Duration::from_secs(100), request_count: 0 };
+        let mut harness = Self {
+            planner: Planner::new(config, 1),
+            index: BlockIndex::default(),
+            now: Timestamp::ZERO + Duration::from_secs(100),
+            request_count: 0,
+            prefill_tokens_per_second: config
+                .hardware
+                .scale_to(&config.model)
+                .prefill_tokens_per_second,
+        };
         harness.add_workers(config, prefill_count, decode_count);
-harness
-}
+        harness
+    }
 
-fn add_workers(&mut self, config: &Config, prefill_count: u32, decode_count: u32) {
-let profile = config.hardware.scale_to(&config.model);
+    fn add_workers(&mut self, config: &Config, prefill_count: u32, decode_count: u32) {
+        let profile = config.hardware.scale_to(&config.model);
         for worker in 0..prefill_count + decode_count {
-            let role = if worker < prefill_count { Role::Prefill } else { Role::Decode };
+            let role = if worker < prefill_count {
+                Role::Prefill
+            } else {
+                Role::Decode
+            };
             self.index.add_worker(worker);
-            self.planner.add_worker(self.now, worker, get_id(worker), role, &profile);
+            self.planner
+                .add_worker(self.now, worker, get_id(worker), role, &profile);
         }
     }
 
@@ -72,7 +104,10 @@ let profile = config.hardware.scale_to(&config.model);
             BlockKey::from_bits(u128::from(mix(low)) << 64 | u128::from(low))
         };
         PlanRequest {
-            attempt: AttemptId { request: RequestId(self.request_count), number: 0 },
+            attempt: AttemptId {
+                request: RequestId(self.request_count),
+                number: 0,
+            },
             tenant: TenantId(0),
             priority: 0,
             chain: (0..prompt_tokens / 512).map(create_key).collect(),
@@ -86,7 +121,13 @@ let profile = config.hardware.scale_to(&config.model);
         }
     }
 
-    fn store_blocks(&mut self, worker: WorkerIndex, request: &PlanRequest, blocks: BlockRange, tier: Tier) {
+    fn store_blocks(
+        &mut self,
+        worker: WorkerIndex,
+        request: &PlanRequest,
+        blocks: BlockRange,
+        tier: Tier,
+    ) {
         let keys = &request.chain[blocks.start as usize..blocks.end as usize];
         let event = ExtentEvent::Stored {
             tier,
@@ -107,7 +148,11 @@ let profile = config.hardware.scale_to(&config.model);
         Ok(plan)
     }
 
-    fn plan_document(&mut self, document: u64, prompt_tokens: u32) -> Result<Arc<Plan>, RefusalReason> {
+    fn plan_document(
+        &mut self,
+        document: u64,
+        prompt_tokens: u32,
+    ) -> Result<Arc<Plan>, RefusalReason> {
         let request = self.create_request(document, prompt_tokens);
         self.plan(&request)
     }
@@ -122,17 +167,35 @@ let profile = config.hardware.scale_to(&config.model);
     }
 
     fn report_decode_tokens(&mut self, worker: WorkerIndex, running_context_tokens: u64) {
-        let attempt = AttemptId { request: RequestId(u64::MAX), number: 0 };
+        let attempt = AttemptId {
+            request: RequestId(u64::MAX),
+            number: 0,
+        };
         let report = WorkerReport {
-            load: WorkerLoad { running_context_tokens, ..WorkerLoad::default() },
-            updates: vec![kvfleet_protocol::AttemptUpdate::Reserved { attempt, prompt_tokens: 1, limits: LIMITS }],
+            load: WorkerLoad {
+                running_context_tokens,
+                ..WorkerLoad::default()
+            },
+            updates: vec![kvfleet_protocol::AttemptUpdate::Reserved {
+                attempt,
+                prompt_tokens: 1,
+                limits: LIMITS,
+            }],
             ..WorkerReport::default()
         };
         self.send_report(worker, Duration::ZERO, &report);
     }
 
     fn get_summary(&self, worker: WorkerIndex) -> WorkerSummary {
-        self.planner.get_worker_summary(self.now, worker).unwrap()
+        let (now, view) = (self.now.as_secs_f64(), &self.planner.fleet[worker]);
+        WorkerSummary {
+            relative_speed: 1.0
+                / (view.prefill.get_seconds_per_token() * self.prefill_tokens_per_second),
+            prefill_backlog_seconds: view.prefill.get_free_time(now) - now,
+            decode_memory_share: view.decode.get_committed_tokens() / view.decode.memory_tokens,
+            egress_load: view.egress.get_load(now),
+            ssd_read_load: view.ssd.get_load(now),
+        }
     }
 }
 
@@ -140,7 +203,10 @@ let profile = config.hardware.scale_to(&config.model);
 fn assert_valid_plan(request: &PlanRequest, plan: &Plan) {
     let block_count = request.chain.len() as u32;
     assert!((1..=kvfleet_protocol::MAX_PREFILL_SEGMENTS).contains(&plan.prefill.len()));
-    assert!(plan.prefill.is_sorted_by(|first, second| first.block_count < second.block_count));
+    assert!(
+        plan.prefill
+            .is_sorted_by(|first, second| first.block_count < second.block_count)
+    );
     assert_eq!(plan.prefill.last().unwrap().block_count, block_count);
     assert_eq!(plan.decode.block_count, block_count);
     let mut participants = Vec::new();
@@ -149,20 +215,35 @@ fn assert_valid_plan(request: &PlanRequest, plan: &Plan) {
         assert!(!request.excluded_workers.contains(&assignment.worker));
         assert!(!request.busy_workers.contains(&assignment.worker));
         participants.push(assignment.worker);
-        assert!(assignment.fetches.is_sorted_by(|first, second| first.blocks.end <= second.blocks.start));
+        assert!(
+            assignment
+                .fetches
+                .is_sorted_by(|first, second| first.blocks.end <= second.blocks.start)
+        );
         for step in &assignment.fetches {
             assert!(!step.blocks.is_empty() && step.blocks.end <= assignment.block_count);
-            assert!(step.sources.iter().all(|source| !request.excluded_workers.contains(source)));
+            assert!(
+                step.sources
+                    .iter()
+                    .all(|source| !request.excluded_workers.contains(source))
+            );
         }
     }
 }
 
 /// Returns the range and the first source of each of the assignment's steps.
 fn list_first_sources(assignment: &kvfleet_protocol::Assignment) -> Vec<(BlockRange, WorkerIndex)> {
-    assignment.fetches.iter().map(|step| (step.blocks.clone(), get_index(step.sources[0]))).collect()
+    assignment
+        .fetches
+        .iter()
+        .map(|step| (step.blocks.clone(), get_index(step.sources[0])))
+        .collect()
 }
 
 #[track_caller]
 fn assert_close(actual: f64, expected: f64, tolerance: f64) {
-    assert!((actual - expected).abs() <= tolerance, "{actual} is not within {tolerance} of {expected}");
+    assert!(
+        (actual - expected).abs() <= tolerance,
+        "{actual} is not within {tolerance} of {expected}"
+    );
 }

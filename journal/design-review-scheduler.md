@@ -1,0 +1,39 @@
+# Design review of the scheduler
+
+The review was by a model that did not write the code. It read the library code of
+`crates/scheduler`, the `scheduler` and `status` commands, the scenario matrix and their docs pages.
+It read only part of the tests, and not the load example.
+
+## A suspected bug that was not one
+
+A comment said that `mooncake` predicts the decode load for the end of the prefill. The code
+subtracts only the sequences that ended since the last report, which looked like a handicap for the
+baseline. Simulator, 40+60, `matrix.py` scenario `decode-bound-1.5`, seed 1000, one run each:
+
+| Ended sequences are predicted until | Good | Good of admitted | Of ceiling |
+| --- | --- | --- | --- |
+| Now (kept) | 90.88% | 99.76% | 97.01% |
+| The predicted first token | 83.08% | 96.43% | 90.81% |
+
+At load 1.0 the two are identical. The code is the stronger baseline, so the comment was corrected.
+
+## Changed
+
+- `planner` and `pool` were public, which hid dead code from the compiler. They are private.
+- `WorkerSummary` served only tests, and moved there.
+- The pool built and sorted a summary of every hot prefix, of which `/status` read one field. It now
+  looks that field up by key.
+- The common prefix of two chains and the merging of adjacent fetch steps were each written twice.
+- The report loop depended on `Iterator::last` running a closure's side effects. It is a `for` loop.
+- The docs overstated shedding (a tenant within its share is spared at any pressure), and said that
+  a resumed request is never checked (`deadline_too_short` applies).
+- Names and comments: stage for lane, unassigned for homeless, and others.
+
+## Left
+
+- A pool client's put is placed by `select_stripe_worker`, which ignores capacity, while requests'
+  homes use the capacity-weighted `Placement`. On mixed hardware, puts fill small workers first.
+- Of two duplicate homes, the one with the lower id stays even if its worker is draining, which
+  costs a recomputation.
+- The repair scan does not record the promoted home, so a second loss waits for the next request.
+- Decoded plan requests and reports are not validated: the scheduler trusts its peers.
