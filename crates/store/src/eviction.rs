@@ -165,7 +165,7 @@ impl<P: Payload> Store<P> {
     ) -> Option<(Candidate, u64)> {
         let surplus_limit = self.options.dram_bytes * SURPLUS_PERCENT / 100;
         let over_share_bytes = self
-            .ledger
+            .accounting
             .get_surplus_bytes()
             .saturating_sub(surplus_limit);
         let victim = match self.peek_queue(Queue::Surplus) {
@@ -183,20 +183,20 @@ impl<P: Payload> Store<P> {
 
     /// Evicts until `byte_count` more bytes fit in DRAM. Evicts nothing if they cannot fit.
     pub(crate) fn evict_dram(&mut self, now: Timestamp, byte_count: u64) -> Result<(), StoreFull> {
-        let limit = self.options.dram_bytes - self.ledger.reserved_bytes;
+        let limit = self.options.dram_bytes - self.accounting.reserved_bytes;
         let error = StoreFull {
             requested_bytes: byte_count,
-            available_bytes: limit - self.ledger.pinned_bytes,
+            available_bytes: limit - self.accounting.pinned_bytes,
         };
         if byte_count > error.available_bytes {
             return Err(error);
         }
-        while self.ledger.dram_bytes + byte_count > limit {
-            let excess_bytes = self.ledger.dram_bytes + byte_count - limit;
+        while self.accounting.dram_bytes + byte_count > limit {
+            let excess_bytes = self.accounting.dram_bytes + byte_count - limit;
             let (victim, victim_bytes) = self.select_dram_victim(now, excess_bytes).ok_or(error)?;
             let block_count = victim_bytes.div_ceil(victim.block_bytes.into());
             let piece = victim.take_tail(block_count);
-            self.ledger.counters.evicted_dram_blocks += u64::from(count_blocks(&piece.blocks));
+            self.accounting.counters.evicted_dram_blocks += u64::from(count_blocks(&piece.blocks));
             self.update_spans(&piece, |span| span.dram = DramState::Absent);
         }
         Ok(())
@@ -216,7 +216,7 @@ impl<P: Payload> Store<P> {
         {
             let missing_count = slot_count - self.free_slots.get_free_count();
             let piece = victim.take_tail((missing_count + overshoot_count).into());
-            self.ledger.counters.evicted_ssd_blocks += u64::from(count_blocks(&piece.blocks));
+            self.accounting.counters.evicted_ssd_blocks += u64::from(count_blocks(&piece.blocks));
             self.update_spans(&piece, |span| span.ssd = SsdState::Absent);
         }
     }

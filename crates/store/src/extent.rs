@@ -116,7 +116,7 @@ pub(crate) struct Extent<P> {
     pub payloads: Vec<Option<P>>,
     pub spans: SmallVec<[Span; 2]>,
     pub queue_positions: QueuePositions,
-    /// What schedulers have been told.
+    /// The runs in the last report to the schedulers.
     pub reported_runs: SmallVec<[ReportedRun; 1]>,
     /// Keys from this index on may differ from the reported ones.
     pub reported_keys_end: u32,
@@ -182,13 +182,13 @@ impl<P> Extent<P> {
         if block_index == self.start {
             return 0;
         }
-        let position = self.spans.partition_point(|span| span.end < block_index);
-        if self.spans[position].end > block_index {
-            let mut head = self.spans[position];
+        let span_index = self.spans.partition_point(|span| span.end < block_index);
+        if self.spans[span_index].end > block_index {
+            let mut head = self.spans[span_index];
             head.end = block_index;
-            self.spans.insert(position, head);
+            self.spans.insert(span_index, head);
         }
-        position + 1
+        span_index + 1
     }
 
     pub fn coalesce_spans(&mut self) {

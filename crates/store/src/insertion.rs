@@ -52,7 +52,7 @@ impl<P: Payload> Store<P> {
             result?;
         }
         reserved.0 -= new_bytes;
-        self.ledger.reserved_bytes -= new_bytes;
+        self.accounting.reserved_bytes -= new_bytes;
         for start in blocks.clone().step_by(MAX_EXTENDABLE_SPANS) {
             let end = blocks.end.min(start + MAX_EXTENDABLE_SPANS as u32);
             for piece in self.cover_range(chain, start..end) {
@@ -127,6 +127,6 @@ impl<P: Payload> Store<P> {
                 span.apply_retention(retention);
             });
         }
-        self.settle_extent(piece.id);
+        self.normalize_extent(piece.id);
     }
 }

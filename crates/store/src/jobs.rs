@@ -199,8 +199,9 @@ impl<P: Payload> Store<P> {
     }
 
     fn is_headroom_low(&self) -> bool {
-        let ledger = &self.ledger;
-        let committed_bytes = ledger.dirty_bytes + ledger.pinned_bytes + ledger.reserved_bytes;
+        let accounting = &self.accounting;
+        let committed_bytes =
+            accounting.dirty_bytes + accounting.pinned_bytes + accounting.reserved_bytes;
         let headroom_bytes = (self.options.dram_bytes as f64 * HEADROOM_SHARE) as u64;
         let headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
         committed_bytes + headroom_bytes > self.options.dram_bytes
@@ -229,7 +230,7 @@ impl<P: Payload> Store<P> {
                 });
                 used_slots.push(slots);
             }
-            self.settle_extent(id);
+            self.normalize_extent(id);
         }
         let slot_count = self.options.get_slot_count();
         used_slots.push(slot_count..slot_count);

@@ -4,19 +4,20 @@
 //! [`SsdWrite`] jobs, which a driver executes on a [`FileDisk`] and the simulator on a
 //! [`MemoryDisk`].
 
+mod accounting;
 mod disk;
 mod events;
 mod eviction;
 mod extent;
 mod insertion;
 mod jobs;
-mod ledger;
 mod slots;
 mod store;
 mod table;
 
+pub use accounting::StoreCounters;
 pub use disk::{DiskError, FileDisk, MemoryDisk, RecoveredExtent};
 pub use events::SnapshotCursor;
 pub use jobs::{SsdRead, SsdWrite};
-pub use ledger::StoreCounters;
 pub use store::{Location, Locations, Pin, ReservedBytes, Store, StoreFull, StoreOptions};
+pub use table::count_common_keys;

@@ -6,12 +6,12 @@ use kvfleet_protocol::{
 };
 use smallvec::SmallVec;
 
+use crate::accounting::{Accounting, StoreCounters};
 use crate::disk::RecoveredExtent;
 use crate::events::ChangeLog;
 use crate::eviction::{Queue, QueuePositions, Queues};
 use crate::extent::{DramState, Span, SsdState, count_blocks, intersect_ranges};
 use crate::jobs::WriteBackoff;
-use crate::ledger::{Ledger, StoreCounters};
 use crate::slots::SlotAllocator;
 use crate::table::{ExtentId, ExtentTable, Piece, Pieces};
 
@@ -86,7 +86,7 @@ pub struct Store<P> {
     pub(crate) options: StoreOptions,
     pub(crate) table: ExtentTable<P>,
     pub(crate) queues: Queues,
-    pub(crate) ledger: Ledger,
+    pub(crate) accounting: Accounting,
     pub(crate) changes: ChangeLog,
     pub(crate) free_slots: SlotAllocator,
     pub(crate) write_backoff: WriteBackoff,
@@ -100,7 +100,7 @@ impl<P: Payload> Store<P> {
             options,
             table: ExtentTable::new(),
             queues: Queues::default(),
-            ledger: Ledger::default(),
+            accounting: Accounting::default(),
             changes: ChangeLog::default(),
             free_slots: SlotAllocator::default(),
             write_backoff: WriteBackoff::default(),
@@ -178,13 +178,13 @@ impl<P: Payload> Store<P> {
         reserved: &mut ReservedBytes,
     ) -> Result<(), StoreFull> {
         self.evict_dram(now, byte_count)?;
-        self.ledger.reserved_bytes += byte_count;
+        self.accounting.reserved_bytes += byte_count;
         reserved.0 += byte_count;
         Ok(())
     }
 
     pub fn release(&mut self, reserved: ReservedBytes) {
-        self.ledger.reserved_bytes -= reserved.0;
+        self.accounting.reserved_bytes -= reserved.0;
     }
 
     /// Records a use of the held parts of `blocks`, and applies `retention` to those in DRAM.
@@ -223,29 +223,29 @@ impl<P: Payload> Store<P> {
             .peek_queue(Queue::Ssd)
             .or_else(|| self.peek_queue(Queue::DirtyHome));
         load.oldest_home_age = now - oldest_home.map_or(now, |candidate| candidate.time);
-        load.dram_used_bytes = self.ledger.dram_bytes + self.ledger.reserved_bytes;
-        load.dram_home_bytes = self.ledger.home_bytes;
-        load.dram_dirty_bytes = self.ledger.dirty_bytes;
-        load.dram_pinned_bytes = self.ledger.pinned_bytes + self.ledger.reserved_bytes;
-        load.ssd_used_bytes = self.ledger.digest.ssd.block_count * self.options.block_bytes;
+        load.dram_used_bytes = self.accounting.dram_bytes + self.accounting.reserved_bytes;
+        load.dram_home_bytes = self.accounting.home_bytes;
+        load.dram_dirty_bytes = self.accounting.dirty_bytes;
+        load.dram_pinned_bytes = self.accounting.pinned_bytes + self.accounting.reserved_bytes;
+        load.ssd_used_bytes = self.accounting.digest.ssd.block_count * self.options.block_bytes;
         load.ssd_usable_bytes = u64::from(self.get_usable_slot_count()) * self.options.block_bytes;
     }
 
     pub fn get_counters(&self) -> StoreCounters {
-        self.ledger.counters
+        self.accounting.counters
     }
 
     /// Returns the number of non-empty pins, those of SSD jobs included.
     pub fn get_pin_count(&self) -> u64 {
-        self.ledger.pin_count
+        self.accounting.pin_count
     }
 
     pub fn get_reserved_bytes(&self) -> u64 {
-        self.ledger.reserved_bytes
+        self.accounting.reserved_bytes
     }
 
     pub fn get_digest(&self) -> StoreDigest {
-        self.ledger.digest
+        self.accounting.digest
     }
 
     pub(crate) fn find_pieces_in(&self, chain: &[BlockKey], blocks: &BlockRange) -> Pieces {
@@ -269,12 +269,12 @@ impl<P: Payload> Store<P> {
 
     pub(crate) fn pin_piece(&mut self, piece: Piece, pin: &mut Pin) {
         self.update_spans(&piece, |span| span.pin_count += 1);
-        self.ledger.pin_count += u64::from(pin.is_empty());
+        self.accounting.pin_count += u64::from(pin.is_empty());
         push_piece(&mut pin.0, piece);
     }
 
     pub(crate) fn unpin_without_use(&mut self, pin: Pin) {
-        self.ledger.pin_count -= u64::from(!pin.is_empty());
+        self.accounting.pin_count -= u64::from(!pin.is_empty());
         for piece in &pin.0 {
             self.update_spans(piece, |span| span.pin_count -= 1);
         }
@@ -283,23 +283,23 @@ impl<P: Payload> Store<P> {
     /// Applies `change` to the spans of `piece`. The extent is removed if nothing is left of it.
     pub(crate) fn update_spans(&mut self, piece: &Piece, change: impl FnMut(&mut Span)) {
         self.change_spans(piece, change);
-        self.settle_extent(piece.id);
+        self.normalize_extent(piece.id);
     }
 
     /// The only function that changes which tiers hold a block, so totals, payloads, slots and
-    /// events cannot diverge from the spans. `settle_extent` must follow.
+    /// events cannot diverge from the spans. `normalize_extent` must follow.
     pub(crate) fn change_spans(&mut self, piece: &Piece, mut change: impl FnMut(&mut Span)) {
         let extent = self.table.get_mut(piece.id);
-        let first_position = extent.split_spans_at(piece.blocks.start);
+        let first_span_index = extent.split_spans_at(piece.blocks.start);
         let mut start = piece.blocks.start;
-        for position in first_position..extent.split_spans_at(piece.blocks.end) {
-            let before = extent.spans[position];
+        for span_index in first_span_index..extent.split_spans_at(piece.blocks.end) {
+            let before = extent.spans[span_index];
             let mut after = before;
             change(&mut after);
             after.normalize();
-            extent.spans[position] = after;
+            extent.spans[span_index] = after;
             let blocks = std::mem::replace(&mut start, before.end)..before.end;
-            self.ledger
+            self.accounting
                 .record_change(extent.get_keys(&blocks), &before, &after);
             if before.is_in_dram() && !after.is_in_dram() {
                 let offsets = extent.to_offsets(&blocks);
@@ -320,7 +320,7 @@ impl<P: Payload> Store<P> {
     }
 
     /// Restores the invariants of the extent and of the queues.
-    pub(crate) fn settle_extent(&mut self, id: ExtentId) {
+    pub(crate) fn normalize_extent(&mut self, id: ExtentId) {
         let extent = self.table.get_mut(id);
         extent.coalesce_spans();
         let occupied = extent

@@ -116,9 +116,9 @@ impl<P> ExtentTable<P> {
         self.heads.insert(extent.keys[0].to_head_fingerprint(), id);
         let starts = self.starts.entry(extent.root).or_default();
         match starts.binary_search_by_key(&extent.start, |entry| entry.start) {
-            Ok(position) => starts[position].extent_count += 1,
-            Err(position) => starts.insert(
-                position,
+            Ok(entry_index) => starts[entry_index].extent_count += 1,
+            Err(entry_index) => starts.insert(
+                entry_index,
                 StartCount {
                     start: extent.start,
                     extent_count: 1,
@@ -134,10 +134,10 @@ impl<P> ExtentTable<P> {
             self.heads.remove(&head);
         }
         let starts = self.starts.entry(extent.root).or_default();
-        let position = starts.partition_point(|entry| entry.start < extent.start);
-        starts[position].extent_count -= 1;
-        if starts[position].extent_count == 0 {
-            starts.remove(position);
+        let entry_index = starts.partition_point(|entry| entry.start < extent.start);
+        starts[entry_index].extent_count -= 1;
+        if starts[entry_index].extent_count == 0 {
+            starts.remove(entry_index);
         }
         if starts.is_empty() {
             self.starts.remove(&extent.root);
@@ -145,11 +145,12 @@ impl<P> ExtentTable<P> {
     }
 }
 
-/// Returns the length of the common prefix. Equal keys imply equal earlier keys, so one comparison
-/// confirms a full match and a binary search finds a branch.
-fn count_common_keys(left: &[BlockKey], right: &[BlockKey]) -> u32 {
+/// Returns the length of the common prefix of two chains. Equal keys imply equal earlier keys, so
+/// one comparison confirms a full match and a binary search finds a branch.
+#[inline]
+pub fn count_common_keys(left: &[BlockKey], right: &[BlockKey]) -> u32 {
     let (mut low, mut high) = (0, left.len().min(right.len()));
-    let mut probe = high - 1;
+    let mut probe = high.saturating_sub(1);
     while low < high {
         if left[probe] == right[probe] {
             low = probe + 1;

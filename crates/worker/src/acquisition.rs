@@ -98,7 +98,7 @@ impl<E: Engine> Worker<E> {
             self.tasks[task_id].needs_sources = true;
             self.queue_task_update(task_id);
         }
-        self.queue_awaiting_serve_reviews(chain);
+        self.queue_awaiting_serve_updates(chain);
     }
 
     pub(crate) fn queue_task_update(&mut self, task_id: TaskId) {
@@ -160,7 +160,7 @@ impl<E: Engine> Worker<E> {
             Purpose::Prefill(_, work) => {
                 task.claimed.insert_all(&unassigned);
                 work.add_blocks(now, &unassigned);
-                // Only new compute is deferred. Otherwise priorities only rise, so inheritance ends.
+                // Only new compute is deferred. Otherwise priorities only rise, so inheritance terminates.
                 self.defer_disruptive_prefill(now, task_id);
                 true
             }
@@ -339,7 +339,7 @@ impl<E: Engine> Worker<E> {
         }
     }
 
-    /// Keeps the task's blocks as it was told, including those that it did not insert itself.
+    /// Keeps the task's blocks under its `retention`, including those that it did not insert itself.
     pub(crate) fn apply_retention(&mut self, now: Timestamp, task_id: TaskId) {
         let task = &self.tasks[task_id];
         let (blocks, home_ranges) = match &task.purpose {

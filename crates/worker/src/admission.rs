@@ -54,9 +54,9 @@ impl<E: Engine> Worker<E> {
     }
 
     /// Returns the tasks that have waited for their first chunk for a whole first-token target.
-    /// A new plan will do better for them.
-    pub(crate) fn find_stuck_prefills(&self, now: Timestamp) -> Vec<TaskId> {
-        let is_stuck = |&task_id: &TaskId| {
+    /// They are aborted, so that their gateways request new plans.
+    pub(crate) fn find_starved_prefills(&self, now: Timestamp) -> Vec<TaskId> {
+        let is_starved = |&task_id: &TaskId| {
             let (attempt, work) = get_prefill_parts(&self.tasks[task_id]);
             work.get_queued_time()
                 .is_some_and(|time| now - time > self.settings.first_token_target)
@@ -66,7 +66,7 @@ impl<E: Engine> Worker<E> {
             .order
             .iter()
             .map(|entry| entry.1)
-            .filter(is_stuck)
+            .filter(is_starved)
             .collect()
     }
 

@@ -1,4 +1,4 @@
-//! The life of an attempt on a worker: reservation, start, and every way to end.
+//! The lifecycle of an attempt on a worker: reservation, start, and every way to end.
 
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ impl<E: Engine> Worker<E> {
         gateway: GatewayId,
         message: Message,
     ) {
-        self.gateways.entries[gateway].last_heard_at = now;
+        self.gateways.entries[gateway].last_received_at = now;
         match message {
             Message::Reserve(reservation) => {
                 let attempt_id = reservation.attempt;
@@ -304,14 +304,14 @@ impl<E: Engine> Worker<E> {
                 }
             }
         }
-        self.forget_attempt(attempt_id, output_tokens, false);
+        self.unregister_attempt(attempt_id, output_tokens, false);
         if let Some(reason) = reason {
             tracing::debug!(request_id = %attempt_id.request, ?reason, "aborted an attempt");
             self.send_to_gateway(now, gateway, Message::Aborted(attempt_id, reason));
         }
     }
 
-    pub(crate) fn forget_attempt(
+    pub(crate) fn unregister_attempt(
         &mut self,
         attempt: AttemptId,
         output_tokens: u32,
@@ -352,8 +352,8 @@ impl<E: Engine> Worker<E> {
             .iter_mut()
             .filter(|(_, gateway)| gateway.attempt_count > 0)
         {
-            gateway.last_heard_at = now.min(gateway.last_heard_at + pause);
-            if now - gateway.last_heard_at >= GATEWAY_TIMEOUT {
+            gateway.last_received_at = now.min(gateway.last_received_at + pause);
+            if now - gateway.last_received_at >= GATEWAY_TIMEOUT {
                 silent.push(id);
             } else if self.next_tick_at - gateway.last_sent_at > self.settings.heartbeat_interval {
                 gateway.send(now, Message::Heartbeat, &mut self.outputs);
@@ -365,7 +365,7 @@ impl<E: Engine> Worker<E> {
     }
 
     pub(crate) fn expire_attempts(&mut self, now: Timestamp) {
-        for task_id in self.find_stuck_prefills(now) {
+        for task_id in self.find_starved_prefills(now) {
             self.abort_task(now, task_id, AbortReason::TooLate);
         }
         if now < self.next_expiry_at {

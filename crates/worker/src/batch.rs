@@ -45,7 +45,7 @@ impl RunningSequence {
         u64::from(self.prompt_tokens) + u64::from(self.get_output_tokens(step_count))
     }
 
-    /// Returns the step count at which the sequence next needs attention.
+    /// Returns the step count at which the sequence has its next event: first token, refill or end.
     pub fn get_event_step(&self) -> u64 {
         let output_tokens = if self.sent_count == 0 {
             1
@@ -87,7 +87,7 @@ impl RunningSequence {
     }
 }
 
-pub(crate) fn get_headroom(limits: OutputLimits) -> u64 {
+pub(crate) fn get_headroom_tokens(limits: OutputLimits) -> u64 {
     u64::from(limits.max_tokens.min(HEADROOM_TOKENS))
 }
 
@@ -97,7 +97,7 @@ pub(crate) struct Batch {
     /// Prompt and output tokens of all sequences.
     pub context_tokens: u64,
     pub headroom_tokens: u64,
-    /// No sequence needs attention before this step count.
+    /// No sequence has an event before this step count.
     pub next_event_step: u64,
     /// A sequence has used all its generated tokens, so the next step waits for a job.
     pub is_starved: bool,
@@ -107,7 +107,7 @@ pub(crate) struct Batch {
 impl Batch {
     pub fn insert(&mut self, sequence: RunningSequence) {
         self.context_tokens += u64::from(sequence.prompt_tokens);
-        self.headroom_tokens += get_headroom(sequence.limits);
+        self.headroom_tokens += get_headroom_tokens(sequence.limits);
         self.next_event_step = self.next_event_step.min(sequence.get_event_step());
         self.sequences.push(sequence);
     }
@@ -115,7 +115,7 @@ impl Batch {
     pub fn remove(&mut self, index: usize, step_count: u64) -> RunningSequence {
         let sequence = self.sequences.swap_remove(index);
         self.context_tokens -= sequence.get_context_tokens(step_count);
-        self.headroom_tokens -= get_headroom(sequence.limits);
+        self.headroom_tokens -= get_headroom_tokens(sequence.limits);
         sequence
     }
 

@@ -9,7 +9,7 @@ use kvfleet_protocol::{
 };
 
 use crate::attempts::AttemptEntry;
-use crate::batch::{REFILL_TOKENS, RunningSequence, get_headroom};
+use crate::batch::{REFILL_TOKENS, RunningSequence, get_headroom_tokens};
 use crate::job::{Generation, Work};
 use crate::limiter::Priority;
 use crate::range_set::RangeSet;
@@ -270,7 +270,7 @@ impl<E: Engine> Worker<E> {
                 || self.batch.context_tokens
                     + self.batch.headroom_tokens
                     + u64::from(attempt.prompt_tokens)
-                    + get_headroom(attempt.limits)
+                    + get_headroom_tokens(attempt.limits)
                     <= memory_tokens)
         {
             self.join_batch(now, task_id);
@@ -359,11 +359,11 @@ impl<E: Engine> Worker<E> {
 
     /// Returns the nominal times of the steps after the current one, up to the first whose end
     /// has an output.
-    pub(crate) fn list_quiet_steps(&self) -> impl Iterator<Item = Duration> {
-        let is_quiet = self.settings.ticks_per_flush > 0
+    pub(crate) fn list_timerless_steps(&self) -> impl Iterator<Item = Duration> {
+        let is_timerless = self.settings.ticks_per_flush > 0
             && self.decode.ready.is_empty()
             && !self.batch.sequences.is_empty();
-        let step_count = if is_quiet {
+        let step_count = if is_timerless {
             self.batch
                 .next_event_step
                 .saturating_sub(self.counters.decode_steps + 1)
@@ -398,7 +398,7 @@ impl<E: Engine> Worker<E> {
                     self.decode.mean_output_tokens += (f64::from(output_tokens)
                         - self.decode.mean_output_tokens)
                         * OUTPUT_LENGTH_WEIGHT;
-                    self.forget_attempt(
+                    self.unregister_attempt(
                         attempt_id,
                         output_tokens,
                         finish_reason == FinishReason::Stop,

@@ -20,7 +20,7 @@ impl<E: Engine> Worker<E> {
     /// Rejects new work, and writes dirty home copies to SSD. Attempts that have not ended after
     /// `worker.drain_timeout` are handed back to their gateways. Ends with [`Output::Drained`].
     pub fn start_drain(&mut self, now: Timestamp) {
-        self.catch_up(now);
+        self.replay_accelerator_work(now);
         if self.drain.is_none() {
             self.drain = Some(Drain {
                 started_at: now,
@@ -28,7 +28,7 @@ impl<E: Engine> Worker<E> {
             });
             self.queue_demotions(now);
             self.send_reports(now);
-            self.advance(now);
+            self.run_pending_work(now);
         }
     }
 

@@ -23,8 +23,8 @@ pub(crate) struct Fetch {
     pub unanswered: RangeSet,
     /// The source's last `Pending` value.
     pub hop_count: u32,
-    last_heard_at: Timestamp,
-    /// The start of the interval over which the source's speed is judged.
+    last_received_at: Timestamp,
+    /// The start of the interval over which the source's throughput is measured.
     measured_since: Timestamp,
     measured_blocks: u32,
 }
@@ -45,11 +45,11 @@ impl<E: Engine> Worker<E> {
         fetch_id: FetchId,
         reply: FetchReply<E::Payload>,
     ) {
-        self.catch_up(now);
+        self.replay_accelerator_work(now);
         let Some(fetch) = self.fetches.get_mut(fetch_id) else {
             return;
         };
-        fetch.last_heard_at = now;
+        fetch.last_received_at = now;
         let task_id = fetch.task;
         match reply {
             FetchReply::Blocks {
@@ -90,11 +90,11 @@ impl<E: Engine> Worker<E> {
                     return self.handle_fetch_closed(now, fetch_id);
                 }
                 if hop_count < fetch.hop_count {
-                    // A worker upstream has changed its source, which gets its own chance.
+                    // A worker upstream has changed its source, so the measurement restarts.
                     (fetch.measured_since, fetch.measured_blocks) = (now, 0);
                 }
                 if std::mem::replace(&mut fetch.hop_count, hop_count) != hop_count {
-                    self.queue_awaiting_serve_reviews(&self.tasks[task_id].chain.clone());
+                    self.queue_awaiting_serve_updates(&self.tasks[task_id].chain.clone());
                 }
             }
         }
@@ -102,15 +102,15 @@ impl<E: Engine> Worker<E> {
             self.fetches.remove(fetch_id);
             self.tasks[task_id].fetches.retain(|id| *id != fetch_id);
         }
-        self.advance(now);
+        self.run_pending_work(now);
     }
 
     /// The stream has failed, or has ended with unanswered blocks.
     pub fn handle_fetch_closed(&mut self, now: Timestamp, fetch_id: FetchId) {
-        self.catch_up(now);
+        self.replay_accelerator_work(now);
         if self.fetches.contains_key(fetch_id) {
             self.fail_fetch(fetch_id);
-            self.advance(now);
+            self.run_pending_work(now);
         }
     }
 
@@ -123,7 +123,7 @@ impl<E: Engine> Worker<E> {
     /// Part of a large block has arrived, so the source is not silent.
     pub fn handle_fetch_progress(&mut self, now: Timestamp, fetch_id: FetchId) {
         if let Some(fetch) = self.fetches.get_mut(fetch_id) {
-            fetch.last_heard_at = now;
+            fetch.last_received_at = now;
         }
     }
 
@@ -146,7 +146,7 @@ impl<E: Engine> Worker<E> {
                 source,
                 unanswered: blocks.clone().into(),
                 hop_count: 0,
-                last_heard_at: now,
+                last_received_at: now,
                 measured_since: now,
                 measured_blocks: 0,
             });
@@ -163,7 +163,7 @@ impl<E: Engine> Worker<E> {
             });
         }
         let chain = task.chain.clone();
-        self.queue_awaiting_serve_reviews(&chain);
+        self.queue_awaiting_serve_updates(&chain);
     }
 
     /// Closes the task's streams for which `is_selected` holds, and releases their claims.
@@ -190,7 +190,7 @@ impl<E: Engine> Worker<E> {
         task.record_failure(fetch.source, &fetch.unanswered);
         self.counters.failed_fetches += 1;
         self.close_fetches(task_id, |id| id == fetch_id);
-        self.queue_awaiting_serve_reviews(&self.tasks[task_id].chain.clone());
+        self.queue_awaiting_serve_updates(&self.tasks[task_id].chain.clone());
         self.queue_task_update(task_id);
     }
 
@@ -221,7 +221,7 @@ impl<E: Engine> Worker<E> {
         let mut failed = Vec::new();
         let queue_time = self.estimate_queue_time(usize::MAX);
         for (fetch_id, fetch) in &mut self.fetches {
-            fetch.last_heard_at = now.min(fetch.last_heard_at + pause);
+            fetch.last_received_at = now.min(fetch.last_received_at + pause);
             fetch.measured_since = now.min(fetch.measured_since + pause);
             let task = &self.tasks[fetch.task];
             let is_last_source = matches!(&task.purpose, Purpose::Decode(attempt, _)
@@ -231,7 +231,7 @@ impl<E: Engine> Worker<E> {
             } else {
                 SOURCE_TIMEOUT
             };
-            if now - fetch.last_heard_at >= timeout {
+            if now - fetch.last_received_at >= timeout {
                 failed.push(fetch_id);
                 continue;
             }

@@ -1,4 +1,4 @@
-//! The blocks of a serve that are not in DRAM: which to wait for, to read from SSD or to deny.
+//! The blocks of a serve that are not in DRAM: which to wait for, to read from SSD or to answer with `Missing`.
 
 use kvfleet_protocol::{BlockRange, Chain, FetchReply, Role, Tier, Timestamp};
 
@@ -48,7 +48,7 @@ impl<E: Engine> Worker<E> {
             blocks
                 .iter()
                 .for_each(|range| _ = self.locate_served_blocks(now, serve_id, range));
-            self.serve_reviews.push(serve_id);
+            self.serve_updates.push(serve_id);
         }
     }
 
@@ -133,19 +133,19 @@ impl<E: Engine> Worker<E> {
         awaited
     }
 
-    pub(crate) fn queue_awaiting_serve_reviews(&mut self, chain: &Chain) {
-        self.serve_reviews
+    pub(crate) fn queue_awaiting_serve_updates(&mut self, chain: &Chain) {
+        self.serve_updates
             .extend(self.awaiting_serves.find_related(chain));
     }
 
     pub(crate) fn handle_grace_timeout(&mut self) {
         self.grace_timeout_at = Timestamp::MAX;
-        self.serve_reviews.extend(self.awaiting_serves.iter());
+        self.serve_updates.extend(self.awaiting_serves.iter());
     }
 
     /// Answers `Missing` for awaited blocks that will not come, and passes on a grown hop count.
     /// In a cycle of waits the count grows at network speed until it passes a worker's limit.
-    pub(crate) fn review_serve(&mut self, now: Timestamp, serve_id: ServeId) {
+    pub(crate) fn resolve_awaited_blocks(&mut self, now: Timestamp, serve_id: ServeId) {
         let Some(serve) = self.serves.get(serve_id) else {
             return;
         };

@@ -15,7 +15,7 @@ slotmap::new_key_type! {
 pub(crate) struct Gateway {
     pub node: NodeId,
     pub attempt_count: u32,
-    pub last_heard_at: Timestamp,
+    pub last_received_at: Timestamp,
     pub last_sent_at: Timestamp,
     /// Filled and sent within one decode step.
     pub batch: TokenBatch,
@@ -40,7 +40,7 @@ impl Gateways {
             self.entries.insert(Gateway {
                 node,
                 attempt_count: 0,
-                last_heard_at: now,
+                last_received_at: now,
                 last_sent_at: now,
                 batch: TokenBatch::default(),
             })

@@ -51,7 +51,7 @@ pub(crate) struct Limiter<T> {
     foreground: VecDeque<Entry<T>>,
     background: VecDeque<Entry<T>>,
     foreground_bytes: u64,
-    foreground_streak: u32,
+    consecutive_foreground_count: u32,
 }
 
 impl<T> Limiter<T> {
@@ -63,7 +63,7 @@ impl<T> Limiter<T> {
             foreground: VecDeque::new(),
             background: VecDeque::new(),
             foreground_bytes: 0,
-            foreground_streak: 0,
+            consecutive_foreground_count: 0,
         }
     }
 
@@ -122,11 +122,11 @@ impl<T> Limiter<T> {
             return None;
         }
         let entry = if self.is_background_next() {
-            self.foreground_streak = 0;
+            self.consecutive_foreground_count = 0;
             self.background.pop_front()?
         } else {
             let entry = self.foreground.pop_front()?;
-            self.foreground_streak += u32::from(!self.background.is_empty());
+            self.consecutive_foreground_count += u32::from(!self.background.is_empty());
             self.foreground_bytes -= entry.byte_count;
             entry
         };
@@ -167,7 +167,8 @@ impl<T> Limiter<T> {
 
     fn is_background_next(&self) -> bool {
         !self.background.is_empty()
-            && (self.foreground.is_empty() || self.foreground_streak + 1 >= BACKGROUND_PERIOD)
+            && (self.foreground.is_empty()
+                || self.consecutive_foreground_count + 1 >= BACKGROUND_PERIOD)
     }
 
     fn get_next(&self) -> Option<&Entry<T>> {

@@ -11,13 +11,13 @@ use crate::range_set::RangeSet;
 use crate::task::{Attempt, Purpose, Task, TaskId};
 use crate::{Engine, Output, Worker};
 
-/// More than fit in two ticks at the default speed.
-const MAX_QUIET_CHUNKS: u32 = 16;
+/// The most chunks that run without a timer. More than fit in two ticks at the default speed.
+const MAX_TIMERLESS_CHUNKS: u32 = 16;
 
 /// The compute of one prefill task.
 #[derive(Default)]
 pub(crate) struct PrefillWork {
-    /// The tokens to compute as foreseen at the reservation, until the task has its sources.
+    /// The tokens to compute as estimated at the reservation, until the task has its sources.
     estimated_tokens: Option<u32>,
     /// Claimed blocks whose compute time has not begun.
     uncharged: RangeSet,
@@ -245,7 +245,7 @@ impl<E: Engine> Worker<E> {
 
     /// Returns the nominal times of the full chunks that follow the current one in the same task,
     /// up to the first whose end publishes blocks.
-    pub(crate) fn list_quiet_chunks(&self) -> impl Iterator<Item = Duration> {
+    pub(crate) fn list_timerless_chunks(&self) -> impl Iterator<Item = Duration> {
         let (mut chunk_count, mut duration) = (0, Duration::ZERO);
         if let Some(chunk) = &self.prefill.running
             && self.find_runnable_task() == Some(chunk.task)
@@ -265,7 +265,7 @@ impl<E: Engine> Worker<E> {
                 .uncharged
                 .get_front(u32::MAX)
                 .map_or(0, |range| range.len() as u32 / chunk_blocks);
-            let is_quiet = |index: &u32| {
+            let is_timerless = |index: &u32| {
                 let blocks = index * chunk_blocks;
                 attempt.gateway.is_some()
                     && (lacks_earlier_blocks
@@ -273,8 +273,8 @@ impl<E: Engine> Worker<E> {
                             .settings
                             .is_publishing_due(charged_blocks + blocks, uncharged_blocks - blocks))
             };
-            chunk_count = (0..full_chunk_count.min(MAX_QUIET_CHUNKS))
-                .take_while(is_quiet)
+            chunk_count = (0..full_chunk_count.min(MAX_TIMERLESS_CHUNKS))
+                .take_while(is_timerless)
                 .count();
         }
         std::iter::repeat_n(duration, chunk_count)
@@ -349,7 +349,7 @@ impl<E: Engine> Worker<E> {
     }
 
     pub(crate) fn list_queued_prefills(&self, now: Timestamp) -> Vec<QueuedPrefill> {
-        let describe = |&(priority, task_id): &(Priority, TaskId)| {
+        let describe_task = |&(priority, task_id): &(Priority, TaskId)| {
             let (attempt, work) = get_prefill_parts(&self.tasks[task_id]);
             let running = self
                 .prefill
@@ -368,6 +368,6 @@ impl<E: Engine> Worker<E> {
                 due_after: priority.due_at - now,
             }
         };
-        self.prefill.order.iter().map(describe).collect()
+        self.prefill.order.iter().map(describe_task).collect()
     }
 }

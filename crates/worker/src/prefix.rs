@@ -1,6 +1,7 @@
 //! Finds the unfinished work that shares blocks with a chain.
 
 use kvfleet_protocol::{BlockKey, BlockRange};
+use kvfleet_store::count_common_keys;
 use smallvec::SmallVec;
 
 /// Tasks or serves by the first key of their chains. They are few, so a scan is cheaper than an
@@ -37,17 +38,8 @@ fn get_root_fingerprint(chain: &[BlockKey]) -> u64 {
 
 /// Returns the block indices at which the two chains have equal keys.
 pub(crate) fn find_shared_blocks(left: &[BlockKey], right: &[BlockKey]) -> BlockRange {
-    let (mut low, mut high) = (0, left.len().min(right.len()));
-    if high == 0 || std::ptr::eq(left, right) || left[high - 1] == right[high - 1] {
-        return 0..high as u32;
+    if std::ptr::eq(left, right) {
+        return 0..left.len() as u32;
     }
-    while low < high {
-        let middle = low.midpoint(high);
-        if left[middle] == right[middle] {
-            low = middle + 1;
-        } else {
-            high = middle;
-        }
-    }
-    0..low as u32
+    0..count_common_keys(left, right)
 }

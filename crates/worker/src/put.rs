@@ -60,11 +60,11 @@ impl<E: Engine> Worker<E> {
         result?;
         self.counters.received_bytes += self.count_payload_bytes(&blocks);
         self.distribute_blocks(now, chain, first_index..end as u32, Origin::Dram);
-        self.advance(now);
+        self.run_pending_work(now);
         Ok(())
     }
 
-    pub fn cancel_put(&mut self, _now: Timestamp, put: Put) {
+    pub fn cancel_put(&mut self, put: Put) {
         self.store.release(put.0);
     }
 }

@@ -156,28 +156,26 @@ impl<E: Engine> Worker<E> {
                 .get_attempt()
                 .filter(|attempt| attempt.gateway.is_some())
             {
-                let (attempt, prompt_tokens, limits) =
-                    (attempt.id, attempt.prompt_tokens, attempt.limits);
                 updates.push(AttemptUpdate::Reserved {
-                    attempt,
-                    prompt_tokens,
-                    limits,
+                    attempt: attempt.id,
+                    prompt_tokens: attempt.prompt_tokens,
+                    limits: attempt.limits,
                 });
                 if matches!(&task.purpose, Purpose::Prefill(_, work) if work.is_finished) {
-                    updates.push(AttemptUpdate::PrefillFinished { attempt });
+                    updates.push(AttemptUpdate::PrefillFinished {
+                        attempt: attempt.id,
+                    });
                 }
             }
         }
         for sequence in &self.batch.sequences {
-            let (attempt, prompt_tokens, limits) =
-                (sequence.attempt, sequence.prompt_tokens, sequence.limits);
             updates.push(AttemptUpdate::Reserved {
-                attempt,
-                prompt_tokens,
-                limits,
+                attempt: sequence.attempt,
+                prompt_tokens: sequence.prompt_tokens,
+                limits: sequence.limits,
             });
             updates.push(AttemptUpdate::DecodeStarted {
-                attempt,
+                attempt: sequence.attempt,
                 at_step: sequence.first_step,
             });
         }

@@ -92,17 +92,19 @@ impl<E: Engine> Worker<E> {
         serve.window.pop_front();
         serve.last_flushed_at = now;
         self.update_serve(now, serve_id);
-        self.advance(now);
+        self.run_pending_work(now);
     }
 
     /// The stream is closed, and the driver no longer reads its blocks.
     pub fn handle_serve_closed(&mut self, now: Timestamp, serve_id: ServeId) {
+        // Closing the last serve ends a detached prefill task, which changes the queue.
+        self.replay_accelerator_work(now);
         if let Some(chain) = self.remove_serve(now, serve_id) {
             self.egress.cancel(now, |slice| slice.serve == serve_id);
             for task_id in self.acquiring.find_related(&chain) {
                 self.queue_task_update(task_id);
             }
-            self.advance(now);
+            self.run_pending_work(now);
         }
     }
 
@@ -142,8 +144,8 @@ impl<E: Engine> Worker<E> {
             self.outputs
                 .push_back(Output::ServeReply(serve_id, FetchReply::Missing(blocks)));
         }
-        self.review_serve(now, serve_id);
-        self.advance(now);
+        self.resolve_awaited_blocks(now, serve_id);
+        self.run_pending_work(now);
         serve_id
     }
 

@@ -35,7 +35,7 @@ pub(crate) struct SsdReads {
 
 impl SsdReads {
     const MAX_OUTSTANDING_JOBS: u32 = 3;
-    /// Outstanding jobs, and those whose blocks are in a serve's window.
+    /// Outstanding jobs, and the two slices of a serve's minimum window.
     pub const MAX_BUFFERED_JOBS: u32 = Self::MAX_OUTSTANDING_JOBS + 2;
 
     pub fn is_finished(&self) -> bool {
@@ -62,7 +62,7 @@ impl<P> Ssd<P> {
 impl<E: Engine> Worker<E> {
     /// `blocks` are the leading blocks of the read that passed their checksums.
     pub fn handle_ssd_read(&mut self, now: Timestamp, job: SsdReadJob, blocks: Vec<E::Payload>) {
-        self.catch_up(now);
+        self.replay_accelerator_work(now);
         let range = job.read.get_blocks();
         let failed = RangeSet::from(range.start + blocks.len() as u32..range.end);
         self.counters.ssd_read_bytes += job.read.get_byte_count();
@@ -91,7 +91,7 @@ impl<E: Engine> Worker<E> {
                 }
             }
         }
-        self.advance(now);
+        self.run_pending_work(now);
     }
 
     pub fn handle_ssd_write(
@@ -106,7 +106,7 @@ impl<E: Engine> Worker<E> {
         self.store.finish_demotion(now, job, is_written);
         self.ssd.outstanding_write_count -= 1;
         self.queue_demotions(now);
-        self.advance(now);
+        self.run_pending_work(now);
     }
 
     pub(crate) fn queue_task_ssd_reads(&mut self, now: Timestamp, task_id: TaskId) {

@@ -1,4 +1,4 @@
-//! A task is one need for blocks in DRAM: of a prefill attempt, a decode attempt or a copy order.
+//! A task acquires the blocks that a prefill attempt, a decode attempt or a copy order needs in DRAM.
 
 use std::sync::Arc;
 
@@ -50,7 +50,7 @@ pub(crate) enum Purpose {
     Copy(FetchStep),
 }
 
-/// What a task knows of the request that it works for.
+/// The request parameters of a prefill or decode task.
 pub(crate) struct Attempt {
     pub id: AttemptId,
     /// `None` once the attempt has ended and its prefill continues for other workers' requests.
@@ -63,7 +63,7 @@ pub(crate) struct Attempt {
     pub segment_index: Option<usize>,
     /// Admission keeps the attempt's work from ending after this time.
     pub late_at: Timestamp,
-    /// A first token after this time is worthless.
+    /// The attempt is aborted if its first token cannot be produced by this time.
     pub first_token_limit_at: Timestamp,
     pub deadline_at: Timestamp,
 }
@@ -119,7 +119,7 @@ impl Task {
         }
     }
 
-    /// Forgets `blocks`, which are now pinned or no longer needed.
+    /// Removes `blocks`, which are now pinned or no longer needed.
     pub fn remove_missing(&mut self, blocks: BlockRange) {
         self.claimed.remove(blocks.clone());
         self.ssd_reads.pending.remove(blocks.clone());
@@ -129,7 +129,7 @@ impl Task {
         self.missing.remove(blocks);
     }
 
-    /// Gives up the claim on `blocks`, so that they get a source again.
+    /// Releases the claim on `blocks`, so that they get a source again.
     pub fn release_claim(&mut self, blocks: &RangeSet) {
         self.claimed.remove_all(blocks);
         self.needs_sources = true;

@@ -10,13 +10,13 @@ use crate::{Engine, Worker};
 impl<E: Engine> Worker<E> {
     /// Replays the work that has ended without a timer. Every input that can change the prefill
     /// queue or the batch calls this first.
-    pub(crate) fn catch_up(&mut self, now: Timestamp) {
+    pub(crate) fn replay_accelerator_work(&mut self, now: Timestamp) {
         while self.accelerator.get_finish_time()
             < now.min(self.compute_timeout_at).min(self.next_tick_at)
         {
             let finished_at = self.accelerator.get_finish_time();
             self.finish_accelerator_work(finished_at);
-            self.advance(finished_at);
+            self.run_pending_work(finished_at);
         }
     }
 
@@ -38,9 +38,9 @@ impl<E: Engine> Worker<E> {
         }
         match self.settings.role {
             Role::Prefill => {
-                accelerator.predict_finish_time(self.list_quiet_chunks(), self.next_tick_at)
+                accelerator.predict_finish_time(self.list_timerless_chunks(), self.next_tick_at)
             }
-            _ => accelerator.predict_finish_time(self.list_quiet_steps(), self.next_tick_at),
+            _ => accelerator.predict_finish_time(self.list_timerless_steps(), self.next_tick_at),
         }
     }
 }

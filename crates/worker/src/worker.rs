@@ -50,7 +50,7 @@ pub struct Worker<E: Engine> {
     pub(crate) serves: SlotMap<ServeId, Serve<E::Payload>>,
     /// The serves with awaited blocks.
     pub(crate) awaiting_serves: RootIndex<ServeId>,
-    pub(crate) serve_reviews: Vec<ServeId>,
+    pub(crate) serve_updates: Vec<ServeId>,
 
     pub(crate) egress: Limiter<Slice<E::Payload>>,
     pub(crate) ingress: Limiter<Arrival<E::Payload>>,
@@ -95,7 +95,7 @@ impl<E: Engine> Worker<E> {
             fetches: SlotMap::default(),
             serves: SlotMap::default(),
             awaiting_serves: RootIndex::default(),
-            serve_reviews: Vec::new(),
+            serve_updates: Vec::new(),
 
             egress: Limiter::new(profile.link_bytes_per_second),
             ingress: Limiter::new(profile.link_bytes_per_second),
@@ -122,7 +122,7 @@ impl<E: Engine> Worker<E> {
     }
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
-        self.catch_up(now);
+        self.replay_accelerator_work(now);
         match event {
             NetworkEvent::Connected { peer, .. } => match peer.role {
                 Role::Scheduler => self.start_report_stream(now, peer.id),
@@ -144,11 +144,11 @@ impl<E: Engine> Worker<E> {
                 self.reporter.remove_stream(node);
             }
         }
-        self.advance(now);
+        self.run_pending_work(now);
     }
 
     pub fn handle_engine_result(&mut self, now: Timestamp, result: EngineResult<E::Payload>) {
-        self.catch_up(now);
+        self.replay_accelerator_work(now);
         match result.0 {
             WorkResult::Computed {
                 task,
@@ -165,11 +165,11 @@ impl<E: Engine> Worker<E> {
                 generation,
             } => self.store_generation(now, attempt, generation),
         }
-        self.advance(now);
+        self.run_pending_work(now);
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        self.catch_up(now);
+        self.replay_accelerator_work(now);
         self.finish_accelerator_work(now);
         if now >= self.grace_timeout_at {
             self.handle_grace_timeout();
@@ -177,7 +177,7 @@ impl<E: Engine> Worker<E> {
         if now >= self.next_tick_at {
             self.run_tick(now);
         }
-        self.advance(now);
+        self.run_pending_work(now);
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
@@ -247,7 +247,7 @@ impl<E: Engine> Worker<E> {
             && !is_flush_tick(index + 1);
         let tick_count = 1 + u32::from(is_next_skipped);
         self.tick_index += u64::from(tick_count);
-        // Peers cannot be heard while this process does not run.
+        // Time for which this process did not run is excluded from its peers' timeouts.
         let pause = now - self.next_tick_at;
         self.next_tick_at =
             (self.next_tick_at + tick_count * tick_interval).max(now + tick_interval / 2);
@@ -272,12 +272,12 @@ impl<E: Engine> Worker<E> {
 
     /// Does all the work that has become possible. Handlers queue follow-up work and end here, so
     /// nothing recurses.
-    pub(crate) fn advance(&mut self, now: Timestamp) {
+    pub(crate) fn run_pending_work(&mut self, now: Timestamp) {
         loop {
             if let Some(task_id) = self.task_updates.pop_front() {
                 self.update_task(now, task_id);
-            } else if let Some(serve_id) = self.serve_reviews.pop() {
-                self.review_serve(now, serve_id);
+            } else if let Some(serve_id) = self.serve_updates.pop() {
+                self.resolve_awaited_blocks(now, serve_id);
             } else if let Some(arrival) = self.ingress.pop_ready(now) {
                 self.accept_arrival(now, arrival);
             } else if !self.accelerator.is_idle() {

@@ -55,21 +55,22 @@ impl FileDisk {
         directory: &Path,
         options: StoreOptions,
     ) -> Result<(Self, Vec<RecoveredExtent>), DiskError> {
-        let name_path = |path: &Path| {
+        let create_error_mapper = |path: &Path| {
             let path = path.to_owned();
             |source| DiskError::Io { path, source }
         };
         let directory_lock = std::fs::create_dir_all(directory)
             .and_then(|()| File::open(directory))
-            .map_err(name_path(directory))?;
+            .map_err(create_error_mapper(directory))?;
         directory_lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => DiskError::Locked(directory.to_owned()),
-            TryLockError::Error(source) => name_path(directory)(source),
+            TryLockError::Error(source) => create_error_mapper(directory)(source),
         })?;
         let slot_count = options.get_slot_count();
         let open_slots = |name: &str, slot_bytes: u64| {
             let path = directory.join(name);
-            open_bounded_file(&path, u64::from(slot_count) * slot_bytes).map_err(name_path(&path))
+            open_bounded_file(&path, u64::from(slot_count) * slot_bytes)
+                .map_err(create_error_mapper(&path))
         };
         let (record_file, _) = open_slots(RECORD_FILE_NAME, RECORD_BYTES as u64)?;
         let (data_file, data_bytes) = open_slots(DATA_FILE_NAME, options.block_bytes)?;

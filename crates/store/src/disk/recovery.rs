@@ -72,14 +72,15 @@ pub(super) fn rebuild_extents(mut records: Vec<(u32, SlotRecord)>) -> Vec<Recove
         if record.block_index == u32::MAX || !seen_keys.insert(fingerprint) {
             continue;
         }
-        let parent_position = extent_by_last_key
-            .remove(&record.parent)
-            .filter(|&position| {
-                let extent = &extents[position];
-                extent.root == record.root
-                    && extent.first_index + extent.keys.len() as u32 == record.block_index
-            });
-        let position = parent_position.unwrap_or_else(|| {
+        let parent_extent_index =
+            extent_by_last_key
+                .remove(&record.parent)
+                .filter(|&extent_index| {
+                    let extent = &extents[extent_index];
+                    extent.root == record.root
+                        && extent.first_index + extent.keys.len() as u32 == record.block_index
+                });
+        let extent_index = parent_extent_index.unwrap_or_else(|| {
             extents.push(RecoveredExtent {
                 root: record.root,
                 first_index: record.block_index,
@@ -89,8 +90,8 @@ pub(super) fn rebuild_extents(mut records: Vec<(u32, SlotRecord)>) -> Vec<Recove
             });
             extents.len() - 1
         });
-        extent_by_last_key.insert(fingerprint, position);
-        let extent = &mut extents[position];
+        extent_by_last_key.insert(fingerprint, extent_index);
+        let extent = &mut extents[extent_index];
         extent.keys.push(record.key);
         extent.sequence_number = extent.sequence_number.max(record.sequence_number);
         match extent.slots.last_mut() {

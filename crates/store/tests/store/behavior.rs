@@ -55,7 +55,7 @@ fn follow_up_extends_the_extent() {
 }
 
 #[test]
-fn blocks_that_come_and_go_between_reports_cause_no_event() {
+fn blocks_inserted_and_removed_between_reports_cause_no_event() {
     let mut store = Store::new(create_options(100, 0), Vec::new());
     let chain = extend_chain(&[], 1, 10);
     insert_chain(&mut store, Timestamp::ZERO, &chain, create_surplus(1));

@@ -11,7 +11,7 @@ use tokio::task::AbortHandle;
 use super::node::Node;
 use crate::FetchId;
 
-/// How often the state machine hears of a large block that is still arriving.
+/// The interval of progress notifications for a large block that is still arriving.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(40);
 
 enum FetchError {
@@ -38,11 +38,11 @@ pub(super) fn spawn_fetch_task(
             Ok(()) => {}
             Err(FetchError::Io(error)) => {
                 tracing::debug!(%source, %error, "a fetch failed");
-                node.apply(|worker, now| worker.handle_fetch_closed(now, fetch));
+                node.apply_input(|worker, now| worker.handle_fetch_closed(now, fetch));
             }
             Err(FetchError::Checksum { block_index }) => {
                 tracing::warn!(%source, block_index, "a fetched block failed its checksum");
-                node.apply(|worker, now| worker.handle_fetch_corrupted(now, fetch));
+                node.apply_input(|worker, now| worker.handle_fetch_corrupted(now, fetch));
             }
         }
     })
@@ -69,7 +69,7 @@ async fn read_stream(
     let mut report_progress = || {
         if last_progress_time.elapsed() >= PROGRESS_INTERVAL {
             last_progress_time = Instant::now();
-            node.apply(|worker, now| worker.handle_fetch_progress(now, fetch));
+            node.apply_input(|worker, now| worker.handle_fetch_progress(now, fetch));
         }
     };
     loop {
@@ -109,7 +109,8 @@ async fn read_stream(
                 }
             }
         };
-        let deliver = || node.apply(|worker, now| worker.handle_fetch_reply(now, fetch, reply));
+        let deliver =
+            || node.apply_input(|worker, now| worker.handle_fetch_reply(now, fetch, reply));
         if stream.is_complete() {
             // The connection is idle first, so that a fetch caused by this reply can reuse it.
             if !is_last {

@@ -45,7 +45,7 @@ fn encode_metric(
 
 impl Collector for WorkerCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let (counters, load, state) = (self.0).inspect(|worker, now| {
+        let (counters, load, state) = (self.0).inspect_worker(|worker, now| {
             (
                 worker.get_counters(),
                 worker.get_load(now),

@@ -94,9 +94,9 @@ pub async fn run_worker(
     let _stop_tasks = node.stopped.clone().drop_guard();
     metrics::register_metrics(&node, &mut registry);
     let (health_node, state_node) = (node.clone(), node.clone());
-    let get_state = async move || Json(state_node.inspect(|worker, _| worker.get_state()));
+    let get_state = async move || Json(state_node.inspect_worker(|worker, _| worker.get_state()));
     let _admin_task = AbortOnDropHandle::new(tokio::spawn(admin.serve(
-        move || health_node.inspect(|worker, _| worker.is_ready()),
+        move || health_node.inspect_worker(|worker, _| worker.is_ready()),
         registry,
         Router::new().route("/state", get(get_state)),
     )));
@@ -105,7 +105,7 @@ pub async fn run_worker(
     let drain = async {
         shutdown.cancelled().await;
         tracing::info!("draining");
-        node.apply(|worker, now| worker.start_drain(now));
+        node.apply_input(|worker, now| worker.start_drain(now));
         node.drained.notified().await;
     };
     tokio::select! {

@@ -1,6 +1,6 @@
 //! The state machine behind a lock, and the execution of its outputs.
 //!
-//! Any task calls the state machine directly through [`Node::apply`], which saves a thread switch
+//! Any task calls the state machine directly through [`Node::apply_input`], which saves a thread switch
 //! for each slice of a transfer. Nothing under the lock touches the bytes of a large block.
 
 use std::fs::File;
@@ -143,16 +143,19 @@ impl Node {
         }))
     }
 
-    pub fn inspect<T>(&self, read: impl FnOnce(&mut BlockWorker, Timestamp) -> T) -> T {
+    pub fn inspect_worker<T>(&self, read: impl FnOnce(&mut BlockWorker, Timestamp) -> T) -> T {
         read(&mut self.core.lock().worker, self.clock.now())
     }
 
     /// Gives the state machine one input and executes the outputs.
-    pub fn apply<T>(self: &Arc<Self>, input: impl FnOnce(&mut BlockWorker, Timestamp) -> T) -> T {
+    pub fn apply_input<T>(
+        self: &Arc<Self>,
+        input: impl FnOnce(&mut BlockWorker, Timestamp) -> T,
+    ) -> T {
         self.update_core(|core, now| input(&mut core.worker, now))
     }
 
-    /// Like [`Self::apply`] for an input that opens a serve.
+    /// Like [`Self::apply_input`] for an input that opens a serve.
     pub fn open_serve(
         self: &Arc<Self>,
         input: impl FnOnce(&mut BlockWorker, Timestamp) -> ServeId,
@@ -181,7 +184,7 @@ impl Node {
                 yield_now().await;
                 poll_fn(|context| Poll::Ready(self.poll_events(context).is_ready())).await;
             }
-            self.apply(|worker, now| worker.handle_timeout(now));
+            self.apply_input(|worker, now| worker.handle_timeout(now));
             // A timer that is always due must not keep the sockets from being polled.
             tokio::task::coop::consume_budget().await;
         }
@@ -263,14 +266,16 @@ impl Node {
                 Output::EngineJob(job) => self.run_engine_job(core, job),
                 Output::SsdRead(job) => self.spawn_ssd_job(move |node, disk| {
                     let blocks = disk.read(&job.read, |length| node.buffers.allocate(length));
-                    node.apply(|worker, now| worker.handle_ssd_read(now, job, blocks));
+                    node.apply_input(|worker, now| worker.handle_ssd_read(now, job, blocks));
                 }),
                 Output::SsdWrite(job) => self.spawn_ssd_job(move |node, disk| {
                     let result = disk.write(&job);
                     if let Err(error) = &result {
                         tracing::warn!(%error, "cannot write to the SSD tier");
                     }
-                    node.apply(|worker, now| worker.handle_ssd_write(now, job, result.is_ok()));
+                    node.apply_input(|worker, now| {
+                        worker.handle_ssd_write(now, job, result.is_ok())
+                    });
                 }),
                 Output::PrefillStarted(attempt) => self.append_audit_line(attempt.request),
                 Output::Drained => self.drained.notify_one(),
@@ -288,7 +293,7 @@ impl Node {
         let node = self.clone();
         self.executors.spawn_compute(move || {
             let result = job.run(&node.engine);
-            node.apply(|worker, now| worker.handle_engine_result(now, result));
+            node.apply_input(|worker, now| worker.handle_engine_result(now, result));
         });
     }
 

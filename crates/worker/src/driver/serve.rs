@@ -66,7 +66,7 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
             for block in unconfirmed.into_iter().flatten() {
                 task_node.buffers.retire_pages(&block.bytes);
             }
-            task_node.apply(|worker, now| worker.handle_serve_closed(now, serve));
+            task_node.apply_input(|worker, now| worker.handle_serve_closed(now, serve));
         }
     };
     node.executors.spawn_transfer(
@@ -165,7 +165,7 @@ async fn write_replies(
             .pop_front_if(|blocks| blocks.is_empty())
             .is_some()
         {
-            node.apply(|worker, now| worker.handle_serve_flushed(now, serve.id));
+            node.apply_input(|worker, now| worker.handle_serve_flushed(now, serve.id));
         }
     }
 }
@@ -185,7 +185,7 @@ async fn receive_put(
     }
     let timeout =
         PUT_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_PUT_BYTES_PER_SECOND);
-    let put = match node.apply(|worker, now| worker.begin_put(now, byte_count as u64)) {
+    let put = match node.apply_input(|worker, now| worker.begin_put(now, byte_count as u64)) {
         Ok(put) => put,
         Err(error) => {
             tokio::time::timeout(timeout, connection.discard_run(&lengths)).await??;
@@ -197,13 +197,13 @@ async fn receive_put(
     let result = tokio::time::timeout(timeout, run)
         .await
         .unwrap_or_else(|elapsed| Err(elapsed.into()));
-    node.apply(|worker, now| match result {
+    node.apply_input(|worker, now| match result {
         Ok((blocks, None)) => {
             let result = worker.handle_put(now, put, &chain, first_index as u32, blocks);
             Ok(result.map_err(|error| error.to_string()))
         }
         failure => {
-            worker.cancel_put(now, put);
+            worker.cancel_put(put);
             failure.map(|_| Err("a value failed its checksum at the worker".to_owned()))
         }
     })

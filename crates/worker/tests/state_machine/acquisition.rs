@@ -28,15 +28,15 @@ fn order_copy(cluster: &mut Cluster, worker: usize, blocks: BlockRange, source: 
         },
         retention: Retention::Home,
     };
-    cluster.send(SCHEDULER, worker, Message::PoolOrder(Box::new(order)));
+    cluster.send_message(SCHEDULER, worker, Message::PoolOrder(Box::new(order)));
 }
 
 #[test]
 fn link_limiters_pace_both_directions() {
     let mut cluster = Cluster::new(Config::default(), 3, 1);
-    cluster.complete(create_reader(0, &[], 3));
+    cluster.complete_request(create_reader(0, &[], 3));
     // The document takes 36.7 ms on a link, of which 5 ms are the burst. A step takes 12.2 ms.
-    let readers = [1, 2].map(|prefill| cluster.submit(create_reader(prefill, &[0], 3)));
+    let readers = [1, 2].map(|prefill| cluster.submit_request(create_reader(prefill, &[0], 3)));
     assert_milliseconds(cluster.expect_answer(readers[1]).run_times[0], 80..94);
 
     cluster.restart_worker(0);
@@ -47,29 +47,32 @@ fn link_limiters_pace_both_directions() {
         3,
     );
     cluster.run_for(milliseconds(100));
-    assert_milliseconds(cluster.complete(request).run_times[0], 43..46);
+    assert_milliseconds(cluster.complete_request(request).run_times[0], 43..46);
     assert_eq!(cluster.get_counters(0).remote_dram_hit_blocks, 100);
 }
 
 #[test]
-fn small_fetch_is_not_stuck_behind_bulk_ones() {
+fn small_fetch_overtakes_bulk_ones() {
     let mut cluster = Cluster::new(Config::default(), 10, 2);
-    cluster.complete(create_reader(0, &[], 10));
-    (1..9).for_each(|prefill| _ = cluster.submit(create_reader(prefill, &[0], 10)));
+    cluster.complete_request(create_reader(0, &[], 10));
+    (1..9).for_each(|prefill| _ = cluster.submit_request(create_reader(prefill, &[0], 10)));
     cluster.run_for(milliseconds(10));
-    let record = cluster.complete(Request::new(create_tokens(1, 1030), 9, &[(0..2, &[0])], 11));
+    let record =
+        cluster.complete_request(Request::new(create_tokens(1, 1030), 9, &[(0..2, &[0])], 11));
     assert_milliseconds(record.run_times[0], 12..18);
 }
 
 #[test]
-fn hole_costs_only_the_hole() {
+fn gap_in_a_chain_recomputes_only_its_blocks() {
     let mut cluster = Cluster::new(Config::default(), 3, 1);
-    cluster.complete(create_reader(0, &[], 3));
+    cluster.complete_request(create_reader(0, &[], 3));
     order_copy(&mut cluster, 1, 0..40, 0);
     order_copy(&mut cluster, 1, 50..100, 0);
     cluster.run_for(milliseconds(100));
     assert_eq!(
-        cluster.complete(create_reader(2, &[1], 3)).computed_tokens,
+        cluster
+            .complete_request(create_reader(2, &[1], 3))
+            .computed_tokens,
         10 * 512 + 100
     );
     cluster.expect_idle();
@@ -79,10 +82,10 @@ fn hole_costs_only_the_hole() {
 fn missing_dead_and_silent_sources_are_skipped() {
     let mut cluster = Cluster::new(Config::default(), 5, 1);
     for prefill in 1..4 {
-        cluster.complete(create_reader(prefill, &[], 5));
+        cluster.complete_request(create_reader(prefill, &[], 5));
     }
     cluster.nodes[2].is_paused = true;
-    let attempt = cluster.submit(create_reader(4, &[0, 1, 2, 3], 5));
+    let attempt = cluster.submit_request(create_reader(4, &[0, 1, 2, 3], 5));
     cluster.run_for(milliseconds(25));
     cluster.restart_worker(1);
     let record = cluster.expect_answer(attempt);
@@ -95,10 +98,10 @@ fn far_too_slow_source_is_replaced_by_recomputation() {
     let mut config = Config::default();
     config.hardware.link_rate = "200MB".parse().unwrap();
     let mut cluster = Cluster::new(config, 2, 1);
-    cluster.complete(create_reader(0, &[], 2));
+    cluster.complete_request(create_reader(0, &[], 2));
     let mut request = create_reader(1, &[0], 2);
     request.plan.prefill[0].due_after = milliseconds(200);
-    assert_milliseconds(cluster.complete(request).run_times[0], 500..950);
+    assert_milliseconds(cluster.complete_request(request).run_times[0], 500..950);
 }
 
 #[test]
@@ -109,7 +112,7 @@ fn hundred_first_readers_compute_the_document_once() {
             0 => create_reader(0, &[], 8 + index % 4),
             prefill => create_reader(prefill, &[prefill / 2], 8 + index % 4),
         })
-        .map(|request| cluster.submit(request))
+        .map(|request| cluster.submit_request(request))
         .collect();
     for attempt in attempts {
         cluster.expect_answer(attempt);
@@ -126,14 +129,14 @@ fn hundred_first_readers_compute_the_document_once() {
 fn shared_work_is_cancelled_only_with_its_last_waiter() {
     for cancels_waiters in [false, true] {
         let mut cluster = Cluster::new(Config::default(), 3, 1);
-        let first = cluster.submit(create_reader(0, &[], 3));
-        let waiters = [1, 2].map(|prefill| cluster.submit(create_reader(prefill, &[0], 3)));
+        let first = cluster.submit_request(create_reader(0, &[], 3));
+        let waiters = [1, 2].map(|prefill| cluster.submit_request(create_reader(prefill, &[0], 3)));
         cluster.run_for(milliseconds(50));
-        cluster.cancel(first);
+        cluster.cancel_attempt(first);
         cluster.run_for(milliseconds(50));
-        cluster.cancel(waiters[0]);
+        cluster.cancel_attempt(waiters[0]);
         if cancels_waiters {
-            cluster.cancel(waiters[1]);
+            cluster.cancel_attempt(waiters[1]);
         } else {
             assert_eq!(cluster.expect_answer(waiters[1]).computed_tokens, 100);
         }
@@ -151,9 +154,9 @@ fn shared_work_is_cancelled_only_with_its_last_waiter() {
 #[test]
 fn local_waiter_takes_over_from_a_cancelled_request() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
-    let [first, second] = [(); 2].map(|()| cluster.submit(create_reader(0, &[], 1)));
+    let [first, second] = [(); 2].map(|()| cluster.submit_request(create_reader(0, &[], 1)));
     cluster.run_for(milliseconds(100));
-    cluster.cancel(first);
+    cluster.cancel_attempt(first);
     cluster.expect_answer(second);
     assert!(cluster.sum_prefill_tokens() <= DOCUMENT_TOKENS + 2048 + 100);
 }
@@ -161,9 +164,9 @@ fn local_waiter_takes_over_from_a_cancelled_request() {
 #[test]
 fn chain_of_waiters_behind_a_paused_root_recomputes_once() {
     let mut cluster = Cluster::new(Config::default(), 6, 1);
-    cluster.submit(create_reader(0, &[], 6));
+    cluster.submit_request(create_reader(0, &[], 6));
     let waiters: Vec<_> = (1..6)
-        .map(|prefill| cluster.submit(create_reader(prefill, &[prefill - 1], 6)))
+        .map(|prefill| cluster.submit_request(create_reader(prefill, &[prefill - 1], 6)))
         .collect();
     cluster.run_for(milliseconds(100));
     cluster.nodes[0].is_paused = true;
@@ -184,7 +187,7 @@ fn wait_cycle_breaks_at_network_speed() {
         let mut cluster = Cluster::new(Config::default(), length, 1);
         let attempts: Vec<_> = (0..length)
             .map(|prefill| {
-                cluster.submit(create_reader(prefill, &[(prefill + 1) % length], length))
+                cluster.submit_request(create_reader(prefill, &[(prefill + 1) % length], length))
             })
             .collect();
         for attempt in attempts {
@@ -199,29 +202,29 @@ fn fetch_from_the_requests_own_empty_decode_worker_recomputes() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
     let mut request = create_reader(0, &[1], 1);
     request.plan.decode.fetches.clear();
-    assert_milliseconds(cluster.complete(request).run_times[0], 330..345);
+    assert_milliseconds(cluster.complete_request(request).run_times[0], 330..345);
 }
 
 #[test]
 fn fetch_that_overtakes_the_holders_reservation_waits_for_it() {
     let mut cluster = Cluster::new(Config::default(), 2, 1);
-    let early = cluster.submit(create_reader(1, &[0], 2));
+    let early = cluster.submit_request(create_reader(1, &[0], 2));
     cluster.run_for(milliseconds(5));
-    cluster.submit(create_reader(0, &[], 2));
+    cluster.submit_request(create_reader(0, &[], 2));
     assert_eq!(cluster.expect_answer(early).computed_tokens, 100);
 }
 
 #[test]
 fn request_raises_the_priority_of_a_copy_that_it_waits_for() {
     let mut cluster = Cluster::new(Config::default(), 10, 1);
-    cluster.complete(create_reader(0, &[], 10));
-    (2..10).for_each(|prefill| _ = cluster.submit(create_reader(prefill, &[0], 10)));
+    cluster.complete_request(create_reader(0, &[], 10));
+    (2..10).for_each(|prefill| _ = cluster.submit_request(create_reader(prefill, &[0], 10)));
     cluster.run_for(milliseconds(10));
     order_copy(&mut cluster, 1, 0..DOCUMENT_BLOCKS, 0);
     cluster.run_for(milliseconds(10));
     let mut request = create_reader(1, &[], 10);
     request.plan.prefill[0].due_after = milliseconds(100);
-    let record = cluster.complete(request);
+    let record = cluster.complete_request(request);
     assert_eq!(record.computed_tokens, 100);
     assert_milliseconds(record.run_times[0], 40..70);
 }
@@ -231,9 +234,9 @@ fn flipped_byte_changes_the_answer_unless_checksums_are_verified() {
     for verifies_checksums in [false, true] {
         let mut cluster = Cluster::new(Config::default(), 2, 2);
         cluster.verifies_checksums = verifies_checksums;
-        cluster.complete(create_reader(0, &[], 2));
+        cluster.complete_request(create_reader(0, &[], 2));
         cluster.nodes[0].corrupts_blocks = true;
-        let attempt = cluster.submit(create_reader(1, &[0], 3));
+        let attempt = cluster.submit_request(create_reader(1, &[0], 3));
         let tokens = cluster.wait_for_outcome(attempt).tokens.clone();
         assert_eq!(tokens.len(), 5);
         assert_eq!(
@@ -253,9 +256,9 @@ fn larger_slices_keep_the_times_of_a_forwarding_chain() {
         let mut config = Config::default();
         config.worker.transfer_quantum = milliseconds(quantum);
         let mut cluster = Cluster::new(config, 6, 6);
-        let upload_time = cluster.complete(create_reader(0, &[], 6)).run_times[0];
+        let upload_time = cluster.complete_request(create_reader(0, &[], 6)).run_times[0];
         let readers: Vec<_> = (1..6)
-            .map(|prefill| cluster.submit(create_reader(prefill, &[prefill - 1], 11)))
+            .map(|prefill| cluster.submit_request(create_reader(prefill, &[prefill - 1], 11)))
             .collect();
         [upload_time, cluster.expect_answer(readers[4]).run_times[0]]
     });
@@ -267,8 +270,8 @@ fn larger_slices_keep_the_times_of_a_forwarding_chain() {
 #[test]
 fn wait_cycle_between_prefill_workers_aborts_no_decode_worker() {
     let mut cluster = Cluster::new(Config::default(), 2, 2);
-    let attempts =
-        [0, 1].map(|prefill| cluster.submit(create_reader(prefill, &[1 - prefill], 2 + prefill)));
+    let attempts = [0, 1]
+        .map(|prefill| cluster.submit_request(create_reader(prefill, &[1 - prefill], 2 + prefill)));
     for attempt in attempts {
         cluster.expect_answer(attempt);
     }
@@ -279,8 +282,8 @@ fn wait_cycle_between_prefill_workers_aborts_no_decode_worker() {
 fn reader_that_starts_first_leaves_the_blocks_to_an_earlier_reservation() {
     let mut cluster = Cluster::new(Config::default(), 1, 2);
     cluster.nodes[1].is_paused = true;
-    let first = cluster.submit(create_reader(0, &[], 1));
-    let second = cluster.submit(create_reader(0, &[], 2));
+    let first = cluster.submit_request(create_reader(0, &[], 1));
+    let second = cluster.submit_request(create_reader(0, &[], 2));
     cluster.run_for(milliseconds(5));
     cluster.nodes[1].is_paused = false;
     assert_eq!(cluster.expect_answer(second).computed_tokens, 100);

@@ -135,7 +135,7 @@ impl Cluster {
         let is_affected = |stream: &mut Stream| stream.holder == index || stream.reader == index;
         for stream in self.streams.extract_if(.., is_affected).collect::<Vec<_>>() {
             if stream.holder == index {
-                self.deliver(stream.reader, Input::Closed(stream.fetch));
+                self.deliver_input(stream.reader, Input::Closed(stream.fetch));
             } else {
                 self.nodes[stream.holder]
                     .worker
@@ -148,7 +148,7 @@ impl Cluster {
         build_prompt(Namespace::default(), tokens, self.config.model.block_tokens)
     }
 
-    pub fn submit(&mut self, request: Request) -> AttemptId {
+    pub fn submit_request(&mut self, request: Request) -> AttemptId {
         let attempt = AttemptId {
             request: RequestId(self.requests.len() as u64),
             number: 0,
@@ -162,7 +162,7 @@ impl Cluster {
             is_resumed: false,
         };
         for worker in request.list_workers() {
-            self.send(
+            self.send_message(
                 GATEWAY,
                 worker,
                 Message::Reserve(Box::new(reservation.clone())),
@@ -182,19 +182,19 @@ impl Cluster {
     }
 
     /// Runs `request` to its end, and checks its answer.
-    pub fn complete(&mut self, request: Request) -> &Record {
-        let attempt = self.submit(request);
+    pub fn complete_request(&mut self, request: Request) -> &Record {
+        let attempt = self.submit_request(request);
         self.expect_answer(attempt)
     }
 
-    pub fn cancel(&mut self, attempt: AttemptId) {
+    pub fn cancel_attempt(&mut self, attempt: AttemptId) {
         for worker in self.requests[&attempt].0.list_workers() {
-            self.send(GATEWAY, worker, Message::Release(attempt));
+            self.send_message(GATEWAY, worker, Message::Release(attempt));
         }
     }
 
-    pub fn send(&mut self, sender: usize, worker: usize, message: Message) {
-        self.deliver(worker, Input::Message(sender, message));
+    pub fn send_message(&mut self, sender: usize, worker: usize, message: Message) {
+        self.deliver_input(worker, Input::Message(sender, message));
     }
 
     pub fn get_record(&self, attempt: AttemptId) -> &Record {
@@ -273,7 +273,7 @@ impl Cluster {
         }
     }
 
-    fn deliver(&mut self, worker: usize, input: Input) {
+    fn deliver_input(&mut self, worker: usize, input: Input) {
         self.nodes[worker]
             .inbox
             .push_back((self.now + LATENCY, input));
@@ -379,7 +379,7 @@ impl Cluster {
             } => {
                 self.fetched_chains
                     .insert((index, fetch), request.chain.clone());
-                self.deliver(to_index(source), Input::Open(fetch, index, request));
+                self.deliver_input(to_index(source), Input::Open(fetch, index, request));
             }
             Output::CloseFetch(fetch) => {
                 let is_opened = |node: &Node| {
@@ -393,7 +393,7 @@ impl Cluster {
                     .map(|stream| stream.holder)
                     .or(self.nodes.iter().position(is_opened))
                 {
-                    self.deliver(holder, Input::Close(fetch, index));
+                    self.deliver_input(holder, Input::Close(fetch, index));
                 }
             }
             Output::ServeReply(serve, mut reply) => {
@@ -412,13 +412,13 @@ impl Cluster {
                         self.nodes[index].worker.handle_serve_flushed(now, serve);
                     }
                 }
-                self.deliver(reader, Input::Reply(fetch, reply));
+                self.deliver_input(reader, Input::Reply(fetch, reply));
             }
             Output::FinishServe(serve) | Output::AbortServe(serve) => {
                 node.worker.handle_serve_closed(now, serve);
                 if let Some(stream) = find_stream(serve) {
                     let stream = self.streams.remove(stream);
-                    self.deliver(stream.reader, Input::Closed(stream.fetch));
+                    self.deliver_input(stream.reader, Input::Closed(stream.fetch));
                 }
             }
             Output::EngineJob(job) => node.worker.handle_engine_result(now, job.run(&self.engine)),
@@ -449,11 +449,11 @@ impl Cluster {
                 record.accepted_count += usize::from(result.is_ok());
                 if let Err(reason) = result {
                     record.rejection = Some(reason);
-                    self.cancel(attempt);
+                    self.cancel_attempt(attempt);
                 } else if record.accepted_count == workers.len() {
-                    workers
-                        .into_iter()
-                        .for_each(|worker| self.send(GATEWAY, worker, Message::Start(attempt)));
+                    workers.into_iter().for_each(|worker| {
+                        self.send_message(GATEWAY, worker, Message::Start(attempt))
+                    });
                 }
             }
             Message::PrefillFinished {
@@ -465,7 +465,7 @@ impl Cluster {
                 record.finished_segment_count += 1;
                 if record.finished_segment_count == request.plan.prefill.len() {
                     let decode = to_index(request.plan.decode.worker);
-                    self.send(GATEWAY, decode, Message::Activate(attempt));
+                    self.send_message(GATEWAY, decode, Message::Activate(attempt));
                 }
             }
             Message::Tokens(batch) => {
@@ -489,7 +489,7 @@ impl Cluster {
                         .iter()
                         .filter(|_| run.offset == 0)
                     {
-                        self.send(
+                        self.send_message(
                             GATEWAY,
                             to_index(segment.worker),
                             Message::Release(run.attempt),
@@ -504,7 +504,7 @@ impl Cluster {
                     .1
                     .abort
                     .get_or_insert(reason);
-                self.cancel(attempt);
+                self.cancel_attempt(attempt);
             }
             _ => {}
         }

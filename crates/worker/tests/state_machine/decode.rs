@@ -29,7 +29,7 @@ fn long_and_natural_answers_match_the_reference() {
             let mut request = Request::new(create_tokens(index, 500 + index * 300), 0, &[], 1)
                 .with_max_tokens(2500);
             request.limits.ignore_eos = index == 0;
-            cluster.submit(request)
+            cluster.submit_request(request)
         })
         .collect();
     for attempt in attempts {
@@ -43,8 +43,8 @@ fn large_blocks_use_parallel_streams_and_short_generation_jobs() {
     let mut config = Config::default();
     config.model.bytes_per_token = 4096;
     let mut cluster = Cluster::new(config, 1, 1);
-    let attempt =
-        cluster.submit(Request::new(create_tokens(1, 16_800), 0, &[], 1).with_max_tokens(200));
+    let attempt = cluster
+        .submit_request(Request::new(create_tokens(1, 16_800), 0, &[], 1).with_max_tokens(200));
     cluster.run_for(milliseconds(5));
     assert_eq!(cluster.nodes[1].worker.get_state().transfer_count, 2);
     cluster.expect_answer(attempt);
@@ -53,8 +53,8 @@ fn large_blocks_use_parallel_streams_and_short_generation_jobs() {
 #[test]
 fn step_time_grows_with_the_batch_context() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
-    let record =
-        cluster.complete(Request::new(create_tokens(1, 250_000), 0, &[], 1).with_max_tokens(101));
+    let record = cluster
+        .complete_request(Request::new(create_tokens(1, 250_000), 0, &[], 1).with_max_tokens(101));
     assert_eq!(record.run_times.len(), 101);
     assert_milliseconds(record.run_times[100] - record.run_times[0], 1300..1301);
 }
@@ -64,10 +64,10 @@ fn stream_interval_delays_neither_the_first_nor_the_last_token() {
     let mut config = Config::default();
     config.worker.stream_interval = milliseconds(100);
     let mut cluster = Cluster::new(config, 1, 1);
-    cluster.submit(Request::new(create_tokens(1, 10), 0, &[], 1).with_max_tokens(500));
+    cluster.submit_request(Request::new(create_tokens(1, 10), 0, &[], 1).with_max_tokens(500));
     cluster.run_for(milliseconds(125));
-    let record =
-        cluster.complete(Request::new(create_tokens(2, 10), 0, &[], 1).with_max_tokens(100));
+    let record = cluster
+        .complete_request(Request::new(create_tokens(2, 10), 0, &[], 1).with_max_tokens(100));
     assert_milliseconds(record.run_times[0], 12..25);
     assert_milliseconds(
         *record.run_times.last().unwrap() - record.run_times[0],
@@ -83,11 +83,11 @@ fn stream_interval_delays_neither_the_first_nor_the_last_token() {
 #[test]
 fn ready_sequence_waits_for_memory_and_excess_is_rejected() {
     let mut cluster = create_cluster_with_memory(100_000);
-    let running =
-        cluster.submit(Request::new(create_tokens(1, 90_000), 0, &[], 1).with_max_tokens(100));
+    let running = cluster
+        .submit_request(Request::new(create_tokens(1, 90_000), 0, &[], 1).with_max_tokens(100));
     cluster.run_for(milliseconds(600));
-    let waiting = cluster.submit(Request::new(create_tokens(2, 30_000), 0, &[], 1));
-    let excess = cluster.submit(Request::new(create_tokens(3, 30_000), 0, &[], 1));
+    let waiting = cluster.submit_request(Request::new(create_tokens(2, 30_000), 0, &[], 1));
+    let excess = cluster.submit_request(Request::new(create_tokens(3, 30_000), 0, &[], 1));
     assert_eq!(
         cluster.wait_for_outcome(excess).rejection,
         Some(RejectionReason::OutOfMemory)
@@ -101,10 +101,10 @@ fn ready_sequence_waits_for_memory_and_excess_is_rejected() {
 #[test]
 fn outputs_that_outgrow_memory_abort_the_smallest_sequence() {
     let mut cluster = create_cluster_with_memory(10_000);
-    let large =
-        cluster.submit(Request::new(create_tokens(1, 6000), 0, &[], 1).with_max_tokens(1000));
-    let small =
-        cluster.submit(Request::new(create_tokens(2, 3000), 0, &[], 1).with_max_tokens(1000));
+    let large = cluster
+        .submit_request(Request::new(create_tokens(1, 6000), 0, &[], 1).with_max_tokens(1000));
+    let small = cluster
+        .submit_request(Request::new(create_tokens(2, 3000), 0, &[], 1).with_max_tokens(1000));
     cluster.expect_answer(large);
     let record = cluster.get_record(small);
     assert_eq!(record.abort, Some(AbortReason::OutOfMemory));
@@ -124,7 +124,7 @@ fn sequence_past_its_deadline_is_aborted() {
     let mut request = Request::new(create_tokens(1, 10), 0, &[], 1).with_max_tokens(1000);
     request.plan.is_admission_checked = false;
     request.deadline_after = milliseconds(2000);
-    let attempt = cluster.submit(request);
+    let attempt = cluster.submit_request(request);
     assert_eq!(
         cluster.wait_for_outcome(attempt).abort,
         Some(AbortReason::Expired)
@@ -148,7 +148,7 @@ fn steps_without_a_timer_take_the_same_time() {
                 .with_max_tokens(1100 - document * 150)
         };
         let attempts: Vec<_> = (0..6)
-            .map(|document| cluster.submit(create_request(document)))
+            .map(|document| cluster.submit_request(create_request(document)))
             .collect();
         let get_end_times = |attempt| {
             let times = &cluster.expect_answer(attempt).run_times;

@@ -1,4 +1,4 @@
-//! Faults that comparable systems have shipped.
+//! Worker behavior under reader, disk, holder and gateway faults.
 
 use kvfleet_config::Config;
 use kvfleet_protocol::*;
@@ -19,7 +19,7 @@ fn create_small_config() -> Config {
 fn create_cluster_with_ssd_document(mut config: Config) -> Cluster {
     config.hardware.ssd_capacity = "100GB".parse().unwrap();
     let mut cluster = Cluster::new(config, 2, 1);
-    cluster.complete(create_reader(0, &[], 2));
+    cluster.complete_request(create_reader(0, &[], 2));
     cluster.nodes[0].worker.start_drain(cluster.now);
     cluster.run_until(|cluster| cluster.nodes[0].is_drained);
     cluster.restart_worker(0);
@@ -40,12 +40,12 @@ fn count_held_blocks(cluster: &Cluster, worker: usize) -> usize {
 #[test]
 fn slow_read_keeps_its_blocks_until_the_reader_is_disconnected() {
     let mut cluster = Cluster::new(create_small_config(), 2, 2);
-    cluster.complete(create_reader(0, &[], 2));
-    cluster.submit(create_reader(1, &[0], 2));
+    cluster.complete_request(create_reader(0, &[], 2));
+    cluster.submit_request(create_reader(1, &[0], 2));
     cluster.run_for(milliseconds(10));
     cluster.nodes[1].is_paused = true;
 
-    let evictor = cluster.submit(Request::new(create_tokens(2, 51_300), 0, &[], 3));
+    let evictor = cluster.submit_request(Request::new(create_tokens(2, 51_300), 0, &[], 3));
     assert_eq!(
         cluster.wait_for_outcome(evictor).rejection,
         Some(RejectionReason::OutOfMemory)
@@ -60,7 +60,7 @@ fn slow_read_keeps_its_blocks_until_the_reader_is_disconnected() {
     );
 
     cluster.run_for(milliseconds(200));
-    cluster.complete(Request::new(create_tokens(2, 51_300), 0, &[], 3));
+    cluster.complete_request(Request::new(create_tokens(2, 51_300), 0, &[], 3));
     assert!(count_held_blocks(&cluster, 0) <= 50);
 }
 
@@ -70,7 +70,7 @@ fn ssd_path_checks_blocks_like_the_dram_path() {
         let mut cluster = create_cluster_with_ssd_document(Config::default());
         cluster.nodes[0].disk.damage(1, 0.25);
         let computed_tokens = cluster
-            .complete(create_reader(prefill, sources, 2))
+            .complete_request(create_reader(prefill, sources, 2))
             .computed_tokens;
         assert!(
             (612..51_300).contains(&computed_tokens),
@@ -87,7 +87,9 @@ fn handoff_from_a_damaged_ssd_waits_for_the_prefill_workers_blocks() {
     cluster.nodes[0].disk.damage(1, 1.0);
     cluster.nodes[1].is_paused = true;
     assert_eq!(
-        cluster.complete(create_reader(0, &[1], 2)).computed_tokens,
+        cluster
+            .complete_request(create_reader(0, &[1], 2))
+            .computed_tokens,
         51_300
     );
     cluster.expect_idle();
@@ -96,13 +98,13 @@ fn handoff_from_a_damaged_ssd_waits_for_the_prefill_workers_blocks() {
 #[test]
 fn cancelled_requests_late_transfer_does_not_reach_the_next_request() {
     let mut cluster = Cluster::new(Config::default(), 2, 2);
-    cluster.complete(create_reader(0, &[], 2));
-    let cancelled = cluster.submit(create_reader(1, &[0], 3));
+    cluster.complete_request(create_reader(0, &[], 2));
+    let cancelled = cluster.submit_request(create_reader(1, &[0], 3));
     cluster.run_for(milliseconds(5));
     // The worker finds the release and the next request ahead of the old stream's blocks.
     cluster.nodes[1].is_paused = true;
-    cluster.cancel(cancelled);
-    let next = cluster.submit(Request::new(
+    cluster.cancel_attempt(cancelled);
+    let next = cluster.submit_request(Request::new(
         create_tokens(2, 51_300),
         1,
         &[(0..100, &[0])],
@@ -118,9 +120,9 @@ fn cancelled_requests_late_transfer_does_not_reach_the_next_request() {
 fn decode_never_runs_on_a_partial_handoff() {
     for is_killed in [true, false] {
         let mut cluster = Cluster::new(Config::default(), 1, 1);
-        let attempt = cluster.submit(create_reader(0, &[], 1));
+        let attempt = cluster.submit_request(create_reader(0, &[], 1));
         cluster.run_for(milliseconds(300));
-        cluster.send(GATEWAY, 1, Message::Activate(attempt));
+        cluster.send_message(GATEWAY, 1, Message::Activate(attempt));
         if is_killed {
             cluster.restart_worker(0);
         } else {
@@ -138,18 +140,18 @@ fn decode_never_runs_on_a_partial_handoff() {
 #[test]
 fn blocks_that_are_gone_at_use_are_recomputed() {
     let mut cluster = Cluster::new(create_small_config(), 2, 1);
-    cluster.complete(create_reader(0, &[], 2));
-    cluster.complete(Request::new(create_tokens(2, 76_000), 0, &[], 2));
+    cluster.complete_request(create_reader(0, &[], 2));
+    cluster.complete_request(Request::new(create_tokens(2, 76_000), 0, &[], 2));
     let mut request = create_reader(1, &[0], 2);
     request.plan.decode.fetches.clear();
-    assert!(cluster.complete(request).computed_tokens > 50_000);
+    assert!(cluster.complete_request(request).computed_tokens > 50_000);
 }
 
 #[test]
 fn gateway_disconnect_leaks_no_load() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
-    cluster.submit(Request::new(create_tokens(2, 1000), 0, &[], 1).with_max_tokens(5000));
-    cluster.submit(create_reader(0, &[], 1));
+    cluster.submit_request(Request::new(create_tokens(2, 1000), 0, &[], 1).with_max_tokens(5000));
+    cluster.submit_request(create_reader(0, &[], 1));
     cluster.run_for(milliseconds(100));
     for node in &mut cluster.nodes {
         node.worker
@@ -177,7 +179,7 @@ fn worker_does_not_wait_forever_for_a_silent_gateways_release() {
     // An unstarted reservation expires first.
     for (pause_after, expected) in [(0, 900..1110), (100, 2390..2560), (1000, 2390..2560)] {
         let mut cluster = Cluster::new(create_small_config(), 1, 1);
-        cluster.submit(create_reader(0, &[], 1).with_max_tokens(5000));
+        cluster.submit_request(create_reader(0, &[], 1).with_max_tokens(5000));
         cluster.run_for(milliseconds(pause_after));
         cluster.is_gateway_paused = true;
         cluster.run_for(milliseconds(10));
@@ -191,7 +193,7 @@ fn worker_does_not_wait_forever_for_a_silent_gateways_release() {
 fn ssd_data_that_survived_a_restart_is_used_at_the_ssd_rate() {
     for (prefill, sources) in [(0, [].as_slice()), (1, &[0])] {
         let mut cluster = create_cluster_with_ssd_document(Config::default());
-        let record = cluster.complete(create_reader(prefill, sources, 2));
+        let record = cluster.complete_request(create_reader(prefill, sources, 2));
         assert_eq!(record.computed_tokens, 100);
         assert_milliseconds(record.run_times[0], 269..280);
         let counters = cluster.get_counters(prefill);
@@ -213,7 +215,7 @@ fn ssd_load_does_not_wait_forever_for_memory() {
             .unwrap();
         let mut request = create_reader(0, &[], 2);
         request.plan.is_admission_checked = is_checked;
-        let attempt = cluster.submit(request);
+        let attempt = cluster.submit_request(request);
         let record = cluster.wait_for_outcome(attempt);
         assert_eq!(
             record.rejection,
@@ -223,7 +225,7 @@ fn ssd_load_does_not_wait_forever_for_memory() {
             record.abort,
             (!is_checked).then_some(AbortReason::OutOfMemory)
         );
-        cluster.nodes[0].worker.cancel_put(cluster.now, put);
+        cluster.nodes[0].worker.cancel_put(put);
         cluster.expect_idle();
     }
 }

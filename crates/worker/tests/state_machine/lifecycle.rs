@@ -14,7 +14,7 @@ fn resync_starts_a_stream_that_replays_attempts_and_extents() {
     let mut cluster = Cluster::new(config, 1, 1);
     let request = create_reader(0, &[], 1).with_max_tokens(500);
     let limits = request.limits;
-    let attempt = cluster.submit(request);
+    let attempt = cluster.submit_request(request);
     cluster.run_for(milliseconds(1000));
     let numbers: Vec<_> = cluster.nodes[1]
         .reports
@@ -23,9 +23,9 @@ fn resync_starts_a_stream_that_replays_attempts_and_extents() {
         .collect();
     assert_eq!(numbers, (0..=20).collect::<Vec<_>>());
 
-    cluster.send(SCHEDULER, 1, Message::Ping(77));
+    cluster.send_message(SCHEDULER, 1, Message::Ping(77));
     cluster.run_for(milliseconds(3));
-    cluster.send(SCHEDULER, 1, Message::Resync);
+    cluster.send_message(SCHEDULER, 1, Message::Resync);
     cluster.run_for(milliseconds(1));
     let report = cluster.nodes[1].reports.last().unwrap();
     assert!(report.sequence_number == 0 && report.profile.is_some() && report.is_snapshot_complete);
@@ -57,9 +57,9 @@ fn resync_starts_a_stream_that_replays_attempts_and_extents() {
 fn start_of_an_unknown_attempt_is_answered_with_an_abort() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
     cluster.nodes[1].is_paused = true;
-    let attempt = cluster.submit(create_reader(0, &[], 1));
-    cluster.send(GATEWAY, 0, Message::Release(attempt));
-    cluster.send(GATEWAY, 0, Message::Start(attempt));
+    let attempt = cluster.submit_request(create_reader(0, &[], 1));
+    cluster.send_message(GATEWAY, 0, Message::Release(attempt));
+    cluster.send_message(GATEWAY, 0, Message::Start(attempt));
     let record = cluster.wait_for_outcome(attempt);
     assert_eq!(
         (record.abort, record.has_prefill_started),
@@ -72,15 +72,15 @@ fn drain_finishes_short_requests_and_hands_over_long_ones() {
     let mut config = Config::default();
     config.worker.stream_interval = milliseconds(100);
     let mut cluster = Cluster::new(config, 1, 1);
-    let short = cluster.submit(create_reader(0, &[], 1));
-    let long = cluster.submit(create_reader(0, &[], 1).with_max_tokens(5000));
+    let short = cluster.submit_request(create_reader(0, &[], 1));
+    let long = cluster.submit_request(create_reader(0, &[], 1).with_max_tokens(5000));
     cluster.run_for(milliseconds(10));
     let started_at = cluster.now;
     cluster
         .nodes
         .iter_mut()
         .for_each(|node| node.worker.start_drain(started_at));
-    let late = cluster.submit(create_reader(0, &[], 1));
+    let late = cluster.submit_request(create_reader(0, &[], 1));
     assert_eq!(
         cluster.wait_for_outcome(late).rejection,
         Some(RejectionReason::Draining)

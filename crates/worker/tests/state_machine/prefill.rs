@@ -34,7 +34,7 @@ fn create_split_request(token_count: u32, segment_count: usize) -> Request {
 #[test]
 fn handoff_streams_while_prefill_runs() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
-    let record = cluster.complete(Request::new(create_tokens(1, 60_000), 0, &[], 1));
+    let record = cluster.complete_request(Request::new(create_tokens(1, 60_000), 0, &[], 1));
     // 375 ms of compute and one decode step, but not the 43 ms of the transfer.
     assert_milliseconds(record.run_times[0], 387..390);
     assert_eq!(record.computed_tokens, 60_000);
@@ -46,7 +46,8 @@ fn handoff_streams_while_prefill_runs() {
 fn request_computes_at_least_one_token() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
     for (token_count, expected) in [(1024, 1024), (1024, 1), (1030, 6), (3, 3)] {
-        let record = cluster.complete(Request::new(create_tokens(1, token_count), 0, &[], 1));
+        let record =
+            cluster.complete_request(Request::new(create_tokens(1, token_count), 0, &[], 1));
         assert_eq!(record.computed_tokens, expected);
     }
 }
@@ -57,11 +58,11 @@ fn short_request_overtakes_an_upload_unless_the_order_is_fifo() {
         let mut cluster = Cluster::new(Config::default(), 1, 2);
         let mut upload = Request::new(create_tokens(1, 160_000), 0, &[], 1);
         upload.plan.prefill[0].due_after = due_after;
-        let upload = cluster.submit(upload);
+        let upload = cluster.submit_request(upload);
         cluster.run_for(milliseconds(100));
         let mut question = Request::new(create_tokens(2, 500), 0, &[], 2);
         question.plan.prefill[0].due_after = due_after / 10;
-        assert_milliseconds(cluster.complete(question).run_times[0], expected);
+        assert_milliseconds(cluster.complete_request(question).run_times[0], expected);
         cluster.expect_answer(upload);
     }
 }
@@ -69,7 +70,7 @@ fn short_request_overtakes_an_upload_unless_the_order_is_fifo() {
 #[test]
 fn split_segments_compute_at_once_and_pay_the_overhead() {
     let mut cluster = Cluster::new(Config::default(), 4, 1);
-    let record = cluster.complete(create_split_request(163_840, 4));
+    let record = cluster.complete_request(create_split_request(163_840, 4));
     // A segment takes 282 ms. The last three finish in turn, each after a transfer of 29 ms.
     assert_milliseconds(record.run_times[0], 282 + 3 * 24 + 12..282 + 3 * 29 + 20);
     assert_eq!(record.computed_tokens, 163_840);
@@ -82,9 +83,9 @@ fn computed_block_is_unfinished_until_earlier_blocks_are_held() {
     let mut cluster = Cluster::new(Config::default(), 2, 2);
     let mut blocker = Request::new(create_tokens(2, 80_000), 0, &[], 3);
     blocker.plan.prefill[0].due_after = milliseconds(0);
-    cluster.submit(blocker);
+    cluster.submit_request(blocker);
     cluster.run_for(milliseconds(1));
-    let attempt = cluster.submit(create_split_request(20_480, 2));
+    let attempt = cluster.submit_request(create_split_request(20_480, 2));
     cluster.run_for(milliseconds(400));
     assert_eq!(cluster.get_counters(1).prefill_tokens, 10_240);
     assert_eq!(
@@ -99,7 +100,7 @@ fn million_token_prompt_takes_under_two_seconds_on_eight_workers() {
     let mut cluster = Cluster::new(Config::default(), 8, 1);
     assert_milliseconds(
         cluster
-            .complete(create_split_request(1_000_000, 8))
+            .complete_request(create_split_request(1_000_000, 8))
             .run_times[0],
         860..1600,
     );
@@ -109,7 +110,7 @@ fn million_token_prompt_takes_under_two_seconds_on_eight_workers() {
 #[test]
 fn idle_worker_accepts_work_longer_than_the_target() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
-    cluster.complete(Request::new(create_tokens(1, 400_000), 0, &[], 1));
+    cluster.complete_request(Request::new(create_tokens(1, 400_000), 0, &[], 1));
 }
 
 #[test]
@@ -120,11 +121,11 @@ fn late_work_is_rejected_before_any_prefill() {
         (false, 2000, None),
     ] {
         let mut cluster = Cluster::new(Config::default(), 1, 1);
-        let accepted = cluster.submit(Request::new(create_tokens(1, 250_000), 0, &[], 1));
+        let accepted = cluster.submit_request(Request::new(create_tokens(1, 250_000), 0, &[], 1));
         let mut request = Request::new(create_tokens(2, 100_000), 0, &[], 1);
         request.plan.is_admission_checked = is_checked;
         request.plan.prefill[0].due_after = milliseconds(due_after);
-        let attempt = cluster.submit(request);
+        let attempt = cluster.submit_request(request);
         cluster.expect_answer(accepted);
         let record = cluster.wait_for_outcome(attempt);
         assert_eq!(
@@ -144,7 +145,7 @@ fn work_that_cannot_meet_its_limits_stops_at_once() {
         Request::new(create_tokens(2, 160_000), 0, &[], 1).with_max_tokens(100);
     late_last_token.deadline_after = milliseconds(2000);
     for request in [late_first_token, late_last_token] {
-        let attempt = cluster.submit(request);
+        let attempt = cluster.submit_request(request);
         assert_eq!(
             cluster.wait_for_outcome(attempt).abort,
             Some(AbortReason::TooLate)
@@ -158,10 +159,10 @@ fn work_that_cannot_meet_its_limits_stops_at_once() {
 fn late_timers_lose_no_compute_and_a_pause_gains_none() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
     cluster.timer_lateness = milliseconds(1);
-    let record = cluster.complete(Request::new(create_tokens(1, 160_000), 0, &[], 1));
+    let record = cluster.complete_request(Request::new(create_tokens(1, 160_000), 0, &[], 1));
     assert_milliseconds(record.run_times[0], 1012..1018);
 
-    let attempt = cluster.submit(Request::new(create_tokens(2, 160_000), 0, &[], 1));
+    let attempt = cluster.submit_request(Request::new(create_tokens(2, 160_000), 0, &[], 1));
     cluster.run_for(milliseconds(100));
     cluster.nodes[0].is_paused = true;
     cluster.run_for(milliseconds(300));
@@ -181,7 +182,7 @@ fn inconsistent_plan_is_rejected() {
     for change in changes {
         let mut request = Request::new(create_tokens(1, 2048), 0, &[], 1);
         change(&mut request);
-        let attempt = cluster.submit(request);
+        let attempt = cluster.submit_request(request);
         assert_eq!(
             cluster.wait_for_outcome(attempt).rejection,
             Some(RejectionReason::InvalidPlan)
@@ -199,13 +200,13 @@ fn recomputation_after_a_failed_fetch_makes_no_accepted_work_late() {
             let mut request =
                 Request::new(create_tokens(document, 160_000), 0, &[(0..312, &[1])], 2);
             request.plan.prefill[0].due_after = milliseconds(100);
-            cluster.submit(request)
+            cluster.submit_request(request)
         })
         .collect();
     cluster.run_for(milliseconds(200));
     assert_milliseconds(
         cluster
-            .complete(Request::new(create_tokens(9, 60_000), 0, &[], 2))
+            .complete_request(Request::new(create_tokens(9, 60_000), 0, &[], 2))
             .run_times[0],
         0..2000,
     );
@@ -218,15 +219,15 @@ fn recomputation_after_a_failed_fetch_makes_no_accepted_work_late() {
 }
 
 #[test]
-fn task_that_is_stuck_in_the_queue_is_handed_back() {
+fn task_that_starves_in_the_queue_is_aborted() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
     let mut blocker = Request::new(create_tokens(1, 800_000), 0, &[], 1);
     blocker.plan.prefill[0].due_after = milliseconds(0);
-    cluster.submit(blocker);
+    cluster.submit_request(blocker);
     cluster.run_for(milliseconds(1));
     let mut request = Request::new(create_tokens(2, 700), 0, &[], 1);
     request.plan.predicted_first_token_after = milliseconds(5000);
-    let attempt = cluster.submit(request);
+    let attempt = cluster.submit_request(request);
     assert_eq!(
         cluster.wait_for_outcome(attempt).abort,
         Some(AbortReason::TooLate)
@@ -264,7 +265,7 @@ fn run_mutually_waiting_tasks() -> [u32; 3] {
         request
     };
     // This reservation never starts. Blocks 0..240 are left to it until it expires after 1 s.
-    cluster.submit(create_request(240, &[(0..240, &[1])], 3));
+    cluster.submit_request(create_request(240, &[(0..240, &[1])], 3));
     cluster.run_for(milliseconds(800));
     let requests = [
         // Claims blocks 240..480.
@@ -273,7 +274,7 @@ fn run_mutually_waiting_tasks() -> [u32; 3] {
         create_request(481, &[(480..481, &[1])], 2),
         Request::new(create_tokens(2, 140_000), 0, &[], 2),
     ];
-    let attempts = requests.map(|request| cluster.submit(request));
+    let attempts = requests.map(|request| cluster.submit_request(request));
     let computed_tokens = attempts.map(|attempt| cluster.expect_answer(attempt).computed_tokens);
     cluster.expect_idle();
     computed_tokens

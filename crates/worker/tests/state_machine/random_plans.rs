@@ -107,8 +107,8 @@ fn run_scenario(seed: u64) -> usize {
     for _ in 0..150 {
         let worker = random.random_range(0..WORKER_COUNT);
         match random.random_range(0..100) {
-            0..50 => attempts.push(cluster.submit(draw_request(random))),
-            50..70 => cluster.send(
+            0..50 => attempts.push(cluster.submit_request(draw_request(random))),
+            50..70 => cluster.send_message(
                 SCHEDULER,
                 worker,
                 Message::PoolOrder(Box::new(draw_order(random, &cluster))),
@@ -116,7 +116,7 @@ fn run_scenario(seed: u64) -> usize {
             70..78 => attempts
                 .pop()
                 .into_iter()
-                .for_each(|attempt| cluster.cancel(attempt)),
+                .for_each(|attempt| cluster.cancel_attempt(attempt)),
             78..82 => cluster.nodes[worker].is_paused = true,
             82..85 => cluster.nodes[worker].disk.damage(seed, 0.2),
             85..87 => cluster.nodes[worker].corrupts_blocks ^= true,

@@ -14,7 +14,7 @@ pub struct StoreCounters {
 }
 
 #[derive(Default)]
-pub(crate) struct Ledger {
+pub(crate) struct Accounting {
     pub dram_bytes: u64,
     pub home_bytes: u64,
     /// Home bytes in DRAM without an SSD copy.
@@ -26,7 +26,7 @@ pub(crate) struct Ledger {
     pub counters: StoreCounters,
 }
 
-impl Ledger {
+impl Accounting {
     /// Accounts for the blocks of `keys` changing from `before` to `after`.
     pub fn record_change(&mut self, keys: &[BlockKey], before: &Span, after: &Span) {
         let block_count = keys.len() as u64;
