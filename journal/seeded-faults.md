@@ -11,6 +11,19 @@ seed needs a test of recovery. That test found more bugs than the safety checks 
 | The same for the other policies | 9 seeds in about 9,000 only refused too much. The guess was that tiny fleets with tiny caches were simply overloaded |
 | Below 70%, compare with the same scenario without faults | The guess was wrong: where a seed still fell short, its control run completed every request. The scheduler had a bug (below). The comparison stays, because it is what tells the two cases apart |
 
+Both changes followed a failure and made the test weaker. A model that did not write them found
+that `least-loaded` could pass with one completed request, and that nothing replaced the dropped
+conditions. The present rule (`crates/sim/src/recovery.rs`) is the first one for every policy, with
+80% for 70%. A miss must be shown to be overload, by the control run and by a run of the same faults
+at load 0.15 with ten times the DRAM, which has to meet the rule with no exception.
+
+The first version required 80% of the control run from every policy. Seed 41 (`least-loaded`, load 2,
+30 s deadlines) missed it with 43 completed against 56. Its queue is at the deadline with or without
+faults. A command-line copy of the scenario at eight latencies from 200 to 550 us completed 46 to 61
+of the last 68 arrivals with the faults and 46 to 51 without, so the faults cost nothing and one
+control run is too noisy for that ratio. It is 50% for that policy. The independent reviewer
+confirmed that the light-load run alone is a sufficient replacement there.
+
 ## Bugs found
 
 | Symptom | Cause |

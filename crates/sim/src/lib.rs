@@ -13,6 +13,7 @@ mod node;
 mod parallel;
 mod pipeline;
 mod queue;
+mod recovery;
 mod scenario;
 mod script;
 mod search;
@@ -23,10 +24,11 @@ mod topology;
 mod worker;
 
 pub use network::NetworkConditions;
+pub use recovery::check_fault_run;
 pub use scenario::{PlantedBug, Scenario};
 pub use script::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};
 pub use search::{Objective, RunScenario, find_capacity, find_fleet};
-pub use seeds::{add_random_faults, check_fault_run, generate_scenario};
+pub use seeds::{add_random_faults, generate_scenario};
 pub use simulation::run_simulation;
 pub use topology::{NodeIndex, Topology};
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use kvfleet_bench::{Report, WorkloadName, WorkloadOptions};
+use kvfleet_bench::{WorkloadName, WorkloadOptions};
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::Role;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -13,18 +13,13 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::topology::ROLES;
-use crate::{
-    FaultKind, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology, run_simulation,
-};
+use crate::{FaultKind, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology};
 
 /// Every fault of a seeded scenario starts in this time.
 const FAULT_PHASE: Duration = Duration::from_secs(12);
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 /// The report allows 10 s for recovery, and scores the arrivals after that.
 const HEALED_PHASE: Duration = Duration::from_secs(16);
-/// Of the arrivals after healing, or else of those that complete when the scenario has no faults:
-/// a few workers with tiny caches can be overloaded without any.
-const MIN_HEALED_COMPLETED_SHARE: f64 = 0.7;
 
 /// Returns the scenario of `seed`.
 pub fn generate_scenario(seed: u64) -> Scenario {
@@ -67,57 +62,6 @@ pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
     let faults = generate_faults(random, scenario.topology, fault_time, fault_count);
     scenario.faults.extend(faults);
     Ok(())
-}
-
-/// Returns an error if a promise was broken, or if the healed cluster made too little progress.
-pub fn check_fault_run(scenario: &Scenario, report: &Report) -> anyhow::Result<()> {
-    if let Err(error) = report.require_no_violations() {
-        let summaries = report.check.violations.0.values();
-        let examples: Vec<_> = summaries
-            .flat_map(|summary| summary.examples.first())
-            .cloned()
-            .collect();
-        bail!("{error}: {}", examples.join("; "));
-    }
-    let Some(recovery) = &report.recovery else {
-        return Ok(());
-    };
-    let healed = recovery.healed.counts;
-    let (completed, failed) = (healed.completed, healed.get_failed_count());
-    let description = format!(
-        "after healing, {completed} of {} requests completed",
-        healed.offered
-    );
-    ensure!(completed > 0, "{description}");
-    // Without admission control, a backlog outgrows DRAM and fails requests with no fault at all.
-    if scenario.config.policy.name == PolicyName::LeastLoaded {
-        return Ok(());
-    }
-    ensure!(failed == 0, "{description} and {failed} failed");
-    if (completed as f64) < MIN_HEALED_COMPLETED_SHARE * healed.offered as f64 {
-        let expected = count_completed_without_faults(scenario, healed.offered)?;
-        ensure!(
-            completed as f64 >= MIN_HEALED_COMPLETED_SHARE * expected,
-            "{description}, against {expected:.0} without faults"
-        );
-    }
-    Ok(())
-}
-
-/// Returns how many of the last `request_count` arrivals complete when `scenario` has no faults.
-fn count_completed_without_faults(scenario: &Scenario, request_count: u64) -> anyhow::Result<f64> {
-    let control = Scenario {
-        faults: Vec::new(),
-        restart_share_per_minute: 0.0,
-        ..scenario.clone()
-    };
-    let (mut remaining_count, mut completed) = (request_count, 0.0);
-    for second in run_simulation(&control, &|| {})?.by_second.iter().rev() {
-        let count = second.counts.offered.min(remaining_count);
-        completed += (second.counts.completed * count) as f64 / second.counts.offered.max(1) as f64;
-        remaining_count -= count;
-    }
-    Ok(completed)
 }
 
 fn pick<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use kvfleet_bench::{Report, ViolationKind, WorkloadOptions};
-use kvfleet_config::Config;
+use kvfleet_config::{Config, PolicyName};
 use kvfleet_sim::{
     PlantedBug, Scenario, Topology, check_fault_run, generate_scenario, run_simulation,
 };
@@ -41,6 +41,34 @@ fn a_fixed_sample_of_seeds_keeps_every_promise() {
         let scenario = generate_scenario(seed);
         let report = run_scenario(&scenario);
         check_fault_run(&scenario, &report).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+}
+
+#[test]
+fn a_shortfall_after_healing_fails_the_run_under_every_policy() {
+    for (policy, completed_percent) in [(PolicyName::Kvfleet, 75), (PolicyName::LeastLoaded, 45)] {
+        let mut scenario = create_scenario(2, 24, &["1s:kill:decode-0:1s"]);
+        (scenario.config.policy.name, scenario.workload.load) = (policy, 0.2);
+        let report = run_scenario(&scenario);
+        check_fault_run(&scenario, &report).unwrap();
+        let get_error = |scenario: &Scenario, completed_percent: u64, failed_count: u64| {
+            let mut report = report.clone();
+            let counts = &mut report.recovery.as_mut().unwrap().healed.counts;
+            counts.completed = counts.offered * completed_percent / 100;
+            counts.refused = counts.offered - counts.completed - failed_count;
+            format!("{:#}", check_fault_run(scenario, &report).unwrap_err())
+        };
+        let error = get_error(&scenario, completed_percent, 0);
+        assert!(error.contains("without faults"), "{policy:?}: {error}");
+        // This fault outlasts the light-load run, which therefore shows no recovery.
+        scenario.faults = vec!["1s:kill:decode-0:60s".parse().unwrap()];
+        let error = get_error(&scenario, 95, 1);
+        let has_light_load_run = error.contains("with the same faults at load");
+        assert_eq!(
+            has_light_load_run,
+            policy == PolicyName::LeastLoaded,
+            "{error}"
+        );
     }
 }
 
