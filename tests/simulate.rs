@@ -13,7 +13,7 @@ fn run_simulate(arguments: &str) -> Output {
 
 fn read_report(arguments: &str) -> serde_json::Value {
     let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("report.json");
+    let path = directory.path().join("new-directory/report.json");
     let output = run_simulate(&format!("{arguments} --json {}", path.display()));
     assert!(
         output.status.success(),
@@ -65,6 +65,15 @@ fn bad_flags_name_their_cause() {
             "after the last arrival",
         ),
         ("--fault 1s:kill:decode-0:2h", "longer than the limit"),
+        ("--fault 1s:corrupt:gateway-0", "not a worker"),
+        (
+            "--prefill 1 --duration 1s --fault frame-99999999:kill:decode-0",
+            "never started",
+        ),
+        ("--duration 500000000000y", "--duration is"),
+        ("--duration 5s --burst 2 --burst-at 6s", "--burst-at is"),
+        ("--burst 4000000000", "--burst"),
+        ("--seeds 0..3 --svg plot.svg", "single seed"),
         ("--faults --duration 5s", "--duration over"),
         ("--latency 0s", "--latency"),
         ("--stragglers 120%", "not a share"),

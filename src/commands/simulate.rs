@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -57,10 +57,10 @@ pub struct Args {
     /// Decode workers [default: 1.5 for each prefill worker]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=15_000))]
     decode: Option<u32>,
-    /// Gateways [default: 1, or 2 if faults can strike one]
+    /// Gateways [default: 1, or 2 if a fault can target one]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100))]
     gateways: Option<u32>,
-    /// Scheduler replicas [default: 1, or 3 if faults can strike one]
+    /// Scheduler replicas [default: 1, or 3 if a fault can target one]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=9))]
     schedulers: Option<u32>,
     /// One-way network latency
@@ -168,8 +168,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .build()?;
     threads.install(|| match args.faults.seeds.clone() {
         Some(seeds) if seeds.end - seeds.start == 1 => replay_seed(seeds.start, &args.report),
-        Some(_) if args.report.json.is_some() || args.report.html.is_some() => {
-            bail!("--json and --html need a single seed, because a range has no report")
+        Some(_) if args.report.has_output_files() => {
+            bail!("--json, --html and --svg need a single seed, because a range has no report")
         }
         Some(seeds) => check_seeds(seeds),
         None => run_scenarios(&args),
@@ -271,17 +271,17 @@ fn create_base_scenario(args: &Args) -> anyhow::Result<Scenario> {
         restarts_per_minute,
         ..
     } = &args.faults;
-    let can_strike = |role: &str| {
+    let is_fault_target = |role: &str| {
         let is_target = |script: &ScriptedFault| matches!(&script.target, FaultTarget::Nodes { names, .. } if names.iter().any(|name| name.starts_with(role)));
         *has_random_faults || scripts.iter().any(is_target)
     };
     let topology = Topology {
         schedulers: args
             .schedulers
-            .unwrap_or(if can_strike("scheduler") { 3 } else { 1 }),
+            .unwrap_or(if is_fault_target("scheduler") { 3 } else { 1 }),
         gateways: args
             .gateways
-            .unwrap_or(if can_strike("gateway") { 2 } else { 1 }),
+            .unwrap_or(if is_fault_target("gateway") { 2 } else { 1 }),
         prefill_workers: args.prefill,
         decode_workers: args.decode.unwrap_or((args.prefill * 3).div_ceil(2)),
     };
@@ -337,9 +337,11 @@ fn check_seeds(seeds: Range<u64>) -> anyhow::Result<()> {
         thread::Builder::new()
             .name(format!("seed {seed}"))
             .spawn(move || sender.send(run_quietly(run)))?;
-        let result = receiver.recv_timeout(SEED_TIMEOUT);
-        let verified_count =
-            result.with_context(|| format!("no result within {SEED_TIMEOUT:?}"))??;
+        let verified_count = match receiver.recv_timeout(SEED_TIMEOUT) {
+            Ok(result) => result?,
+            Err(RecvTimeoutError::Timeout) => bail!("no result within {SEED_TIMEOUT:?}"),
+            Err(RecvTimeoutError::Disconnected) => bail!("the simulation panicked"),
+        };
         answer_count.fetch_add(verified_count, Ordering::Relaxed);
         anyhow::Ok(())
     };

@@ -30,9 +30,9 @@ pub(crate) enum FaultStage {
     /// The disks are copied, to restart from later.
     Snapshot,
     Start,
-    /// Clients give up on a silent gateway.
+    /// Clients time out on a silent gateway.
     ClientTimeout,
-    /// The kernels give up on connections whose packets are not acknowledged.
+    /// The kernels close connections whose packets are not acknowledged.
     ConnectionTimeout,
     End,
 }
@@ -77,6 +77,14 @@ impl<E: Fidelity> Simulation<E> {
                     Default::default()
                 }
             };
+            anyhow::ensure!(
+                !script.kind.is_for_workers_only()
+                    || nodes
+                        .iter()
+                        .all(|&node| topology.get_role(node).is_worker()),
+                "--fault {script} names a node that is not a worker, which {} requires",
+                script.kind
+            );
             self.schedule_fault(script, nodes, peers);
         }
         let workers = topology.get_workers();

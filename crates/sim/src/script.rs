@@ -44,7 +44,7 @@ impl FaultKind {
         )
     }
 
-    /// Returns whether the fault strikes the process itself. A gateway that is only cut off from
+    /// Returns whether the fault affects the process itself. A gateway that is only cut off from
     /// the cluster still owes its clients their outcomes.
     pub fn is_process_fault(self) -> bool {
         !self.is_partition() && self != Self::Reset
@@ -118,6 +118,9 @@ impl FromStr for ScriptedFault {
         let split_names = |names: &str| names.split_terminator('+').map(str::to_owned).collect();
         let target = match target.split_once('/').unwrap_or((target, "")) {
             ("", _) => return Err("the fault names no node".to_owned()),
+            (_, peers) if !peers.is_empty() && !kind.is_partition() => {
+                return Err(format!("only a partition takes peers after /, not {kind}"));
+            }
             ("hot-holder", "") => FaultTarget::HotHolder,
             (names, peers) => FaultTarget::Nodes {
                 names: split_names(names),
@@ -184,5 +187,6 @@ mod tests {
         assert!(get_error("soon:kill:decode-0").contains("\"soon\""));
         assert!(get_error("5s:kill").contains("WHEN:KIND:TARGET"));
         assert!(get_error("5s:kill:").contains("no node"));
+        assert!(get_error("5s:kill:decode-0/decode-1").contains("only a partition"));
     }
 }

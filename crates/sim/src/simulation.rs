@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use kvfleet_bench::{Fault, Recorder, Report, UsageMeter};
 use kvfleet_model::{derive_namespace, mix};
 use kvfleet_protocol::{Chain, Role, Timestamp};
@@ -35,11 +35,11 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Runs `scenario`, and calls `report_progress` after each simulated second.
 pub fn run_simulation(scenario: &Scenario, report_progress: &dyn Fn()) -> anyhow::Result<Report> {
-    Ok(if scenario.has_real_payloads {
+    if scenario.has_real_payloads {
         Simulation::<SimulatedEngine>::new(scenario)?.run_to_end(report_progress)
     } else {
         Simulation::<PlaceholderEngine>::new(scenario)?.run_to_end(report_progress)
-    })
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -152,7 +152,7 @@ impl<E: Fidelity> Simulation<E> {
         Ok(simulation)
     }
 
-    fn run_to_end(mut self, report_progress: &dyn Fn()) -> Report {
+    fn run_to_end(mut self, report_progress: &dyn Fn()) -> anyhow::Result<Report> {
         let started_at = Instant::now();
         let (origin, end) = (
             self.setup.origin,
@@ -177,7 +177,13 @@ impl<E: Fidelity> Simulation<E> {
                     {
                         last_busy_at = self.now;
                     } else if self.now - last_busy_at > SETTLE_TIMEOUT || self.is_settled() {
-                        return self.create_report(speed.unwrap_or_default());
+                        if let Some(&(count, _)) = self.frame_triggers.first() {
+                            let frame_count = self.get_gateway_shard().frame_count;
+                            bail!(
+                                "--fault at frame-{count} never started, because the run has {frame_count} frames"
+                            );
+                        }
+                        return Ok(self.create_report(speed.unwrap_or_default()));
                     }
                     self.schedule_event(self.now + SAMPLE_INTERVAL, GlobalEvent::Sample);
                 }

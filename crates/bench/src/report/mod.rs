@@ -138,6 +138,10 @@ pub struct ReportOptions {
 }
 
 impl ReportOptions {
+    pub fn has_output_files(&self) -> bool {
+        self.json.is_some() || self.html.is_some() || self.svg.is_some()
+    }
+
     /// Prints the text form and writes the requested files.
     pub fn write_report(&self, report: &Report) -> anyhow::Result<()> {
         self.write_forms(
@@ -166,7 +170,10 @@ impl ReportOptions {
         render_svg: impl FnOnce() -> anyhow::Result<String>,
     ) -> anyhow::Result<()> {
         let write_file = |path: &Path, content: String| {
-            std::fs::write(path, content)
+            // A missing directory must not lose the result of a long run.
+            path.parent()
+                .map_or(Ok(()), std::fs::create_dir_all)
+                .and_then(|()| std::fs::write(path, content))
                 .with_context(|| format!("cannot write {}", path.display()))
         };
         println!("{text}");

@@ -22,6 +22,8 @@ use reference_cache::ReferenceCache;
 use synthetic::SyntheticTraffic;
 
 const DEFAULT_DURATION: Duration = Duration::from_secs(60);
+/// Keeps every sum of times far from overflow.
+const MAX_RUN_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -153,6 +155,16 @@ impl Workload {
             start < end,
             "nothing is scored: the warm-up is {start:?} and the run ends at {end:?}"
         );
+        ensure!(
+            end <= MAX_RUN_DURATION,
+            "the run ends at {end:?}, but the limit is {MAX_RUN_DURATION:?}"
+        );
+        if let Some(burst_at) = options.burst_at.filter(|_| options.burst > 0) {
+            ensure!(
+                burst_at < end,
+                "--burst-at is {burst_at:?}, but the run ends at {end:?}"
+            );
+        }
         let arrivals = synthetic::create_fixed_arrivals(options, &plan)
             .into_iter()
             .merge_by(traffic, |first, second| first.at <= second.at)
@@ -226,6 +238,12 @@ fn create_plan(
     }
     let warm_up = options.get_warm_up();
     let duration = options.duration.unwrap_or(DEFAULT_DURATION);
+    for (flag, time) in [("--warm-up", warm_up), ("--duration", duration)] {
+        ensure!(
+            time <= MAX_RUN_DURATION,
+            "{flag} is {time:?}, but the limit is {MAX_RUN_DURATION:?}"
+        );
+    }
     let hot_time = (options.workload == WorkloadName::HotPrefix).then(|| {
         options.hot_start.unwrap_or(warm_up + duration / 4)
             ..options.hot_end.unwrap_or(warm_up + duration * 3 / 4)

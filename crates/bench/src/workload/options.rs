@@ -128,7 +128,8 @@ pub struct WorkloadOptions {
     pub hot_end: Option<Duration>,
     /// Add this many simultaneous first readers of one new document. Several readers each append
     /// a 500-token question
-    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    #[arg(long, value_name = "COUNT", default_value_t = 0,
+        value_parser = clap::value_parser!(u32).range(..=1_000_000))]
     pub burst: u32,
     /// Length of the burst's document
     #[arg(long, value_name = "TOKENS", default_value_t = 80_000,
