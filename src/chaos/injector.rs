@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::disk;
 use super::packet_filter::PacketFilter;
 use super::proxy::{Link, LinkFaults, Proxies};
+use super::schedule::WORKER_FAULTS;
 use crate::cluster::{LocalCluster, ProcessEntry};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -86,6 +87,13 @@ impl<'a> Injector<'a> {
             peers.extend(0..self.processes.len());
         }
         peers.retain(|peer| !nodes.contains(peer));
+        for ProcessEntry { name, role, .. } in nodes.iter().map(|&node| &self.processes[node]) {
+            ensure!(
+                role.is_worker() || !WORKER_FAULTS.contains(&script.kind),
+                "--fault {script} applies only to workers, but {name} is a {}",
+                role.as_str()
+            );
+        }
         ensure!(
             self.proxies.is_some() || !needs_proxies(script.kind),
             "--fault {script} does not work with --packet-filter"

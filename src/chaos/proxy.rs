@@ -5,6 +5,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::Rng;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,6 +16,7 @@ use tokio::task::JoinSet;
 
 /// The share of reads on a corrupting link that get one flipped bit.
 const CORRUPTED_READ_SHARE: f64 = 0.05;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// One direction between two nodes: the sender's address, then the receiver's.
 pub type Link = (IpAddr, IpAddr);
@@ -68,7 +70,16 @@ impl Proxies {
 }
 
 async fn accept_connections(listener: TcpListener, node: SocketAddr, controls: Arc<Controls>) {
-    while let Ok((client, source)) = listener.accept().await {
+    loop {
+        // Returning on an error would partition the node for the rest of the run.
+        let (client, source) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, %node, "a proxy cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
         let controls = controls.clone();
         tokio::spawn(async move {
             let mut resets = controls.resets.subscribe();

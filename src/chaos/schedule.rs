@@ -10,8 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 const FAULT_MILLISECONDS: Range<u64> = 500..6000;
-/// The time that a node is left alone after a fault, so that its restart has ended.
-const REST_TIME: Duration = Duration::from_secs(3);
+/// The minimum time between two faults of one node, so that its restart has ended.
+const COOLDOWN_TIME: Duration = Duration::from_secs(3);
 const ROLES: [Role; 4] = [Role::Scheduler, Role::Gateway, Role::Prefill, Role::Decode];
 const NODE_FAULTS: [FaultKind; 8] = [
     FaultKind::Kill,
@@ -23,7 +23,7 @@ const NODE_FAULTS: [FaultKind; 8] = [
     FaultKind::PartitionInbound,
     FaultKind::Reset,
 ];
-const WORKER_FAULTS: [FaultKind; 6] = [
+pub(super) const WORKER_FAULTS: [FaultKind; 6] = [
     FaultKind::KillOldDisk,
     FaultKind::KillEmptyDisk,
     FaultKind::KillDamagedDisk,
@@ -33,7 +33,8 @@ const WORKER_FAULTS: [FaultKind; 6] = [
 ];
 
 /// Returns faults that start and end within `period`, `mean_gap` apart. Faults of different
-/// nodes overlap. Every pair of a kind and a role occurs once before any occurs again.
+/// nodes overlap. Every pair of a kind and a role is drawn once before any is drawn again, and is
+/// skipped if no node of that role is idle.
 pub fn generate_faults(
     topology: Topology,
     seed: u64,
@@ -71,7 +72,7 @@ pub fn generate_faults(
                 idle_nodes.choose(&mut random)
             };
             if let Some(&node) = node {
-                idle_times[node] = start + duration + REST_TIME;
+                idle_times[node] = start + duration + COOLDOWN_TIME;
                 names.push(topology.get_name(node));
             }
         }

@@ -57,7 +57,8 @@ pub struct Args {
 pub async fn run(mut args: Args) -> anyhow::Result<()> {
     ensure!(
         args.fault_gap >= Duration::from_millis(100),
-        "--fault-gap must be at least 100ms"
+        "--fault-gap is {:?}, but must be at least 100ms",
+        args.fault_gap
     );
     args.workload.short_run = true;
     args.cluster.distinct_addresses = true;

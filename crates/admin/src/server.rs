@@ -1,5 +1,6 @@
 //! The admin HTTP server.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -9,14 +10,23 @@ use axum::extract::{Request, State};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::serve::Listener;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use http::{HeaderMap, StatusCode, header};
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use kvfleet_config::SecurityConfig;
 use prometheus_client::registry::Registry;
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
+use tokio_util::task::AbortOnDropHandle;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// A further connection closes the oldest one, so idle connections can neither exhaust the node's
+/// file descriptors nor block a health probe.
+const MAX_CONNECTIONS: usize = 128;
+const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct AdminServer {
     listener: TcpListener,
@@ -27,7 +37,7 @@ impl AdminServer {
     /// Fails if `address` is beyond loopback and `security` has no admin token.
     pub async fn bind(address: SocketAddr, security: &SecurityConfig) -> anyhow::Result<Self> {
         ensure!(
-            address.ip().is_loopback() || security.admin_token.is_some(),
+            address.ip().to_canonical().is_loopback() || security.admin_token.is_some(),
             "--admin-listen {address} is beyond loopback, which requires security.admin_token"
         );
         let listener = TcpListener::bind(address)
@@ -61,9 +71,26 @@ impl AdminServer {
             false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
         };
         let router = router.route("/health", get(get_health));
-        if let Err(error) = axum::serve(self.listener, router).await {
-            tracing::error!(%error, "the admin server stopped");
+        serve_connections(self.listener, router).await;
+    }
+}
+
+async fn serve_connections(mut listener: TcpListener, router: Router) {
+    let mut tasks = VecDeque::<AbortOnDropHandle<_>>::new();
+    loop {
+        // This `accept` logs an error and retries.
+        let (socket, _) = Listener::accept(&mut listener).await;
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() == MAX_CONNECTIONS {
+            tasks.pop_front();
         }
+        let connection = http1::Builder::new()
+            .max_buf_size(MAX_BUFFER_BYTES)
+            .serve_connection(
+                TokioIo::new(socket),
+                TowerToHyperService::new(router.clone()),
+            );
+        tasks.push_back(AbortOnDropHandle::new(tokio::spawn(connection)));
     }
 }
 

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::io::poll_read_buf;
@@ -46,6 +47,8 @@ pub struct Connection {
     /// The bytes of `write_buffer` that the stream has accepted.
     write_offset: usize,
     is_zero_copy: bool,
+    /// Counts an accepted pool connection against its limit until it is dropped.
+    pub(crate) pool_permit: Option<OwnedSemaphorePermit>,
 }
 
 fn create_closed_error() -> io::Error {
@@ -66,6 +69,7 @@ impl Connection {
             write_buffer,
             write_offset: 0,
             is_zero_copy: false,
+            pool_permit: None,
         }
     }
 
@@ -76,7 +80,7 @@ impl Connection {
         }
     }
 
-    /// Makes the current runtime poll the socket, in place of the one that accepted it.
+    /// Makes the current runtime poll the socket, instead of the one that accepted it.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
         let socket = match &mut self.stream {
             Either::Left(socket) => socket,

@@ -52,7 +52,7 @@ pub(crate) enum ControlEvent {
 /// What the tasks of one endpoint share.
 pub(crate) struct ControlContext {
     pub events: mpsc::Sender<ControlEvent>,
-    /// Apart from `events`, so that a gateway never waits for room behind thousands of workers.
+    /// Separate from `events`, so that a gateway never waits for capacity behind thousands of workers.
     pub gateway_events: mpsc::Sender<ControlEvent>,
     pub next_connection_id: AtomicU64,
     pub tasks: TaskTracker,
@@ -127,7 +127,7 @@ struct ControlTask {
     id: ConnectionId,
     messages: mpsc::Receiver<Message>,
     events: PollSender<ControlEvent>,
-    /// Reading pauses until the endpoint has room for this.
+    /// Reading pauses until the endpoint has capacity for this.
     undelivered: Option<ControlEvent>,
     shared: Arc<ControlContext>,
 }

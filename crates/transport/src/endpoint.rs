@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::control::{ConnectionId, ControlContext, ControlEvent, OpenedConnection, Origin};
 use crate::dialer::{DialerContext, Target, run_dialer};
 use crate::handshake::{Acceptor, Connector, Purpose};
-use crate::listener::{DataConnection, ListenerContext, run_listener};
+use crate::listener::{ConnectionLimits, DataConnection, ListenerContext, run_listener};
 use crate::socket::{bind_listener, defer_accept};
 
 const DEFAULT_SCHEDULER_PORT: u16 = 7000;
@@ -88,8 +88,14 @@ impl Endpoint {
             metrics: Default::default(),
             select_runtime: Default::default(),
         });
+        let limits = ConnectionLimits::from_descriptor_limit()?;
         let listener_context = Arc::new(ListenerContext {
-            acceptor: Acceptor::new(config, info.clone(), is_loopback)?,
+            acceptor: Acceptor::new(
+                config,
+                info.clone(),
+                is_loopback,
+                limits.max_pool_connections,
+            )?,
             control: control.clone(),
             data_handler: Default::default(),
         });
@@ -104,6 +110,7 @@ impl Endpoint {
         let mut tasks = vec![tokio::spawn(run_listener(
             listener,
             listener_context.clone(),
+            limits.max_pending_handshakes,
         ))];
         for (rank, address) in (0..).zip(schedulers.iter().cloned()) {
             let target = Target::Scheduler { rank, address };

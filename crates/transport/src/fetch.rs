@@ -18,8 +18,8 @@ pub struct FetchStream<'a> {
     first_index: u32,
     is_answered: Vec<bool>,
     unanswered_count: usize,
-    /// The holder waits to hear that the last run was read.
-    owes_confirmation: bool,
+    /// The holder waits for the confirmation of the last run.
+    is_confirmation_pending: bool,
 }
 
 impl<'a> FetchStream<'a> {
@@ -39,7 +39,7 @@ impl<'a> FetchStream<'a> {
             first_index: blocks.start,
             is_answered: vec![false; blocks.len()],
             unanswered_count: blocks.len(),
-            owes_confirmation: false,
+            is_confirmation_pending: false,
         })
     }
 
@@ -62,7 +62,7 @@ impl<'a> FetchStream<'a> {
                 needs_confirmation,
                 ..
             } => {
-                self.owes_confirmation = *needs_confirmation;
+                self.is_confirmation_pending = *needs_confirmation;
                 self.mark_answered(*first_index, lengths.len())?;
             }
             ReplyFrame::Missing(blocks) => self.mark_answered(blocks.start, blocks.len())?,
@@ -84,7 +84,7 @@ impl<'a> FetchStream<'a> {
     }
 
     async fn confirm_run(&mut self) -> io::Result<()> {
-        if std::mem::take(&mut self.owes_confirmation) {
+        if std::mem::take(&mut self.is_confirmation_pending) {
             self.connection.queue_frame(&())?;
             self.connection.flush().await?;
         }

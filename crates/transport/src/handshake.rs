@@ -10,10 +10,10 @@ use anyhow::Result;
 use kvfleet_config::{ApiKey, Config};
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::NodeInfo;
-use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::either::Either;
 
@@ -24,6 +24,8 @@ use crate::tls;
 /// The frame limit before the peer is authenticated.
 pub(crate) const MAX_HANDSHAKE_BYTES: usize = 4096;
 const DEFAULT_TENANT: &str = "default";
+/// The only refusal that a retry can resolve.
+const POOL_LIMIT_REASON: &str = "the node has reached its limit of pool connections";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Purpose {
@@ -71,6 +73,9 @@ impl Connector {
     /// Connects and queues `purpose`, so that a first request can share its packet. The first read
     /// must be [`Connection::read_welcome`].
     pub async fn connect(&self, address: SocketAddr, purpose: &Purpose) -> io::Result<Connection> {
+        if self.tls.is_none() {
+            check_plaintext_destination(address, purpose)?;
+        }
         let socket = connect_socket(self.source_ip, address)?;
         if !matches!(purpose, Purpose::Control { .. }) {
             // Data connections are short-lived, and a reset leaves no socket in TIME_WAIT.
@@ -79,7 +84,7 @@ impl Connector {
         let mut connection = Connection::new(match &self.tls {
             None => Either::Left(socket),
             Some(tls) => {
-                let name = ServerName::try_from(tls::NODE_SERVER_NAME).map_err(io::Error::other)?;
+                let name = tls::get_node_server_name();
                 socket.writable().await?;
                 socket.take_error()?.map_or(Ok(()), Err)?;
                 let stream = Box::pin(tls.connect(name, socket)).await.map_err(|error| {
@@ -97,15 +102,30 @@ impl Connector {
     }
 }
 
+/// Beyond loopback every node requires TLS, so a plaintext handshake could only leak the API key.
+fn check_plaintext_destination(address: SocketAddr, purpose: &Purpose) -> io::Result<()> {
+    let has_api_key = matches!(purpose, Purpose::Pool { api_key: Some(_) });
+    if has_api_key && !address.ip().to_canonical().is_loopback() {
+        let message =
+            format!("{address} is beyond loopback, so api_key requires certificate_directory");
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+    }
+    Ok(())
+}
+
 impl Connection {
-    /// Flushes, and returns the listener's answer. A refusal is `PermissionDenied`.
+    /// Flushes, and returns the listener's answer. A refusal is `QuotaExceeded` at the limit of
+    /// pool connections, and otherwise `PermissionDenied`.
     pub async fn read_welcome(&mut self) -> io::Result<Welcome> {
         self.flush().await?;
         self.read_preamble().await?;
         let welcome: Result<Welcome, String> = self.read_frame(MAX_HANDSHAKE_BYTES).await?;
         welcome.map_err(|reason| {
-            let message = format!("the peer refused the connection: {reason}");
-            io::Error::new(io::ErrorKind::PermissionDenied, message)
+            let kind = match reason.as_str() {
+                POOL_LIMIT_REASON => io::ErrorKind::QuotaExceeded,
+                _ => io::ErrorKind::PermissionDenied,
+            };
+            io::Error::new(kind, format!("the peer refused the connection: {reason}"))
         })
     }
 }
@@ -132,10 +152,16 @@ pub(crate) struct Acceptor {
     model: ModelConfig,
     api_keys: Vec<ApiKey>,
     is_loopback: bool,
+    pool_permits: Arc<Semaphore>,
 }
 
 impl Acceptor {
-    pub fn new(config: &Config, info: NodeInfo, is_loopback: bool) -> Result<Self> {
+    pub fn new(
+        config: &Config,
+        info: NodeInfo,
+        is_loopback: bool,
+        max_pool_connections: usize,
+    ) -> Result<Self> {
         let directory = config.security.certificate_directory.as_deref();
         let tls = directory.map(tls::load_node_server_config).transpose()?;
         Ok(Self {
@@ -144,6 +170,7 @@ impl Acceptor {
             model: config.model.clone(),
             api_keys: config.security.api_keys.clone(),
             is_loopback,
+            pool_permits: Arc::new(Semaphore::new(max_pool_connections)),
         })
     }
 
@@ -153,7 +180,8 @@ impl Acceptor {
             None => (Either::Left(socket), true),
             Some(tls) => {
                 let stream = Box::pin(tls.accept(socket)).await?;
-                let is_member = stream.get_ref().1.peer_certificates().is_some();
+                let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
+                let is_member = certificates.first().is_some_and(tls::has_node_name);
                 (Either::Right(Box::new(stream.into())), is_member)
             }
         };
@@ -171,7 +199,14 @@ impl Acceptor {
                 return Err(error);
             }
         };
-        match self.authorize(purpose, is_member) {
+        let result = self.authorize_peer(purpose, is_member).and_then(|peer| {
+            if matches!(peer, Peer::Pool { .. }) {
+                let permit = self.pool_permits.clone().try_acquire_owned();
+                connection.pool_permit = Some(permit.map_err(|_| POOL_LIMIT_REASON)?);
+            }
+            Ok(peer)
+        });
+        match result {
             Ok(peer) => {
                 let tenant = match &peer {
                     Peer::Pool { tenant } => Some(tenant.clone()),
@@ -189,7 +224,7 @@ impl Acceptor {
         }
     }
 
-    fn authorize(&self, purpose: Purpose, is_member: bool) -> Result<Peer, String> {
+    fn authorize_peer(&self, purpose: Purpose, is_member: bool) -> Result<Peer, String> {
         let (peer, model) = match purpose {
             Purpose::Pool { .. } if self.api_keys.is_empty() && !self.is_loopback => {
                 return Err("pool access beyond loopback requires security.api_keys".to_owned());
@@ -201,7 +236,12 @@ impl Acceptor {
                     .to_owned();
                 return Ok(Peer::Pool { tenant });
             }
-            _ if !is_member => return Err("a node must present the node certificate".to_owned()),
+            _ if !is_member => {
+                let name = tls::NODE_SERVER_NAME;
+                return Err(format!(
+                    "a node must present the node certificate, for {name}"
+                ));
+            }
             Purpose::Control { node, model } => (Peer::Control(node), model),
             Purpose::Fetch { model } => (Peer::Fetch, model),
         };
@@ -225,4 +265,69 @@ pub fn find_tenant<'a>(api_keys: &'a [ApiKey], presented: Option<&str>) -> Optio
     (api_keys.iter())
         .find(|entry| entry.key.as_bytes().ct_eq(presented).into())
         .map(|entry| entry.tenant.as_str())
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_protocol::Role;
+
+    use super::*;
+    use crate::bind_listener;
+
+    #[test]
+    fn an_api_key_is_sent_in_plaintext_only_to_loopback() {
+        let purpose = Purpose::Pool {
+            api_key: Some("key".to_owned()),
+        };
+        let check_address =
+            |text: &str| check_plaintext_destination(text.parse().unwrap(), &purpose);
+        for text in ["127.1.2.3:7000", "[::1]:7000", "[::ffff:127.0.0.1]:7000"] {
+            check_address(text).unwrap();
+        }
+        let error = check_address("192.0.2.1:7000").unwrap_err();
+        assert!(is_mismatch(&error) && error.to_string().contains("certificate_directory"));
+    }
+
+    #[tokio::test]
+    async fn the_pool_connection_limit_is_retryable_and_exempts_nodes() {
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let info = NodeInfo {
+            id: address.into(),
+            role: Role::Decode,
+            name: String::new(),
+            incarnation: 0,
+        };
+        let config = Config::default();
+        let acceptor = Acceptor::new(&config, info, true, 1).unwrap();
+        let connector = Connector::for_pool_client(None).unwrap();
+        // Returns the accepted side, or the dialer's error.
+        let open_connection = async |purpose: &Purpose| {
+            let (accepted, welcome) = tokio::join!(
+                async {
+                    let (mut connection, _) = acceptor.accept(listener.accept().await?.0).await?;
+                    connection.flush().await.map(|()| connection)
+                },
+                async {
+                    connector
+                        .connect(address, purpose)
+                        .await?
+                        .read_welcome()
+                        .await
+                },
+            );
+            welcome.and(accepted)
+        };
+        let purpose = Purpose::Pool { api_key: None };
+        let first_connection = open_connection(&purpose).await.unwrap();
+        let error = open_connection(&purpose).await.err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::QuotaExceeded, "{error}");
+        open_connection(&Purpose::Fetch {
+            model: config.model,
+        })
+        .await
+        .unwrap();
+        drop(first_connection);
+        open_connection(&purpose).await.unwrap();
+    }
 }

@@ -31,7 +31,7 @@ impl ControlMetrics {
         );
         registry.register(
             "kvfleet_handshake_failures",
-            "Incoming connections that failed TLS, the version check or authentication",
+            "Incoming connections that failed TLS, the version check, authentication or the pool connection limit",
             self.handshake_failures.clone(),
         );
     }

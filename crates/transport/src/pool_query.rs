@@ -17,7 +17,7 @@ const QUERY_QUEUE_CAPACITY: usize = 256;
 pub type PendingPoolQuery = (PoolQuery, oneshot::Sender<PoolAnswer>);
 
 impl Endpoint {
-    /// Accepts pool clients and returns their queries. It takes the place of a data handler.
+    /// Accepts pool clients and returns their queries. It sets the data handler.
     pub fn accept_pool_queries(&self) -> mpsc::Receiver<PendingPoolQuery> {
         let (sender, receiver) = mpsc::channel(QUERY_QUEUE_CAPACITY);
         self.set_data_handler(move |connection| {

@@ -4,11 +4,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rustls::client::WantsClientCert;
+use rustls::client::{WantsClientCert, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{CipherSuite, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
 /// The name in the certificate that all nodes present. Membership is the identity, so nodes can
@@ -17,6 +17,18 @@ pub(crate) const NODE_SERVER_NAME: &str = "node.kvfleet.invalid";
 pub(crate) const AUTHORITY_FILE_STEM: &str = "ca";
 pub(crate) const NODE_FILE_STEM: &str = "node";
 pub(crate) const GATEWAY_FILE_STEM: &str = "gateway";
+
+pub(crate) fn get_node_server_name() -> ServerName<'static> {
+    ServerName::try_from(NODE_SERVER_NAME).expect("NODE_SERVER_NAME is a valid DNS name")
+}
+
+/// Returns whether `certificate` names [`NODE_SERVER_NAME`]. TLS verifies only the issuer of a
+/// client certificate, and an operator's own authority may issue others.
+pub(crate) fn has_node_name(certificate: &CertificateDer<'_>) -> bool {
+    ParsedCertificate::try_from(certificate)
+        .and_then(|parsed| verify_server_name(&parsed, &get_node_server_name()))
+        .is_ok()
+}
 
 /// Prefers AES-128-GCM, the fastest suite on processors with AES instructions.
 pub fn create_provider() -> Arc<CryptoProvider> {

@@ -8,11 +8,23 @@ use std::time::Duration;
 use common::*;
 use kvfleet_config::{ApiKey, Config};
 use kvfleet_protocol::Role;
-use kvfleet_transport::{Connector, Endpoint, Purpose, Welcome, is_mismatch, load_https_config, write_certificates};
+use kvfleet_transport::{
+    Connector, Endpoint, Purpose, Welcome, is_mismatch, load_https_config, write_certificates,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-async fn shake_hands(connector: &Connector, listener: &Endpoint, purpose: Purpose) -> Result<Welcome, String> {
-    let handshake = async { connector.connect(listener.get_listen_address(), &purpose).await?.read_welcome().await };
+async fn perform_handshake(
+    connector: &Connector,
+    listener: &Endpoint,
+    purpose: Purpose,
+) -> Result<Welcome, String> {
+    let handshake = async {
+        connector
+            .connect(listener.get_listen_address(), &purpose)
+            .await?
+            .read_welcome()
+            .await
+    };
     handshake.await.map_err(|error| {
         assert!(is_mismatch(&error), "{error:?}");
         error.to_string()
@@ -23,8 +35,13 @@ async fn shake_hands(connector: &Connector, listener: &Endpoint, purpose: Purpos
 async fn get_fetch_error(dialer_config: &Config, listener_config: &Config) -> String {
     let dialer = bind_endpoint(dialer_config, Role::Prefill, &[]).await;
     let listener = bind_endpoint(listener_config, Role::Decode, &[]).await;
-    let purpose = Purpose::Fetch { model: dialer_config.model.clone() };
-    shake_hands(dialer.get_connector(), &listener, purpose).await.err().unwrap()
+    let purpose = Purpose::Fetch {
+        model: dialer_config.model.clone(),
+    };
+    perform_handshake(dialer.get_connector(), &listener, purpose)
+        .await
+        .err()
+        .unwrap()
 }
 
 #[tokio::test]
@@ -32,16 +49,32 @@ async fn different_models_are_refused_with_both_values() {
     let mut other = Config::default();
     other.model.block_tokens = 16;
     let error = get_fetch_error(&other, &Config::default()).await;
-    assert!(error.contains("block_tokens: 16") && error.contains("block_tokens: 512"), "{error}");
+    assert!(
+        error.contains("block_tokens: 16") && error.contains("block_tokens: 512"),
+        "{error}"
+    );
 }
 
 #[tokio::test]
 async fn different_tls_settings_are_refused() {
-    let ((first, _first_directory), (second, _second_directory)) = (create_tls_config(), create_tls_config());
+    let ((first, _first_directory), (second, _second_directory)) =
+        (create_tls_config(), create_tls_config());
     let plain = Config::default();
-    assert!(get_fetch_error(&plain, &first).await.contains("the peer uses TLS"));
-    assert!(get_fetch_error(&first, &plain).await.contains("TLS handshake failed"));
-    assert!(get_fetch_error(&first, &second).await.contains("TLS handshake failed"));
+    assert!(
+        get_fetch_error(&plain, &first)
+            .await
+            .contains("the peer uses TLS")
+    );
+    assert!(
+        get_fetch_error(&first, &plain)
+            .await
+            .contains("TLS handshake failed")
+    );
+    assert!(
+        get_fetch_error(&first, &second)
+            .await
+            .contains("TLS handshake failed")
+    );
 }
 
 #[tokio::test]
@@ -50,31 +83,87 @@ async fn a_node_needs_the_node_certificate_of_the_same_authority() {
     let listener = bind_endpoint(&config, Role::Decode, &[]).await;
     let anonymous = Connector::for_pool_client(Some(directory.path())).unwrap();
     let (node, model) = (listener.info().clone(), config.model.clone());
-    for purpose in [Purpose::Fetch { model: model.clone() }, Purpose::Control { node, model }] {
-        let error = shake_hands(&anonymous, &listener, purpose).await.err().unwrap();
+    for purpose in [
+        Purpose::Fetch {
+            model: model.clone(),
+        },
+        Purpose::Control { node, model },
+    ] {
+        let error = perform_handshake(&anonymous, &listener, purpose)
+            .await
+            .err()
+            .unwrap();
         assert!(error.contains("node certificate"), "{error}");
     }
 
     // Both dialers trust the listener. One has a foreign node certificate, one the gateway's.
     let (foreign_config, foreign_directory) = create_tls_config();
-    let copy_file = |from: &str, to: &str| std::fs::copy(directory.path().join(from), foreign_directory.path().join(to)).unwrap();
+    let copy_file = |from: &str, to: &str| {
+        std::fs::copy(
+            directory.path().join(from),
+            foreign_directory.path().join(to),
+        )
+        .unwrap()
+    };
     copy_file("ca.pem", "ca.pem");
-    assert!(get_fetch_error(&foreign_config, &config).await.contains("alert"));
+    assert!(
+        get_fetch_error(&foreign_config, &config)
+            .await
+            .contains("alert")
+    );
     copy_file("gateway.pem", "node.pem");
     copy_file("gateway.key", "node.key");
-    assert!(get_fetch_error(&foreign_config, &config).await.contains("alert"));
+    assert!(
+        get_fetch_error(&foreign_config, &config)
+            .await
+            .contains("alert")
+    );
+}
+
+#[tokio::test]
+async fn another_client_certificate_of_the_authority_is_not_a_node() {
+    let mut parameters = rcgen::CertificateParams::new([]).unwrap();
+    parameters.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let authority =
+        rcgen::CertifiedIssuer::self_signed(parameters, rcgen::KeyPair::generate().unwrap())
+            .unwrap();
+    let [node, other] = ["node.kvfleet.invalid", "other.kvfleet.invalid"].map(|name| {
+        let (config, directory) = create_tls_config();
+        let key = rcgen::KeyPair::generate().unwrap();
+        let certificate = rcgen::CertificateParams::new([name.to_owned()])
+            .unwrap()
+            .signed_by(&key, &authority)
+            .unwrap();
+        for (file_name, text) in [
+            ("ca.pem", authority.pem()),
+            ("node.pem", certificate.pem()),
+            ("node.key", key.serialize_pem()),
+        ] {
+            std::fs::write(directory.path().join(file_name), text).unwrap();
+        }
+        (config, directory)
+    });
+    let error = get_fetch_error(&other.0, &node.0).await;
+    assert!(error.contains("node certificate"), "{error}");
 }
 
 #[tokio::test]
 async fn an_api_key_selects_the_tenant() {
     let (mut config, directory) = create_tls_config();
-    config.security.api_keys = vec![ApiKey { key: "key-1".to_owned(), tenant: "first".to_owned() }];
+    config.security.api_keys = vec![ApiKey {
+        key: "key-1".to_owned(),
+        tenant: "first".to_owned(),
+    }];
     let listener = bind_endpoint(&config, Role::Scheduler, &[]).await;
     let _queries = listener.accept_pool_queries();
     let connector = Connector::for_pool_client(Some(directory.path())).unwrap();
     let present = async |key: Option<&str>| {
-        let purpose = Purpose::Pool { api_key: key.map(str::to_owned) };
-        shake_hands(&connector, &listener, purpose).await.map(|welcome| welcome.tenant)
+        let purpose = Purpose::Pool {
+            api_key: key.map(str::to_owned),
+        };
+        perform_handshake(&connector, &listener, purpose)
+            .await
+            .map(|welcome| welcome.tenant)
     };
     assert_eq!(present(Some("key-1")).await, Ok(Some("first".to_owned())));
     for key in [None, Some(""), Some("key-"), Some("key-11")] {
@@ -88,8 +177,14 @@ async fn other_versions_and_oversized_handshakes_get_only_the_preamble() {
     let mut preamble = Vec::new();
     kvfleet_protocol::encode_preamble(&mut preamble);
     let oversized = [&preamble[..], &100_000u32.to_le_bytes()].concat();
-    for input in [&b"KVFL\xff\xff\0\0"[..], b"GET / HTTP/1.1\r\n\r\n", &oversized] {
-        let mut socket = tokio::net::TcpStream::connect(listener.get_listen_address()).await.unwrap();
+    for input in [
+        &b"KVFL\xff\xff\0\0"[..],
+        b"GET / HTTP/1.1\r\n\r\n",
+        &oversized,
+    ] {
+        let mut socket = tokio::net::TcpStream::connect(listener.get_listen_address())
+            .await
+            .unwrap();
         socket.write_all(input).await.unwrap();
         let mut output = Vec::new();
         socket.read_to_end(&mut output).await.unwrap();
@@ -102,9 +197,20 @@ fn certificates_are_private_and_never_overwritten() {
     let (_, directory) = create_tls_config();
     load_https_config(directory.path()).unwrap();
     let key_path = directory.path().join("node.key");
-    assert_eq!(key_path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(
+        key_path.metadata().unwrap().permissions().mode() & 0o777,
+        0o600
+    );
     let key = std::fs::read(&key_path).unwrap();
-    let write = |name: &str| write_certificates(directory.path(), &[name.to_owned()], Duration::from_secs(60)).unwrap_err().to_string();
+    let write = |name: &str| {
+        write_certificates(
+            directory.path(),
+            &[name.to_owned()],
+            Duration::from_secs(60),
+        )
+        .unwrap_err()
+        .to_string()
+    };
     assert!(write("localhost").contains("already exists"));
     assert!(write("not a name").contains("\"not a name\""));
     assert!(write("*.kvfleet.invalid").contains("not a usable"));

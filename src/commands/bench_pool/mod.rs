@@ -1,4 +1,4 @@
-//! `kvfleet bench-pool`: one scheduler, one worker and several client processes.
+//! `kvfleet bench-pool`: one scheduler, two workers and several client processes.
 
 mod client_process;
 mod plain_tcp;
@@ -47,7 +47,7 @@ pub struct Args {
     /// Also measure plain TCP on the same working set, over stream counts and congestion controls
     #[arg(long)]
     plain_tcp: bool,
-    /// During the get phase, also time 4 KiB gets and the worker's control thread
+    /// During the get phase, also time 4 KiB gets and the workers' control threads
     #[arg(long)]
     probe: bool,
     /// Copy every send

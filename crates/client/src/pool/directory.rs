@@ -65,7 +65,7 @@ impl Directory {
     }
 
     /// Returns the holders of each key. Without a scheduler, only recent puts have any.
-    pub async fn locate(
+    pub async fn locate_values(
         &self,
         client: &DataClient,
         keys: &HashedKeys,
@@ -86,7 +86,7 @@ impl Directory {
             add_holders(&mut holders[..shared_count], &put.steps);
         }
         match self
-            .query(client, PoolQuery::Locate { chain: &keys.wire })
+            .send_query(client, PoolQuery::Locate { chain: &keys.wire })
             .await
         {
             Ok(steps) => add_holders(&mut holders, &steps),
@@ -99,7 +99,7 @@ impl Directory {
     }
 
     /// Returns the worker for each of `blocks`.
-    pub async fn place(
+    pub async fn place_values(
         &self,
         client: &DataClient,
         keys: &HashedKeys,
@@ -113,7 +113,7 @@ impl Directory {
             blocks,
             byte_count,
         };
-        add_holders(&mut holders, &self.query(client, query).await?);
+        add_holders(&mut holders, &self.send_query(client, query).await?);
         let workers: Option<_> = holders[first_index..]
             .iter()
             .map(|holders| holders.first().copied())
@@ -137,7 +137,7 @@ impl Directory {
         });
     }
 
-    async fn query(
+    async fn send_query(
         &self,
         client: &DataClient,
         query: PoolQuery<&[PoolKey]>,
@@ -151,7 +151,8 @@ impl Directory {
         .await
     }
 
-    /// Tries the current scheduler, then every address of every scheduler, that one last.
+    /// Tries the current scheduler, then every address of every scheduler, that one last. One
+    /// scheduler may reject the client during a rolling restart, so a rejection fails over too.
     async fn call_scheduler<T>(
         &self,
         call: impl AsyncFn(SocketAddr) -> io::Result<T>,
@@ -166,6 +167,7 @@ impl Directory {
             }
         }
         let mut failures = Vec::new();
+        let mut rejection = None;
         for rank in (first_rank..self.schedulers.len()).chain(0..first_rank) {
             let name = &self.schedulers[rank];
             let addresses = lookup_host(name)
@@ -178,7 +180,7 @@ impl Directory {
                         return Ok(result);
                     }
                     Err(error) if kvfleet_transport::is_mismatch(&error) => {
-                        return Err(PoolError::Rejected {
+                        rejection.get_or_insert(PoolError::Rejected {
                             address: name.clone(),
                             reason: error.to_string(),
                         });
@@ -186,6 +188,9 @@ impl Directory {
                     Err(error) => failures.push(format!("{name}: {error}")),
                 }
             }
+        }
+        if let Some(rejection) = rejection {
+            return Err(rejection);
         }
         Err(match failures.is_empty() {
             true => PoolError::InvalidArgument("options.schedulers is empty".to_owned()),

@@ -1,7 +1,7 @@
 //! A client for programs that keep their own KV bytes in the pool. See `docs/pool-client.md`.
 
 mod directory;
-mod lanes;
+mod threads;
 mod transfer;
 
 use std::num::NonZeroUsize;
@@ -14,7 +14,7 @@ use kvfleet_protocol::{
 use kvfleet_transport::{Connector, Purpose};
 
 use directory::Directory;
-use lanes::Lanes;
+use threads::TransferThreads;
 
 /// More connections than this gain nothing on any one link.
 const MAX_DEFAULT_THREADS: usize = 16;
@@ -80,7 +80,7 @@ pub enum PoolError {
 ///
 /// Calls block, and may come from several threads at once. In async code, use `spawn_blocking`.
 pub struct PoolClient {
-    lanes: Lanes,
+    threads: TransferThreads,
     directory: Directory,
     tenant: String,
     timeout: Duration,
@@ -101,7 +101,7 @@ impl PoolClient {
         let purpose = Purpose::Pool {
             api_key: options.api_key,
         };
-        let lanes = Lanes::start(
+        let threads = TransferThreads::start(
             options.thread_count.get(),
             &connector,
             &purpose,
@@ -109,21 +109,18 @@ impl PoolClient {
         )
         .map_err(|error| setup_error(&error))?;
         let directory = Directory::new(options.schedulers, options.timeout);
-        let tenant = lanes.run(async |_| directory.authenticate(&connector, &purpose).await)?;
+        let tenant =
+            threads.run_operation(async |_| directory.authenticate(&connector, &purpose).await)?;
         Ok(Self {
-            lanes,
+            threads,
             directory,
             tenant,
             timeout: options.timeout,
         })
     }
 
-    pub fn get_tenant(&self) -> &str {
-        &self.tenant
-    }
-
-    /// Stores `values` for the keys from `first_index`. A key that is already stored keeps its
-    /// value. The pool is a cache, so any value may be evicted at any time.
+    /// Stores `values` for the keys from `first_index`. All puts of one key must have the same
+    /// value, because a `get` may return any of them. The pool is a cache, so any value may be evicted at any time.
     pub fn put(
         &self,
         keys: &[impl AsRef<[u8]>],
@@ -141,7 +138,7 @@ impl PoolClient {
                 values[offset].len()
             )));
         }
-        self.lanes
+        self.threads
             .install(|| self.put_values(&hashed, first_index, &values))
     }
 
@@ -150,8 +147,8 @@ impl PoolClient {
     pub fn lookup(&self, keys: &[impl AsRef<[u8]>]) -> Result<usize, PoolError> {
         let hashed = self.hash_keys(keys, 0, keys.len())?;
         let holders = self
-            .lanes
-            .run(async |client| self.directory.locate(client, &hashed).await)?;
+            .threads
+            .run_operation(async |client| self.directory.locate_values(client, &hashed).await)?;
         Ok(holders
             .iter()
             .take_while(|holders| !holders.is_empty())
@@ -169,7 +166,7 @@ impl PoolClient {
     ) -> Result<Vec<Option<usize>>, PoolError> {
         let hashed = self.hash_keys(keys, first_index, buffers.len())?;
         let buffers = buffers.iter_mut().map(AsMut::as_mut).collect();
-        self.lanes
+        self.threads
             .install(|| self.get_values(&hashed, first_index, buffers))
     }
 

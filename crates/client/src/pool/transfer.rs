@@ -1,4 +1,4 @@
-//! Splits a call into pieces, and moves each between the caller's memory and one worker.
+//! Splits a call into batches, and moves each between the caller's memory and one worker.
 
 use std::io;
 use std::time::Duration;
@@ -10,14 +10,14 @@ use tokio::time::timeout;
 
 use super::{HashedKeys, PoolClient, PoolError};
 
-/// A call is divided evenly among the lanes, within these bounds for a piece.
-const MIN_PIECE_BYTES: usize = 512 << 10;
-const MAX_PIECE_BYTES: usize = 16 << 20;
+/// A call is divided evenly among the threads, within these bounds for a batch.
+const MIN_BATCH_BYTES: usize = 512 << 10;
+const MAX_BATCH_BYTES: usize = 16 << 20;
 /// A worker that transfers more slowly than this times out.
 const MIN_BYTES_PER_SECOND: f64 = 1e7;
 
 /// Consecutive values that travel on one connection.
-struct Piece<'a, T> {
+struct Batch<'a, T> {
     worker: NodeId,
     blocks: BlockRange,
     items: &'a mut [T],
@@ -42,31 +42,33 @@ impl PoolClient {
         }
         let blocks = first_index as u32..keys.wire.len() as u32;
         let byte_count = values.iter().map(|value| value.len() as u64).sum();
-        let workers = self
-            .lanes
-            .run(async |client| self.directory.place(client, keys, blocks, byte_count).await)?;
+        let workers = self.threads.run_operation(async |client| {
+            self.directory
+                .place_values(client, keys, blocks, byte_count)
+                .await
+        })?;
         let routes: Vec<_> = workers
             .into_iter()
             .zip(values)
             .map(|(worker, value)| (Some(worker), value.len()))
             .collect();
         let mut values = values.to_vec();
-        let pieces = self.split_into_pieces(first_index, &routes, &mut values);
-        let steps = pieces.iter().map(|piece| FetchStep {
-            blocks: piece.blocks.clone(),
-            sources: [piece.worker].into_iter().collect(),
+        let batches = self.split_into_batches(first_index, &routes, &mut values);
+        let steps = batches.iter().map(|batch| FetchStep {
+            blocks: batch.blocks.clone(),
+            sources: [batch.worker].into_iter().collect(),
         });
         let steps = steps.collect();
-        self.lanes.run_all(pieces, async |client, piece| {
-            let reason = match timeout(piece.timeout, put_piece(client, keys, &piece)).await {
+        self.threads.run_for_each(batches, async |client, batch| {
+            let reason = match timeout(batch.timeout, put_batch(client, keys, &batch)).await {
                 Ok(Ok(Ok(()))) => return Ok(()),
                 Ok(Ok(Err(reason))) => reason,
                 Ok(Err(error)) => error.to_string(),
-                Err(_) => format!("no answer within {:?}", piece.timeout),
+                Err(_) => format!("no answer within {:?}", batch.timeout),
             };
             Err(PoolError::NotStored {
-                worker: piece.worker,
-                blocks: piece.blocks,
+                worker: batch.worker,
+                blocks: batch.blocks,
                 reason,
             })
         })?;
@@ -81,8 +83,8 @@ impl PoolClient {
         buffers: Vec<&mut [u8]>,
     ) -> Result<Vec<Option<usize>>, PoolError> {
         let holders = self
-            .lanes
-            .run(async |client| self.directory.locate(client, keys).await)?;
+            .threads
+            .run_operation(async |client| self.directory.locate_values(client, keys).await)?;
         let mut destinations: Vec<_> = buffers
             .into_iter()
             .map(|buffer| Destination {
@@ -104,23 +106,24 @@ impl PoolClient {
                         (holder.copied(), destination.buffer.len())
                     });
             let routes: Vec<_> = routes.collect();
-            let pieces = self.split_into_pieces(first_index, &routes, &mut destinations);
-            if pieces.is_empty() {
+            let batches = self.split_into_batches(first_index, &routes, &mut destinations);
+            if batches.is_empty() {
                 break;
             }
-            self.lanes.run_all(pieces, async |client, mut piece| {
-                if failed_workers.lock().contains(&piece.worker) {
-                    return Ok(());
-                }
-                let result = timeout(piece.timeout, get_piece(client, keys, &mut piece)).await;
-                result
-                    .unwrap_or_else(|elapsed| Err(elapsed.into()))
-                    .unwrap_or_else(|error| {
-                        tracing::debug!(worker = %piece.worker, %error, "a get failed");
-                        failed_workers.lock().push(piece.worker);
-                        Ok(())
-                    })
-            })?;
+            self.threads
+                .run_for_each(batches, async |client, mut batch| {
+                    if failed_workers.lock().contains(&batch.worker) {
+                        return Ok(());
+                    }
+                    let result = timeout(batch.timeout, get_batch(client, keys, &mut batch)).await;
+                    result
+                        .unwrap_or_else(|elapsed| Err(elapsed.into()))
+                        .unwrap_or_else(|error| {
+                            tracing::debug!(worker = %batch.worker, %error, "a get failed");
+                            failed_workers.lock().push(batch.worker);
+                            Ok(())
+                        })
+                })?;
         }
         Ok(destinations
             .iter()
@@ -129,31 +132,31 @@ impl PoolClient {
     }
 
     /// `routes` gives the worker, if any, and the size of each of `items`.
-    fn split_into_pieces<'a, T>(
+    fn split_into_batches<'a, T>(
         &self,
         first_index: usize,
         routes: &[(Option<NodeId>, usize)],
         mut items: &'a mut [T],
-    ) -> Vec<Piece<'a, T>> {
+    ) -> Vec<Batch<'a, T>> {
         let total_bytes: usize = routes
             .iter()
             .filter_map(|&(worker, size)| worker.map(|_| size))
             .sum();
-        let piece_bytes = total_bytes
-            .div_ceil(self.lanes.get_count())
-            .clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
-        let mut pieces = Vec::new();
+        let batch_bytes = total_bytes
+            .div_ceil(self.threads.get_thread_count())
+            .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+        let mut batches = Vec::new();
         let mut start = first_index as u32;
         for mut group in routes.chunk_by(|left, right| left.0 == right.0) {
             while let [(worker, _), ..] = *group {
-                let count = count_leading(group.iter().map(|route| route.1), piece_bytes);
+                let count = count_leading(group.iter().map(|route| route.1), batch_bytes);
                 let byte_count: usize = group[..count].iter().map(|route| route.1).sum();
-                let piece_items;
-                (piece_items, items) = items.split_at_mut(count);
-                pieces.extend(worker.map(|worker| Piece {
+                let batch_items;
+                (batch_items, items) = items.split_at_mut(count);
+                batches.extend(worker.map(|worker| Batch {
                     worker,
                     blocks: start..start + count as u32,
-                    items: piece_items,
+                    items: batch_items,
                     timeout: self.timeout
                         + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND),
                 }));
@@ -161,39 +164,39 @@ impl PoolClient {
                 start += count as u32;
             }
         }
-        pieces
+        batches
     }
 }
 
-async fn put_piece(
+async fn put_batch(
     client: &DataClient,
     keys: &HashedKeys,
-    piece: &Piece<'_, &[u8]>,
+    batch: &Batch<'_, &[u8]>,
 ) -> io::Result<PutReply> {
     let request = PoolRequest::Put {
-        keys: keys.wire[..piece.blocks.end as usize].to_vec(),
-        lengths: piece.items.iter().map(|value| value.len() as u32).collect(),
+        keys: keys.wire[..batch.blocks.end as usize].to_vec(),
+        lengths: batch.items.iter().map(|value| value.len() as u32).collect(),
     };
-    let storage_keys = &keys.chain[piece.blocks.start as usize..];
+    let storage_keys = &keys.chain[batch.blocks.start as usize..];
     let (connection, reply) = client
-        .exchange_with(piece.worker, &request, storage_keys, piece.items)
+        .exchange_with(batch.worker, &request, storage_keys, batch.items)
         .await?;
-    client.release(piece.worker, connection);
+    client.release(batch.worker, connection);
     Ok(reply)
 }
 
 /// The outer error is the worker's and means a miss. The inner one is the caller's.
-async fn get_piece(
+async fn get_batch(
     client: &DataClient,
     keys: &HashedKeys,
-    piece: &mut Piece<'_, Destination<'_>>,
+    batch: &mut Batch<'_, Destination<'_>>,
 ) -> io::Result<Result<(), PoolError>> {
     let request = PoolRequest::Get {
-        keys: keys.wire[..piece.blocks.end as usize].to_vec(),
-        first_index: piece.blocks.start,
+        keys: keys.wire[..batch.blocks.end as usize].to_vec(),
+        first_index: batch.blocks.start,
     };
     let mut stream =
-        FetchStream::open(client, piece.worker, &request, piece.blocks.clone()).await?;
+        FetchStream::open(client, batch.worker, &request, batch.blocks.clone()).await?;
     while !stream.is_complete() {
         let ReplyFrame::Blocks {
             first_index,
@@ -203,7 +206,7 @@ async fn get_piece(
         else {
             continue;
         };
-        let destinations = &mut piece.items[(first_index - piece.blocks.start) as usize..];
+        let destinations = &mut batch.items[(first_index - batch.blocks.start) as usize..];
         let mut slices = Vec::with_capacity(lengths.len());
         for (destination, &length) in destinations.iter_mut().zip(&lengths) {
             let (value_bytes, buffer_bytes) = (length as usize, destination.buffer.len());

@@ -10,80 +10,83 @@ use rayon::ThreadPool;
 use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 use tokio::runtime::{Builder, Runtime};
 
-const MAX_IDLE_CONNECTIONS_PER_LANE: usize = 32;
+const MAX_IDLE_CONNECTIONS_PER_THREAD: usize = 32;
 
-pub(super) struct Lanes {
-    threads: ThreadPool,
+pub(super) struct TransferThreads {
+    pool: ThreadPool,
     /// One for each thread.
-    lanes: Vec<(DataClient, Runtime)>,
+    contexts: Vec<(DataClient, Runtime)>,
 }
 
-impl Lanes {
+impl TransferThreads {
     pub fn start(
         thread_count: usize,
         connector: &Connector,
         purpose: &Purpose,
         zero_copy: bool,
     ) -> io::Result<Self> {
-        let threads = rayon::ThreadPoolBuilder::new()
+        let pool = rayon::ThreadPoolBuilder::new()
             .num_threads(thread_count)
             .thread_name(|index| format!("kvfleet-pool-{index}"))
             .build()
             .map_err(io::Error::other)?;
-        let create_lane = |_| {
+        let create_context = |_| {
             let client = DataClient::new(
                 connector.clone(),
                 purpose.clone(),
-                MAX_IDLE_CONNECTIONS_PER_LANE,
+                MAX_IDLE_CONNECTIONS_PER_THREAD,
             );
             Ok((
                 client.with_zero_copy(zero_copy),
                 Builder::new_current_thread().enable_all().build()?,
             ))
         };
-        let lanes = (0..thread_count)
-            .map(create_lane)
+        let contexts = (0..thread_count)
+            .map(create_context)
             .collect::<io::Result<_>>()?;
-        Ok(Self { threads, lanes })
+        Ok(Self { pool, contexts })
     }
 
-    pub fn get_count(&self) -> usize {
-        self.lanes.len()
+    pub fn get_thread_count(&self) -> usize {
+        self.contexts.len()
     }
 
-    /// Runs `call` on a lane's thread, so that its steps need no further thread switch.
+    /// Runs `call` on a thread of the pool, so that its steps need no further thread switch.
     pub fn install<T: Send>(&self, call: impl FnOnce() -> T + Send) -> T {
-        self.threads.install(call)
+        self.pool.install(call)
     }
 
-    /// Runs `operation` on a free lane.
-    pub fn run<T: Send>(&self, operation: impl AsyncFnOnce(&DataClient) -> T + Send) -> T {
-        self.threads.install(|| {
+    /// Runs `operation` on an idle thread.
+    pub fn run_operation<T: Send>(
+        &self,
+        operation: impl AsyncFnOnce(&DataClient) -> T + Send,
+    ) -> T {
+        self.pool.install(|| {
             let index = self
-                .threads
+                .pool
                 .current_thread_index()
                 .expect("this is a thread of the pool");
-            let (client, runtime) = &self.lanes[index];
+            let (client, runtime) = &self.contexts[index];
             runtime.block_on(operation(client))
         })
     }
 
     /// Runs `operation` for all `items` in parallel, and returns the first error.
-    pub fn run_all<I: Send, E: Send>(
+    pub fn run_for_each<I: Send, E: Send>(
         &self,
         items: Vec<I>,
         operation: impl AsyncFn(&DataClient, I) -> Result<(), E> + Sync,
     ) -> Result<(), E> {
-        let run_item = |item| self.run(async |client| operation(client, item).await);
-        self.threads
+        let run_item = |item| self.run_operation(async |client| operation(client, item).await);
+        self.pool
             .install(|| items.into_par_iter().with_max_len(1).try_for_each(run_item))
     }
 }
 
-impl Drop for Lanes {
+impl Drop for TransferThreads {
     fn drop(&mut self) {
         // Dropping a runtime would panic if the caller is in async code.
-        self.lanes
+        self.contexts
             .drain(..)
             .for_each(|(_, runtime)| runtime.shutdown_background());
     }

@@ -1,0 +1,38 @@
+# Design review: transport, clients, admin port and fault injection
+
+The review was by a model that did not write the code. The findings come from reading the source.
+
+## Fixed
+
+| Finding | Change |
+| --- | --- |
+| Any client certificate of the authority counted as a node. With an operator's own authority, that includes unrelated services. | The certificate must name `node.kvfleet.invalid`. |
+| Unauthenticated handshakes and pool connections could take every file descriptor. | Limits of a quarter and a half of the descriptor limit. |
+| The admin port kept any number of idle connections forever, without the token. | At most 128. |
+| A pool client without `certificate_directory` sent its API key in plaintext to any address. | It refuses beyond loopback. |
+| One scheduler's rejection failed a pool call, as during a rolling change of keys or versions. | The client tries the others first. |
+| A fault proxy stopped at its first `accept` error, which was an unrecorded partition. | It logs and retries. |
+| `chaos --fault` accepted worker faults on other roles, and `corrupt` then injected nothing. | An error before the load starts. |
+
+At the handshake and admin limits the oldest connection is closed. A semaphore would be shorter, but
+idle connections would hold its permits and exclude nodes and health probes. The handshake limit
+adds a `JoinSet` and a `BTreeMap` entry for each accepted connection; that cost was not measured.
+
+Three unused dependencies and `PoolClient::get_tenant` are removed.
+
+## Tenant isolation
+
+No defect found. Schedulers and workers derive storage keys from the authenticated tenant, a pool
+connection cannot send a fetch or a control message, and aborted zero-copy sends retire their pages.
+
+## Left
+
+- Small values of one put share a 64 KiB allocation. One surviving value, charged 255 bytes, keeps
+  all of it, so a tenant can make a worker exceed its DRAM capacity by up to 257 times. A separate
+  allocation for each pool value would fix it, but changes the measured small-value path.
+- Tenants share the pool connection limit and the LRU order, and handshakes have no rate limit.
+- Extents are named by 64 bits of a key. A tenant can find two of its own keys that collide with
+  about 2^32 hashes. The effect on the index was not examined.
+- Frame headers have no checksum without TLS. A corrupted length can make `get` return
+  `BufferTooSmall` instead of a miss.
+- Simulated clients do not use `ResumePacer`, so their resumes arrive as one burst.
