@@ -10,6 +10,7 @@ use crate::planner::context::PlanContext;
 use crate::planner::load::DecodeLoad;
 
 const LEAST_LOADED_CANDIDATES: usize = 3;
+const RANDOM_CANDIDATES: usize = 2;
 const HOLDER_CANDIDATES: usize = 3;
 const BEST_FIT_CANDIDATES: usize = 3;
 /// What filling a worker's whole capacity costs, in seconds of latency.
@@ -149,8 +150,8 @@ impl DecodePlacer {
         (fleet.totals.decode_committed_tokens - credit_tokens) / fleet.totals.decode_capacity_tokens
     }
 
-    /// Compares the least loaded workers, those that hold the most, and in a nearly full pool
-    /// those that the sequence fits most tightly.
+    /// Compares the least loaded workers, those that hold the most, and random ones or, in a
+    /// nearly full pool, those that the sequence fits most tightly.
     pub fn select_worker(
         &mut self,
         context: &PlanContext,
@@ -190,6 +191,12 @@ impl DecodePlacer {
                     .filter(|&worker| context.is_candidate(worker, Role::Decode));
                 candidates.extend(fits.take(BEST_FIT_CANDIDATES));
             }
+        } else {
+            // Workers that have just joined stay the least loaded for seconds, far beyond the
+            // rate at which their links can take handoffs.
+            let samples =
+                (0..RANDOM_CANDIDATES).filter_map(|_| fleet.decode_ranking.sample_worker(rng));
+            candidates.extend(samples.filter(|&worker| context.is_candidate(worker, Role::Decode)));
         }
         candidates
             .into_iter()
