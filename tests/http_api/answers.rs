@@ -39,7 +39,7 @@ fn streamed_and_whole_answers_agree_with_the_reference() {
         request["ignore_eos"] = json!(true);
         request["return_token_ids"] = json!(true);
         let reply = client.post(path, &request);
-        assert!(reply.get_number("x-admitted-after-ms").unwrap() <= 45);
+        assert!(reply.get_number("x-admitted-after-ms").unwrap() <= 40);
         let answer = reply.read_json(200);
         let prompt = convert_to_ids(answer.pointer(prompt_pointer).unwrap());
         let choice = &answer["choices"][0];
@@ -137,7 +137,7 @@ fn text_that_outlasts_the_admission_window_is_admitted_on_an_estimate() {
         "prompt": words.collect::<String>(), "max_tokens": 4, "ignore_eos": true, "return_token_ids": true,
     });
     let reply = client.post(COMPLETIONS, &request);
-    assert!(reply.get_number("x-admitted-after-ms").unwrap() <= 45);
+    assert!(reply.get_number("x-admitted-after-ms").unwrap() <= 40);
     let choice = reply.read_json(200)["choices"][0].take();
     let prompt = convert_to_ids(&choice["prompt_token_ids"]);
     assert!(prompt.len() > 800_000);

@@ -15,6 +15,7 @@ use axum::body::Body;
 use axum::routing::{get, post};
 use clap::{Parser, ValueEnum};
 use futures::StreamExt;
+use kvfleet_gateway::get_time_since_receipt;
 use memchr::memmem;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -187,11 +188,11 @@ async fn run_connection(
                 samples.event_count += memmem::find_iter(&response[start..], b"data: ").count();
             }
             if head.is_none() && memmem::find(&response, b"\r\n\r\n").is_some() {
-                // Leaves out the time that the response waited for this process.
-                head = Some((
-                    str::from_utf8(&response[9..12])?.parse()?,
-                    sent_at.elapsed(),
-                ));
+                // The kernel's timestamp excludes the time that the response waited for this process.
+                let latency = sent_at
+                    .elapsed()
+                    .saturating_sub(get_time_since_receipt(&stream));
+                head = Some((str::from_utf8(&response[9..12])?.parse()?, latency));
             }
             // A JSON body ends with a brace, and a chunked one with an empty chunk.
             if let Some(head) = head

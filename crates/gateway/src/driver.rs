@@ -47,7 +47,7 @@ enum Command {
 
 /// Submits requests to a [`Driver`].
 pub(crate) struct Submitter {
-    /// Unbounded, but a connection has one request at a time and the connections are limited.
+    /// Unbounded, but `gateway.max_connections` limits the requests in progress.
     commands: mpsc::UnboundedSender<Command>,
     pub clock: Clock,
 }

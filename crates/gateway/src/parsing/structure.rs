@@ -1,8 +1,10 @@
-//! One pass over a body before `serde_json` sees it. It bounds nesting and the number of values,
-//! which bounds the memory of the parsed form, and it locates the bulk of the body.
+//! One pass over a body before `serde_json` sees it. It locates the bulk of the body, and bounds
+//! the nesting, value count and size of the rest, and with them the memory and time of parsing it.
 //! It validates nothing else.
 
 use std::ops::Range;
+
+use http::StatusCode;
 
 use super::token_ids::is_json_whitespace;
 use crate::error::ApiError;
@@ -10,6 +12,9 @@ use crate::error::ApiError;
 pub(super) const MAX_DEPTH: usize = 64;
 /// Token ids in `prompt` do not count.
 pub(super) const MAX_VALUE_COUNT: usize = 100_000;
+/// The limit on a body without its bulk. This part is parsed before the prompt's length can be
+/// estimated, so a larger one would miss the admission window even on an idle gateway.
+pub(super) const MAX_STRUCTURE_BYTES: usize = 8 << 20;
 pub(super) const MIN_LONG_STRING_BYTES: usize = 512;
 
 pub(super) enum BulkRange {
@@ -26,13 +31,20 @@ pub(super) fn scan_structure(body: &[u8]) -> Result<Vec<BulkRange>, ApiError> {
     let mut depth = 0;
     let mut value_count = 0;
     let mut index = 0;
-    while let Some(&byte) = body.get(index) {
-        index += 1;
-        match byte {
+    let mut bulk_bytes = 0;
+    loop {
+        let end = body.len().min(MAX_STRUCTURE_BYTES + bulk_bytes);
+        let is_symbol = |byte: &u8| matches!(byte, b'"' | b'{' | b'[' | b'}' | b']' | b',');
+        let rest = body.get(index..end).unwrap_or_default();
+        let Some(offset) = rest.iter().position(is_symbol) else {
+            break;
+        };
+        index += offset + 1;
+        match rest[offset] {
             b'"' => {
                 let start = index;
                 let Some(end) = find_string_end(body, start) else {
-                    break;
+                    return Ok(ranges);
                 };
                 index = end + 1;
                 value_count += 1;
@@ -42,6 +54,7 @@ pub(super) fn scan_structure(body: &[u8]) -> Result<Vec<BulkRange>, ApiError> {
                     && matches!(key, b"prompt" | b"content" | b"text")
                     && !body[index..].trim_ascii_start().starts_with(b":")
                 {
+                    bulk_bytes += string.len();
                     ranges.push(BulkRange::String(start..end));
                 } else if depth == 1
                     && !has_token_ids
@@ -51,6 +64,7 @@ pub(super) fn scan_structure(body: &[u8]) -> Result<Vec<BulkRange>, ApiError> {
                     depth += bracket_count;
                     index = range.end;
                     has_token_ids = true;
+                    bulk_bytes += range.len();
                     ranges.push(BulkRange::TokenIds(range));
                 }
             }
@@ -59,8 +73,7 @@ pub(super) fn scan_structure(body: &[u8]) -> Result<Vec<BulkRange>, ApiError> {
                 value_count += 1;
             }
             b'}' | b']' => depth = depth.saturating_sub(1),
-            b',' => value_count += 1,
-            _ => continue,
+            _ => value_count += 1,
         }
         if depth > MAX_DEPTH {
             let message = format!("the body is nested deeper than the limit of {MAX_DEPTH} levels");
@@ -72,6 +85,17 @@ pub(super) fn scan_structure(body: &[u8]) -> Result<Vec<BulkRange>, ApiError> {
                  commas outside the token ids of `prompt`"
             )));
         }
+    }
+    if body.len() - bulk_bytes > MAX_STRUCTURE_BYTES {
+        let message = format!(
+            "the body has more than the limit of {MAX_STRUCTURE_BYTES} bytes outside the token ids \
+             and the long strings of `prompt`, `content` and `text`"
+        );
+        return Err(ApiError::reject(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "body_too_large",
+            message,
+        ));
     }
     Ok(ranges)
 }

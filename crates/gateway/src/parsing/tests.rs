@@ -4,7 +4,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::json;
 
 use super::long_string::decode_string;
-use super::structure::{MAX_DEPTH, MAX_VALUE_COUNT, MIN_LONG_STRING_BYTES};
+use super::structure::{MAX_DEPTH, MAX_STRUCTURE_BYTES, MAX_VALUE_COUNT, MIN_LONG_STRING_BYTES};
 use super::token_ids::{TokenIdError, parse_token_ids};
 use super::*;
 
@@ -262,6 +262,27 @@ fn errors_name_the_field_or_the_limit() {
     ] {
         let message = get_error(Api::Chat, body).message;
         assert!(message.contains(expected), "{body}: {message}");
+    }
+}
+
+#[test]
+fn structure_limit_counts_whitespace_and_unknown_fields_but_not_the_prompt() {
+    let padding = " ".repeat(MAX_STRUCTURE_BYTES);
+    for body in [
+        padding.repeat(2),
+        format!(r#"{{"prompt":"a"}}{padding}"#),
+        format!(r#"{{"x":"{padding}","prompt":"a"}}"#),
+    ] {
+        let error = get_error(Api::Completions, &body);
+        assert_eq!(error.code, "body_too_large");
+        assert!(error.message.contains(&MAX_STRUCTURE_BYTES.to_string()));
+    }
+    for body in [
+        format!(r#"{{"prompt":"a"}}{}"#, &padding[14..]),
+        format!(r#"{{"prompt":"{padding}","max_tokens":1}}"#),
+        format!(r#"{{"prompt":[1,{padding}2],"max_tokens":1}}"#),
+    ] {
+        parse_prompt_ids(body.as_bytes()).unwrap();
     }
 }
 
