@@ -20,6 +20,13 @@ adds a `JoinSet` and a `BTreeMap` entry for each accepted connection; that cost 
 
 Three unused dependencies and `PoolClient::get_tenant` are removed.
 
+## Dial pacing
+
+A gateway that healed from a partition dialed about 950 workers at once, and the TLS handshakes
+delayed its refusals to 70-280 ms. An endpoint now starts one attempt every 1 to 2 ms, schedulers
+excepted, so reaching 1,000 workers takes 1 to 2 s. Only starts are paced: attempts that a proxy
+holds can still complete together. The effect on refusals was not measured in this review.
+
 ## Tenant isolation
 
 No defect found. Schedulers and workers derive storage keys from the authenticated tenant, a pool

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{NodeId, NodeInfo, Role};
 use tokio::net::lookup_host;
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::control::{ControlContext, Origin, spawn_control_task};
@@ -17,6 +17,24 @@ use crate::handshake::{Connector, Purpose, is_mismatch};
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The timer's resolution makes the actual spacing 1 to 2 ms.
+const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Spaces out an endpoint's attempts. A burst of TLS handshakes with every worker would delay the
+/// admission decisions of the same thread. Holds the time of the latest attempt.
+#[derive(Default)]
+pub(crate) struct DialPacer(Mutex<Option<Instant>>);
+
+impl DialPacer {
+    /// Returns the start time of an attempt, in FIFO order. Cancel safe.
+    async fn wait_for_slot(&self) -> Instant {
+        let mut last_start_time = self.0.lock().await;
+        if let Some(time) = last_start_time.filter(|time| time.elapsed() < MIN_DIAL_INTERVAL) {
+            sleep_until(time + MIN_DIAL_INTERVAL).await;
+        }
+        *last_start_time.insert(Instant::now())
+    }
+}
 
 pub(crate) enum Target {
     Node(NodeId),
@@ -30,6 +48,7 @@ pub(crate) enum Target {
 pub(crate) struct DialerContext {
     pub connector: Connector,
     pub purpose: Purpose,
+    pub pacer: DialPacer,
     pub control: Arc<ControlContext>,
 }
 
@@ -38,7 +57,11 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
     let mut retry_interval = MIN_RETRY_INTERVAL;
     let mut logged_error_kind = None;
     for attempt_index in 0.. {
-        let start_time = Instant::now();
+        let start_time = match target {
+            Target::Node(_) => shared.pacer.wait_for_slot().await,
+            // Schedulers are few, and must not wait behind the workers.
+            Target::Scheduler { .. } => Instant::now(),
+        };
         match Box::pin(open_connection(&target, attempt_index, &shared)).await {
             Ok(end) => {
                 logged_error_kind = None;
@@ -105,4 +128,23 @@ fn check_identity(target: &Target, peer: &NodeInfo) -> io::Result<()> {
         _ => return Ok(()),
     };
     Err(io::Error::new(io::ErrorKind::InvalidData, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn simultaneous_attempts_start_an_interval_apart() {
+        let pacer = Arc::new(DialPacer::default());
+        let mut tasks = tokio::task::JoinSet::new();
+        for pacer in std::iter::repeat_n(pacer, 50) {
+            tasks.spawn(async move { pacer.wait_for_slot().await });
+        }
+        let mut start_times = tasks.join_all().await;
+        start_times.sort_unstable();
+        for pair in start_times.windows(2) {
+            assert!(pair[1] - pair[0] >= MIN_DIAL_INTERVAL, "{pair:?}");
+        }
+    }
 }

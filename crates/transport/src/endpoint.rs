@@ -101,6 +101,7 @@ impl Endpoint {
         });
         let dialer_context = Arc::new(DialerContext {
             connector,
+            pacer: Default::default(),
             purpose: Purpose::Control {
                 node: info.clone(),
                 model: config.model.clone(),
