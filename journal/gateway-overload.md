@@ -12,14 +12,40 @@ Figures are single runs of the `http_load` example on a shared VM, whose speed v
 | hyper yields after each 32 KB, so all uploads advanced together. Each turn was short, the measured wait was near zero, and every request was late | Poll a connection again while it reads, up to 32 times | 2 cores, 1,000 connections: refusal p99 from 534 to 25 ms, completed from 1,470 to 2,720/s |
 | Shedding on the mean wait of 64 requests took a burst for a standing queue | Mean of 512, and a hard limit of 28 ms | Burst of 150 on 2 cores: 44 admitted before, 66 after; within the noise |
 
-The load generator had the same blind spot as the gateway, and now also subtracts the time that a
-response waited in its own socket.
-
 Not built: a probe task that measures event loop lag, which misses the accept backlog and pauses;
 lower priority for the CPU threads, which would starve them beside 1,000 workers; closing refused
 connections unread, which resets clients before they read the refusal.
 
 What remains: a refusal still costs the receipt of its body, about 0.2 ms for 350 KB. Two cores fall
-behind at about 7,000 such requests/s. Under steady saturation, p99 stays under 35 ms but the
-maximum is 45-125 ms. Bursts of 150 requests on 2 cores or 300 on 8 still get refusals after up to
-90 ms. The cause of these tails was not isolated; the host was busy with other work.
+behind at about 7,000 such requests/s.
+
+## Late refusals in bursts
+
+Bursts still got refusals after up to 90 ms, while `refusal_seconds` counted nearly all under 50 ms.
+There were two causes. Figures are the latest refusal at the client, with 350 KB bodies and the
+gateway on 2 cores unless noted.
+
+1. The load generator counted the time that a response waited in its own socket, although its comment
+   and this entry said otherwise. 400 requests on used connections: 73-92 ms before, 29-39 ms after
+   subtracting that time (from `TCP_INFO`, so with an error of up to 4 ms).
+2. A new connection has a receive buffer of 128 KiB. The rest of the body stayed in the client's
+   socket (`TCPToZeroWindowAdv` 660), so the gateway dated its arrival late and shed too little.
+   The listener now starts connections with room for 2 MiB, by raising and lowering `SO_RCVLOWAT`.
+
+The second change alone, on the first burst of new connections, three alternating runs:
+
+| Burst | Before | After |
+| --- | --- | --- |
+| 150 requests | 49-58 ms, 105-133 admitted | 32-37 ms, 81-118 admitted |
+| 400 requests | 73-97 ms | 37-40 ms |
+| 300 requests; gateway, cluster and generator share 8 cores | 48-71 ms | 46-51 ms |
+
+Fewer are admitted, since requests that were already late now count as late.
+
+| Tried and dropped | Result |
+| --- | --- |
+| Suspecting delayed ACKs (`quickack 1` on the route) | 65-87 ms, no gain |
+| Refusing after 20 ms instead of 28, and checking again after the body | Used connections, 400 requests: 31-32 ms against 36-39; 150 requests: 32-33 against 24-30. No clear gain |
+| That, and answering before discarding the body when the wait exceeds 15 ms | Worse: 83-84 ms for 400 requests, and 186-366 ms against 20-31 under steady saturation |
+
+Not measured: bursts over HTTP/2 or TLS, and bodies above 2 MiB, which still hide part of their wait.

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cpu_pool::CpuPool;
 use crate::driver::Driver;
-use crate::http::{HttpThreads, Service, serve_connections};
+use crate::http::{HttpThreads, Service, grow_receive_buffer, serve_connections};
 use crate::metrics::Metrics;
 use crate::tokenizer::Tokenizer;
 
@@ -48,7 +48,10 @@ pub async fn run_gateway(
     // Loading blocks, so it precedes everything that peers or clients could wait for.
     let tokenizer = Tokenizer::load(&config)?;
     let listener = bind_listener(http_address)
-        .with_context(|| format!("cannot listen on --http-listen {http_address}"))?;
+        .with_context(|| format!("cannot listen on --http-listen {http_address}"))?
+        .into_std()?;
+    // Before any client connects, since a connection inherits the listener's socket options.
+    grow_receive_buffer(&listener).context("cannot set SO_RCVLOWAT on --http-listen")?;
     let admin_server = AdminServer::bind(options.admin_listen, security).await?;
     let endpoint = Endpoint::bind(&config, &options, Role::Gateway).await?;
     tracing::info!(
@@ -87,7 +90,6 @@ pub async fn run_gateway(
         })
     };
     let routes = Router::new().route("/state", get(get_state));
-    let listener = listener.into_std()?;
     // The accept loop runs on the first HTTP thread.
     let server = http_threads.handles[0].spawn(serve_connections(
         listener,

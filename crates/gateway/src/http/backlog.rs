@@ -3,6 +3,7 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
+use std::net::TcpListener;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -175,6 +176,38 @@ impl AsyncWrite for MeasuredStream {
     }
 }
 
+/// Makes the connections of `listener` start with a receive buffer that holds a typical body. With
+/// the default of 128 KiB, the rest waits in the client's socket, where `MeasuredStream` cannot see it.
+///
+/// Raising `SO_RCVLOWAT` grows the buffer, and lowering it again does not shrink it. `SO_RCVBUF`
+/// would turn off autotuning, and is capped by `net.core.rmem_max`, typically at 208 KiB.
+#[cfg(target_os = "linux")]
+pub(crate) fn grow_receive_buffer(listener: &TcpListener) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+    const INITIAL_RECEIVE_BYTES: libc::c_int = 2 << 20;
+    for byte_count in [INITIAL_RECEIVE_BYTES, 1] {
+        // SAFETY: the descriptor is open, and the pointer and length describe `byte_count`.
+        let status = unsafe {
+            libc::setsockopt(
+                listener.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                (&raw const byte_count).cast(),
+                size_of_val(&byte_count) as libc::socklen_t,
+            )
+        };
+        if status != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn grow_receive_buffer(_listener: &TcpListener) -> io::Result<()> {
+    Ok(())
+}
+
 /// Returns the time since the kernel last received data on `stream`.
 #[cfg(target_os = "linux")]
 pub fn get_time_since_receipt(stream: &TcpStream) -> Duration {
@@ -214,6 +247,23 @@ mod tests {
             .collect();
         assert!(!decisions[300] && decisions[499]);
         assert!(!monitor.record_and_check(Duration::ZERO));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn accepted_socket_has_a_large_buffer_and_is_readable_after_one_byte() {
+        use std::io::{Read, Write};
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        grow_receive_buffer(&listener).unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut server, _) = listener.accept().unwrap();
+        assert!(SockRef::from(&server).recv_buffer_size().unwrap() >= 1 << 20);
+        let timeout = Duration::from_secs(20);
+        server.set_read_timeout(Some(timeout)).unwrap();
+        client.write_all(b"a").unwrap();
+        let started_at = Instant::now();
+        assert_eq!(server.read(&mut [0; 8]).unwrap(), 1);
+        assert!(started_at.elapsed() < timeout / 2);
     }
 
     #[test]
