@@ -32,11 +32,11 @@ holds can still complete together. The effect on refusals was not measured in th
 No defect found. Schedulers and workers derive storage keys from the authenticated tenant, a pool
 connection cannot send a fetch or a control message, and aborted zero-copy sends retire their pages.
 
+Small values of one put shared a 64 KiB allocation, so one surviving value could keep 257 times the
+memory that it was charged for. Each now gets its own allocation; no test measures that.
+
 ## Left
 
-- Small values of one put share a 64 KiB allocation. One surviving value, charged 255 bytes, keeps
-  all of it, so a tenant can make a worker exceed its DRAM capacity by up to 257 times. A separate
-  allocation for each pool value would fix it, but changes the measured small-value path.
 - Tenants share the pool connection limit and the LRU order, and handshakes have no rate limit.
 - Extents are named by 64 bits of a key. A tenant can find two of its own keys that collide with
   about 2^32 hashes. The effect on the index was not examined.

@@ -16,7 +16,7 @@ use crate::region::{Region, VacantRegions};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Smaller buffers come from the heap.
-pub(crate) const MIN_SLOT_BYTES: usize = 64 << 10;
+pub const MIN_SLOT_BYTES: usize = 64 << 10;
 /// Slot sizes and slab sizes each waste at most one part in this many.
 const WASTE_DIVISOR: usize = 32;
 

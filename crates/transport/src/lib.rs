@@ -21,7 +21,7 @@ mod socket;
 mod splice;
 mod tls;
 
-pub use buffer::{Buffer, BufferPool};
+pub use buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};
 pub use certificates::write_certificates;
 pub use connection::Connection;
 pub use data_client::DataClient;

@@ -15,8 +15,14 @@ use tokio::time::timeout;
 async fn connect_pair(config: &Config) -> (Endpoint, Endpoint) {
     let mut scheduler = bind_endpoint(config, Role::Scheduler, &[]).await;
     let mut worker = bind_endpoint(config, Role::Prefill, &[scheduler.get_listen_address()]).await;
-    assert_eq!(expect_connected(&mut worker).await, (scheduler.info().clone(), Some(0)));
-    assert_eq!(expect_connected(&mut scheduler).await, (worker.info().clone(), None));
+    assert_eq!(
+        expect_connected(&mut worker).await,
+        (scheduler.info().clone(), Some(0))
+    );
+    assert_eq!(
+        expect_connected(&mut scheduler).await,
+        (worker.info().clone(), None)
+    );
     (scheduler, worker)
 }
 
@@ -52,12 +58,16 @@ async fn a_restarted_scheduler_is_dialed_again_by_host_name() {
     let (address, first_info) = (scheduler.get_listen_address(), scheduler.info().clone());
     let mut options = build_options("127.0.0.1:0", &[]);
     options.schedulers = vec![format!("localhost:{}", address.port())];
-    let mut worker = Endpoint::bind(&config, &options, Role::Decode).await.unwrap();
+    let mut worker = Endpoint::bind(&config, &options, Role::Decode)
+        .await
+        .unwrap();
     expect_connected(&mut worker).await;
     scheduler.close().await;
     expect_disconnected(&mut worker, first_info.id).await;
     let options = build_options(&address.to_string(), &[]);
-    let _restarted = Endpoint::bind(&config, &options, Role::Scheduler).await.unwrap();
+    let _restarted = Endpoint::bind(&config, &options, Role::Scheduler)
+        .await
+        .unwrap();
     let (info, _) = expect_connected(&mut worker).await;
     assert_eq!(info.id, first_info.id);
     assert_ne!(info.incarnation, first_info.incarnation);
@@ -83,7 +93,11 @@ async fn reset_reconnects_and_forget_does_not() {
         expect_disconnected(&mut gateway, worker_id).await;
         expect_disconnected(&mut worker, gateway_id).await;
     }
-    assert!(timeout(Duration::from_millis(700), worker.receive()).await.is_err());
+    assert!(
+        timeout(Duration::from_millis(700), worker.receive())
+            .await
+            .is_err()
+    );
 }
 
 #[tokio::test]
@@ -93,16 +107,28 @@ async fn a_silent_handshake_is_retried_through_a_proxy_from_the_listen_ip() {
     let proxy_address = proxy.local_addr().unwrap();
     let mut options = build_options("127.0.0.1:0", &[]);
     options.advertise = Some(proxy_address.to_string());
-    let scheduler = Endpoint::bind(&config, &options, Role::Scheduler).await.unwrap();
+    let scheduler = Endpoint::bind(&config, &options, Role::Scheduler)
+        .await
+        .unwrap();
     let options = build_options("127.0.0.9:0", &[proxy_address]);
-    let mut worker = Endpoint::bind(&config, &options, Role::Prefill).await.unwrap();
+    let mut worker = Endpoint::bind(&config, &options, Role::Prefill)
+        .await
+        .unwrap();
 
     let (_blackholed, source) = proxy.accept().await.unwrap();
     assert_eq!(source.ip(), worker.get_listen_address().ip());
-    let (mut incoming, _) = timeout(TEST_TIMEOUT, proxy.accept()).await.unwrap().unwrap();
-    let mut outgoing = TcpStream::connect(scheduler.get_listen_address()).await.unwrap();
+    let (mut incoming, _) = timeout(TEST_TIMEOUT, proxy.accept())
+        .await
+        .unwrap()
+        .unwrap();
+    let mut outgoing = TcpStream::connect(scheduler.get_listen_address())
+        .await
+        .unwrap();
     tokio::spawn(async move { tokio::io::copy_bidirectional(&mut incoming, &mut outgoing).await });
-    assert_eq!(expect_connected(&mut worker).await.0.id, proxy_address.into());
+    assert_eq!(
+        expect_connected(&mut worker).await.0.id,
+        proxy_address.into()
+    );
 }
 
 #[tokio::test]
@@ -111,8 +137,15 @@ async fn only_a_confirmed_connection_replaces_the_current_one() {
     let (mut scheduler, mut worker) = connect_pair(&config).await;
     let mut node = worker.info().clone();
     node.incarnation ^= 1;
-    let purpose = Purpose::Control { node: node.clone(), model: config.model.clone() };
-    let mut connection = worker.get_connector().connect(scheduler.get_listen_address(), &purpose).await.unwrap();
+    let purpose = Purpose::Control {
+        node: node.clone(),
+        model: config.model.clone(),
+    };
+    let mut connection = worker
+        .get_connector()
+        .connect(scheduler.get_listen_address(), &purpose)
+        .await
+        .unwrap();
     connection.read_welcome().await.unwrap();
     worker.execute(NetworkCommand::Send(scheduler.info().id, Message::Ping(1)));
     expect_ping(&mut scheduler, 1).await;
@@ -129,17 +162,30 @@ async fn a_peer_that_does_not_read_is_disconnected() {
     let mut scheduler = bind_endpoint(&config, Role::Scheduler, &[]).await;
     let gateway = bind_endpoint(&config, Role::Gateway, &[]).await;
     let peer = gateway.info().id;
-    let purpose = Purpose::Control { node: gateway.info().clone(), model: config.model.clone() };
-    let mut connection = gateway.get_connector().connect(scheduler.get_listen_address(), &purpose).await.unwrap();
+    let purpose = Purpose::Control {
+        node: gateway.info().clone(),
+        model: config.model.clone(),
+    };
+    let mut connection = gateway
+        .get_connector()
+        .connect(scheduler.get_listen_address(), &purpose)
+        .await
+        .unwrap();
     connection.read_welcome().await.unwrap();
     connection.queue_frame(&()).unwrap();
     connection.flush().await.unwrap();
     expect_connected(&mut scheduler).await;
 
     // Each message has about 1 MB.
-    let update = MembershipUpdate { added: vec![peer; 90_000], removed: Vec::new() };
+    let update = MembershipUpdate {
+        added: vec![peer; 90_000],
+        removed: Vec::new(),
+    };
     for _ in 0..100 {
-        scheduler.execute(NetworkCommand::Send(peer, Message::Membership(update.clone())));
+        scheduler.execute(NetworkCommand::Send(
+            peer,
+            Message::Membership(update.clone()),
+        ));
         tokio::task::yield_now().await;
         if let Some(event) = scheduler.try_receive() {
             return assert!(matches!(event, NetworkEvent::Disconnected(_)), "{event:?}");
@@ -151,18 +197,39 @@ async fn a_peer_that_does_not_read_is_disconnected() {
 #[tokio::test]
 async fn invalid_options_name_their_cause() {
     let get_error = async |config: &Config, options| {
-        format!("{:#}", Endpoint::bind(config, &options, Role::Prefill).await.err().unwrap())
+        format!(
+            "{:#}",
+            Endpoint::bind(config, &options, Role::Prefill)
+                .await
+                .err()
+                .unwrap()
+        )
     };
     let mut config = Config::default();
     let error = get_error(&config, build_options("0.0.0.0:0", &[])).await;
-    assert!(error.contains("beyond loopback") && error.contains("kvfleet certs"), "{error}");
+    assert!(
+        error.contains("beyond loopback") && error.contains("kvfleet certs"),
+        "{error}"
+    );
     let mut options = build_options("127.0.0.1:0", &[]);
     options.schedulers = vec!["localhost".to_owned()];
-    assert!(get_error(&config, options).await.contains("\"localhost\" is not HOST:PORT"));
+    assert!(
+        get_error(&config, options)
+            .await
+            .contains("\"localhost\" is not HOST:PORT")
+    );
     let mut options = build_options("127.0.0.1:0", &[]);
     options.advertise = Some("0.0.0.0:7000".to_owned());
-    assert!(get_error(&config, options).await.contains("set --advertise"));
+    assert!(
+        get_error(&config, options)
+            .await
+            .contains("set --advertise")
+    );
     let empty_directory = tempfile::tempdir().unwrap();
     config.security.certificate_directory = Some(empty_directory.path().to_owned());
-    assert!(get_error(&config, build_options("127.0.0.1:0", &[])).await.contains("ca.pem"));
+    assert!(
+        get_error(&config, build_options("127.0.0.1:0", &[]))
+            .await
+            .contains("ca.pem")
+    );
 }

@@ -23,24 +23,36 @@ pub fn build_options(listen: &str, schedulers: &[SocketAddr]) -> NodeOptions {
 }
 
 pub async fn bind_endpoint(config: &Config, role: Role, schedulers: &[SocketAddr]) -> Endpoint {
-    Endpoint::bind(config, &build_options("127.0.0.1:0", schedulers), role).await.unwrap()
+    Endpoint::bind(config, &build_options("127.0.0.1:0", schedulers), role)
+        .await
+        .unwrap()
 }
 
 pub fn create_tls_config() -> (Config, TempDir) {
     let directory = TempDir::new().unwrap();
-    write_certificates(directory.path(), &["localhost".to_owned()], Duration::from_secs(3600)).unwrap();
+    write_certificates(
+        directory.path(),
+        &["localhost".to_owned()],
+        Duration::from_secs(3600),
+    )
+    .unwrap();
     let mut config = Config::default();
     config.security.certificate_directory = Some(directory.path().to_owned());
     (config, directory)
 }
 
 pub async fn receive_event(endpoint: &mut Endpoint) -> NetworkEvent {
-    tokio::time::timeout(TEST_TIMEOUT, endpoint.receive()).await.expect("no event arrived")
+    tokio::time::timeout(TEST_TIMEOUT, endpoint.receive())
+        .await
+        .expect("no event arrived")
 }
 
 pub async fn expect_connected(endpoint: &mut Endpoint) -> (NodeInfo, Option<u32>) {
     match receive_event(endpoint).await {
-        NetworkEvent::Connected { peer, scheduler_rank } => (*peer, scheduler_rank),
+        NetworkEvent::Connected {
+            peer,
+            scheduler_rank,
+        } => (*peer, scheduler_rank),
         event => panic!("expected Connected, got {event:?}"),
     }
 }

@@ -194,9 +194,16 @@ async fn receive_put(
     };
     let first_index = chain.len() - lengths.len();
     let run = connection.read_blocks(&chain[first_index..], &lengths, &node.buffers, || {});
-    let result = tokio::time::timeout(timeout, run)
+    let mut result = tokio::time::timeout(timeout, run)
         .await
         .unwrap_or_else(|elapsed| Err(elapsed.into()));
+    // Small values of a run share one buffer. A client could keep a single one of them in use, and
+    // with it far more memory than the store charges for.
+    for block in result.iter_mut().flat_map(|(blocks, _)| blocks) {
+        if block.bytes.len() < kvfleet_transport::MIN_SLOT_BYTES {
+            block.bytes = block.bytes.to_vec().into();
+        }
+    }
     node.apply_input(|worker, now| match result {
         Ok((blocks, None)) => {
             let result = worker.handle_put(now, put, &chain, first_index as u32, blocks);
