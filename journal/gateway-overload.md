@@ -40,7 +40,9 @@ The second change alone, on the first burst of new connections, three alternatin
 | 400 requests | 73-97 ms | 37-40 ms |
 | 300 requests; gateway, cluster and generator share 8 cores | 48-71 ms | 46-51 ms |
 
-Fewer are admitted, since requests that were already late now count as late.
+Fewer are admitted, since requests that were already late now count as late. Repeated bursts of 150
+are refused within 16 ms instead of 40, but only 14% are admitted instead of 22-33% (not alternating
+runs). A likely cause, not tested, is that the mean wait does not decay between bursts.
 
 | Tried and dropped | Result |
 | --- | --- |
