@@ -23,13 +23,29 @@ WORKLOADS = ["rated", "decode-bound", "tight-deadlines"]
 OVERLOADS = [1.2, 1.5, 2, 3]
 RATED_LOADS = [0.25, 0.5, 0.75, 0.85, 0.9, 0.95, 1, 1.1, 1.125, 1.15]
 ALTERNATIVES = {
-    "rated-1": ["queue_order=fifo", "prefill_scoring=lmetric", "split_mode=never", "split_mode=always"],
-    "rated-1.5": ["shedding=infeasible", "split_mode=always", "decode_forecast=none", "decode_forecast=mean"],
-    "decode-bound-1.5": ["decode_packing=least-loaded", "decode_forecast=none", "decode_forecast=mean"],
+    "rated-1": [
+        "queue_order=fifo",
+        "prefill_scoring=lmetric",
+        "split_mode=never",
+        "split_mode=always",
+    ],
+    "rated-1.5": [
+        "shedding=infeasible",
+        "split_mode=always",
+        "decode_forecast=none",
+        "decode_forecast=mean",
+    ],
+    "decode-bound-1.5": [
+        "decode_packing=least-loaded",
+        "decode_forecast=none",
+        "decode_forecast=mean",
+    ],
 }
 SIMULATED_COMMAND = "simulate --jobs 1 --report-delay 300ms --jitter 10%"
 # Small enough for 40+60 workers on eight cores.
-REAL_COMMAND = "bench --bytes-per-token 1 --schedulers 1 --gateways 2 --set worker.jitter=0.1"
+REAL_COMMAND = (
+    "bench --bytes-per-token 1 --schedulers 1 --gateways 2 --set worker.jitter=0.1"
+)
 WARM_UP_SECONDS = 270
 STEP_START_SECONDS, STEP_END_SECONDS = WARM_UP_SECONDS + 10, WARM_UP_SECONDS + 50
 BUSY_WINDOW_SECONDS = 5
@@ -38,7 +54,9 @@ BUSY_WINDOW_SECONDS = 5
 def list_scenarios(args):
     """Yields each run's name and flags."""
     fleet = f"--prefill {args.prefill} --decode {(args.prefill * 3 + 1) // 2}"
-    steady = f"{fleet} --short-run --warm-up {WARM_UP_SECONDS}s --duration {args.seconds}s"
+    steady = (
+        f"{fleet} --short-run --warm-up {WARM_UP_SECONDS}s --duration {args.seconds}s"
+    )
     loads = {
         f"{workload}-{load}": f"{steady} --workload {workload} --load {load}"
         for workload in WORKLOADS
@@ -62,33 +80,54 @@ def list_scenarios(args):
             yield f"{name}.{policy}", f"{flags} --policy {policy}"
     for name, settings in ALTERNATIVES.items():
         for setting in settings:
-            yield f"{name}.kvfleet.{setting}", f"{loads[name]} --policy kvfleet --set policy.{setting}"
+            yield (
+                f"{name}.kvfleet.{setting}",
+                f"{loads[name]} --policy kvfleet --set policy.{setting}",
+            )
     if args.trace and not args.real:
         trace = f"--prefill 8 --decode 12 --trace {shlex.quote(str(args.trace))}"
         for policy in POLICIES:
             yield f"trace-speed-30.{policy}", f"{trace} --speed 30 --policy {policy}"
-            yield f"trace-capacity.{policy}", f"{trace} --speed 30 --find capacity --policy {policy}"
+            yield (
+                f"trace-capacity.{policy}",
+                f"{trace} --speed 30 --find capacity --policy {policy}",
+            )
 
 
 def run_scenarios(args):
-    command = REAL_COMMAND if args.real else f"{SIMULATED_COMMAND} --threads {args.threads}"
+    command = (
+        REAL_COMMAND if args.real else f"{SIMULATED_COMMAND} --threads {args.threads}"
+    )
     shard_index, shard_count = map(int, args.shard.split("/"))
-    scenarios = [scenario for scenario in list_scenarios(args) if re.search(args.filter, scenario[0])]
+    scenarios = [
+        scenario
+        for scenario in list_scenarios(args)
+        if re.search(args.filter, scenario[0])
+    ]
     args.directory.mkdir(parents=True, exist_ok=True)
 
     def run_scenario(scenario):
         name, flags = scenario
         path = args.directory / f"{name}.seed-{args.seed}"
-        words = shlex.split(f"{command} --stream-interval 100ms --seed {args.seed} {flags}")
+        words = shlex.split(
+            f"{command} --stream-interval 100ms --seed {args.seed} {flags}"
+        )
         with open(f"{path}.txt", "w") as log:
             print(shlex.join(["kvfleet", *words]), file=log, flush=True)
-            result = subprocess.run([args.kvfleet, *words, "--json", f"{path}.json"], stdout=log, stderr=log)
+            result = subprocess.run(
+                [args.kvfleet, *words, "--json", f"{path}.json"],
+                check=False,
+                stdout=log,
+                stderr=log,
+            )
         print(f"{name}: exit code {result.returncode}", flush=True)
         return result.returncode == 0
 
     with ThreadPoolExecutor(1 if args.real else args.jobs) as executor:
         results = list(executor.map(run_scenario, scenarios[shard_index::shard_count]))
-    raise SystemExit(0 if all(results) else "some runs failed; their .txt files name the cause")
+    raise SystemExit(
+        0 if all(results) else "some runs failed; their .txt files name the cause"
+    )
 
 
 def format_share(share):
@@ -100,15 +139,26 @@ def format_seconds(seconds):
 
 
 def describe_step(report):
-    windows = [window for window in report["usage"]["windows"] if window["at"] >= STEP_START_SECONDS]
+    windows = [
+        window
+        for window in report["usage"]["windows"]
+        if window["at"] >= STEP_START_SECONDS
+    ]
     busy_shares = [
         max(
-            sum(window[key] for window in windows[start : start + BUSY_WINDOW_SECONDS]) / BUSY_WINDOW_SECONDS
+            sum(window[key] for window in windows[start : start + BUSY_WINDOW_SECONDS])
+            / BUSY_WINDOW_SECONDS
             for key in ["prefill_busy_share", "decode_busy_share"]
         )
-        for start in range(STEP_END_SECONDS - STEP_START_SECONDS - BUSY_WINDOW_SECONDS + 1)
+        for start in range(
+            STEP_END_SECONDS - STEP_START_SECONDS - BUSY_WINDOW_SECONDS + 1
+        )
     ]
-    refusal_ends = [index + 1 for index, second in enumerate(report["by_second"]) if second["refused"]]
+    refusal_ends = [
+        index + 1
+        for index, second in enumerate(report["by_second"])
+        if second["refused"]
+    ]
     delay = max([STEP_END_SECONDS, *refusal_ends]) - STEP_END_SECONDS
     return f"bottleneck at least {format_share(min(busy_shares))} busy; refusals end within {delay} s"
 
@@ -117,7 +167,10 @@ def describe_details(name, report):
     if name.startswith("step"):
         return describe_step(report)
     if name.startswith("tenants"):
-        return ", ".join(f"{group['name']} {format_share(group['good_share'])}" for group in report["by_tenant"])
+        return ", ".join(
+            f"{group['name']} {format_share(group['good_share'])}"
+            for group in report["by_tenant"]
+        )
     return ""
 
 
@@ -125,43 +178,83 @@ def summarize_reports(args):
     columns = {
         "Requests/s": lambda report: f"{report['offered_requests_per_second']:.0f}",
         "Good": lambda report: format_share(report["total"]["good_share"]),
-        "Worst length": lambda report: format_share(min(group["good_share"] for group in report["by_length"])),
+        "Worst length": lambda report: format_share(
+            min(group["good_share"] for group in report["by_length"])
+        ),
         "Of admitted": lambda report: format_share(report["admitted_good_share"]),
         "Of ceiling": lambda report: format_share(report["ceiling_share"]),
         "Hits": lambda report: format_share(report["total"]["hit_ratio"]),
         "Wasted": lambda report: format_share(report["wasted_prefill_share"] or 0),
         "p99 TTFT": lambda report: format_seconds(report["total"]["ttft"]["p99"]),
-        "Of completed": lambda report: format_seconds(report["total"]["completed_ttft"]["p99"]),
-        "Slowest refusal": lambda report: f"{1000 * (report['refusal_latency']['max'] or 0):.1f} ms",
+        "Of completed": lambda report: format_seconds(
+            report["total"]["completed_ttft"]["p99"]
+        ),
+        "Slowest refusal": lambda report: (
+            f"{1000 * (report['refusal_latency']['max'] or 0):.1f} ms"
+        ),
     }
     print("|", " | ".join(["Run", *columns, "Details"]), "|")
     print("|" + " --- |" * (len(columns) + 2))
     paths = sorted(args.directory.rglob("*.json"), key=lambda path: path.name)
     for path in paths:
         report = json.loads(path.read_text())
-        cells = [path.stem, *(get_cell(report) for get_cell in columns.values()), describe_details(path.stem, report)]
+        cells = [
+            path.stem,
+            *(get_cell(report) for get_cell in columns.values()),
+            describe_details(path.stem, report),
+        ]
         print("|", " | ".join(cells), "|")
     for workload in WORKLOADS:
         pattern = rf"{workload}-[\d.]+\.[a-z-]+\.seed-{args.seed}"
         if plotted := [path for path in paths if re.fullmatch(pattern, path.stem)]:
             svg_path = args.directory / f"goodput-{workload}.svg"
-            subprocess.run([args.kvfleet, "bench", "--plot", *plotted, "--svg", svg_path], stdout=subprocess.DEVNULL, check=True)
+            subprocess.run(
+                [args.kvfleet, "bench", "--plot", *plotted, "--svg", svg_path],
+                stdout=subprocess.DEVNULL,
+                check=True,
+            )
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("action", choices=["run", "summarize"])
     parser.add_argument("directory", type=Path, help="directory of the reports")
-    parser.add_argument("--kvfleet", default="target/release/kvfleet", help="the kvfleet binary")
-    parser.add_argument("--prefill", type=int, default=40, help="prefill workers, with 1.5 decode workers each")
-    parser.add_argument("--real", action="store_true", help="run real processes, one run at a time")
-    parser.add_argument("--seconds", type=int, default=60, help="scored time of each steady run")
+    parser.add_argument(
+        "--kvfleet", default="target/release/kvfleet", help="the kvfleet binary"
+    )
+    parser.add_argument(
+        "--prefill",
+        type=int,
+        default=40,
+        help="prefill workers, with 1.5 decode workers each",
+    )
+    parser.add_argument(
+        "--real", action="store_true", help="run real processes, one run at a time"
+    )
+    parser.add_argument(
+        "--seconds", type=int, default=60, help="scored time of each steady run"
+    )
     parser.add_argument("--seed", type=int, default=1000)
-    parser.add_argument("--trace", type=Path, help="a Mooncake JSONL trace to replay as well")
-    parser.add_argument("--filter", default="", help="run only the names that match this regular expression")
+    parser.add_argument(
+        "--trace", type=Path, help="a Mooncake JSONL trace to replay as well"
+    )
+    parser.add_argument(
+        "--filter",
+        default="",
+        help="run only the names that match this regular expression",
+    )
     parser.add_argument("--jobs", type=int, default=4, help="simulations at a time")
-    parser.add_argument("--threads", type=int, default=1, help="threads for each simulation")
-    parser.add_argument("--shard", default="0/1", metavar="INDEX/COUNT", help="this machine's share of the runs")
+    parser.add_argument(
+        "--threads", type=int, default=1, help="threads for each simulation"
+    )
+    parser.add_argument(
+        "--shard",
+        default="0/1",
+        metavar="INDEX/COUNT",
+        help="this machine's share of the runs",
+    )
     args = parser.parse_args()
     (run_scenarios if args.action == "run" else summarize_reports)(args)
 
