@@ -141,7 +141,12 @@ impl ControlTask {
         if let Poll::Ready(Err(error)) = self.connection.poll_flush(context) {
             return Poll::Ready(Err(error));
         }
-        self.poll_receive(context)
+        ready!(self.poll_receive(context))?;
+        // The endpoint may have sent more, and closed, since the messages above were encoded.
+        while let Ok(message) = self.messages.try_recv() {
+            self.connection.queue_frame(&message)?;
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// Encodes every waiting message, so that one write carries them all.

@@ -248,12 +248,13 @@ impl Endpoint {
     /// Closes every connection, and waits a short time for queued messages to be delivered.
     pub async fn close(mut self) {
         let tasks = self.dialer_context.control.tasks.clone();
-        let background_tasks = std::mem::take(&mut self.background_tasks);
-        drop(self);
-        for task in background_tasks {
+        // Dialers stop first. A new connection would make the peer discard the old one's messages.
+        for task in std::mem::take(&mut self.background_tasks) {
             task.abort();
             let _ = task.await;
         }
+        self.dialers.clear();
+        drop(self);
         tasks.close();
         tasks.wait().await;
     }
