@@ -15,8 +15,12 @@ import json
 import re
 import shlex
 import subprocess
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
 
 POLICIES = ["kvfleet", "mooncake", "local-cache", "least-loaded"]
 WORKLOADS = ["rated", "decode-bound", "tight-deadlines"]
@@ -51,7 +55,7 @@ STEP_START_SECONDS, STEP_END_SECONDS = WARM_UP_SECONDS + 10, WARM_UP_SECONDS + 5
 BUSY_WINDOW_SECONDS = 5
 
 
-def list_scenarios(args):
+def list_scenarios(args: argparse.Namespace) -> Iterator[tuple[str, str]]:
     """Yields each run's name and flags."""
     fleet = f"--prefill {args.prefill} --decode {(args.prefill * 3 + 1) // 2}"
     steady = (
@@ -94,7 +98,7 @@ def list_scenarios(args):
             )
 
 
-def run_scenarios(args):
+def run_scenarios(args: argparse.Namespace) -> None:
     command = (
         REAL_COMMAND if args.real else f"{SIMULATED_COMMAND} --threads {args.threads}"
     )
@@ -106,7 +110,7 @@ def run_scenarios(args):
     ]
     args.directory.mkdir(parents=True, exist_ok=True)
 
-    def run_scenario(scenario):
+    def run_scenario(scenario: tuple[str, str]) -> None:
         name, flags = scenario
         path = args.directory / f"{name}.seed-{args.seed}"
         words = shlex.split(
@@ -130,15 +134,15 @@ def run_scenarios(args):
     )
 
 
-def format_share(share):
+def format_share(share: float) -> str:
     return f"{100 * share:.2f}%"
 
 
-def format_seconds(seconds):
+def format_seconds(seconds: float | None) -> str:
     return "infinite" if seconds is None else f"{seconds:.3f} s"
 
 
-def describe_step(report):
+def describe_step(report: Report) -> str:
     windows = [
         window
         for window in report["usage"]["windows"]
@@ -163,7 +167,7 @@ def describe_step(report):
     return f"bottleneck at least {format_share(min(busy_shares))} busy; refusals end within {delay} s"
 
 
-def describe_details(name, report):
+def describe_details(name: str, report: Report) -> str:
     if name.startswith("step"):
         return describe_step(report)
     if name.startswith("tenants"):
@@ -174,8 +178,8 @@ def describe_details(name, report):
     return ""
 
 
-def summarize_reports(args):
-    columns = {
+def summarize_reports(args: argparse.Namespace) -> None:
+    columns: dict[str, Callable[[Report], str]] = {
         "Requests/s": lambda report: f"{report['offered_requests_per_second']:.0f}",
         "Good": lambda report: format_share(report["total"]["good_share"]),
         "Worst length": lambda report: format_share(
@@ -215,7 +219,7 @@ def summarize_reports(args):
             )
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
