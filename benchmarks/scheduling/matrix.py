@@ -110,7 +110,7 @@ def run_scenarios(args: argparse.Namespace) -> None:
     ]
     args.directory.mkdir(parents=True, exist_ok=True)
 
-    def run_scenario(scenario: tuple[str, str]) -> None:
+    def run_scenario(scenario: tuple[str, str]) -> bool:
         name, flags = scenario
         path = args.directory / f"{name}.seed-{args.seed}"
         words = shlex.split(
