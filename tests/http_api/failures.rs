@@ -56,6 +56,7 @@ fn lost_workers_fail_open_requests_explicitly_and_refuse_new_ones() {
         .send("POST", COMPLETIONS, &build_request(1, true).to_string())
         .unwrap();
     assert_eq!(refusal.get_number("x-admitted-after-ms"), None);
+    assert!(refusal.get_number("x-refused-after-ms").is_some());
     assert_eq!(refusal.get_number("retry-after"), Some(1));
     assert!(refusal.get_number("retry-after-ms").is_some());
     refusal.read_error(503, "request_refused");

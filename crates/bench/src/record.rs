@@ -60,6 +60,8 @@ pub struct AttemptRecord {
     /// The gateway's `x-admitted-after-ms`.
     pub admitted_after: Option<f64>,
     pub is_refused: bool,
+    /// The gateway's `x-refused-after-ms`. It explains a late refusal, and never excuses one.
+    pub refused_after: Option<f64>,
     /// The attempt ended with no outcome from its gateway.
     pub is_interrupted: bool,
 }
@@ -155,6 +157,10 @@ impl RequestRecord {
         attempt.request_id = request_id;
         attempt.admitted_after = admitted_after.map(|time| time.as_secs_f64());
         attempt.is_refused = is_refused;
+    }
+
+    pub fn record_refusal_time(&mut self, refused_after: Option<Duration>) {
+        self.get_current_attempt().refused_after = refused_after.map(|time| time.as_secs_f64());
     }
 
     pub fn record_interruption(&mut self) {

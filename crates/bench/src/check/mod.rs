@@ -237,7 +237,7 @@ impl Checker {
             }
             (_, Some(latency), _) if latency > MAX_REFUSAL_SECONDS => {
                 self.add_violation(ViolationKind::LateRefusal, record, || {
-                    format!("refused after {:.1} ms", latency * 1e3)
+                    describe_late_refusal(record, attempt, latency)
                 });
             }
             (None, None, Some(Outcome::Failed)) => {
@@ -277,4 +277,17 @@ impl Checker {
         self.report.is_state_checked = state.is_some();
         self.report
     }
+}
+
+/// With the gateway's own time, which tells a late decision from a delay before or after it.
+fn describe_late_refusal(record: &RequestRecord, attempt: &AttemptRecord, latency: f64) -> String {
+    let gateway_time = attempt.refused_after.map_or(String::new(), |seconds| {
+        format!(" ({:.0} ms by its own clock)", seconds * 1e3)
+    });
+    format!(
+        "gateway {} refused after {:.1} ms{gateway_time}: {}",
+        attempt.gateway_index,
+        latency * 1e3,
+        record.message.as_deref().unwrap_or("no message")
+    )
 }

@@ -97,6 +97,7 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
             CompletionEvent::Sent(sent_at) => record.record_sent(sent_at - self.origin),
             CompletionEvent::Response(head) => {
                 refused_at = head.is_refusal().then_some(head.received_at);
+                record.record_refusal_time(head.refused_after);
                 record.record_response(head.request_id, head.admitted_after, head.is_refusal())
             }
             CompletionEvent::Interrupted { cause } => {

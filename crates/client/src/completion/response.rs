@@ -21,6 +21,8 @@ pub struct ResponseHead {
     pub request_id: Option<RequestId>,
     /// Absent if the request was not admitted.
     pub admitted_after: Option<Duration>,
+    /// The time from the request's arrival to its refusal, by the gateway's clock.
+    pub refused_after: Option<Duration>,
     pub retry_after: Option<Duration>,
 }
 
@@ -34,6 +36,7 @@ impl ResponseHead {
             received_at,
             request_id: get_text("x-request-id").and_then(|text| text.parse().ok()),
             admitted_after: get_milliseconds("x-admitted-after-ms"),
+            refused_after: get_milliseconds("x-refused-after-ms"),
             retry_after: get_milliseconds("retry-after-ms"),
         }
     }

@@ -19,7 +19,7 @@ use super::record::RequestRecord;
 use super::response::{AnswerWriter, Response, build_error_response, build_json_response};
 use super::stream::build_stream_response;
 use crate::driver::OpenRequest;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorKind};
 use crate::parsing::{Api, RequestOptions, has_token_id_prompt};
 use crate::preparation::{Estimate, PreparedRequest, prepare_request};
 use crate::requests::{ADMISSION_TIMEOUT, Submission};
@@ -61,10 +61,7 @@ impl Service {
         let result = Box::pin(self.submit_request(head, incoming, connection, &mut record)).await;
         match result {
             Ok((request, writer)) => self.wait_for_response(request, writer, record).await,
-            Err(error) => {
-                record.record_error(&error);
-                build_error_response(&error)
-            }
+            Err(error) => respond_with_error(&error, &mut record),
         }
     }
 
@@ -239,10 +236,7 @@ impl Service {
                 .observe(latency.as_secs_f64());
         }
         let mut response = match (outcome, writer) {
-            (Some(Err(error)), _) => {
-                record.record_error(&error);
-                build_error_response(&error)
-            }
+            (Some(Err(error)), _) => respond_with_error(&error, &mut record),
             (_, None) => unreachable!("request {} has tokens but no prompt", record.id),
             (Some(Ok(completion)), Some(mut writer)) if !writer.options.is_streaming => {
                 let tokens = request.take_tokens();
@@ -253,13 +247,29 @@ impl Service {
             (_, Some(writer)) => build_stream_response(self.clone(), request, writer, record),
         };
         if let Some(admitted_after) = admitted_after {
-            let milliseconds = admitted_after.as_micros().div_ceil(1000) as u64;
-            response
-                .headers_mut()
-                .insert("x-admitted-after-ms", milliseconds.into());
+            insert_duration_header(&mut response, "x-admitted-after-ms", admitted_after);
         }
         response
     }
+}
+
+fn respond_with_error(error: &ApiError, record: &mut RequestRecord) -> Response {
+    record.record_error(error);
+    let mut response = build_error_response(error);
+    if error.kind == ErrorKind::Refused {
+        insert_duration_header(
+            &mut response,
+            "x-refused-after-ms",
+            record.arrived_at.elapsed(),
+        );
+    }
+    response
+}
+
+/// The value is in milliseconds, rounded up.
+fn insert_duration_header(response: &mut Response, name: &'static str, duration: Duration) {
+    let milliseconds = duration.as_micros().div_ceil(1000) as u64;
+    response.headers_mut().insert(name, milliseconds.into());
 }
 
 /// Returns `None` if the job ends without an estimate.
