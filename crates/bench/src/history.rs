@@ -86,7 +86,8 @@ pub fn read_faults(path: &Path) -> anyhow::Result<Vec<Fault>> {
     Ok(faults)
 }
 
-/// Returns the report of one run from the histories of its shards. `faults` are in Unix time.
+/// Returns the report of one run from the histories of its shards. `faults` are in Unix time,
+/// and number the gateways in the order in which `paths` first name them.
 pub fn check_histories(
     paths: &[PathBuf],
     mut faults: Vec<Fault>,
@@ -95,12 +96,15 @@ pub fn check_histories(
 ) -> anyhow::Result<Report> {
     let mut run: Option<(HistoryHeader, Recorder)> = None;
     let mut shards = Vec::new();
+    let mut gateway_urls = Vec::new();
     for path in paths {
+        // Maps this file's gateway indices to positions in `gateway_urls`.
+        let mut gateway_indices: Vec<u16> = Vec::new();
         let mut expected_count = None;
         let mut record_count = 0;
         read_jsonl(path, |line: Box<serde_json::value::RawValue>| {
             if let (Some(_), Some((first, recorder))) = (expected_count, &mut run) {
-                let record: RequestRecord = serde_json::from_str(line.get())?;
+                let mut record: RequestRecord = serde_json::from_str(line.get())?;
                 let (time, end) = (
                     record.scheduled_at,
                     first.plan.scored_time.end.as_secs_f64(),
@@ -109,6 +113,13 @@ pub fn check_histories(
                     (0.0..=end).contains(&time),
                     "scheduled_at is {time}, but the run ends at {end}"
                 );
+                for attempt in &mut record.attempts {
+                    let (index, count) = (attempt.gateway_index, gateway_indices.len());
+                    attempt.gateway_index =
+                        *gateway_indices.get(usize::from(index)).with_context(|| {
+                            format!("gateway_index is {index}, but the header has {count} URLs")
+                        })?;
+                }
                 recorder.add_record(&record);
                 record_count += 1;
                 return Ok(());
@@ -116,21 +127,18 @@ pub fn check_histories(
             let header: HistoryHeader = serde_json::from_str(line.get())?;
             expected_count = Some(header.request_count);
             shards.push(header.shard);
+            for url in &header.gateway_urls {
+                let position = gateway_urls.iter().position(|known_url| known_url == url);
+                gateway_indices.push(position.unwrap_or(gateway_urls.len()).try_into()?);
+                if position.is_none() {
+                    gateway_urls.push(url.clone());
+                }
+            }
             if let Some((first, _)) = &run {
-                let is_same_run = (
-                    &header.plan,
-                    header.started_at,
-                    &header.gateway_urls,
-                    header.shard.count,
-                ) == (
-                    &first.plan,
-                    first.started_at,
-                    &first.gateway_urls,
-                    first.shard.count,
-                );
                 ensure!(
-                    is_same_run,
-                    "the workload, start time, URLs or shard count differ from the first file's"
+                    (&header.plan, header.started_at, header.shard.count)
+                        == (&first.plan, first.started_at, first.shard.count),
+                    "the workload, start time or shard count differ from the first file's"
                 );
                 return Ok(());
             }

@@ -479,7 +479,7 @@ fn shard_histories_merge_and_faults_align_by_wall_clock() {
             &options,
             &config,
             FLEET,
-            ClientOptions::new(Vec::new()),
+            ClientOptions::new(vec![format!("http://gateway-{index}")]),
             shard,
         )
         .unwrap();
@@ -496,13 +496,23 @@ fn shard_histories_merge_and_faults_align_by_wall_clock() {
         let fault = Fault {
             start: 1_800_000_001.0,
             end: 1_800_000_001.5,
+            gateway_index: Some(1),
             ..Fault::default()
         };
         check_histories(paths, vec![fault], FleetObservations::default(), false)
     };
     let report = check(&paths).unwrap();
     assert_eq!(report.total.counts.good, create_arrivals().count() as u64);
-    assert_eq!(report.recovery.unwrap().faults[0].start, 1.0);
+    let fault = &report.recovery.unwrap().faults[0];
+    assert_eq!(fault.start, 1.0);
+    // The second file's only URL is gateway 1.
+    let open_on_second_gateway = create_arrivals()
+        .filter(|arrival| Shard { index: 1, count: 2 }.contains_arrival(arrival))
+        .filter(|arrival| (0.4..=1.0).contains(&arrival.at.as_secs_f64()));
+    assert_eq!(
+        fault.affected.counts.good,
+        open_on_second_gateway.count() as u64
+    );
     assert!(
         check(&paths[..1])
             .unwrap_err()
