@@ -73,6 +73,7 @@ fn bad_flags_name_their_cause() {
         ("--duration 500000000000y", "--duration is"),
         ("--duration 5s --burst 2 --burst-at 6s", "--burst-at is"),
         ("--burst 4000000000", "--burst"),
+        ("--burst 1 --burst-tokens 1048000", "model.context_limit"),
         ("--seeds 0..3 --svg plot.svg", "single seed"),
         ("--faults --duration 5s", "--duration over"),
         ("--latency 0s", "--latency"),

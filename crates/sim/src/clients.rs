@@ -1,11 +1,12 @@
-//! Simulated clients. Each resumes on another gateway with the real client's [`CompletionState`].
+//! Simulated clients. Each resumes on another gateway with the real client's [`CompletionState`]
+//! and [`ResumePacer`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_bench::{Arrival, Outcome, RequestRecord, RunPlan, ViolationKind, Violations};
-use kvfleet_client::{CompletionError, CompletionState};
+use kvfleet_client::{CompletionError, CompletionState, ResumePacer};
 use kvfleet_gateway::requests::{RequestEvent, Submission};
 use kvfleet_model::extend_prompt;
 use kvfleet_protocol::{
@@ -27,6 +28,8 @@ const SLOT_BITS: u32 = 24;
 const MAX_TOKENIZING_TIME: Duration = Duration::from_millis(60);
 const MAX_TIME_TO_DISCONNECT: Duration = Duration::from_secs(2);
 const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_secs(5);
+/// At load 1, the requests of this many workers are about those of one load generator process.
+const PREFILL_WORKERS_PER_PACER: u32 = 64;
 
 /// A client's slot, and a serial number that tells it from later clients in that slot.
 #[derive(Clone, Copy)]
@@ -92,6 +95,8 @@ pub(crate) struct Clients {
     serial_number: u64,
     first_gateway: NodeIndex,
     gateway_statuses: Vec<GatewayStatus>,
+    /// One for each client process. Requests are spread over them.
+    resume_pacers: Vec<ResumePacer>,
     /// Requests whose clients have left, so that their events mean nothing.
     abandoned_requests: FxHashSet<RequestId>,
     /// The last keys of the open prompts that needed an SSD read.
@@ -111,6 +116,7 @@ impl Clients {
         checker: AnswerChecker,
     ) -> Self {
         let gateways = scenario.topology.get_nodes(Role::Gateway);
+        let pacer_count = (scenario.topology.prefill_workers).div_ceil(PREFILL_WORKERS_PER_PACER);
         let mut clients = Self {
             actions: [ClientAction::Schedule(origin, ClientEvent::ExpiryScan)].into(),
             checker,
@@ -127,6 +133,7 @@ impl Clients {
             serial_number: 0,
             first_gateway: gateways.start,
             gateway_statuses: vec![GatewayStatus::Unreachable; gateways.len()],
+            resume_pacers: (0..pacer_count).map(|_| ResumePacer::default()).collect(),
             abandoned_requests: FxHashSet::default(),
             ssd_hits: FxHashSet::default(),
         };
@@ -408,13 +415,10 @@ impl Clients {
             slot,
             serial_number: client.serial_number,
         });
-        match client
-            .state
-            .handle_interruption("the gateway is down or silent")
-        {
-            Ok(delay) => self
-                .actions
-                .push_back(ClientAction::Schedule(now + delay, retry)),
+        let pacer_index = slot % self.resume_pacers.len();
+        let cause = "the gateway is down or silent";
+        match self.resume_pacers[pacer_index].schedule_retry(now, &mut client.state, cause) {
+            Ok(at) => self.actions.push_back(ClientAction::Schedule(at, retry)),
             Err(error) => self.fail_client(now, slot, error),
         }
     }

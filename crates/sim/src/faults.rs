@@ -90,13 +90,14 @@ impl<E: Fidelity> Simulation<E> {
         let workers = topology.get_workers();
         let restarts_per_second =
             self.setup.scenario.restart_share_per_minute * workers.len() as f64 / 60.0;
-        let scored_time = self.setup.plan.scored_time.clone();
-        let restart_count =
-            restarts_per_second * (scored_time.end - scored_time.start).as_secs_f64();
+        let scored_time = &self.setup.plan.scored_time;
+        let restart_time = scored_time.start..scored_time.end.min(self.setup.scenario.restarts_end);
+        let restart_count = restarts_per_second
+            * (restart_time.end.saturating_sub(restart_time.start)).as_secs_f64();
         for _ in 0..restart_count.round() as u64 {
             let node = self.random.random_range(workers.clone());
             let script = ScriptedFault {
-                trigger: FaultTrigger::Time(self.random.random_range(scored_time.clone())),
+                trigger: FaultTrigger::Time(self.random.random_range(restart_time.clone())),
                 kind: FaultKind::Kill,
                 target: FaultTarget::Nodes {
                     names: vec![topology.get_name(node)],

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub faults: Vec<ScriptedFault>,
     /// The share of the workers that are killed and restarted in each minute.
     pub restart_share_per_minute: f64,
+    /// No such restart begins after this time.
+    pub restarts_end: Duration,
     /// Prompts are real tokens and blocks are real bytes. Otherwise keys are derived without
     /// tokens and blocks have no bytes.
     pub has_real_payloads: bool,
@@ -66,6 +68,7 @@ impl Scenario {
             straggler_speed: 1.0,
             faults: Vec::new(),
             restart_share_per_minute: 0.0,
+            restarts_end: Duration::MAX,
             has_real_payloads: false,
             max_job_delay: Duration::ZERO,
             estimate_share: 0.0,

@@ -56,6 +56,9 @@ pub fn find_capacity(
         workload.load *= factor;
         workload.rate = workload.rate.map(|rate| rate * factor);
         workload.speed *= factor;
+        for step in &mut workload.load_steps {
+            step.load *= factor;
+        }
         run(&scenario)
     };
     let (mut passing, mut failing) = (None, None);

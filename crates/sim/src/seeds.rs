@@ -48,7 +48,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
 }
 
 /// Adds about one fault for every two seconds to `scenario`, which keeps its own cluster and
-/// workload. The faults end early enough for the run to show a healed phase.
+/// workload. The faults, and its restarts, end early enough for the run to show a healed phase.
 pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
     let scored_time = scenario.create_workload()?.1.get_plan().scored_time.clone();
     let quiet_time = MAX_FAULT_DURATION + HEALED_PHASE;
@@ -57,6 +57,7 @@ pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
         !fault_time.is_empty(),
         "--faults needs a --duration over {quiet_time:?}"
     );
+    scenario.restarts_end = fault_time.end;
     let random = &mut Xoshiro256PlusPlus::seed_from_u64(scenario.workload.seed);
     let fault_count = (fault_time.end - fault_time.start).as_secs().div_ceil(2) as usize;
     let faults = generate_faults(random, scenario.topology, fault_time, fault_count);

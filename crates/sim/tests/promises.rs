@@ -6,7 +6,8 @@ use bytesize::ByteSize;
 use kvfleet_bench::{Report, ViolationKind, WorkloadOptions};
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_sim::{
-    PlantedBug, Scenario, Topology, check_fault_run, generate_scenario, run_simulation,
+    PlantedBug, Scenario, Topology, add_random_faults, check_fault_run, generate_scenario,
+    run_simulation,
 };
 
 fn run_scenario(scenario: &Scenario) -> Report {
@@ -292,4 +293,14 @@ fn a_rolling_restart_fails_no_request() {
     let report = run_scenario(&scenario);
     report.require_no_violations().unwrap();
     assert_eq!(report.total.counts.get_failed_count(), 0);
+}
+
+#[test]
+fn random_faults_with_restarts_end_in_a_healed_phase() {
+    let mut scenario = create_scenario(2, 24, &[]);
+    (scenario.workload.load, scenario.restart_share_per_minute) = (0.3, 6.0);
+    add_random_faults(&mut scenario).unwrap();
+    let report = run_scenario(&scenario);
+    check_fault_run(&scenario, &report).unwrap();
+    assert!(report.recovery.unwrap().faults.len() >= scenario.faults.len() + 2);
 }

@@ -44,6 +44,20 @@ fn the_capacity_meets_the_objective_and_a_higher_load_does_not() {
 }
 
 #[test]
+fn the_capacity_search_scales_the_load_steps() {
+    let mut scenario = create_scenario(1, None);
+    scenario.workload.load = 0.25;
+    scenario.workload.load_steps = vec!["5s:4".parse().unwrap()];
+    let run_checked = |scenario: &Scenario| {
+        let workload = &scenario.workload;
+        assert_eq!(workload.load_steps[0].load, 16.0 * workload.load);
+        run_scenario(scenario)
+    };
+    let report = find_capacity(&scenario, &OBJECTIVE, &run_checked).unwrap();
+    assert!(report.plan.load.unwrap() < 0.25);
+}
+
+#[test]
 fn the_fleet_meets_the_objective_and_a_smaller_one_does_not() {
     let mut scenario = create_scenario(1, Some(30.0));
     let report = find_fleet(&scenario, &OBJECTIVE, &run_scenario).unwrap();

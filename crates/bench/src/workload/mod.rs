@@ -165,7 +165,19 @@ impl Workload {
                 "--burst-at is {burst_at:?}, but the run ends at {end:?}"
             );
         }
-        let arrivals = synthetic::create_fixed_arrivals(options, &plan)
+        let fixed_arrivals = synthetic::create_fixed_arrivals(options, &plan);
+        if let Some(arrival) =
+            (fixed_arrivals.iter()).find(|arrival| arrival.class == RequestClass::Burst)
+        {
+            let (prompt_tokens, max_tokens) =
+                (arrival.prompt.get_token_count(), arrival.limits.max_tokens);
+            let limit = config.model.context_limit;
+            ensure!(
+                prompt_tokens + max_tokens <= limit,
+                "--burst-tokens gives a prompt of {prompt_tokens} tokens and max_tokens is {max_tokens}, but their sum must be at most model.context_limit, which is {limit}"
+            );
+        }
+        let arrivals = fixed_arrivals
             .into_iter()
             .merge_by(traffic, |first, second| first.at <= second.at)
             .take_while(move |arrival| arrival.at < end);

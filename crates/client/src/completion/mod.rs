@@ -175,14 +175,9 @@ impl CompletionClient {
                 AttemptEnd::Interrupted(cause) => {
                     gateway.mark_unhealthy();
                     (call.handle_event)(CompletionEvent::Interrupted { cause: &cause });
-                    let earliest = self.clock.now() + call.state.handle_interruption(&cause)?;
-                    if earliest >= call.state.get_expiry() {
-                        return Err(CompletionError::Unreachable { message: cause });
-                    }
-                    let start = self
-                        .resume_pacer
-                        .lock()
-                        .schedule_attempt(earliest, &call.state);
+                    let now = self.clock.now();
+                    let start =
+                        (self.resume_pacer.lock()).schedule_retry(now, &mut call.state, &cause)?;
                     tokio::time::sleep_until(self.clock.to_instant(start).into()).await;
                 }
             }

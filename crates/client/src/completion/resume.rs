@@ -191,6 +191,22 @@ pub struct ResumePacer {
 }
 
 impl ResumePacer {
+    /// Records the interruption of `state`'s attempt, and returns when its next attempt starts.
+    pub fn schedule_retry(
+        &mut self,
+        now: Timestamp,
+        state: &mut CompletionState,
+        cause: &str,
+    ) -> Result<Timestamp, CompletionError> {
+        let earliest = now + state.handle_interruption(cause)?;
+        if earliest >= state.get_expiry() {
+            return Err(CompletionError::Unreachable {
+                message: cause.to_owned(),
+            });
+        }
+        Ok(self.schedule_attempt(earliest, state))
+    }
+
     /// Returns when the interrupted completion `state` starts its next attempt, no earlier than
     /// `earliest`. It waits for at most half of its remaining time.
     pub fn schedule_attempt(&mut self, earliest: Timestamp, state: &CompletionState) -> Timestamp {
