@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Nodes connect only if their versions are equal. Increment it whenever a message changes.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 pub const PREAMBLE_BYTES: usize = 8;
 /// The largest frame payload after the handshake.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;

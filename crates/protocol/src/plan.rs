@@ -65,6 +65,8 @@ pub struct Plan {
     /// split and each computed token costs the split overhead.
     pub prefill: Vec<Assignment>,
     pub decode: Assignment,
+    /// The blocks that prefill holds or fetches, and so does not compute.
+    pub cached_blocks: u32,
     /// Whether a worker rejects a reservation that would be late or make accepted work late.
     pub is_admission_checked: bool,
     pub predicted_first_token_after: Duration,

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::{ADMISSION_TIMEOUT, Refusal, Submission};
 
-/// Bounds of the time left for the final error to reach the client: a tenth of the timeout.
+/// Bounds of the time left for the final error to reach the client: 1% of the timeout.
 const MIN_DELIVERY_MARGIN: Duration = Duration::from_millis(25);
 const MAX_DELIVERY_MARGIN: Duration = Duration::from_millis(100);
 
@@ -119,7 +119,7 @@ impl<C> Request<C> {
     /// Returns when the request fails, which is early enough for the error to arrive.
     pub fn get_failure_time(&self) -> Timestamp {
         let timeout = self.submission.timeout;
-        let margin = (timeout / 10).clamp(MIN_DELIVERY_MARGIN, MAX_DELIVERY_MARGIN);
+        let margin = (timeout / 100).clamp(MIN_DELIVERY_MARGIN, MAX_DELIVERY_MARGIN);
         self.submission.arrived_at + timeout.saturating_sub(margin)
     }
 
@@ -140,26 +140,14 @@ impl<C> Request<C> {
 
     /// Accounts for a started attempt that ends before its prefill workers have all reported.
     /// The next attempt may find their blocks cached, although they were computed for this
-    /// request, so every token that the plan did not fetch counts as computed.
+    /// request, so every token that the plan did not find cached counts as computed.
     pub fn count_unreported_prefill(&mut self, block_tokens: u32) {
         let Some(placement) = &self.placement else {
             return;
         };
-        let segments = placement.plan.iter().flat_map(|plan| &plan.prefill);
-        let mut first_block = 0;
-        let mut fetched_blocks = 0;
-        for segment in segments {
-            // Earlier blocks come from the previous segment.
-            let steps = segment
-                .fetches
-                .iter()
-                .filter(|step| step.blocks.start >= first_block);
-            let fetches = steps.filter(|step| !step.sources.is_empty());
-            fetched_blocks += fetches.map(|step| step.blocks.len() as u32).sum::<u32>();
-            first_block = segment.block_count;
-        }
+        let cached_blocks = placement.plan.as_ref().map_or(0, |plan| plan.cached_blocks);
         let planned_tokens = (placement.plan_request.prompt_tokens)
-            .saturating_sub(fetched_blocks.saturating_mul(block_tokens));
+            .saturating_sub(cached_blocks.saturating_mul(block_tokens));
         self.computed_tokens = self.computed_tokens.max(planned_tokens);
     }
 

@@ -320,6 +320,7 @@ fn build_plan(
                 .then_some((prefill.worker, 0..block_count))
                 .as_slice(),
         ),
+        cached_blocks: prefill.cached_blocks,
         is_admission_checked: false,
         predicted_first_token_after: convert_to_duration(predicted_seconds),
         first_token_limit: context.request.deadline_after,

@@ -121,6 +121,7 @@ impl Fixture {
         let mut plan = Plan {
             prefill: vec![create_assignment(PREFILL)],
             decode: create_assignment(DECODE),
+            cached_blocks: 0,
             is_admission_checked: true,
             predicted_first_token_after: Duration::from_millis(500),
             first_token_limit: Duration::from_secs(2),

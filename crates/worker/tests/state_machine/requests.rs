@@ -73,6 +73,7 @@ impl Request {
             plan: Plan {
                 prefill: vec![create_assignment(prefill, block_count, steps)],
                 decode: create_assignment(decode, block_count, &[(0..block_count, &[prefill])]),
+                cached_blocks: 0,
                 is_admission_checked: true,
                 predicted_first_token_after: Duration::ZERO,
                 first_token_limit: Duration::from_secs(30),

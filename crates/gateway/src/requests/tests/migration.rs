@@ -166,7 +166,7 @@ fn fails_early_enough_for_the_error_to_arrive_before_the_deadline() {
         harness.events[1..],
         [Observed::Failed(Failure::DeadlineExceeded)]
     );
-    assert_eq!(harness.last_event_at, Timestamp(900_000_000));
+    assert_eq!(harness.last_event_at, Timestamp(975_000_000));
     let released = harness.find_recipients(|message| matches!(message, Message::Release(_)));
     assert_eq!(released.len(), 2);
 }

@@ -182,6 +182,7 @@ impl Harness {
         let plan = Plan {
             prefill: vec![create_assignment(get_prefill(worker_index))],
             decode: create_assignment(get_decode(worker_index)),
+            cached_blocks: 0,
             is_admission_checked: true,
             predicted_first_token_after: Duration::from_millis(100),
             first_token_limit: Duration::from_secs(2),

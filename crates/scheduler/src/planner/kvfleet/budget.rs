@@ -2,6 +2,7 @@
 
 use kvfleet_protocol::RefusalReason;
 
+use super::decode::DecodeChoice;
 use super::fetch::{Route, count_routed_blocks};
 use super::prefill::EarliestWorkers;
 use super::split;
@@ -12,7 +13,10 @@ use crate::planner::context::{MESSAGE_DELAY_SECONDS, PlanContext};
 const MARGIN_SHARE: f64 = 0.04;
 
 pub struct Budget {
+    /// The lesser of `target_seconds` and `limit_seconds`, which placement aims for.
     pub first_token_seconds: f64,
+    /// With a later first token, the request misses the first-token target.
+    pub target_seconds: f64,
     /// From the end of prefill to the first token, on a full decode worker.
     pub handoff_seconds: f64,
     /// With a later first token, the answer cannot meet its deadline.
@@ -58,12 +62,42 @@ impl Budget {
         let budget_seconds = context.get_first_token_budget(
             prefill_seconds.max(link_seconds).max(ssd_seconds) + 2.0 * idle_step_seconds,
         );
+        let target_seconds = budget_seconds * (1.0 - MARGIN_SHARE);
         Ok(Self {
-            first_token_seconds: (budget_seconds * (1.0 - MARGIN_SHARE)).min(limit_seconds),
+            first_token_seconds: target_seconds.min(limit_seconds),
+            target_seconds,
             handoff_seconds: 2.0 * decode.predict_step_seconds(decode.get_capacity_tokens())
                 + MESSAGE_DELAY_SECONDS,
             limit_seconds,
         })
+    }
+
+    /// Checks a plan whose prefill ends at `prefill_time`, and whose first token is predicted after
+    /// `predicted_seconds`.
+    pub fn check_plan(
+        &self,
+        context: &PlanContext,
+        decode: &DecodeChoice,
+        prefill_time: f64,
+        predicted_seconds: f64,
+    ) -> Result<(), RefusalReason> {
+        // The prediction allows for a running step and for messages that queue. An idle worker
+        // has neither.
+        let is_idle = context.fleet[decode.worker].decode.get_sequence_count() == 0;
+        let first_token_seconds = match is_idle {
+            true => prefill_time.max(decode.link_time) - context.now + decode.step_seconds,
+            false => predicted_seconds,
+        };
+        if predicted_seconds > self.target_seconds {
+            Err(RefusalReason::PrefillOverload)
+        } else if first_token_seconds > self.limit_seconds {
+            Err(RefusalReason::DeadlineTooShort)
+        } else if !is_idle && predicted_seconds > context.get_first_token_limit(decode.step_seconds)
+        {
+            Err(RefusalReason::DecodeOverload)
+        } else {
+            Ok(())
+        }
     }
 
     pub fn get_latest_prefill_time(&self, now: f64) -> f64 {

@@ -328,7 +328,7 @@ impl Policy for KvfleetPolicy {
         let last = segments[segments.len() - 1];
         explanation.predicted_first_token_seconds =
             (last.finish_time - now + budget.handoff_seconds) as f32;
-        if last.finish_time - now > budget.first_token_seconds && !request.is_resumed {
+        if last.finish_time - now > budget.target_seconds && !request.is_resumed {
             return Err(RefusalReason::PrefillOverload);
         }
 
@@ -348,12 +348,7 @@ impl Policy for KvfleetPolicy {
             ready_time - now + 2.0 * decode.step_seconds + MESSAGE_DELAY_SECONDS;
         explanation.predicted_first_token_seconds = predicted_seconds as f32;
         if !request.is_resumed {
-            if predicted_seconds > budget.first_token_seconds {
-                return Err(RefusalReason::PrefillOverload);
-            }
-            if predicted_seconds > context.get_first_token_limit(decode.step_seconds) {
-                return Err(RefusalReason::DecodeOverload);
-            }
+            budget.check_plan(context, &decode, last.finish_time, predicted_seconds)?;
         }
 
         let block_count = context.get_block_count();
@@ -374,6 +369,7 @@ impl Policy for KvfleetPolicy {
                 decode_fetches,
                 ready_time,
             ),
+            cached_blocks: explanation.cached_blocks,
             is_admission_checked: true,
             predicted_first_token_after: convert_to_duration(predicted_seconds),
             first_token_limit: convert_to_duration(budget.limit_seconds),

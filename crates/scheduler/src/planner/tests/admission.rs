@@ -35,6 +35,35 @@ fn deadline_is_too_short_only_for_tokens_that_are_certain() {
 }
 
 #[test]
+fn idle_fleet_admits_every_deadline_that_it_can_meet() {
+    // Prefill, on both workers for the long prompt, its transfer, and a step for each token.
+    for (prompt_tokens, max_tokens, needed_milliseconds) in
+        [(600, 1, 17), (600, 100, 1206), (160_000, 1, 610)]
+    {
+        let plan_with_deadline = |milliseconds| {
+            let mut harness = Harness::new(PolicyName::Kvfleet, 2, 3);
+            let mut request = harness.create_request(1, prompt_tokens);
+            (request.limits.max_tokens, request.limits.min_tokens) = (max_tokens, max_tokens);
+            request.deadline_after = Duration::from_millis(milliseconds);
+            harness.plan(&request).err()
+        };
+        for spare_milliseconds in 0..120 {
+            let deadline = needed_milliseconds + spare_milliseconds;
+            assert_eq!(plan_with_deadline(deadline), None, "{deadline} ms");
+        }
+        let refusals: Vec<_> = (1..needed_milliseconds)
+            .filter_map(plan_with_deadline)
+            .collect();
+        assert!(refusals.len() as u64 >= needed_milliseconds * 9 / 10 - 1);
+        assert!(
+            refusals
+                .iter()
+                .all(|&reason| reason == RefusalReason::DeadlineTooShort)
+        );
+    }
+}
+
+#[test]
 fn resumed_request_is_placed_on_a_full_fleet() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
     let refusal = (0..10).find_map(|document| harness.plan_document(document, 80_000).err());
