@@ -1,17 +1,13 @@
 //! A started attempt: prefill completion, token relay and migration.
 
-use std::time::Duration;
-
 use kvfleet_protocol::{AbortReason, AttemptId, Message, NodeId, Timestamp, TokenBatch, TokenRun};
 
 use super::request::Phase;
+use super::retry::RetryCause;
 use super::{Failure, QueuedEvent, RequestManager};
 
 /// Consecutive started attempts that yield no token before the request fails.
 const MAX_STARTS_WITHOUT_TOKEN: u32 = 5;
-/// The wait after the second such attempt. It doubles with each later one, so that reports can
-/// correct the scheduler's view before the attempts run out.
-const RESTART_BACKOFF: Duration = Duration::from_millis(100);
 /// Room for a typical answer, so that most requests allocate their output once.
 const INITIAL_OUTPUT_CAPACITY: u32 = 512;
 
@@ -171,7 +167,6 @@ impl<C> RequestManager<C> {
             self.requests[slot].count_unreported_prefill(self.block_tokens);
         }
         self.abandon_attempt(now, slot);
-        let pacing_delay = self.draw_pacing_delay();
         let request = &mut self.requests[slot];
         if now >= request.get_failure_time() {
             self.expire_request(now, slot);
@@ -180,13 +175,7 @@ impl<C> RequestManager<C> {
         } else {
             request.unplaced_since = now;
             self.counters.migration_count += 1;
-            let exponent = request.starts_without_token.checked_sub(2);
-            let backoff =
-                exponent.map_or(Duration::ZERO, |exponent| RESTART_BACKOFF * (1 << exponent));
-            match backoff + pacing_delay {
-                Duration::ZERO => self.request_plan(now, slot),
-                delay => self.enter_phase(now, slot, Phase::Waiting, now + delay),
-            }
+            self.schedule_retry(now, slot, RetryCause::Migration);
         }
     }
 }

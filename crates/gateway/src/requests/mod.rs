@@ -8,6 +8,7 @@ mod execution;
 mod interface;
 mod placement;
 mod request;
+mod retry;
 mod round_trip;
 mod schedulers;
 mod summary;
@@ -317,6 +318,7 @@ impl<C> RequestManager<C> {
 
     fn open_request(&mut self, now: Timestamp, mut request: Request<C>) {
         let waited = now - request.submission.arrived_at;
+        request.placement_ends_at = now + self.round_trip.get_placement_timeout();
         let earliest_admission = now + MIN_PLACEMENT_TIME;
         let refusal = if self.is_draining {
             Some(Refusal::Draining)
@@ -346,7 +348,7 @@ impl<C> RequestManager<C> {
             Message::SchedulerHeartbeat(heartbeat) => link.heartbeat = heartbeat,
             Message::Membership(update) => self.apply_membership(scheduler, update),
             Message::PlanReply(reply) => {
-                link.is_reply_overdue = false;
+                link.reply_overdue_since = None;
                 self.handle_plan_reply(now, scheduler, reply);
             }
             _ => {}

@@ -8,10 +8,10 @@ use kvfleet_protocol::{
     AttemptId, Message, NetworkCommand, NodeId, Plan, PlanReply, PlanRequest, RefusalReason,
     RejectionReason, Reservation, Timestamp,
 };
-use rand::Rng;
 use smallvec::SmallVec;
 
 use super::request::{Participant, Phase, Placement};
+use super::retry::RetryCause;
 use super::{Failure, QueuedEvent, Refusal, RequestManager};
 
 /// The wait when only excluded workers could serve: one that is merely slow may answer meanwhile.
@@ -20,10 +20,6 @@ const EXCLUSION_RETRY_DELAY: Duration = Duration::from_millis(6);
 const RESUMED_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 /// Attempts that follow each other without a backoff, which is also the limit before admission.
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 4;
-const MIN_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
-const MAX_UNPACED_EXCLUSIONS: usize = 100;
-const PACING_PER_EXCLUSION: Duration = Duration::from_millis(3);
 /// How long an admitted request may stay without workers.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time-to-first-token budget of an admitted request that is planned again.
@@ -76,20 +72,6 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// Returns an extra delay for an admitted request's next plan. A gateway that has lost much of
-    /// a large fleet replans thousands of streams, each with the list of lost workers, and must
-    /// still refuse new requests in time.
-    pub(super) fn draw_pacing_delay(&mut self) -> Duration {
-        match self
-            .excluded_workers
-            .len()
-            .saturating_sub(MAX_UNPACED_EXCLUSIONS)
-        {
-            0 => Duration::ZERO,
-            count => PACING_PER_EXCLUSION.mul_f64(self.random.random_range(0.0..count as f64)),
-        }
-    }
-
     /// Returns whether a scheduler was left to ask.
     fn ask_next_scheduler(&mut self, now: Timestamp, slot: usize) -> bool {
         let Some(placement) = &mut self.requests[slot].placement else {
@@ -117,7 +99,7 @@ impl<C> RequestManager<C> {
         if let Some(placement) = &request.placement {
             for &scheduler in &placement.booking_schedulers {
                 if let Some(link) = self.schedulers.get_mut(scheduler) {
-                    link.is_reply_overdue = true;
+                    link.reply_overdue_since.get_or_insert(now);
                 }
             }
         }
@@ -258,7 +240,7 @@ impl<C> RequestManager<C> {
             request.busy_workers.push(worker);
             request.refusal = Refusal::WorkersBusy;
             self.retry_placement(now, slot);
-        } else if now >= request.get_expiry_time() {
+        } else if now >= request.get_start_limit() {
             self.expire_request(now, slot);
         } else if !request.has_pending_participant() {
             self.handle_reservations_accepted(now, slot);
@@ -377,14 +359,14 @@ impl<C> RequestManager<C> {
 
     /// Refuses a new request. An admitted one retries after a backoff, for a bounded time.
     fn handle_refusal(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
-        let request = &mut self.requests[slot];
+        let request = &self.requests[slot];
         if !request.is_admitted {
             let retry_at = now + EXCLUSION_RETRY_DELAY;
             let refusal = if refusal != Refusal::Unavailable {
                 refusal
             } else if request.busy_workers.is_empty()
-                && !self.excluded_workers.is_empty()
                 && retry_at + self.round_trip.get_placement_time() <= request.get_expiry_time()
+                && self.has_slow_worker(now)
             {
                 self.abandon_attempt(now, slot);
                 return self.enter_phase(now, slot, Phase::Waiting, retry_at);
@@ -398,12 +380,9 @@ impl<C> RequestManager<C> {
         } else if now - request.unplaced_since >= RECOVERY_TIMEOUT {
             self.finish_request(now, slot, QueuedEvent::Failed(Failure::RetriesExhausted));
         } else {
-            request.busy_workers.clear();
-            let backoff = (now - request.unplaced_since).clamp(MIN_BACKOFF, MAX_BACKOFF);
-            let backoff = backoff.mul_f64(self.random.random_range(0.5..1.0));
-            let retry_at = now + backoff + self.draw_pacing_delay();
+            self.requests[slot].busy_workers.clear();
             self.abandon_attempt(now, slot);
-            self.enter_phase(now, slot, Phase::Waiting, retry_at);
+            self.schedule_retry(now, slot, RetryCause::Refusal);
         }
     }
 }

@@ -70,6 +70,8 @@ pub(super) struct Request<C> {
     pub participants: SmallVec<[Participant; 2]>,
     /// Workers that rejected or aborted an attempt since the last backoff or token.
     pub busy_workers: Vec<NodeId>,
+    /// When the gateway stops waiting for the plan and the reservations of a new request.
+    pub placement_ends_at: Timestamp,
     /// The reason given if the admission window ends.
     pub refusal: Refusal,
     /// Attempts that did not start, since the last one that did.
@@ -104,6 +106,7 @@ impl<C> Request<C> {
             placement: None,
             participants: SmallVec::new(),
             busy_workers: Vec::new(),
+            placement_ends_at: Timestamp::MAX,
             refusal: Refusal::Unavailable,
             unplaced_attempt_count: 0,
             unplaced_since: submission.arrived_at,
@@ -123,13 +126,22 @@ impl<C> Request<C> {
         self.submission.arrived_at + timeout.saturating_sub(margin)
     }
 
-    /// Returns when the request is refused or, once admitted, fails.
-    pub fn get_expiry_time(&self) -> Timestamp {
+    /// Returns the time from which no attempt may start.
+    pub fn get_start_limit(&self) -> Timestamp {
         if self.is_admitted {
             self.get_failure_time()
         } else {
             let window_end = self.submission.arrived_at + ADMISSION_TIMEOUT;
             window_end.min(self.get_failure_time())
+        }
+    }
+
+    /// Returns when the request's timer refuses it or, once it is admitted, fails it.
+    pub fn get_expiry_time(&self) -> Timestamp {
+        if self.is_admitted {
+            self.get_start_limit()
+        } else {
+            self.get_start_limit().min(self.placement_ends_at)
         }
     }
 

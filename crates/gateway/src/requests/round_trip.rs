@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-/// On a fast network, a reply that is this late is worth asking another node for.
-const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(15);
+/// On a steady network, a reply that is this much later than the mean is worth asking another
+/// node for.
+const MIN_REPLY_LATENESS: Duration = Duration::from_millis(11);
 /// Below the admission window, so that a silent node is still noticed.
 const MAX_REPLY_TIMEOUT: Duration = Duration::from_millis(35);
 /// The least part of the admission window in which an attempt is worth starting.
@@ -12,10 +13,19 @@ const SMOOTHING_DIVISOR: u32 = 16;
 
 /// A smoothed mean and mean deviation, as in TCP. With fixed timeouts, a slow network makes the
 /// gateway abandon attempts that are about to succeed, and the retries slow it further.
-#[derive(Default)]
 pub(super) struct RoundTripEstimate {
     mean: Duration,
     deviation: Duration,
+}
+
+impl Default for RoundTripEstimate {
+    /// Until there are samples, the network counts as unsteady.
+    fn default() -> Self {
+        Self {
+            mean: Duration::ZERO,
+            deviation: Duration::from_millis(4),
+        }
+    }
 }
 
 impl RoundTripEstimate {
@@ -27,7 +37,14 @@ impl RoundTripEstimate {
     }
 
     pub fn get_reply_timeout(&self) -> Duration {
-        (self.mean + self.deviation * 4).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT)
+        (self.mean + MIN_REPLY_LATENESS.max(self.deviation * 4)).min(MAX_REPLY_TIMEOUT)
+    }
+
+    /// Returns how long a new request waits for its plan and reservations: enough for one silent
+    /// node and an attempt without it. On a fast network that is less than the admission window,
+    /// which leaves more of the 50 ms for delivering the refusal.
+    pub fn get_placement_timeout(&self) -> Duration {
+        self.get_reply_timeout() * 2 + MIN_PLACEMENT_TIME
     }
 
     /// Returns the least time in which another plan and its reservations are worth trying.

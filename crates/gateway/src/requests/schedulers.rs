@@ -7,21 +7,30 @@ use rustc_hash::FxHashSet;
 
 /// The time without any message after which a scheduler counts as silent.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A scheduler whose reply is overdue for this long gets no more plan requests until it replies.
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(50);
 
 pub(super) struct SchedulerLink {
     pub id: NodeId,
     rank: u32,
     pub heartbeat: SchedulerHeartbeat,
     pub last_received_at: Timestamp,
-    /// A plan request timed out and no reply has come since. Heartbeats do not clear this,
+    /// When a plan request timed out, if no reply has come since. Heartbeats do not clear this,
     /// because they still arrive through a one-way partition.
-    pub is_reply_overdue: bool,
+    pub reply_overdue_since: Option<Timestamp>,
     pub members: FxHashSet<NodeId>,
 }
 
 impl SchedulerLink {
     pub fn is_silent(&self, now: Timestamp) -> bool {
-        self.is_reply_overdue || now - self.last_received_at > HEARTBEAT_TIMEOUT
+        self.reply_overdue_since.is_some() || now - self.last_received_at > HEARTBEAT_TIMEOUT
+    }
+
+    /// A connection loses nothing and a scheduler answers every plan request, so the overdue reply
+    /// shows the end of the fault. Until then, waiting for another would only delay a refusal.
+    fn can_plan(&self, now: Timestamp) -> bool {
+        let is_unresponsive = |since| now - since >= UNRESPONSIVE_TIMEOUT;
+        self.heartbeat.is_ready && !self.reply_overdue_since.is_some_and(is_unresponsive)
     }
 }
 
@@ -38,7 +47,7 @@ impl SchedulerSet {
             rank,
             heartbeat: SchedulerHeartbeat::default(),
             last_received_at: now,
-            is_reply_overdue: false,
+            reply_overdue_since: None,
             members: FxHashSet::default(),
         });
     }
@@ -68,7 +77,7 @@ impl SchedulerSet {
             .map(|link| link.heartbeat.active_worker_count)
             .max();
         self.iter()
-            .filter(|link| link.heartbeat.is_ready && !skipped.contains(&link.id))
+            .filter(|link| link.can_plan(now) && !skipped.contains(&link.id))
             .min_by_key(|link| {
                 let is_partitioned = u64::from(link.heartbeat.active_worker_count) * 10
                     < u64::from(fleet_size.unwrap_or(0)) * 9;

@@ -11,6 +11,9 @@ use super::RequestManager;
 
 /// The time between liveness checks while any worker has attempts.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// A worker that has owed a reply for longer than this is unlikely to send it in the next few
+/// milliseconds.
+const SLOW_REPLY_TIME: Duration = Duration::from_millis(60);
 
 #[derive(Default)]
 pub(super) struct WorkerLink {
@@ -75,6 +78,12 @@ impl<C> RequestManager<C> {
 
     pub(super) fn is_worker_usable(&self, worker: NodeId) -> bool {
         self.workers.contains_key(&worker) && self.excluded_workers.binary_search(&worker).is_err()
+    }
+
+    /// Returns whether some worker is excluded only for a reply that may be about to arrive.
+    pub(super) fn has_slow_worker(&self, now: Timestamp) -> bool {
+        let mut links = (self.excluded_workers.iter()).filter_map(|id| self.workers.get(id));
+        links.any(|link| link.is_connected && now - link.reply_owed_since < SLOW_REPLY_TIME)
     }
 
     pub(super) fn handle_worker_connected(&mut self, worker: NodeId) {

@@ -31,7 +31,7 @@ fn starts_only_after_every_reservation_is_accepted() {
 fn hedges_cancels_the_loser_and_demotes_it_until_it_replies() {
     let mut harness = Harness::new();
     harness.submit(REQUEST);
-    harness.advance_milliseconds(14);
+    harness.advance_milliseconds(15);
     assert_eq!(harness.get_last_plan_request().0, get_scheduler(0));
     harness.advance_milliseconds(1);
     assert_eq!(harness.get_last_plan_request().0, get_scheduler(1));
@@ -74,6 +74,76 @@ fn refuses_in_time_when_every_scheduler_is_silent() {
     assert_eq!(harness.events, [Observed::Refused(Refusal::Unavailable)]);
     assert!(harness.last_event_at.as_secs_f64() <= 0.045);
     harness.assert_idle();
+}
+
+#[test]
+fn refuses_at_once_while_every_scheduler_owes_an_old_reply() {
+    let mut harness = Harness::new();
+    for request in (1..=3).map(RequestId) {
+        harness.submit(request);
+        harness.advance_milliseconds(50);
+    }
+    harness.events.clear();
+    harness.submit(REQUEST);
+    assert_eq!(harness.events, [Observed::Refused(Refusal::Unavailable)]);
+
+    harness.receive_refusal(2, get_attempt(1), RefusalReason::Unavailable);
+    harness.submit(RequestId(8));
+    let (scheduler, request) = harness.get_last_plan_request();
+    assert_eq!(
+        (scheduler, request.attempt.request),
+        (get_scheduler(2), RequestId(8))
+    );
+}
+
+#[test]
+fn waits_for_a_slow_worker_but_not_for_a_disconnected_one() {
+    for is_disconnected in [false, true] {
+        let mut harness = Harness::new();
+        harness.submit(REQUEST);
+        harness.receive_plan(0, get_attempt(1), 0);
+        harness.receive(get_decode(0), Message::ReserveReply(get_attempt(1), Ok(())));
+        match is_disconnected {
+            true => harness.handle_event(NetworkEvent::Disconnected(get_prefill(0))),
+            false => harness.advance_milliseconds(15),
+        }
+        for rank in 0..3 {
+            harness.receive_refusal(rank, get_attempt(2), RefusalReason::Unavailable);
+        }
+        let expected = is_disconnected.then_some(Observed::Refused(Refusal::Unavailable));
+        assert_eq!(harness.events, expected.as_slice());
+    }
+}
+
+/// Returns a gateway whose round trips took no time.
+fn create_fast_network() -> Harness {
+    let mut harness = Harness::new();
+    for request in (100..110).map(RequestId) {
+        harness.submit(request);
+        harness.accept_attempt(AttemptId { request, number: 1 }, 0);
+        harness.manager.cancel(harness.now, request);
+    }
+    harness.collect_outputs();
+    harness.events.clear();
+    harness
+}
+
+#[test]
+fn a_fast_network_stops_waiting_before_the_window_ends() {
+    let mut harness = create_fast_network();
+    harness.submit(REQUEST);
+    harness.advance_milliseconds(100);
+    assert_eq!(harness.events, [Observed::Refused(Refusal::Unavailable)]);
+    assert_eq!(harness.last_event_at, Timestamp(25_000_000));
+}
+
+#[test]
+fn replies_that_waited_for_the_gateway_admit_until_the_window_ends() {
+    let mut harness = create_fast_network();
+    harness.submit(REQUEST);
+    harness.now += Duration::from_millis(39);
+    harness.accept_attempt(get_attempt(1), 0);
+    assert_eq!(harness.events, [Observed::Admitted]);
 }
 
 #[test]
