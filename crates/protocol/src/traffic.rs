@@ -38,15 +38,15 @@ impl TrafficSummary {
     }
 
     pub fn add_summary(&mut self, other: &Self) {
-        self.completed_count += other.completed_count;
-        self.good_count += other.good_count;
-        self.refused_count += other.refused_count;
-        self.failed_count += other.failed_count;
-        self.prompt_tokens += other.prompt_tokens;
-        self.cached_tokens += other.cached_tokens;
+        self.completed_count = self.completed_count.saturating_add(other.completed_count);
+        self.good_count = self.good_count.saturating_add(other.good_count);
+        self.refused_count = self.refused_count.saturating_add(other.refused_count);
+        self.failed_count = self.failed_count.saturating_add(other.failed_count);
+        self.prompt_tokens = self.prompt_tokens.saturating_add(other.prompt_tokens);
+        self.cached_tokens = self.cached_tokens.saturating_add(other.cached_tokens);
         for (count, other) in std::iter::zip(&mut self.first_token_counts, other.first_token_counts)
         {
-            *count += other;
+            *count = count.saturating_add(other);
         }
     }
 

@@ -6,6 +6,7 @@ mod membership;
 mod pool_queries;
 mod readiness;
 mod reports;
+mod validation;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -90,6 +91,12 @@ impl Scheduler {
     }
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
+        if let NetworkEvent::Received(peer, message) = &event
+            && let Err(error) = validation::validate_message(message, &self.config.model)
+        {
+            tracing::warn!(%peer, error, "closing the connection of a peer with an invalid message");
+            return self.outputs.push_back(NetworkCommand::Reset(*peer));
+        }
         match event {
             NetworkEvent::Connected { peer, .. } => self.handle_connection(*peer),
             NetworkEvent::Disconnected(peer) => self.handle_disconnection(now, peer),
@@ -171,7 +178,8 @@ impl Scheduler {
                     .record_plan_state(attempt, PlanState::Cancelled);
             }
             Message::TrafficSummary(summary) => {
-                self.totals.good_request_count += summary.good_count;
+                let good_count = &mut self.totals.good_request_count;
+                *good_count = good_count.wrapping_add(summary.good_count);
                 self.traffic.current.summary.add_summary(&summary);
             }
             _ => {}

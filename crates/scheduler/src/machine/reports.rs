@@ -120,7 +120,7 @@ impl Scheduler {
             let ssd_hit_blocks = meter.end_window(elapsed, &report);
             if worker.role == Role::Prefill {
                 let block_tokens = u64::from(self.config.model.block_tokens);
-                self.traffic.current.ssd_hit_tokens += ssd_hit_blocks * block_tokens;
+                self.traffic.current.ssd_hit_tokens += u64::from(ssd_hit_blocks) * block_tokens;
             }
         }
 

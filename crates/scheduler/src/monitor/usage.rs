@@ -28,7 +28,7 @@ impl UsageMeter {
     }
 
     /// Returns the blocks that requests read from SSDs during a window that this report ends.
-    pub fn end_window(&mut self, elapsed: Duration, report: &WorkerReport) -> u64 {
+    pub fn end_window(&mut self, elapsed: Duration, report: &WorkerReport) -> u32 {
         let (load, end) = (&report.load, &report.counters);
         let start = std::mem::replace(&mut self.window_start, *end);
         let get_ratio = |amount: f64, limit: f64| match limit > 0.0 {
@@ -58,7 +58,9 @@ impl UsageMeter {
             ssd_used_bytes: load.ssd_used_bytes,
             ssd_capacity_bytes: load.ssd_usable_bytes,
         };
-        (end.ssd_hit_blocks + end.remote_ssd_hit_blocks)
-            .saturating_sub(start.ssd_hit_blocks + start.remote_ssd_hit_blocks)
+        let count_hits = |counters: &WorkerCounters| {
+            (counters.ssd_hit_blocks).saturating_add(counters.remote_ssd_hit_blocks)
+        };
+        count_hits(end).saturating_sub(count_hits(&start)) as u32
     }
 }

@@ -255,7 +255,7 @@ impl Harness {
     }
 }
 
-fn create_profile() -> WorkerProfile {
+pub fn create_profile() -> WorkerProfile {
     WorkerProfile {
         dram_bytes: 57_000_000,
         ssd_bytes: 446_000_000,

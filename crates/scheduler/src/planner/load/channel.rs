@@ -80,7 +80,7 @@ impl Channel {
     pub fn reconcile_backlog(&mut self, now: f64, report_time: f64, backlog_blocks: f64) {
         let reported_end = report_time + backlog_blocks * self.seconds_per_block;
         if self.busy_until > reported_end.max(now) + UNEXPLAINED_BACKLOG_SECONDS {
-            let age_slots = ((now - report_time) * SLOTS_PER_SECOND) as usize + 1;
+            let age_slots = ((now - report_time) * SLOTS_PER_SECOND) as u32 as usize + 1;
             let first_recent =
                 self.count_expired_slots(now) + (PAST_SLOTS as usize).saturating_sub(age_slots);
             let recent_units: u32 = self

@@ -79,7 +79,7 @@ impl DecodeLoad {
 
     /// Returns the context that the worker holds or will hold if no sequence ends early.
     pub fn get_committed_tokens(&self) -> f64 {
-        (self.reported_tokens.max(self.final_tokens) + self.unreported_tokens) as f64
+        self.reported_tokens.max(self.final_tokens) as f64 + self.unreported_tokens as f64
     }
 
     /// Returns the most context that fits the memory and meets the token interval target.
@@ -160,8 +160,8 @@ impl DecodeLoad {
     ) {
         self.report_time = report_time;
         self.reported_steps = report.counters.decode_steps;
-        self.reported_tokens =
-            report.load.running_context_tokens + report.load.reserved_context_tokens;
+        self.reported_tokens = (report.load.running_context_tokens)
+            .saturating_add(report.load.reserved_context_tokens);
         for update in &report.updates {
             match *update {
                 AttemptUpdate::Reserved {
@@ -204,7 +204,7 @@ impl DecodeLoad {
                 AttemptUpdate::PrefillFinished { .. } => {}
             }
         }
-        if self.reported_steps >= self.recorded_steps + RECORDING_STEPS {
+        if self.reported_steps.abs_diff(self.recorded_steps) >= RECORDING_STEPS {
             self.record_running_tokens(lengths);
         }
         self.retain_unreported(|sequence| {

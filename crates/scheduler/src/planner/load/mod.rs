@@ -201,7 +201,7 @@ impl Fleet {
     /// Returns the decode workers with at least `tokens` free, the fullest first.
     pub fn iter_decode_fits(&self, tokens: f64) -> impl Iterator<Item = WorkerIndex> {
         self.decode_ranking
-            .iter_down_from(convert_to_decode_key(tokens) - 1)
+            .iter_down_from(convert_to_decode_key(tokens).saturating_sub(1))
     }
 
     pub fn add_worker(

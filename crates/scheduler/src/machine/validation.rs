@@ -1,0 +1,89 @@
+//! Checks of decoded messages: the invariants that the planner and the index assume.
+
+use std::ops::RangeBounds;
+
+use kvfleet_model::ModelConfig;
+use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Message, Plan, PlanRequest, WorkerProfile};
+
+/// Bounds each list of workers in a request. A scheduler serves fewer.
+const MAX_LISTED_WORKERS: usize = 1 << 16;
+
+/// Returns the field of `message` that is out of range, and its value.
+pub(super) fn validate_message(message: &Message, model: &ModelConfig) -> Result<(), String> {
+    match message {
+        Message::PlanRequest(request) => validate_request(request, model),
+        Message::PlanShared(request, plan) => {
+            validate_request(request, model)?;
+            validate_plan(plan, request.chain.len() as u32)
+        }
+        Message::Report(report) => report.profile.as_ref().map_or(Ok(()), validate_profile),
+        _ => Ok(()),
+    }
+}
+
+fn require_range<T: PartialOrd + std::fmt::Debug>(
+    field: &str,
+    value: T,
+    range: impl RangeBounds<T> + std::fmt::Debug,
+) -> Result<(), String> {
+    match range.contains(&value) {
+        true => Ok(()),
+        false => Err(format!("{field} is {value:?}, outside {range:?}")),
+    }
+}
+
+fn validate_request(request: &PlanRequest, model: &ModelConfig) -> Result<(), String> {
+    let prompt_tokens = request.prompt_tokens;
+    require_range("prompt_tokens", prompt_tokens, 1..=model.context_limit)?;
+    let block_count = (prompt_tokens / model.block_tokens) as usize;
+    require_range("chain length", request.chain.len(), ..=block_count)?;
+    let worker_count = (request.excluded_workers.len()).max(request.busy_workers.len());
+    require_range("worker list length", worker_count, ..=MAX_LISTED_WORKERS)
+}
+
+fn validate_plan(plan: &Plan, chain_length: u32) -> Result<(), String> {
+    require_range(
+        "segment count",
+        plan.prefill.len(),
+        1..=MAX_PREFILL_SEGMENTS,
+    )?;
+    for assignment in plan.prefill.iter().chain([&plan.decode]) {
+        require_range("block_count", assignment.block_count, ..=chain_length)?;
+        let mut previous_end = 0;
+        for step in &assignment.fetches {
+            let (start, end) = (step.blocks.start, step.blocks.end);
+            require_range("fetch step start", start, previous_end..=end)?;
+            require_range("fetch step end", end, ..=assignment.block_count)?;
+            previous_end = end;
+        }
+    }
+    Ok(())
+}
+
+/// The ranges exclude NaN and infinities, and values so large that the fleet's totals would lose
+/// their precision.
+fn validate_profile(profile: &WorkerProfile) -> Result<(), String> {
+    let rates = [
+        (
+            "prefill_tokens_per_second",
+            Some(profile.prefill_tokens_per_second),
+        ),
+        ("link_bytes_per_second", profile.link_bytes_per_second),
+        (
+            "ssd_read_bytes_per_second",
+            profile.ssd_read_bytes_per_second,
+        ),
+    ];
+    for (field, rate) in rates {
+        rate.map_or(Ok(()), |rate| require_range(field, rate, 1e-10..=1e18))?;
+    }
+    require_range(
+        "decode_memory_tokens",
+        profile.decode_memory_tokens,
+        1..=1 << 48,
+    )?;
+    let base_seconds = profile.decode_step_base.as_secs_f64();
+    require_range("decode_step_base", base_seconds, 1e-9..=1e9)?;
+    let slope = profile.decode_step_seconds_per_token;
+    require_range("decode_step_seconds_per_token", slope, 0.0..=1e9)
+}
