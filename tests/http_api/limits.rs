@@ -77,6 +77,12 @@ fn invalid_requests_get_an_error_that_names_the_cause() {
             "{error}"
         );
     }
+    for (method, path, allowed_methods) in [("GET", CHAT, "POST"), ("POST", "/health", "GET, HEAD")]
+    {
+        let reply = client.send(method, path, "").unwrap();
+        assert_eq!(reply.headers["allow"], allowed_methods);
+        reply.read_error(405, "invalid_request_error");
+    }
     client
         .post(COMPLETIONS, &json!({"prompt": vec![1; 4984]}))
         .read_json(200);

@@ -48,7 +48,7 @@ impl CpuPool {
         Ok(pool)
     }
 
-    pub fn is_congested(&self) -> bool {
+    fn is_congested(&self) -> bool {
         let queue = self.shared.queue.lock();
         queue
             .jobs

@@ -1,15 +1,23 @@
 //! The CPU work between a request's last byte and its submission: parsing, tokenizing and hashing.
+//! It advances in stages, so that the short ones can run on the thread that read the body.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use kvfleet_model::{ModelConfig, build_prompt, derive_namespace};
+use kvfleet_model::{ModelConfig, derive_namespace};
 use kvfleet_protocol::Prompt;
 
 use crate::error::ApiError;
 use crate::parsing::{
-    Api, ParsedRequest, PromptInput, RequestOptions, parse_request, reject_empty,
+    Api, ParsedRequest, PromptInput, RequestOptions, ScannedBody, parse_request, reject_empty,
 };
-use crate::tokenizer::Tokenizer;
+use crate::tokenizer::{TextPrompt, Tokenizer};
+
+/// A stage within these limits typically takes under 0.2 ms, which is less than two thread
+/// wake-ups and reading its data from another core's cache.
+const SHORT_STRUCTURE_BYTES: usize = 16 << 10;
+const SHORT_TEXT_BYTES: usize = 1 << 20;
+const SHORT_UNCACHED_TEXT_BYTES: usize = 40 << 10;
 
 /// What is known of a request whose prompt is not hashed yet.
 #[derive(Clone, Copy, Debug)]
@@ -26,89 +34,148 @@ pub(crate) struct PreparedRequest {
     pub prompt_token_ids: Option<Vec<u8>>,
 }
 
-/// `report_estimate` is called once the options are parsed and again as tokenizing advances. An error
-/// from it ends the work.
-pub(crate) fn prepare_request(
-    body: Vec<u8>,
-    api: Api,
-    tenant: &str,
-    model: &ModelConfig,
-    tokenizer: &Tokenizer,
-    report_estimate: impl Fn(Estimate) -> Result<(), ApiError>,
-) -> Result<PreparedRequest, ApiError> {
-    let get_max_prompt_tokens =
-        |options: RequestOptions| (model.context_limit - options.limits.max_tokens) as usize;
-    let report_length = |options, token_count: usize| {
-        let prompt_tokens = token_count.clamp(1, get_max_prompt_tokens(options)) as u32;
-        report_estimate(Estimate {
-            options,
-            prompt_tokens,
-        })
-    };
-    let ParsedRequest {
-        options,
-        cache_salt,
-        input,
-    } = parse_request(&body, api, model, report_length)?;
-    drop(body);
-    let namespace = derive_namespace(model, tenant, cache_salt.as_deref());
-    let max_tokens = options.limits.max_tokens;
-    let max_prompt_tokens = get_max_prompt_tokens(options);
-    let check_length = |token_count: usize, qualifier: &str| match token_count > max_prompt_tokens {
-        true => Err(ApiError::reject_length(format!(
-            "`{}` has {qualifier}{token_count} tokens and `max_tokens` is {max_tokens}, but their \
-             sum must be at most the context limit of {}",
-            api.get_prompt_field(),
-            model.context_limit
-        ))),
-        false => Ok(()),
-    };
-    let text = match input {
-        PromptInput::TokenIds(ids) => {
-            check_length(ids.len(), "")?;
-            let prompt = Arc::new(build_prompt(namespace, &ids, model.block_tokens));
-            return Ok(PreparedRequest {
-                options,
-                prompt,
-                prompt_token_ids: None,
-            });
+/// The next piece of work on a request.
+pub(crate) enum Stage {
+    /// Parse the options, render a chat and look up the text in the tokenizer's cache.
+    Parse(ScannedBody),
+    Tokenize(RequestOptions, TextPrompt),
+}
+
+impl Stage {
+    pub fn is_short(&self) -> bool {
+        match self {
+            Self::Parse(body) => {
+                body.get_structure_bytes() <= SHORT_STRUCTURE_BYTES
+                    && body.get_text_bytes() <= SHORT_TEXT_BYTES
+            }
+            // Writing the ids as JSON takes about as long as tokenizing.
+            Self::Tokenize(options, text) if options.returns_token_ids => {
+                text.get_total_bytes() <= SHORT_UNCACHED_TEXT_BYTES
+            }
+            Self::Tokenize(_, text) => text.get_remaining_bytes() <= SHORT_UNCACHED_TEXT_BYTES,
         }
-        PromptInput::Text(text) => text,
-        PromptInput::Chat(conversation) => tokenizer.chat_template.render(conversation)?,
-    };
-    let check_progress = |byte_count, id_count| {
-        check_length(
-            id_count,
-            if byte_count < text.len() {
+    }
+}
+
+pub(crate) struct Preparer<'a> {
+    pub api: Api,
+    pub tenant: &'a str,
+    pub model: &'a ModelConfig,
+    pub tokenizer: &'a Tokenizer,
+    /// Called once the options are parsed and again as tokenizing advances. An error from it ends
+    /// the work.
+    pub report_estimate: &'a dyn Fn(Estimate) -> Result<(), ApiError>,
+}
+
+impl Preparer<'_> {
+    pub fn run_stage(&self, stage: Stage) -> Result<ControlFlow<PreparedRequest, Stage>, ApiError> {
+        match stage {
+            Stage::Parse(body) => self.parse_body(body),
+            Stage::Tokenize(options, text) => {
+                self.tokenize_text(options, text).map(ControlFlow::Break)
+            }
+        }
+    }
+
+    pub fn run_to_end(&self, mut stage: Stage) -> Result<PreparedRequest, ApiError> {
+        loop {
+            match self.run_stage(stage)? {
+                ControlFlow::Break(prepared) => return Ok(prepared),
+                ControlFlow::Continue(next_stage) => stage = next_stage,
+            }
+        }
+    }
+
+    fn parse_body(
+        &self,
+        body: ScannedBody,
+    ) -> Result<ControlFlow<PreparedRequest, Stage>, ApiError> {
+        let report_length = |options, token_count| self.report_length(options, token_count);
+        let ParsedRequest {
+            options,
+            cache_salt,
+            input,
+        } = parse_request(body, self.api, self.model, report_length)?;
+        let namespace = derive_namespace(self.model, self.tenant, cache_salt.as_deref());
+        let text = match input {
+            PromptInput::TokenIds(hasher) => {
+                self.check_length(options, hasher.get_token_count(), "")?;
+                return Ok(ControlFlow::Break(PreparedRequest {
+                    options,
+                    prompt: Arc::new(hasher.into_prompt(namespace)),
+                    prompt_token_ids: None,
+                }));
+            }
+            PromptInput::Text(text) => text,
+            PromptInput::Chat(conversation) => self.tokenizer.chat_template.render(conversation)?,
+        };
+        // A chat template writes the special tokens itself.
+        let adds_special_tokens = self.api == Api::Completions;
+        let text =
+            (self.tokenizer.prompt_builder).start_prompt(text, adds_special_tokens, namespace);
+        Ok(ControlFlow::Continue(Stage::Tokenize(options, text)))
+    }
+
+    fn tokenize_text(
+        &self,
+        options: RequestOptions,
+        mut text: TextPrompt,
+    ) -> Result<PreparedRequest, ApiError> {
+        let total_bytes = text.get_total_bytes();
+        let check_progress = |byte_count, id_count| {
+            let qualifier = if byte_count < total_bytes {
                 "at least "
             } else {
                 ""
-            },
-        )?;
-        report_length(options, id_count * text.len() / byte_count)
-    };
-    // A chat template writes the special tokens itself.
-    let adds_special_tokens = api == Api::Completions;
-    let text_prompt = tokenizer.prompt_builder.build_prompt(
-        &text,
-        adds_special_tokens,
-        namespace,
-        check_progress,
-    )?;
-    let prompt = Arc::new(text_prompt.to_prompt());
-    let token_count = prompt.get_token_count(model.block_tokens) as usize;
-    if token_count == 0 {
-        return Err(reject_empty(api.get_prompt_field()));
+            };
+            self.check_length(options, id_count, qualifier)?;
+            self.report_length(options, id_count * total_bytes / byte_count)
+        };
+        let prompt = (self.tokenizer.prompt_builder).finish_prompt(&mut text, check_progress)?;
+        let token_count = prompt.get_token_count(self.model.block_tokens) as usize;
+        if token_count == 0 {
+            return Err(reject_empty(self.api.get_prompt_field()));
+        }
+        self.check_length(options, token_count, "")?;
+        let prompt_token_ids = options.returns_token_ids.then(|| {
+            let mut json = Vec::with_capacity(token_count * 6);
+            crate::http::write_token_ids(text.get_token_ids(), &mut json);
+            json
+        });
+        Ok(PreparedRequest {
+            options,
+            prompt: Arc::new(prompt),
+            prompt_token_ids,
+        })
     }
-    check_length(token_count, "")?;
-    let prompt_token_ids = options.returns_token_ids.then(|| {
-        let mut json = Vec::with_capacity(token_count * 6);
-        crate::http::write_token_ids(text_prompt.get_token_ids(), &mut json);
-        json
-    });
-    Ok(PreparedRequest {
-        options,
-        prompt,
-        prompt_token_ids,
-    })
+
+    fn get_max_prompt_tokens(&self, options: RequestOptions) -> usize {
+        (self.model.context_limit - options.limits.max_tokens) as usize
+    }
+
+    fn report_length(&self, options: RequestOptions, token_count: usize) -> Result<(), ApiError> {
+        let prompt_tokens = token_count.clamp(1, self.get_max_prompt_tokens(options)) as u32;
+        (self.report_estimate)(Estimate {
+            options,
+            prompt_tokens,
+        })
+    }
+
+    fn check_length(
+        &self,
+        options: RequestOptions,
+        token_count: usize,
+        qualifier: &str,
+    ) -> Result<(), ApiError> {
+        if token_count <= self.get_max_prompt_tokens(options) {
+            return Ok(());
+        }
+        Err(ApiError::reject_length(format!(
+            "`{}` has {qualifier}{token_count} tokens and `max_tokens` is {}, but their sum must be \
+             at most the context limit of {}",
+            self.api.get_prompt_field(),
+            options.limits.max_tokens,
+            self.model.context_limit
+        )))
+    }
 }

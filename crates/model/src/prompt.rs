@@ -51,40 +51,81 @@ fn derive_key(namespace: &Namespace, prefix_hash: &[u8; 32]) -> BlockKey {
     BlockKey(hash.as_chunks::<16>().0[0])
 }
 
+/// Hashes tokens as they arrive. Prefix hashes do not depend on the namespace, so it can be given last.
+#[derive(Debug, PartialEq, Eq)]
+pub struct PrefixHasher {
+    block_tokens: usize,
+    /// The prefix hash that precedes the first block.
+    parent_hash: [u8; 32],
+    prefix_hashes: Vec<[u8; 32]>,
+    tail: Vec<u32>,
+}
+
+impl PrefixHasher {
+    pub fn new(block_tokens: u32) -> Self {
+        Self {
+            block_tokens: block_tokens as usize,
+            parent_hash: [0; 32],
+            prefix_hashes: Vec::new(),
+            tail: Vec::new(),
+        }
+    }
+
+    /// Continues after `prompt`. The result lists only the blocks that the new tokens complete.
+    pub fn resume(prompt: &Prompt, block_tokens: u32) -> Self {
+        Self {
+            parent_hash: prompt.last_prefix_hash,
+            tail: prompt.tail.clone(),
+            ..Self::new(block_tokens)
+        }
+    }
+
+    pub fn get_token_count(&self) -> usize {
+        self.prefix_hashes.len() * self.block_tokens + self.tail.len()
+    }
+
+    pub fn append_tokens(&mut self, mut tokens: &[u32]) {
+        while self.tail.len() + tokens.len() >= self.block_tokens {
+            let mut block;
+            (block, tokens) = tokens.split_at(self.block_tokens - self.tail.len());
+            if !self.tail.is_empty() {
+                self.tail.extend_from_slice(block);
+                block = &self.tail;
+            }
+            let parent_hash = self.prefix_hashes.last().unwrap_or(&self.parent_hash);
+            self.prefix_hashes.push(hash_prefix(parent_hash, block));
+            self.tail.clear();
+        }
+        self.tail.extend_from_slice(tokens);
+    }
+
+    pub fn into_prompt(self, namespace: Namespace) -> Prompt {
+        let hashes = self.prefix_hashes.iter();
+        Prompt {
+            namespace,
+            chain: (hashes.clone().map(|hash| derive_key(&namespace, hash))).collect(),
+            block_seeds: hashes.map(get_block_seed).collect(),
+            last_prefix_hash: *self.prefix_hashes.last().unwrap_or(&self.parent_hash),
+            // Without the spare capacity, since prompts are kept.
+            tail: self.tail.to_vec(),
+        }
+    }
+}
+
 pub fn build_prompt(namespace: Namespace, tokens: &[u32], block_tokens: u32) -> Prompt {
-    let empty = Prompt {
-        namespace,
-        chain: [].into(),
-        block_seeds: Vec::new(),
-        last_prefix_hash: [0; 32],
-        tail: Vec::new(),
-    };
-    extend_prompt(&empty, tokens, block_tokens)
+    let mut hasher = PrefixHasher::new(block_tokens);
+    hasher.append_tokens(tokens);
+    hasher.into_prompt(namespace)
 }
 
 /// Returns `prompt` followed by `tokens`.
 pub fn extend_prompt(prompt: &Prompt, tokens: &[u32], block_tokens: u32) -> Prompt {
-    let joined;
-    let tokens = if prompt.tail.is_empty() {
-        tokens
-    } else {
-        joined = [&prompt.tail, tokens].concat();
-        &joined
-    };
-    let mut chain = prompt.chain.to_vec();
-    let mut block_seeds = prompt.block_seeds.clone();
-    let mut last_prefix_hash = prompt.last_prefix_hash;
-    let mut blocks = tokens.chunks_exact(block_tokens as usize);
-    for block in &mut blocks {
-        last_prefix_hash = hash_prefix(&last_prefix_hash, block);
-        chain.push(derive_key(&prompt.namespace, &last_prefix_hash));
-        block_seeds.push(get_block_seed(&last_prefix_hash));
-    }
+    let mut hasher = PrefixHasher::resume(prompt, block_tokens);
+    hasher.append_tokens(tokens);
+    let extension = hasher.into_prompt(prompt.namespace);
     Prompt {
-        namespace: prompt.namespace,
-        chain: chain.into(),
-        block_seeds,
-        last_prefix_hash,
-        tail: blocks.remainder().to_vec(),
+        chain: [&prompt.chain[..], &extension.chain[..]].concat().into(),
+        block_seeds: [&prompt.block_seeds[..], &extension.block_seeds[..]].concat(),
+        ..extension
     }
 }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use http::StatusCode;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
-use kvfleet_config::GatewayConfig;
+use kvfleet_config::Config;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::error::ApiError;
+use crate::parsing::{BodyScanner, ScannedBody};
 
 /// Each byte received extends the time for the whole body by its duration at this rate.
 const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
@@ -48,9 +49,10 @@ impl Drop for MemoryCharge {
 
 pub(super) async fn read_body(
     incoming: &mut Incoming,
-    config: &GatewayConfig,
+    config: &Config,
     charge: &mut MemoryCharge,
-) -> Result<Vec<u8>, ApiError> {
+) -> Result<ScannedBody, ApiError> {
+    let (model, config) = (&config.model, &config.gateway);
     let max_bytes = config.max_body_size.as_u64();
     let check_size = |byte_count: u64| match byte_count > max_bytes {
         true => Err(ApiError::reject(
@@ -64,7 +66,8 @@ pub(super) async fn read_body(
     };
     let declared_bytes = incoming.size_hint().lower();
     check_size(declared_bytes)?;
-    let mut body = Vec::with_capacity((declared_bytes as usize).min(LARGE_BODY_BYTES));
+    let mut scanner = BodyScanner::new(model, (declared_bytes as usize).min(LARGE_BODY_BYTES));
+    let mut byte_count = 0;
     let mut deadline = Instant::now() + config.client_timeout;
     let mut timer = pin!(sleep_until(deadline));
     loop {
@@ -79,7 +82,9 @@ pub(super) async fn read_body(
                 false => return Err(reject_slow_body(config.client_timeout)),
             },
         };
-        let Some(frame) = frame else { return Ok(body) };
+        let Some(frame) = frame else {
+            return Ok(scanner.finish());
+        };
         let frame = frame.map_err(|error| {
             let message = format!("the body is incomplete: {error}");
             ApiError::reject(StatusCode::BAD_REQUEST, "incomplete_body", message)
@@ -87,7 +92,7 @@ pub(super) async fn read_body(
         let Some(data) = frame.data_ref() else {
             continue;
         };
-        let byte_count = body.len() + data.len();
+        byte_count += data.len();
         check_size(byte_count as u64)?;
         let quarter_count = if byte_count > LARGE_BODY_BYTES { 3 } else { 4 };
         if charge.resize(byte_count) > config.body_memory_limit.as_u64() / 4 * quarter_count {
@@ -95,9 +100,9 @@ pub(super) async fn read_body(
                 "gateway.body_memory_limit is reached",
             ));
         }
-        body.extend_from_slice(data);
+        scanner.scan_frame(data)?;
         if incoming.is_end_stream() {
-            return Ok(body);
+            return Ok(scanner.finish());
         }
         deadline += Duration::from_secs_f64(data.len() as f64 / MIN_BYTES_PER_SECOND);
         deadline = deadline.min(Instant::now() + config.client_timeout);

@@ -1,6 +1,7 @@
 //! One completion request, from its headers to the status line of its response.
 
 use std::future::poll_fn;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,19 +21,14 @@ use super::response::{AnswerWriter, Response, build_error_response, build_json_r
 use super::stream::build_stream_response;
 use crate::driver::OpenRequest;
 use crate::error::{ApiError, ErrorKind};
-use crate::parsing::{Api, RequestOptions, has_token_id_prompt};
-use crate::preparation::{Estimate, PreparedRequest, prepare_request};
+use crate::parsing::{Api, RequestOptions};
+use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
 use crate::requests::{ADMISSION_TIMEOUT, Submission};
 
 const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
 const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_PER_TOKEN: Duration = Duration::from_millis(50);
-/// A body up to this size costs less to prepare than to hand to another thread.
-const INLINE_BODY_BYTES: usize = 1024;
-/// Token ids up to this size take under 0.5 ms while they are in the cache of the core that read
-/// them, and twice that on another.
-const INLINE_TOKEN_ID_BYTES: usize = 512 << 10;
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
 
@@ -81,9 +77,7 @@ impl Service {
                 "gateway.max_connections is reached",
             ));
         }
-        if self.backlog.record_and_check(connection.socket.get_wait())
-            || self.cpu_pool.is_congested()
-        {
+        if self.backlog.record_and_check(connection.socket.get_wait()) {
             return Err(refuse_for_cpu());
         }
         Ok(RequestHead {
@@ -100,11 +94,11 @@ impl Service {
         connection: &ConnectionState,
         record: &mut RequestRecord,
     ) -> Result<(OpenRequest, Option<AnswerWriter>), ApiError> {
-        let config = &self.config.gateway;
+        let config = &self.config;
         let mut charge = MemoryCharge::new(self.metrics.body_bytes.clone());
         let received: Result<_, ApiError> =
             async { Ok((head?, read_body(&mut incoming, config, &mut charge).await?)) }.await;
-        discard_body(incoming, config.client_timeout).await;
+        discard_body(incoming, config.gateway.client_timeout).await;
         record.arrived_at = Instant::now() - connection.socket.get_wait();
         let (head, body) = received?;
 
@@ -124,16 +118,22 @@ impl Service {
             self.submitter
                 .submit(submission, estimated_tokens, options.is_streaming)
         };
-        let is_inline = body.len() <= INLINE_BODY_BYTES
-            || (body.len() <= INLINE_TOKEN_ID_BYTES && has_token_id_prompt(&body, api));
-        let (mut preparation, estimates) = self.start_preparation(head, body, charge, is_inline);
+        let submit_prepared = |(prepared, charge): (PreparedRequest, _)| {
+            let request = submit(prepared.options, prepared.prompt.clone(), None);
+            (request, Some(self.create_writer(id, api, prepared, charge)))
+        };
+        let mut stage = Stage::Parse(body);
+        while stage.is_short() {
+            let progress = self.create_preparer(&head, &|_| Ok(())).run_stage(stage)?;
+            match progress {
+                ControlFlow::Break(prepared) => return Ok(submit_prepared((prepared, charge))),
+                ControlFlow::Continue(next_stage) => stage = next_stage,
+            }
+        }
+        let (mut preparation, estimates) = self.start_preparation(head, stage, charge);
         let estimate = tokio::select! {
             biased;
-            result = &mut preparation => {
-                let (prepared, charge) = unwrap_preparation(result)?;
-                let request = submit(prepared.options, prepared.prompt.clone(), None);
-                return Ok((request, Some(self.create_writer(id, api, prepared, charge))));
-            }
+            result = &mut preparation => return unwrap_preparation(result).map(submit_prepared),
             Some(estimate) = wait_for_estimate(estimates, arrived_at) => estimate,
             () = sleep_until((arrived_at + ADMISSION_TIMEOUT).into()) => return Err(refuse_for_cpu()),
         };
@@ -157,13 +157,26 @@ impl Service {
         Ok((request, writer))
     }
 
-    /// Dropping the first receiver stops the work.
+    fn create_preparer<'a>(
+        &'a self,
+        head: &'a RequestHead,
+        report_estimate: &'a dyn Fn(Estimate) -> Result<(), ApiError>,
+    ) -> Preparer<'a> {
+        Preparer {
+            api: head.api,
+            tenant: &head.tenant,
+            model: &self.config.model,
+            tokenizer: &self.tokenizer,
+            report_estimate,
+        }
+    }
+
+    /// Runs `stage` and the rest on the CPU pool. Dropping the first receiver stops the work.
     fn start_preparation(
         self: &Arc<Self>,
         head: RequestHead,
-        body: Vec<u8>,
+        stage: Stage,
         charge: MemoryCharge,
-        is_inline: bool,
     ) -> (
         oneshot::Receiver<Preparation>,
         watch::Receiver<Option<Estimate>>,
@@ -171,7 +184,7 @@ impl Service {
         let (result_sender, result) = oneshot::channel();
         let (estimate_sender, estimates) = watch::channel(None);
         let service = self.clone();
-        let job = move || {
+        self.cpu_pool.submit(move || {
             let report_estimate = |estimate| {
                 estimate_sender.send_replace(Some(estimate));
                 if result_sender.is_closed() {
@@ -180,23 +193,11 @@ impl Service {
                     Ok(())
                 }
             };
-            let Service {
-                config, tokenizer, ..
-            } = &*service;
-            let prepared = prepare_request(
-                body,
-                head.api,
-                &head.tenant,
-                &config.model,
-                tokenizer,
-                report_estimate,
-            );
+            let prepared = service
+                .create_preparer(&head, &report_estimate)
+                .run_to_end(stage);
             let _ = result_sender.send(prepared.map(|prepared| (prepared, charge)));
-        };
-        match is_inline {
-            true => job(),
-            false => self.cpu_pool.submit(job),
-        }
+        });
         (result, estimates)
     }
 

@@ -94,9 +94,10 @@ impl Service {
             }
             route => {
                 discard_body(incoming, self.config.gateway.client_timeout).await;
-                match route.and_then(|route| self.answer_query(route, &head.headers)) {
-                    Ok(value) => build_json_response(value.to_string().into()),
-                    Err(error) => build_error_response(&error),
+                match route.map(|route| self.answer_query(route, &head.headers)) {
+                    Ok(Ok(value)) => build_json_response(value.to_string().into()),
+                    Ok(Err(error)) => build_error_response(&error),
+                    Err(error) => error.build_response(&head.method, head.uri.path()),
                 }
             }
         };
@@ -158,29 +159,44 @@ impl Service {
     }
 }
 
-fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, ApiError> {
-    let (route, expected_method) = match path {
-        "/v1/completions" => (Route::Completion(Api::Completions), Method::POST),
-        "/v1/chat/completions" => (Route::Completion(Api::Chat), Method::POST),
-        "/health" => (Route::Health, Method::GET),
-        "/v1/models" => (Route::ModelList, Method::GET),
-        _ if let Some(name) = path.strip_prefix("/v1/models/") => (Route::Model(name), Method::GET),
-        _ => {
-            let message = format!("the path {path:?} does not exist");
-            return Err(ApiError::reject(
+enum RouteError {
+    UnknownPath,
+    WrongMethod { allowed_methods: &'static str },
+}
+
+impl RouteError {
+    fn build_response(self, method: &Method, path: &str) -> Response {
+        match self {
+            Self::UnknownPath => build_error_response(&ApiError::reject(
                 StatusCode::NOT_FOUND,
                 "route_not_found",
-                message,
-            ));
+                format!("the path {path:?} does not exist"),
+            )),
+            Self::WrongMethod { allowed_methods } => {
+                let mut response = build_error_response(&ApiError::reject(
+                    StatusCode::METHOD_NOT_ALLOWED,
+                    "method_not_allowed",
+                    format!("the path {path:?} takes {allowed_methods}, not {method}"),
+                ));
+                let allowed_methods = HeaderValue::from_static(allowed_methods);
+                (response.headers_mut()).insert(header::ALLOW, allowed_methods);
+                response
+            }
         }
-    };
-    if *method == expected_method || (*method == Method::HEAD && expected_method == Method::GET) {
-        return Ok(route);
     }
-    let message = format!("the path {path:?} takes the method {expected_method}, not {method}");
-    Err(ApiError::reject(
-        StatusCode::NOT_FOUND,
-        "route_not_found",
-        message,
-    ))
+}
+
+fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteError> {
+    let route = match path {
+        "/v1/completions" => Route::Completion(Api::Completions),
+        "/v1/chat/completions" => Route::Completion(Api::Chat),
+        "/health" => Route::Health,
+        "/v1/models" => Route::ModelList,
+        _ => Route::Model((path.strip_prefix("/v1/models/")).ok_or(RouteError::UnknownPath)?),
+    };
+    let (is_allowed, allowed_methods) = match route {
+        Route::Completion(_) => (method == Method::POST, "POST"),
+        _ => (method == Method::GET || method == Method::HEAD, "GET, HEAD"),
+    };
+    (is_allowed.then_some(route)).ok_or(RouteError::WrongMethod { allowed_methods })
 }

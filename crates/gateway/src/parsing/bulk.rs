@@ -1,96 +1,41 @@
-//! Takes the bulk out of a body, its token ids and its documents, so that `serde_json` parses only
-//! the small rest.
+//! The long strings that were taken out of a body, and their return into the parsed JSON.
 
-use std::borrow::Cow;
+use std::ops::Range;
 
 use serde_json::Value;
 
-use super::long_string::decode_string;
-use super::structure::{BulkRange, scan_structure};
-use super::token_ids::{TokenIdError, parse_token_ids};
+use super::long_string::reject_string;
 use crate::error::ApiError;
 
-const TYPICAL_TEXT_BYTES_PER_TOKEN: usize = 4;
-const ID_SAMPLE_BYTES: usize = 1024;
-
-/// The bulk, not yet decoded.
-pub(super) struct Bulk<'a> {
-    /// The content of the first array in `prompt`, which is left empty.
-    token_ids: Option<&'a [u8]>,
-    /// Each is replaced by `marker` and its index.
-    strings: Vec<&'a [u8]>,
-    /// Random, so that no client can write it.
+#[derive(Default)]
+pub(super) struct BulkStrings {
+    /// The decoded strings, one after another. Not yet validated as UTF-8.
+    pub text: Vec<u8>,
+    ranges: Vec<Range<usize>>,
+    /// With an index in `ranges`, it stands for a string. Random, so that no client can write it.
     marker: String,
-    byte_count: usize,
 }
 
-impl<'a> Bulk<'a> {
-    /// Returns the bulk of `body`, and the JSON that remains.
-    pub fn extract(body: &'a [u8]) -> Result<(Self, Cow<'a, [u8]>), ApiError> {
-        let mut bulk = Self {
-            token_ids: None,
-            strings: Vec::new(),
-            marker: String::new(),
-            byte_count: body.len(),
-        };
-        let ranges = scan_structure(body)?;
-        if ranges.is_empty() {
-            return Ok((bulk, body.into()));
+impl BulkStrings {
+    /// Ends the string at the end of `text`, and appends its placeholder to `structure`.
+    pub fn finish_string(&mut self, structure: &mut Vec<u8>) {
+        if self.ranges.is_empty() {
+            self.marker = format!("{:032x}", rand::random::<u128>());
         }
-        bulk.marker = format!("{:032x}", rand::random::<u128>());
-        let mut rest = Vec::new();
-        let mut copied_bytes = 0;
-        for range in ranges {
-            let (range, replacement) = match range {
-                BulkRange::TokenIds(range) => {
-                    bulk.token_ids = Some(&body[range.clone()]);
-                    (range, String::new())
-                }
-                BulkRange::String(range) => {
-                    bulk.strings.push(&body[range.clone()]);
-                    (range, format!("{}{}", bulk.marker, bulk.strings.len() - 1))
-                }
-            };
-            rest.extend_from_slice(&body[copied_bytes..range.start]);
-            rest.extend_from_slice(replacement.as_bytes());
-            copied_bytes = range.end;
-        }
-        rest.extend_from_slice(&body[copied_bytes..]);
-        Ok((bulk, rest.into()))
+        structure.extend_from_slice(format!("{}{}", self.marker, self.ranges.len()).as_bytes());
+        let start = self.ranges.last().map_or(0, |range| range.end);
+        self.ranges.push(start..self.text.len());
     }
 
-    pub fn estimate_token_count(&self) -> usize {
-        match self.token_ids {
-            Some(elements) => {
-                let sample = &elements[..elements.len().min(ID_SAMPLE_BYTES)];
-                (memchr::memchr_iter(b',', sample).count() + 1) * elements.len() / sample.len()
-            }
-            None => self.byte_count / TYPICAL_TEXT_BYTES_PER_TOKEN,
-        }
-    }
-
-    pub fn decode_token_ids(&self, context_limit: u32) -> Result<Option<Vec<u32>>, ApiError> {
-        let ids = self
-            .token_ids
-            .map(|elements| parse_token_ids(elements, context_limit as usize));
-        ids.transpose()
-            .map_err(|error| describe_error(error, context_limit))
-    }
-
-    /// Decodes the strings that were taken out of `value`, and puts them back.
-    pub fn restore_strings(&self, value: &mut Value) -> Result<(), ApiError> {
+    /// Replaces the placeholders in `value` with their strings.
+    pub fn restore_strings(&mut self, value: &mut Value) -> Result<(), ApiError> {
         match value {
-            Value::String(text) if !self.strings.is_empty() => {
+            Value::String(text) if !self.ranges.is_empty() => {
                 let index = text
                     .strip_prefix(&self.marker)
                     .and_then(|index| index.parse::<usize>().ok());
                 if let Some(index) = index {
-                    *text = decode_string(self.strings[index]).ok_or_else(|| {
-                        ApiError::reject_json(
-                            "the body is not valid JSON: a string of the prompt has an invalid \
-                             escape, a control character or invalid UTF-8",
-                        )
-                    })?;
+                    *text = self.take_string(index)?;
                 }
                 Ok(())
             }
@@ -103,16 +48,14 @@ impl<'a> Bulk<'a> {
             _ => Ok(()),
         }
     }
-}
 
-fn describe_error(error: TokenIdError, context_limit: u32) -> ApiError {
-    match error {
-        TokenIdError::InvalidElement(index) => ApiError::reject_value(format!(
-            "`prompt[{index}]` must be a token id, an integer from 0 to {}",
-            u32::MAX
-        )),
-        TokenIdError::TooMany => ApiError::reject_length(format!(
-            "`prompt` has more tokens than the context limit of {context_limit}"
-        )),
+    fn take_string(&mut self, index: usize) -> Result<String, ApiError> {
+        let bytes = match self.ranges.len() {
+            1 => std::mem::take(&mut self.text),
+            _ => self.text[self.ranges[index].clone()].to_vec(),
+        };
+        simdutf8::basic::from_utf8(&bytes).map_err(|_| reject_string())?;
+        // SAFETY: validated in the line above.
+        Ok(unsafe { String::from_utf8_unchecked(bytes) })
     }
 }

@@ -1,26 +1,28 @@
 //! Turns a request body into validated options and a prompt.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod bulk;
 mod fields;
 mod long_string;
 mod masks;
-mod structure;
+mod scanner;
 #[cfg(test)]
 mod tests;
 mod token_ids;
 
-use kvfleet_model::ModelConfig;
+use kvfleet_model::{ModelConfig, PrefixHasher};
 use kvfleet_protocol::OutputLimits;
 use serde_json::Value;
 
-use self::bulk::Bulk;
 use self::fields::Fields;
 pub(crate) use self::fields::Message;
-use self::structure::{BulkRange, scan_structure};
+pub(crate) use self::scanner::{BodyScanner, ScannedBody};
 use self::token_ids::is_json_whitespace;
 use crate::error::ApiError;
 
 const MAX_CACHE_SALT_CHARACTERS: usize = 1024;
+const TYPICAL_TEXT_BYTES_PER_TOKEN: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Api {
@@ -66,7 +68,7 @@ pub(crate) struct Conversation {
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum PromptInput {
-    TokenIds(Vec<u32>),
+    TokenIds(PrefixHasher),
     Text(String),
     Chat(Conversation),
 }
@@ -78,23 +80,15 @@ pub(crate) struct ParsedRequest {
     pub input: PromptInput,
 }
 
-/// Returns whether `body` needs no tokenizing.
-pub(crate) fn has_token_id_prompt(body: &[u8], api: Api) -> bool {
-    let is_token_ids = |range: &BulkRange| matches!(range, BulkRange::TokenIds(_));
-    api == Api::Completions
-        && scan_structure(body).is_ok_and(|ranges| ranges.iter().any(is_token_ids))
-}
-
 /// Once the options are valid, and before the slow work on the prompt, `report_estimate` receives
 /// them and an estimate of the prompt's length. An error from it ends the work.
 pub(crate) fn parse_request(
-    body: &[u8],
+    mut body: ScannedBody,
     api: Api,
     model: &ModelConfig,
     report_estimate: impl FnOnce(RequestOptions, usize) -> Result<(), ApiError>,
 ) -> Result<ParsedRequest, ApiError> {
-    let (bulk, rest) = Bulk::extract(body)?;
-    let mut fields = parse_fields(&rest)?;
+    let mut fields = parse_fields(&body.structure)?;
     if let Some(name) = fields.model.as_ref().filter(|&name| *name != model.name) {
         return Err(ApiError::reject_model(name, &model.name));
     }
@@ -107,8 +101,11 @@ pub(crate) fn parse_request(
             "`cache_salt` has {length} characters, but must have 1 to {MAX_CACHE_SALT_CHARACTERS}"
         )));
     }
-    report_estimate(options, bulk.estimate_token_count())?;
-    let token_ids = bulk.decode_token_ids(model.context_limit)?;
+    let estimated_tokens = match &body.token_ids {
+        Some(hasher) => hasher.get_token_count(),
+        None => (body.get_structure_bytes() + body.get_text_bytes()) / TYPICAL_TEXT_BYTES_PER_TOKEN,
+    };
+    report_estimate(options, estimated_tokens)?;
     let message_values = fields
         .messages
         .iter_mut()
@@ -118,10 +115,10 @@ pub(crate) fn parse_request(
         .chain(&mut fields.prompt)
         .chain(&mut fields.tools)
     {
-        bulk.restore_strings(value)?;
+        body.strings.restore_strings(value)?;
     }
     let input = match api {
-        Api::Completions => validate_prompt(fields.prompt, token_ids)?,
+        Api::Completions => validate_prompt(fields.prompt, body.token_ids, model.block_tokens)?,
         Api::Chat => PromptInput::Chat(Conversation {
             messages: validate_messages(fields.messages.unwrap_or_default())?,
             tools: fields.tools,
@@ -199,7 +196,8 @@ fn validate_options(
 /// `extracted_ids` is the content of the first array in `prompt`, if it was extracted.
 fn validate_prompt(
     prompt: Option<Value>,
-    extracted_ids: Option<Vec<u32>>,
+    extracted_ids: Option<PrefixHasher>,
+    block_tokens: u32,
 ) -> Result<PromptInput, ApiError> {
     let prompt = match prompt {
         Some(Value::Array(mut batch)) if batch.first().is_some_and(|first| !first.is_number()) => {
@@ -216,13 +214,19 @@ fn validate_prompt(
     let input = match prompt {
         Some(Value::String(text)) => Some(PromptInput::Text(text)),
         Some(array @ Value::Array(_)) => extracted_ids
-            .or_else(|| serde_json::from_value(array).ok())
+            .or_else(|| {
+                let mut hasher = PrefixHasher::new(block_tokens);
+                hasher.append_tokens(&serde_json::from_value::<Vec<u32>>(array).ok()?);
+                Some(hasher)
+            })
             .map(PromptInput::TokenIds),
         _ => None,
     };
     match input {
         Some(PromptInput::Text(text)) if text.is_empty() => Err(reject_empty("prompt")),
-        Some(PromptInput::TokenIds(ids)) if ids.is_empty() => Err(reject_empty("prompt")),
+        Some(PromptInput::TokenIds(hasher)) if hasher.get_token_count() == 0 => {
+            Err(reject_empty("prompt"))
+        }
         Some(input) => Ok(input),
         None => Err(ApiError::reject_value(
             "`prompt` must be a string or an array of token ids",

@@ -3,9 +3,10 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::json;
 
-use super::long_string::decode_string;
-use super::structure::{MAX_DEPTH, MAX_STRUCTURE_BYTES, MAX_VALUE_COUNT, MIN_LONG_STRING_BYTES};
-use super::token_ids::{TokenIdError, parse_token_ids};
+use super::long_string::StringDecoder;
+use super::masks::InstructionSet;
+use super::scanner::{MAX_DEPTH, MAX_STRUCTURE_BYTES, MAX_VALUE_COUNT, MIN_LONG_STRING_BYTES};
+use super::token_ids::TokenIdParser;
 use super::*;
 
 /// `KVFLEET_FUZZ_CASES` lengthens the fuzz tests.
@@ -13,15 +14,71 @@ fn get_fuzz_case_count() -> u64 {
     std::env::var("KVFLEET_FUZZ_CASES").map_or(30_000, |count| count.parse().unwrap())
 }
 
-fn parse_request(body: &[u8], api: Api, model: &ModelConfig) -> Result<ParsedRequest, ApiError> {
-    super::parse_request(body, api, model, |_, _| Ok(()))
+fn get_instruction_sets() -> [InstructionSet; 2] {
+    [InstructionSet::Portable, InstructionSet::detect()]
 }
 
-fn parse_prompt_ids(body: &[u8]) -> Result<Vec<u32>, ApiError> {
-    match parse_request(body, Api::Completions, &ModelConfig::default())?.input {
-        PromptInput::TokenIds(ids) => Ok(ids),
-        _ => Ok(Vec::new()),
+/// Returns frames of one byte, of a few bytes or of several windows.
+fn split_frames<'a>(mut bytes: &'a [u8], random: &mut impl Rng) -> Vec<&'a [u8]> {
+    let max_bytes = *[1, 20, 400, 4000].choose(random).unwrap();
+    let frames = std::iter::from_fn(|| {
+        let length = random.random_range(1..=max_bytes).min(bytes.len());
+        bytes.split_off(..length).filter(|frame| !frame.is_empty())
+    });
+    frames.collect()
+}
+
+fn scan_frames(frames: &[&[u8]], model: &ModelConfig) -> Result<ScannedBody, ApiError> {
+    let mut scanner = BodyScanner::new(model, 0);
+    (frames.iter()).try_for_each(|frame| scanner.scan_frame(frame))?;
+    Ok(scanner.finish())
+}
+
+fn parse_request(body: &[u8], api: Api, model: &ModelConfig) -> Result<ParsedRequest, ApiError> {
+    super::parse_request(scan_frames(&[body], model)?, api, model, |_, _| Ok(()))
+}
+
+fn parse_prompt(frames: &[&[u8]]) -> Result<PromptInput, ApiError> {
+    let model = ModelConfig::default();
+    let body = scan_frames(frames, &model)?;
+    Ok(super::parse_request(body, Api::Completions, &model, |_, _| Ok(()))?.input)
+}
+
+fn hash_ids(ids: &[u32]) -> PromptInput {
+    let mut hasher = PrefixHasher::new(ModelConfig::default().block_tokens);
+    hasher.append_tokens(ids);
+    PromptInput::TokenIds(hasher)
+}
+
+/// Returns the ids up to the closing bracket.
+fn parse_ids(frames: &[&[u8]], instruction_set: InstructionSet) -> Option<Vec<u32>> {
+    let (mut parser, mut all_ids) = (TokenIdParser::new(instruction_set), Vec::new());
+    for frame in frames {
+        let (ids, end) = parser.parse(frame).ok()?;
+        all_ids.extend(ids);
+        if let Some(index) = end {
+            assert_eq!(frame[index], b']');
+            return Some(all_ids);
+        }
     }
+    None
+}
+
+/// Returns the text up to the closing quote.
+fn decode_string(frames: &[&[u8]], instruction_set: InstructionSet) -> Option<String> {
+    let (mut decoder, mut output) = (StringDecoder::new(instruction_set), Vec::new());
+    for frame in frames {
+        if let Some(index) = decoder.decode(frame, &mut output).ok()? {
+            assert_eq!(frame[index], b'"');
+            return String::from_utf8(output).ok();
+        }
+    }
+    None
+}
+
+fn parse_first_value<T: serde::de::DeserializeOwned>(json: &[u8]) -> Option<T> {
+    let mut values = serde_json::Deserializer::from_slice(json).into_iter();
+    values.next()?.ok()
 }
 
 fn get_error(api: Api, body: &str) -> ApiError {
@@ -30,7 +87,7 @@ fn get_error(api: Api, body: &str) -> ApiError {
 
 fn generate_id_list(random: &mut impl Rng) -> String {
     let separators = &[",", ", ", " ,\n\t"][..random.random_range(1..=3)];
-    let min_shift = random.random_range(0..16);
+    let min_shift = random.random_range(0..32);
     let mut list = String::new();
     for index in 0..random.random_range(1..60) {
         if index > 0 {
@@ -62,14 +119,18 @@ fn fuzzed_id_lists_parse_as_with_serde_json() {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let mut list = generate_id_list(&mut random).into_bytes();
         mutate_bytes(&mut list, &mut random);
-        let expected = serde_json::from_slice::<Vec<u32>>(&[b"[", &list[..], b"]"].concat());
-        let expected = expected.ok().filter(|ids| !ids.is_empty());
-        assert_eq!(
-            parse_token_ids(&list, 100).ok(),
-            expected,
-            "{}",
-            list.escape_ascii()
-        );
+        list.push(b']');
+        let expected = parse_first_value::<Vec<u32>>(&[b"[", &list[..]].concat());
+        let expected = expected.filter(|ids| !ids.is_empty());
+        for instruction_set in get_instruction_sets() {
+            let actual = parse_ids(&split_frames(&list, &mut random), instruction_set);
+            assert_eq!(
+                actual,
+                expected,
+                "{instruction_set:?}: {}",
+                list.escape_ascii()
+            );
+        }
     }
 }
 
@@ -91,7 +152,10 @@ fn fuzzed_bodies_yield_the_top_level_prompt_or_an_error() {
         let (open, close) = [("[", "]"), (" [ ", " ] "), ("[[", "]]")]
             .choose(&mut random)
             .unwrap();
-        let list = generate_id_list(&mut random);
+        let (open, list, close) = match random.random_bool(0.7) {
+            true => (*open, generate_id_list(&mut random), *close),
+            false => ("\"", generate_string_content(&mut random), "\""),
+        };
         let mut body = format!(r#"{{{before},"{key}":{open}{list}{close},{after}}}"#).into_bytes();
         mutate_bytes(&mut body, &mut random);
 
@@ -102,18 +166,23 @@ fn fuzzed_bodies_yield_the_top_level_prompt_or_an_error() {
         let expected = serde_json::from_slice(&body)
             .ok()
             .and_then(|Reference { prompt }| {
-                let batch =
-                    serde_json::from_value::<[Vec<u32>; 1]>(prompt.clone()).map(|[ids]| ids);
-                batch.or(serde_json::from_value(prompt)).ok()
+                let prompt = match serde_json::from_value::<[Value; 1]>(prompt.clone()) {
+                    Ok([first]) if !first.is_number() => first,
+                    _ => prompt,
+                };
+                match prompt {
+                    Value::String(text) => (!text.is_empty()).then_some(PromptInput::Text(text)),
+                    ids => (serde_json::from_value::<Vec<u32>>(ids).ok())
+                        .filter(|ids| !ids.is_empty())
+                        .map(|ids| hash_ids(&ids)),
+                }
             });
-        let [actual, expected] =
-            [parse_prompt_ids(&body).ok(), expected].map(|ids| ids.filter(|ids| !ids.is_empty()));
+        let actual = parse_prompt(&split_frames(&body, &mut random)).ok();
         assert_eq!(actual, expected, "{}", body.escape_ascii());
     }
 }
 
-#[test]
-fn fuzzed_strings_decode_as_with_serde_json() {
+fn generate_string_content(random: &mut impl Rng) -> String {
     let pieces = [
         "a",
         "word ",
@@ -129,22 +198,30 @@ fn fuzzed_strings_decode_as_with_serde_json() {
         "\\u0000",
         "\\uD83D\\ude42",
     ];
+    let pieces = &pieces[..random.random_range(3..=pieces.len())];
+    let piece_count = random.random_range(1..200);
+    (0..piece_count)
+        .map(|_| *pieces.choose(random).unwrap())
+        .collect()
+}
+
+#[test]
+fn fuzzed_strings_decode_as_with_serde_json() {
     for seed in 0..get_fuzz_case_count() {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let pieces = &pieces[..random.random_range(3..=pieces.len())];
-        let content =
-            (0..random.random_range(1..120)).map(|_| *pieces.choose(&mut random).unwrap());
-        let mut body = format!("\"{}", content.collect::<String>()).into_bytes();
-        mutate_bytes(&mut body, &mut random);
-        body[0] = b'"';
-        body.push(b'"');
-        let expected = serde_json::Deserializer::from_slice(&body)
-            .into_iter::<String>()
-            .next()
-            .unwrap();
-        let actual =
-            structure::find_string_end(&body, 1).and_then(|end| decode_string(&body[1..end]));
-        assert_eq!(actual, expected.ok(), "{}", body.escape_ascii());
+        let mut content = generate_string_content(&mut random).into_bytes();
+        mutate_bytes(&mut content, &mut random);
+        content.push(b'"');
+        let expected = parse_first_value::<String>(&[b"\"", &content[..]].concat());
+        for instruction_set in get_instruction_sets() {
+            let actual = decode_string(&split_frames(&content, &mut random), instruction_set);
+            assert_eq!(
+                actual,
+                expected,
+                "{instruction_set:?}: {}",
+                content.escape_ascii()
+            );
+        }
     }
 }
 
@@ -172,33 +249,37 @@ fn long_strings_return_to_their_positions() {
 }
 
 #[test]
-fn length_is_estimated_before_the_prompt_is_decoded() {
-    let ids = format!(r#"{{"prompt":[{}oops]}}"#, "4000000000, ".repeat(100_000));
-    let text = format!(r#"{{"prompt":"{}\x"}}"#, "word".repeat(100_000));
-    for (body, expected_message) in [(ids, "`prompt[100000]`"), (text, "invalid escape")] {
-        let mut estimate = 0;
-        let result = super::parse_request(
-            body.as_bytes(),
-            Api::Completions,
-            &ModelConfig::default(),
-            |_, token_count| {
-                estimate = token_count;
-                Ok(())
-            },
-        );
-        assert!((98_000..102_000).contains(&estimate), "{estimate}");
-        assert!(result.unwrap_err().message.contains(expected_message));
-    }
+fn length_is_estimated_before_the_text_is_validated() {
+    let frames = [&br#"{"prompt":""#[..], &b"word".repeat(100_000), b"\xff\"}"];
+    let model = ModelConfig::default();
+    let body = scan_frames(&frames, &model).unwrap();
+    let mut estimate = 0;
+    let result = super::parse_request(body, Api::Completions, &model, |_, token_count| {
+        estimate = token_count;
+        Ok(())
+    });
+    assert!((98_000..102_000).contains(&estimate), "{estimate}");
+    assert!(result.unwrap_err().message.contains("invalid UTF-8"));
 }
 
 #[test]
 fn id_count_is_limited() {
-    for count in [3, 500] {
-        let list = vec!["1"; count].join(",");
-        assert_eq!(parse_token_ids(list.as_bytes(), count), Ok(vec![1; count]));
+    for count in [3, 5000] {
+        let body = json!({"prompt": vec![7; count]}).to_string();
+        let scan_body = |context_limit: usize| {
+            let model = ModelConfig {
+                context_limit: context_limit as u32,
+                ..ModelConfig::default()
+            };
+            scan_frames(&[body.as_bytes()], &model).map(|body| body.token_ids.unwrap())
+        };
         assert_eq!(
-            parse_token_ids(list.as_bytes(), count - 1),
-            Err(TokenIdError::TooMany)
+            scan_body(count).map(PromptInput::TokenIds),
+            Ok(hash_ids(&vec![7; count]))
+        );
+        assert_eq!(
+            scan_body(count - 1).unwrap_err().code,
+            "context_length_exceeded"
         );
     }
 }
@@ -212,8 +293,12 @@ fn errors_name_the_field_or_the_limit() {
     );
     let long_salt = json!({"prompt": "a", "cache_salt": "é".repeat(1025)}).to_string();
     let long_value = json!({"prompt": "a", "max_tokens": "é".repeat(100_000)}).to_string();
+    let late_error = format!(r#"{{"prompt":[{}oops]}}"#, "4000000000, 1,".repeat(50_000));
+    let bad_escape = format!(r#"{{"prompt":"{}\x"}}"#, "word".repeat(1000));
     let cases = [
         ("", "JSON object"),
+        (&late_error, "`prompt[100000]`"),
+        (&bad_escape, "invalid escape"),
         ("[]", "JSON object"),
         (r#"{"prompt":"a""#, "not valid JSON"),
         (r#"{"prompt":"a"} x"#, "not valid JSON"),
@@ -270,6 +355,7 @@ fn structure_limit_counts_whitespace_and_unknown_fields_but_not_the_prompt() {
     let padding = " ".repeat(MAX_STRUCTURE_BYTES);
     for body in [
         padding.repeat(2),
+        format!(r#"{{"prompt":{padding}[1]}}"#),
         format!(r#"{{"prompt":"a"}}{padding}"#),
         format!(r#"{{"x":"{padding}","prompt":"a"}}"#),
     ] {
@@ -282,7 +368,7 @@ fn structure_limit_counts_whitespace_and_unknown_fields_but_not_the_prompt() {
         format!(r#"{{"prompt":"{padding}","max_tokens":1}}"#),
         format!(r#"{{"prompt":[1,{padding}2],"max_tokens":1}}"#),
     ] {
-        parse_prompt_ids(body.as_bytes()).unwrap();
+        parse_prompt(&[body.as_bytes()]).unwrap();
     }
 }
 

@@ -1,53 +1,149 @@
 //! Parses a JSON array of token ids, the bulk of most bodies. See `journal/request-parsing.md`.
 
-use super::masks::{WINDOW_BYTES, find_bytes};
+use super::masks::{InstructionSet, WINDOW_BYTES, find_bytes};
+use crate::error::ApiError;
 
 /// The longest element that the fast path converts.
 const WORD_BYTES: usize = 8;
 
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum TokenIdError {
-    /// The element at this index is not a JSON integer that fits a `u32`.
-    InvalidElement(usize),
-    TooMany,
+/// The part of an element that was read so far.
+#[derive(Clone, Copy, PartialEq)]
+enum Element {
+    /// Nothing but whitespace.
+    Empty,
+    Digits(u32),
+    /// A number and whitespace.
+    Complete(u32),
 }
 
-/// Parses `elements`, the text between the brackets of a non-empty array.
-pub(super) fn parse_token_ids(elements: &[u8], max_count: usize) -> Result<Vec<u32>, TokenIdError> {
-    let mut ids = Vec::with_capacity((elements.len() / 4).min(max_count));
-    let mut start = 0;
-    while ids.len() <= max_count && start <= elements.len() {
-        let rest = &elements[start..];
-        start += match rest
-            .first_chunk()
-            .and_then(|window| parse_window(window, &mut ids))
-        {
-            Some(byte_count) => byte_count,
-            None => parse_general_elements(rest, &mut ids)?,
+/// Parses the text after the opening bracket of a non-empty array.
+pub(super) struct TokenIdParser {
+    instruction_set: InstructionSet,
+    element: Element,
+    /// The ids of the current call.
+    ids: Vec<u32>,
+    earlier_id_count: usize,
+}
+
+impl TokenIdParser {
+    pub fn new(instruction_set: InstructionSet) -> Self {
+        Self {
+            instruction_set,
+            element: Element::Empty,
+            ids: Vec::new(),
+            earlier_id_count: 0,
+        }
+    }
+
+    /// Returns the ids that end in `input`, and the index of the closing bracket if it is there.
+    pub fn parse(&mut self, input: &[u8]) -> Result<(&[u32], Option<usize>), ApiError> {
+        self.earlier_id_count += self.ids.len();
+        self.ids.clear();
+        let mut index = 0;
+        while index < input.len() {
+            if self.element == Element::Empty {
+                index += match self.instruction_set {
+                    InstructionSet::Portable => parse_windows(&input[index..], &mut self.ids),
+                    #[cfg(target_arch = "x86_64")]
+                    InstructionSet::Avx512(avx512) => {
+                        avx512.parse_ids(&input[index..], &mut self.ids)
+                    }
+                };
+            }
+            // After the rest of a split element, the fast path is tried at once. Where it has just
+            // failed, it would most likely fail again.
+            let resume_index = match self.element {
+                Element::Empty => index + WINDOW_BYTES,
+                _ => index,
+            };
+            while let Some(&byte) = input.get(index) {
+                self.parse_byte(byte).ok_or_else(|| self.reject_element())?;
+                if byte == b']' {
+                    return Ok((&self.ids, Some(index)));
+                }
+                index += 1;
+                if byte == b',' && index > resume_index {
+                    break;
+                }
+            }
+        }
+        Ok((&self.ids, None))
+    }
+
+    #[inline(always)]
+    fn parse_byte(&mut self, byte: u8) -> Option<()> {
+        self.element = match (byte, self.element) {
+            (b'0'..=b'9', Element::Digits(id @ 1..)) => {
+                Element::Digits(id.checked_mul(10)?.checked_add((byte - b'0').into())?)
+            }
+            (b'0'..=b'9', Element::Empty) => Element::Digits((byte - b'0').into()),
+            (b',' | b']', Element::Digits(id) | Element::Complete(id)) => {
+                self.ids.push(id);
+                Element::Empty
+            }
+            (_, Element::Digits(id)) if is_json_whitespace(byte) => Element::Complete(id),
+            (_, element) if is_json_whitespace(byte) => element,
+            _ => return None,
         };
+        Some(())
     }
-    match ids.len() > max_count {
-        true => Err(TokenIdError::TooMany),
-        false => Ok(ids),
+
+    fn reject_element(&self) -> ApiError {
+        ApiError::reject_value(format!(
+            "`prompt[{}]` must be a token id, an integer from 0 to {}",
+            self.earlier_id_count + self.ids.len(),
+            u32::MAX
+        ))
     }
 }
 
-/// Appends the elements up to the last comma in the first `WINDOW_BYTES` of `window`, and returns
-/// their length. Returns `None` unless each is an optional space and digits, in `WORD_BYTES`.
+/// The bytes of a window that starts with an element, one bit for each.
+pub(super) struct IdMasks {
+    pub commas: u64,
+    pub digits: u64,
+    pub spaces: u64,
+    pub zeros: u64,
+}
+
+impl IdMasks {
+    /// Returns the length of the elements up to the last of `commas`, or `None` unless each is an
+    /// optional space and digits, in `WORD_BYTES`.
+    #[inline(always)]
+    pub fn measure_elements(&self) -> Option<usize> {
+        let Self { commas, digits, .. } = *self;
+        let leading_spaces = self.spaces & (commas << 1 | 1);
+        let leading_zeros = self.zeros & !(digits << 1) & digits >> 1;
+        let long_runs = [1, 2, 4, 1]
+            .iter()
+            .fold(!commas, |runs, shift| runs & runs >> shift);
+        let violations =
+            !(commas & digits << 1 | digits | leading_spaces) | leading_zeros | long_runs;
+        let last_comma = commas.checked_ilog2()?;
+        (violations.trailing_zeros() > last_comma).then_some(last_comma as usize + 1)
+    }
+}
+
+/// Appends the elements at the start of `input` that take the fast path, and returns their length.
+fn parse_windows(input: &[u8], ids: &mut Vec<u32>) -> usize {
+    let mut index = 0;
+    while let Some(window) = input[index..].first_chunk()
+        && let Some(byte_count) = parse_window(window, ids)
+    {
+        index += byte_count;
+    }
+    index
+}
+
 #[inline(always)]
 fn parse_window(window: &[u8; WINDOW_BYTES + WORD_BYTES], ids: &mut Vec<u32>) -> Option<usize> {
     let mut commas = find_bytes(window, b','..=b',');
-    let digits = find_bytes(window, b'0'..=b'9');
-    let leading_spaces = find_bytes(window, b' '..=b' ') & (commas << 1 | 1);
-    let leading_zeros = find_bytes(window, b'0'..=b'0') & !(digits << 1) & digits >> 1;
-    let long_runs = [1, 2, 4, 1]
-        .iter()
-        .fold(!commas, |runs, shift| runs & runs >> shift);
-    let violations = !(commas & digits << 1 | digits | leading_spaces) | leading_zeros | long_runs;
-    let last_comma = commas.checked_ilog2()?;
-    if violations.trailing_zeros() <= last_comma {
-        return None;
-    }
+    let masks = IdMasks {
+        commas,
+        digits: find_bytes(window, b'0'..=b'9'),
+        spaces: find_bytes(window, b' '..=b' '),
+        zeros: find_bytes(window, b'0'..=b'0'),
+    };
+    let byte_count = masks.measure_elements()?;
     let mut start = 0;
     ids.extend((0..commas.count_ones()).map(|_| {
         let end = commas.trailing_zeros() as usize;
@@ -60,7 +156,7 @@ fn parse_window(window: &[u8; WINDOW_BYTES + WORD_BYTES], ids: &mut Vec<u32>) ->
         start = end + 1;
         convert_digits(word)
     }));
-    Some(last_comma as usize + 1)
+    Some(byte_count)
 }
 
 /// Converts 8 ASCII digits, the first in the lowest byte. A space counts as a zero.
@@ -70,34 +166,6 @@ fn convert_digits(word: u64) -> u32 {
     let pairs = (digits.wrapping_mul(10 << 8 | 1) >> 8) & 0x00FF_00FF_00FF_00FF;
     let quads = (pairs.wrapping_mul(100 << 16 | 1) >> 16) & 0x0000_FFFF_0000_FFFF;
     (quads.wrapping_mul(10_000 << 32 | 1) >> 32) as u32
-}
-
-/// Appends the elements that start within a window, and returns their length with a comma each.
-#[inline(never)]
-fn parse_general_elements(text: &[u8], ids: &mut Vec<u32>) -> Result<usize, TokenIdError> {
-    let mut byte_count = 0;
-    for element in text.split(|&byte| byte == b',') {
-        ids.push(parse_element(element).ok_or(TokenIdError::InvalidElement(ids.len()))?);
-        byte_count += element.len() + 1;
-        if byte_count >= WINDOW_BYTES {
-            break;
-        }
-    }
-    Ok(byte_count)
-}
-
-fn parse_element(element: &[u8]) -> Option<u32> {
-    let start = element.iter().position(|&byte| !is_json_whitespace(byte))?;
-    let end = element
-        .iter()
-        .rposition(|&byte| !is_json_whitespace(byte))?;
-    match &element[start..=end] {
-        [b'0', _, ..] => None,
-        digits => digits.iter().try_fold(0u32, |id, &digit| {
-            id.checked_mul(10)?
-                .checked_add(char::from(digit).to_digit(10)?)
-        }),
-    }
 }
 
 pub(super) fn is_json_whitespace(byte: u8) -> bool {

@@ -15,6 +15,7 @@ pub(crate) use self::chat_template::ChatTemplate;
 pub(crate) use self::decoder::{Decoder, DecoderState};
 use self::encoder::Encoder;
 use self::files::TokenizerFiles;
+pub(crate) use self::text_prompt::TextPrompt;
 use self::text_prompt::TextPromptBuilder;
 
 pub(crate) struct Tokenizer {

@@ -19,15 +19,11 @@ static REFERENCE: LazyLock<tokenizers::Tokenizer> =
 
 fn encode_text(tokenizer: &Tokenizer, text: &str, namespace: u8) -> Vec<u32> {
     let namespace = Namespace([namespace; 32]);
-    let prompt = tokenizer
-        .prompt_builder
-        .build_prompt(text, true, namespace, |_, _| Ok(()))
-        .unwrap();
-    let ids: Vec<_> = prompt.get_token_ids().collect();
-    assert_eq!(
-        prompt.to_prompt(),
-        kvfleet_model::build_prompt(namespace, &ids, 512)
-    );
+    let builder = &tokenizer.prompt_builder;
+    let mut text = builder.start_prompt(text.into(), true, namespace);
+    let prompt = builder.finish_prompt(&mut text, |_, _| Ok(())).unwrap();
+    let ids: Vec<_> = text.get_token_ids().collect();
+    assert_eq!(prompt, kvfleet_model::build_prompt(namespace, &ids, 512));
     ids
 }
 
@@ -159,9 +155,10 @@ fn cached_segments_are_shared_only_within_a_namespace() {
 #[test]
 fn encoding_stops_at_an_error_or_an_unbounded_word() {
     let encode = |text: &str| {
-        BUILT_IN
-            .prompt_builder
-            .build_prompt(text, true, Namespace::default(), |byte_count, _| {
+        let builder = &BUILT_IN.prompt_builder;
+        let mut text = builder.start_prompt(text.into(), true, Namespace::default());
+        builder
+            .finish_prompt(&mut text, |byte_count, _| {
                 Err(ApiError::reject_value(byte_count))
             })
             .map(drop)
@@ -215,12 +212,11 @@ fn custom_tokenizer_keeps_its_special_tokens_spaces_and_template() {
         let text = "a b ".repeat(10_000);
         let ids = encode_text(&tokenizer, &text, 0);
         assert_eq!(ids[..4], [1, 5, 2, 4]);
-        let plain =
-            tokenizer
-                .prompt_builder
-                .build_prompt(&text, false, Namespace([0; 32]), |_, _| Ok(()));
+        let builder = &tokenizer.prompt_builder;
+        let mut plain = builder.start_prompt(text.clone(), false, Namespace([0; 32]));
+        let plain = builder.finish_prompt(&mut plain, |_, _| Ok(()));
         let expected = kvfleet_model::build_prompt(Namespace([0; 32]), &ids[1..], 512);
-        assert_eq!(plain.unwrap().to_prompt(), expected);
+        assert_eq!(plain.unwrap(), expected);
         assert_eq!(
             ids,
             encode_whole(&tokenizers::from_file(&tokenizer_path).unwrap(), &text)

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use kvfleet_model::{build_prompt, extend_prompt};
+use kvfleet_model::{PrefixHasher, build_prompt};
 use kvfleet_protocol::{Namespace, Prompt};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -27,14 +27,10 @@ struct Segment {
 
 impl Segment {
     fn new(previous: &Prompt, ids: Vec<u32>, block_tokens: u32) -> Self {
-        let start = Prompt {
-            chain: [].into(),
-            block_seeds: Vec::new(),
-            tail: previous.tail.clone(),
-            ..*previous
-        };
+        let mut hasher = PrefixHasher::resume(previous, block_tokens);
+        hasher.append_tokens(&ids);
         Self {
-            prompt: extend_prompt(&start, &ids, block_tokens),
+            prompt: hasher.into_prompt(previous.namespace),
             ids,
         }
     }
@@ -52,22 +48,47 @@ impl Weighter<PrefixKey, Arc<Segment>> for SegmentWeighter {
     }
 }
 
+/// A text, and the result for its first `encoded_bytes`.
 pub(crate) struct TextPrompt {
+    text: String,
+    encoded_bytes: usize,
+    /// The first holds the special tokens that precede the text.
     segments: Vec<Arc<Segment>>,
+    id_count: usize,
+    /// The special tokens that follow the text.
+    suffix: Vec<u32>,
+    /// The cache key of the last segment.
+    key: PrefixKey,
 }
 
 impl TextPrompt {
+    pub fn get_total_bytes(&self) -> usize {
+        self.text.len()
+    }
+
+    pub fn get_remaining_bytes(&self) -> usize {
+        self.text.len() - self.encoded_bytes
+    }
+
     pub fn get_token_ids(&self) -> impl Iterator<Item = u32> {
         self.segments
             .iter()
             .flat_map(|segment| segment.ids.iter().copied())
     }
 
-    pub fn to_prompt(&self) -> Prompt {
+    fn get_last_prompt(&self) -> &Prompt {
+        &self.segments[self.segments.len() - 1].prompt
+    }
+
+    fn append_segment(&mut self, segment: Arc<Segment>, byte_count: usize) {
+        self.encoded_bytes += byte_count;
+        self.id_count += segment.ids.len();
+        self.segments.push(segment);
+    }
+
+    fn join_segments(&self) -> Prompt {
         let prompts = || self.segments.iter().map(|segment| &segment.prompt);
-        let last = prompts()
-            .next_back()
-            .expect("the suffix is always a segment");
+        let last = self.get_last_prompt();
         Prompt {
             chain: prompts()
                 .flat_map(|prompt| prompt.chain.iter().copied())
@@ -100,52 +121,83 @@ impl TextPromptBuilder {
         }
     }
 
-    /// After each segment, `check_progress` receives the numbers of bytes and ids so far, and can
-    /// end the work with an error.
-    pub fn build_prompt(
+    /// Takes the longest prefix of `text` from the cache, without tokenizing.
+    pub fn start_prompt(
         &self,
-        text: &str,
+        text: String,
         adds_special_tokens: bool,
         namespace: Namespace,
-        mut check_progress: impl FnMut(usize, usize) -> Result<(), ApiError>,
-    ) -> Result<TextPrompt, ApiError> {
+    ) -> TextPrompt {
         let [prefix, suffix] = match adds_special_tokens {
             true => self.encoder.get_special_tokens(),
             false => Default::default(),
         };
-        let mut key = PrefixKey {
-            namespace,
-            hash: prefix.len() as u128,
+        let mut prompt = TextPrompt {
+            text,
+            encoded_bytes: 0,
+            id_count: prefix.len(),
+            suffix,
+            key: PrefixKey {
+                namespace,
+                hash: prefix.len() as u128,
+            },
+            segments: vec![Arc::new(Segment {
+                prompt: build_prompt(namespace, &prefix, self.block_tokens),
+                ids: prefix,
+            })],
         };
-        let (mut byte_count, mut id_count) = (0, prefix.len());
-        let prompt = build_prompt(namespace, &prefix, self.block_tokens);
-        let mut segments = vec![Arc::new(Segment {
-            ids: prefix,
-            prompt,
-        })];
-        for text in self.encoder.split_text(text) {
-            let previous = &segments[segments.len() - 1].prompt;
+        while let (text, Some(key)) = self.find_next_segment(&prompt)
+            && let Some(segment) = self.cache.get(&key)
+        {
+            prompt.append_segment(segment, text.len());
+            prompt.key = key;
+        }
+        prompt
+    }
+
+    /// Tokenizes the rest of `prompt`. After each segment, `check_progress` receives the numbers of
+    /// bytes and ids so far, and can end the work with an error.
+    pub fn finish_prompt(
+        &self,
+        prompt: &mut TextPrompt,
+        mut check_progress: impl FnMut(usize, usize) -> Result<(), ApiError>,
+    ) -> Result<Prompt, ApiError> {
+        while prompt.get_remaining_bytes() > 0 {
+            let (text, key) = self.find_next_segment(prompt);
             let compute_segment = || {
                 let ids = self.encoder.encode_segment(text)?;
+                let previous = prompt.get_last_prompt();
                 Ok(Arc::new(Segment::new(previous, ids, self.block_tokens)))
             };
-            // Only the last segment can be shorter, and it seldom recurs.
-            let segment = if text.len() < SEGMENT_BYTES {
-                compute_segment()?
-            } else {
-                let hashes = [key.hash, self.hash_bytes(text.as_bytes())];
-                key.hash = self.hash_bytes(hashes.map(u128::to_le_bytes).as_flattened());
-                self.cache
-                    .get_or_insert_with::<_, ApiError>(&key, compute_segment)?
+            let segment = match &key {
+                Some(key) => {
+                    (self.cache).get_or_insert_with::<_, ApiError>(key, compute_segment)?
+                }
+                None => compute_segment()?,
             };
-            byte_count += text.len();
-            id_count += segment.ids.len();
-            segments.push(segment);
-            check_progress(byte_count, id_count)?;
+            prompt.append_segment(segment, text.len());
+            prompt.key = key.unwrap_or(prompt.key);
+            check_progress(prompt.encoded_bytes, prompt.id_count)?;
         }
-        let previous = &segments[segments.len() - 1].prompt;
-        segments.push(Arc::new(Segment::new(previous, suffix, self.block_tokens)));
-        Ok(TextPrompt { segments })
+        let suffix = std::mem::take(&mut prompt.suffix);
+        let suffix = Segment::new(prompt.get_last_prompt(), suffix, self.block_tokens);
+        prompt.append_segment(Arc::new(suffix), 0);
+        Ok(prompt.join_segments())
+    }
+
+    /// Returns the first segment that is not encoded, and its cache key. Only the last segment of a
+    /// text can be short, and it has no key because it seldom recurs.
+    fn find_next_segment<'a>(&self, prompt: &'a TextPrompt) -> (&'a str, Option<PrefixKey>) {
+        let rest = &prompt.text[prompt.encoded_bytes..];
+        let text = self.encoder.split_text(rest).next().unwrap_or_default();
+        let key = (text.len() >= SEGMENT_BYTES).then(|| {
+            let hashes = [prompt.key.hash, self.hash_bytes(text.as_bytes())];
+            PrefixKey {
+                hash: self.hash_bytes(hashes.map(u128::to_le_bytes).as_flattened()),
+                ..prompt.key
+            }
+        });
+        (text, key)
     }
 
     fn hash_bytes(&self, bytes: &[u8]) -> u128 {

@@ -1,0 +1,278 @@
+//! The first pass over a body, made frame by frame while the bytes are in the CPU's cache. It
+//! decodes the bulk, which is token ids and documents, and keeps the rest for `serde_json`. It bounds
+//! the nesting, value count and size of that rest, and with them the memory and time of parsing it.
+//! See `journal/request-parsing.md`.
+
+use std::mem::{replace, take};
+
+use http::StatusCode;
+use kvfleet_model::{ModelConfig, PrefixHasher};
+
+use super::bulk::BulkStrings;
+use super::long_string::StringDecoder;
+use super::masks::InstructionSet;
+use super::token_ids::{TokenIdParser, is_json_whitespace};
+use crate::error::ApiError;
+
+pub(super) const MAX_DEPTH: usize = 64;
+/// Token ids in `prompt` do not count.
+pub(super) const MAX_VALUE_COUNT: usize = 100_000;
+/// The limit on a body without its bulk. This part is parsed before the prompt's length can be
+/// estimated, so a larger one would miss the admission window even on an idle gateway.
+pub(super) const MAX_STRUCTURE_BYTES: usize = 8 << 20;
+pub(super) const MIN_LONG_STRING_BYTES: usize = 512;
+/// Token ids are hashed after this much of their text, while they are in the L1 cache.
+const ID_BATCH_BYTES: usize = 8 << 10;
+
+enum State {
+    Structure,
+    /// In a string whose content starts at `start` in `structure`.
+    String {
+        start: usize,
+        is_escaped: bool,
+    },
+    /// In a long string that is the value of `prompt`, `content` or `text`.
+    LongString(StringDecoder),
+    /// In the numbers of the top-level `prompt`, or of its first element.
+    TokenIds(TokenIdParser),
+}
+
+/// The JSON tokens that precede the current one, as far as they can introduce bulk.
+#[derive(Clone, Copy, PartialEq)]
+enum Context {
+    Other,
+    /// The string `prompt`, `content` or `text`.
+    Key {
+        allows_ids: bool,
+    },
+    /// That key, its colon, and `bracket_count` opening brackets.
+    Value {
+        allows_ids: bool,
+        bracket_count: u8,
+    },
+}
+
+/// A body after the first pass.
+#[derive(Default)]
+pub(crate) struct ScannedBody {
+    /// The JSON without its bulk.
+    pub(super) structure: Vec<u8>,
+    /// The content of the first array in `prompt`, which is left empty.
+    pub(super) token_ids: Option<PrefixHasher>,
+    pub(super) strings: BulkStrings,
+}
+
+impl ScannedBody {
+    pub fn get_structure_bytes(&self) -> usize {
+        self.structure.len()
+    }
+
+    pub fn get_text_bytes(&self) -> usize {
+        self.strings.text.len()
+    }
+}
+
+pub(crate) struct BodyScanner {
+    body: ScannedBody,
+    state: State,
+    context: Context,
+    depth: usize,
+    value_count: usize,
+    expected_bytes: usize,
+    block_tokens: u32,
+    context_limit: u32,
+    instruction_set: InstructionSet,
+}
+
+impl BodyScanner {
+    /// A buffer of `expected_bytes` is allocated if the body has a long string.
+    pub fn new(model: &ModelConfig, expected_bytes: usize) -> Self {
+        Self {
+            body: ScannedBody::default(),
+            state: State::Structure,
+            context: Context::Other,
+            depth: 0,
+            value_count: 0,
+            expected_bytes,
+            block_tokens: model.block_tokens,
+            context_limit: model.context_limit,
+            instruction_set: InstructionSet::detect(),
+        }
+    }
+
+    /// The result does not depend on how a body is divided among calls.
+    pub fn scan_frame(&mut self, mut input: &[u8]) -> Result<(), ApiError> {
+        while !input.is_empty() {
+            let byte_count = match &mut self.state {
+                State::Structure => self.scan_structure(input)?,
+                &mut State::String { start, is_escaped } => {
+                    self.scan_string(input, start, is_escaped)?
+                }
+                State::LongString(decoder) => {
+                    let strings = &mut self.body.strings;
+                    let Some(length) = decoder.decode(input, &mut strings.text)? else {
+                        break;
+                    };
+                    strings.finish_string(&mut self.body.structure);
+                    self.body.structure.push(b'"');
+                    (self.state, self.context) = (State::Structure, Context::Other);
+                    length + 1
+                }
+                State::TokenIds(parser) => {
+                    let batch = &input[..input.len().min(ID_BATCH_BYTES)];
+                    let hasher = (self.body.token_ids)
+                        .get_or_insert_with(|| PrefixHasher::new(self.block_tokens));
+                    let (ids, end) = parser.parse(batch)?;
+                    hasher.append_tokens(ids);
+                    if hasher.get_token_count() > self.context_limit as usize {
+                        return Err(ApiError::reject_length(format!(
+                            "`prompt` has more tokens than the context limit of {}",
+                            self.context_limit
+                        )));
+                    }
+                    if end.is_some() {
+                        self.state = State::Structure;
+                    }
+                    end.unwrap_or(batch.len())
+                }
+            };
+            input = &input[byte_count..];
+            if self.body.structure.len() > MAX_STRUCTURE_BYTES {
+                return Err(reject_large_structure());
+            }
+        }
+        Ok(())
+    }
+
+    /// If the body ended inside its bulk, the structure is incomplete and `serde_json` reports it.
+    pub fn finish(self) -> ScannedBody {
+        self.body
+    }
+
+    /// Copies up to the start of a string or of the token ids. Returns the number of bytes copied.
+    fn scan_structure(&mut self, input: &[u8]) -> Result<usize, ApiError> {
+        let mut byte_count = input.len();
+        for (index, &byte) in input.iter().enumerate() {
+            if is_json_whitespace(byte) {
+                continue;
+            }
+            self.count_symbol(byte)?;
+            self.context = match (byte, replace(&mut self.context, Context::Other)) {
+                (b'"', context) => {
+                    byte_count = index + 1;
+                    self.state = State::String {
+                        start: self.body.structure.len() + byte_count,
+                        is_escaped: false,
+                    };
+                    self.context = context;
+                    break;
+                }
+                (b':', Context::Key { allows_ids }) => Context::Value {
+                    allows_ids,
+                    bracket_count: 0,
+                },
+                (
+                    b'[',
+                    Context::Value {
+                        allows_ids,
+                        bracket_count: count @ ..2,
+                    },
+                ) => Context::Value {
+                    allows_ids,
+                    bracket_count: count + 1,
+                },
+                (
+                    b'0'..=b'9' | b'-',
+                    Context::Value {
+                        allows_ids: true,
+                        bracket_count: 1..,
+                    },
+                ) => {
+                    byte_count = index;
+                    self.state = State::TokenIds(TokenIdParser::new(self.instruction_set));
+                    break;
+                }
+                _ => Context::Other,
+            };
+        }
+        self.body.structure.extend_from_slice(&input[..byte_count]);
+        Ok(byte_count)
+    }
+
+    fn count_symbol(&mut self, byte: u8) -> Result<(), ApiError> {
+        self.value_count += usize::from(matches!(byte, b'"' | b'{' | b'[' | b','));
+        match byte {
+            b'{' | b'[' => self.depth += 1,
+            b'}' | b']' => self.depth = self.depth.saturating_sub(1),
+            _ => {}
+        }
+        if self.depth > MAX_DEPTH {
+            let message = format!("the body is nested deeper than the limit of {MAX_DEPTH} levels");
+            return Err(ApiError::reject_json(message));
+        }
+        if self.value_count > MAX_VALUE_COUNT {
+            return Err(ApiError::reject_json(format!(
+                "the body has more than the limit of {MAX_VALUE_COUNT} strings, objects, arrays and \
+                 commas outside the token ids of `prompt`"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Copies up to the end of a string, or until it proves to be bulk. Returns the number of bytes
+    /// copied.
+    fn scan_string(
+        &mut self,
+        mut input: &[u8],
+        start: usize,
+        is_escaped: bool,
+    ) -> Result<usize, ApiError> {
+        let structure = &mut self.body.structure;
+        let can_be_bulk = matches!(self.context, Context::Value { .. });
+        if can_be_bulk {
+            input = &input[..input
+                .len()
+                .min(start + MIN_LONG_STRING_BYTES - structure.len())];
+        }
+        let mut index = usize::from(is_escaped);
+        while let Some(offset) =
+            (input.get(index..)).and_then(|rest| memchr::memchr2(b'"', b'\\', rest))
+        {
+            index += offset;
+            if input[index] == b'"' {
+                structure.extend_from_slice(&input[..=index]);
+                self.context = match &structure[start..] {
+                    b"prompt\"" => Context::Key {
+                        allows_ids: self.depth == 1 && self.body.token_ids.is_none(),
+                    },
+                    b"content\"" | b"text\"" => Context::Key { allows_ids: false },
+                    _ => Context::Other,
+                };
+                self.state = State::Structure;
+                return Ok(index + 1);
+            }
+            index += 2;
+        }
+        structure.extend_from_slice(input);
+        self.state = if can_be_bulk && structure.len() - start == MIN_LONG_STRING_BYTES {
+            let text = &mut self.body.strings.text;
+            text.reserve(take(&mut self.expected_bytes));
+            let mut decoder = StringDecoder::new(self.instruction_set);
+            decoder.decode(&structure[start..], text)?;
+            structure.truncate(start);
+            State::LongString(decoder)
+        } else {
+            let is_escaped = index > input.len();
+            State::String { start, is_escaped }
+        };
+        Ok(input.len())
+    }
+}
+
+fn reject_large_structure() -> ApiError {
+    let message = format!(
+        "the body has more than the limit of {MAX_STRUCTURE_BYTES} bytes outside the token ids and \
+         the long strings of `prompt`, `content` and `text`"
+    );
+    ApiError::reject(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message)
+}
