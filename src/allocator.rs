@@ -22,8 +22,9 @@ pub fn allow_requested_huge_pages() {
     }
 }
 
-/// Moves the heap to huge pages, for a command that reads gigabytes at random. mimalloc reads the
-/// option before `main`, so this executes the command line again. Call it before any side effect.
+/// Moves the heap to huge pages that stay resident, for a command that reads gigabytes at random.
+/// mimalloc reads the options before `main`, so this executes the command line again. Call it
+/// before any side effect.
 pub fn restart_with_huge_pages() {
     let Ok(executable) = std::env::current_exe() else {
         return;
@@ -34,7 +35,24 @@ pub fn restart_with_huge_pages() {
             .arg0(arguments.next().unwrap_or_default())
             .args(arguments)
             .env(HUGE_PAGE_VARIABLE, "2")
+            .env("MIMALLOC_PURGE_DELAY", "-1")
             .exec();
         tracing::debug!(%error, "cannot restart with huge pages");
     }
+}
+
+/// Keeps some free heap memory resident, from a thread of its own. A virtual machine can take 10 ms
+/// to fault in a huge page, and threads that run in lockstep all wait for the one that faults.
+pub fn spawn_prefault_thread() {
+    const RESIDENT_FREE_BYTES: usize = 128 << 20;
+    std::thread::spawn(|| {
+        loop {
+            let mut buffer = Vec::<u8>::with_capacity(RESIDENT_FREE_BYTES);
+            for byte in buffer.spare_capacity_mut().iter_mut().step_by(2 << 20) {
+                byte.write(0);
+            }
+            drop(std::hint::black_box(buffer));
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+    });
 }

@@ -11,7 +11,7 @@ use crate::event::{ConnectionId, Event, Input, Packet};
 use crate::fidelity::Fidelity;
 use crate::node::Process;
 use crate::shard::Shard;
-use crate::topology::{NodeIndex, to_node_id, to_node_index};
+use crate::topology::{NodeIndex, Topology, to_node_id, to_node_index};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(20);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
@@ -24,6 +24,23 @@ pub struct NetworkConditions {
     pub latency_jitter: Duration,
     /// Added to everything that a worker sends to a scheduler.
     pub report_delay: Duration,
+}
+
+impl NetworkConditions {
+    /// Returns the delay of a packet without jitter.
+    #[inline]
+    pub(crate) fn get_least_delay(
+        &self,
+        topology: Topology,
+        sender: NodeIndex,
+        receiver: NodeIndex,
+    ) -> Duration {
+        if receiver < topology.schedulers as usize && sender >= topology.get_workers().start {
+            self.latency + self.report_delay
+        } else {
+            self.latency
+        }
+    }
 }
 
 /// Packets from a member of `senders` to a member of `receivers` do not pass.
@@ -120,10 +137,7 @@ impl<E: Fidelity> Shard<E> {
         packet: Packet<E::Payload>,
     ) {
         let (conditions, topology) = (self.setup.scenario.network, self.setup.scenario.topology);
-        let mut at = self.now + conditions.latency;
-        if receiver < topology.schedulers as usize && sender >= topology.get_workers().start {
-            at += conditions.report_delay;
-        }
+        let mut at = self.now + conditions.get_least_delay(topology, sender, receiver);
         let host = self.get_node_mut(sender);
         if !conditions.latency_jitter.is_zero() {
             // The cube keeps most packets quick and a few slow.

@@ -1,31 +1,37 @@
-//! Runs shards side by side, in windows of one network latency.
+//! Runs shards side by side, each at most one network delay ahead of the others.
 //!
-//! Nothing that a node sends in a window can arrive within that window, so the shards exchange
-//! packets only between windows. The history does not depend on the number of shards.
+//! A shard publishes its clock after each step. Nothing that it sends later can arrive before that
+//! clock plus the least delay to the receiver, so the receiver may run up to that time. There is no
+//! barrier, and the history does not depend on the number of shards.
 
 use std::ops::Range;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
 use kvfleet_protocol::Timestamp;
 
-use crate::Topology;
 use crate::fidelity::Fidelity;
 use crate::shard::{Mailbox, Shard};
 use crate::topology::NodeIndex;
+use crate::{Scenario, Topology};
 
-/// A window takes tens of microseconds, which is too short for a sleep and a wake-up.
+/// A step takes tens of microseconds, which is too short for a sleep and a wake-up.
 const SPINS_BEFORE_YIELD: u32 = 2000;
+/// Steps in one network latency. Shorter steps let shards drift further apart before one waits,
+/// and move more cache lines between cores (journal/simulator-speed.md).
+const STEPS_PER_LATENCY: u32 = 4;
 pub(crate) const MAX_SHARD_COUNT: usize = 64;
 
 /// Returns the nodes of each shard. The gateways stay together, because they share the clients.
-/// From four threads on, they have a shard to themselves, and so do the schedulers.
+/// From five threads on, they have a shard to themselves, and so do the schedulers.
 pub(crate) fn divide_nodes(topology: Topology, thread_count: usize) -> Vec<Range<NodeIndex>> {
     let workers = topology.get_workers();
     let scheduler_count = topology.schedulers as usize;
     let mut starts = match thread_count {
         0 | 1 => vec![],
-        2 | 3 => vec![0],
+        2..=4 => vec![0],
         _ if thread_count >= 4 * scheduler_count => (0..=scheduler_count).collect(),
         _ => vec![0, scheduler_count],
     };
@@ -45,67 +51,130 @@ pub(crate) fn divide_nodes(topology: Topology, thread_count: usize) -> Vec<Range
         .collect()
 }
 
-/// One shard's progress, on a cache line of its own. Arrays are indexed by the round's parity,
-/// because a shard may be one round ahead of another.
-#[repr(align(128))]
-#[derive(Default)]
-struct Progress {
-    round: AtomicU64,
-    next_times: [AtomicU64; 2],
-}
-
-#[repr(align(128))]
-struct SharedMailbox<P>(Mutex<Mailbox<P>>);
-
-struct Exchange<P> {
-    progress: Vec<Progress>,
-    /// By parity, receiver and sender.
-    mailboxes: Vec<SharedMailbox<P>>,
+/// The threads of the shards, and what they share.
+pub(crate) struct ShardRunner<P> {
+    /// A shard has handled every event before its clock, and delivered what those have sent.
+    clocks: Vec<CachePadded<AtomicU64>>,
+    inboxes: Vec<CachePadded<Mutex<Mailbox<P>>>>,
+    /// By receiver: each other shard, and the least delay of a packet from it.
+    senders: Vec<Vec<(usize, Duration)>>,
+    step: Duration,
     has_panicked: AtomicBool,
+    /// A shard stays on one thread, which keeps its core's cache and its allocator's pages.
+    threads: Option<rayon::ThreadPool>,
 }
 
-impl<P> Exchange<P> {
-    fn lock_mailbox(
-        &self,
-        parity: usize,
-        receiver: usize,
-        sender: usize,
-    ) -> std::sync::MutexGuard<'_, Mailbox<P>> {
-        let shard_count = self.progress.len();
-        let mailbox = &self.mailboxes[(parity * shard_count + receiver) * shard_count + sender];
-        mailbox
-            .0
-            .lock()
-            .expect("no shard panics while it holds a mailbox")
+impl<P: Send> ShardRunner<P> {
+    pub fn new(scenario: &Scenario, node_ranges: &[Range<NodeIndex>]) -> anyhow::Result<Self> {
+        let shard_count = node_ranges.len();
+        // Schedulers come first and workers last, so these two nodes have the least delay.
+        let get_least_delay = |sender: usize, receiver: usize| {
+            let (sender, receiver) = (node_ranges[sender].start, node_ranges[receiver].end - 1);
+            (scenario.network).get_least_delay(scenario.topology, sender, receiver)
+        };
+        let list_senders = |receiver| {
+            let senders = (0..shard_count).filter(|&sender| sender != receiver);
+            senders
+                .map(|sender| (sender, get_least_delay(sender, receiver)))
+                .collect()
+        };
+        let threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(shard_count)
+            .thread_name(|index| format!("shard-{index}"));
+        Ok(Self {
+            clocks: (0..shard_count).map(|_| Default::default()).collect(),
+            inboxes: (0..shard_count).map(|_| Default::default()).collect(),
+            senders: (0..shard_count).map(list_senders).collect(),
+            step: (scenario.network.latency / STEPS_PER_LATENCY).max(Duration::from_nanos(1)),
+            has_panicked: AtomicBool::new(false),
+            threads: (shard_count > 1).then(|| threads.build()).transpose()?,
+        })
     }
 
-    /// Waits until every shard has reached `round`, and returns the earliest of their next times.
-    /// It is not inlined, so that a profile shows the waiting apart from the work.
-    #[inline(never)]
-    fn wait_for_round(&self, round: u64) -> Timestamp {
-        let wait_for_shard = |progress: &Progress| {
-            let mut spin_count = 0;
-            while progress.round.load(Ordering::Acquire) < round {
-                spin_count += 1;
-                if spin_count < SPINS_BEFORE_YIELD {
-                    std::hint::spin_loop();
-                } else {
-                    assert!(
-                        !self.has_panicked.load(Ordering::Relaxed),
-                        "another shard has panicked"
-                    );
-                    std::thread::yield_now();
-                }
-            }
-            progress.next_times[round as usize % 2].load(Ordering::Relaxed)
+    /// Handles every event before `limit`. A single shard stops earlier at its `frame_limit`.
+    pub fn run_shards<E: Fidelity<Payload = P>>(&self, shards: &mut [Shard<E>], limit: Timestamp) {
+        let Some(threads) = &self.threads else {
+            return shards[0].run_events(limit);
         };
-        Timestamp(
-            self.progress
-                .iter()
-                .map(wait_for_shard)
-                .min()
-                .unwrap_or(u64::MAX),
-        )
+        // Global events have sent these, at the time of every clock.
+        for shard in shards.iter_mut() {
+            self.deliver_outboxes(shard);
+        }
+        let shards: Vec<_> = shards.iter_mut().map(Mutex::new).collect();
+        let subscriber = &tracing::dispatcher::get_default(Clone::clone);
+        let run_shard = |context: rayon::BroadcastContext| {
+            let _guard = PanicGuard(&self.has_panicked);
+            let shard = &mut *self.lock_spinning(&shards[context.index()]);
+            tracing::dispatcher::with_default(subscriber, || self.run_shard(shard, limit));
+        };
+        // A caller in another Rayon pool would start that pool's next job while it waits here.
+        std::thread::scope(|scope| _ = scope.spawn(|| threads.broadcast(run_shard)));
+    }
+
+    fn run_shard<E: Fidelity<Payload = P>>(&self, shard: &mut Shard<E>, limit: Timestamp) {
+        let index = shard.index;
+        let mut clock = Timestamp(self.clocks[index].load(Ordering::Relaxed));
+        // The shard's queue has every packet that arrives before this time.
+        let mut horizon = clock;
+        let mut received = Vec::new();
+        while clock < limit {
+            clock = (clock + self.step).min(limit);
+            if horizon < clock {
+                horizon = self.wait_for_senders(index, clock);
+                std::mem::swap(&mut received, &mut self.lock_spinning(&self.inboxes[index]));
+                shard.receive_events(&mut received);
+            }
+            shard.run_events(clock);
+            self.deliver_outboxes(shard);
+            self.clocks[index].store(clock.0, Ordering::Release);
+        }
+    }
+
+    fn deliver_outboxes<E: Fidelity<Payload = P>>(&self, shard: &mut Shard<E>) {
+        for (outbox, inbox) in shard.outboxes.iter_mut().zip(&self.inboxes) {
+            if !outbox.is_empty() {
+                self.lock_spinning(inbox).append(outbox);
+            }
+        }
+    }
+
+    /// Waits until no shard can send `receiver` a packet that arrives before `end`, and returns the
+    /// earliest arrival that is still possible. It is not inlined, so that a profile shows the
+    /// waiting apart from the work.
+    #[inline(never)]
+    fn wait_for_senders(&self, receiver: usize, end: Timestamp) -> Timestamp {
+        let mut horizon = Timestamp::MAX;
+        for &(sender, delay) in &self.senders[receiver] {
+            horizon = horizon.min(self.spin_until(|| {
+                let earliest = Timestamp(self.clocks[sender].load(Ordering::Acquire)) + delay;
+                (earliest >= end).then_some(earliest)
+            }));
+        }
+        horizon
+    }
+
+    /// A blocking lock could put the thread to sleep for longer than a step.
+    fn lock_spinning<'a, T>(&self, mutex: &'a Mutex<T>) -> MutexGuard<'a, T> {
+        self.spin_until(|| mutex.try_lock().ok())
+    }
+
+    #[inline]
+    fn spin_until<T>(&self, mut poll: impl FnMut() -> Option<T>) -> T {
+        let mut spin_count = 0;
+        loop {
+            if let Some(value) = poll() {
+                return value;
+            } else if spin_count < SPINS_BEFORE_YIELD {
+                spin_count += 1;
+                std::hint::spin_loop();
+            } else {
+                assert!(
+                    !self.has_panicked.load(Ordering::Relaxed),
+                    "another shard has panicked"
+                );
+                std::thread::yield_now();
+            }
+        }
     }
 }
 
@@ -115,72 +184,6 @@ struct PanicGuard<'a>(&'a AtomicBool);
 impl Drop for PanicGuard<'_> {
     fn drop(&mut self) {
         self.0.fetch_or(std::thread::panicking(), Ordering::Relaxed);
-    }
-}
-
-/// Handles every event before `limit`. A single shard stops earlier at its `frame_limit`.
-pub(crate) fn run_shards<E: Fidelity>(shards: &mut [Shard<E>], limit: Timestamp) {
-    let shard_count = shards.len();
-    let exchange = &Exchange {
-        progress: (0..shard_count).map(|_| Progress::default()).collect(),
-        mailboxes: (0..2 * shard_count * shard_count)
-            .map(|_| SharedMailbox(Mutex::default()))
-            .collect(),
-        has_panicked: AtomicBool::new(false),
-    };
-    let subscriber = &tracing::dispatcher::get_default(Clone::clone);
-    std::thread::scope(|scope| {
-        for (index, shard) in shards.iter_mut().enumerate().rev() {
-            let mut run = move || {
-                tracing::dispatcher::with_default(subscriber, || {
-                    run_shard(shard, index, exchange, limit)
-                })
-            };
-            if index == 0 {
-                run();
-            } else {
-                let thread = std::thread::Builder::new().name(format!("shard-{index}"));
-                thread
-                    .spawn_scoped(scope, run)
-                    .expect("cannot start a thread for a shard");
-            }
-        }
-    });
-}
-
-fn run_shard<E: Fidelity>(
-    shard: &mut Shard<E>,
-    index: usize,
-    exchange: &Exchange<E::Payload>,
-    limit: Timestamp,
-) {
-    let _guard = PanicGuard(&exchange.has_panicked);
-    let latency = shard.setup.scenario.network.latency;
-    let others = || (0..exchange.progress.len()).filter(|&other| other != index);
-    for round in 1.. {
-        let parity = round as usize % 2;
-        for receiver in others() {
-            if !shard.outboxes[receiver].is_empty() {
-                std::mem::swap(
-                    &mut *exchange.lock_mailbox(parity, receiver, index),
-                    &mut shard.outboxes[receiver],
-                );
-            }
-        }
-        let progress = &exchange.progress[index];
-        progress.next_times[parity].store(shard.take_next_time().0, Ordering::Relaxed);
-        progress.round.store(round, Ordering::Release);
-        let start = exchange.wait_for_round(round);
-        for sender in others() {
-            shard.outboxes[index].append(&mut exchange.lock_mailbox(parity, index, sender));
-        }
-        shard
-            .queue
-            .push_batch(&mut shard.outboxes[index], start + 2 * latency);
-        if start >= limit || shard.frame_count >= shard.frame_limit {
-            return;
-        }
-        shard.run_window((start + latency).min(limit));
     }
 }
 

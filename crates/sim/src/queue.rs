@@ -57,8 +57,11 @@ impl<T> PartialEq for Entry<T> {
 
 impl<T> Eq for Entry<T> {}
 
-/// Returns events in key order. Packets with one constant delay come already sorted, so a batch
-/// of them goes to a FIFO lane, and only what fits no lane goes to the heap.
+/// How far from the end of a lane an entry may be inserted.
+const MAX_LANE_SHIFT: usize = 32;
+
+/// Returns events in key order. Packets with one constant delay come nearly sorted, so they go to
+/// a sorted lane, and only what fits no lane goes to the heap.
 pub(crate) struct EventQueue<T> {
     /// Ordinary packets, and delayed reports.
     lanes: [VecDeque<Entry<T>>; 2],
@@ -79,22 +82,15 @@ impl<T> EventQueue<T> {
         self.heap.push(Entry { key, event });
     }
 
-    /// Empties `entries`. Those due at or after `far_from` use the second lane.
-    pub fn push_batch(&mut self, entries: &mut Vec<Entry<T>>, far_from: Timestamp) {
-        entries.sort_by_key(|entry| entry.key);
-        for entry in entries.drain(..) {
-            let lane = &mut self.lanes[usize::from(entry.key.at >= far_from)];
-            if lane.back().is_none_or(|last| last.key < entry.key) {
-                lane.push_back(entry);
-            } else {
-                self.heap.push(entry);
-            }
-        }
-    }
-
     #[inline]
-    pub fn get_first_time(&self) -> Timestamp {
-        self.find_first().0.at
+    pub fn push_to_lane(&mut self, is_far: bool, entry: Entry<T>) {
+        let lane = &mut self.lanes[usize::from(is_far)];
+        let last_entries = lane.iter().rev().take(MAX_LANE_SHIFT);
+        match last_entries.take_while(|last| last.key > entry.key).count() {
+            0 => lane.push_back(entry),
+            MAX_LANE_SHIFT => self.heap.push(entry),
+            later_count => lane.insert(lane.len() - later_count, entry),
+        }
     }
 
     /// Removes the first event if it is due at or before `limit`.
@@ -181,16 +177,14 @@ mod tests {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
         let mut queue = EventQueue::default();
         let mut sources: Vec<_> = (0..5).map(KeySource::new).collect();
-        let (mut expected, mut batch) = (Vec::new(), Vec::new());
+        let mut expected = Vec::new();
         for index in 0..1000 {
-            let at = Timestamp(index / 10 + random.random_range(0..5));
+            let at = Timestamp(index / 10 + random.random_range(0..20));
             let key = sources[random.random_range(0..5)].create_key(at);
             expected.push(key);
-            batch.push(Entry { key, event: () });
-            if random.random_bool(0.2) {
-                queue.push_batch(&mut batch, Timestamp(index / 10 + 3));
-            }
+            queue.push_to_lane(random.random(), Entry { key, event: () });
         }
+        assert!(!queue.heap.is_empty());
         expected.sort();
         expected.retain(|key| key.at <= Timestamp(50));
         let popped = std::iter::from_fn(|| queue.pop_until(Timestamp(50)));

@@ -40,18 +40,19 @@ pub(crate) type Mailbox<P> = Vec<Entry<Event<P>>>;
 #[repr(align(128))]
 pub(crate) struct Shard<E: Fidelity> {
     pub setup: Arc<Setup<E>>,
+    pub index: usize,
     pub now: Timestamp,
     pub faults: NetworkFaults,
     pub queue: EventQueue<Event<E::Payload>>,
     /// Inputs that are due at once.
     pub ready_inputs: VecDeque<(NodeIndex, Input<E::Payload>)>,
-    /// The events of this window for each shard, this one included.
+    /// The events of this step for each other shard.
     pub outboxes: Vec<Mailbox<E::Payload>>,
     /// Present in the shard of the gateways.
     pub clients: Option<Box<Clients>>,
     /// The messages about requests that its gateways have received.
     pub frame_count: u64,
-    /// A window ends early when `frame_count` reaches this.
+    /// `run_events` returns early when `frame_count` reaches this.
     pub frame_limit: u64,
     pub event_count: u64,
     pub prefilled_requests: Vec<RequestId>,
@@ -61,12 +62,12 @@ pub(crate) struct Shard<E: Fidelity> {
     nodes: Vec<Node<E>>,
     timers: NodeTimers,
     client_keys: KeySource,
-    earliest_posted_at: Timestamp,
 }
 
 impl<E: Fidelity> Shard<E> {
     pub fn new(setup: Arc<Setup<E>>, nodes: Range<NodeIndex>, shard_count: usize) -> Self {
         Self {
+            index: setup.shard_indices[nodes.start].into(),
             now: Timestamp::ZERO,
             faults: NetworkFaults::default(),
             queue: EventQueue::default(),
@@ -82,7 +83,6 @@ impl<E: Fidelity> Shard<E> {
             timers: NodeTimers::new(nodes.len()),
             nodes: nodes.map(|node| Node::new(&setup.scenario, node)).collect(),
             client_keys: KeySource::new(setup.shard_indices.len()),
-            earliest_posted_at: Timestamp::MAX,
             setup,
         }
     }
@@ -113,20 +113,31 @@ impl<E: Fidelity> Shard<E> {
     /// Schedules an event for the shard of any node, at least one network latency from now.
     #[inline]
     pub fn post_event(&mut self, node: NodeIndex, key: EventKey, event: Event<E::Payload>) {
-        self.earliest_posted_at = self.earliest_posted_at.min(key.at);
-        self.outboxes[usize::from(self.setup.shard_indices[node])].push(Entry { key, event });
+        let (index, entry) = (
+            usize::from(self.setup.shard_indices[node]),
+            Entry { key, event },
+        );
+        if index == self.index {
+            self.queue_packet(entry);
+        } else {
+            self.outboxes[index].push(entry);
+        }
     }
 
-    /// Returns the time of the first event that this shard holds, or has posted since the last call.
-    pub fn take_next_time(&mut self) -> Timestamp {
-        let posted_at = std::mem::replace(&mut self.earliest_posted_at, Timestamp::MAX);
-        posted_at
-            .min(self.queue.get_first_time())
-            .min(self.timers.get_first().0)
+    /// Empties `entries`, which other shards have posted.
+    pub fn receive_events(&mut self, entries: &mut Mailbox<E::Payload>) {
+        entries.sort_by_key(|entry| entry.key);
+        entries.drain(..).for_each(|entry| self.queue_packet(entry));
+    }
+
+    #[inline]
+    fn queue_packet(&mut self, entry: Entry<Event<E::Payload>>) {
+        let is_far = entry.key.at >= self.now + 4 * self.setup.scenario.network.latency;
+        self.queue.push_to_lane(is_far, entry);
     }
 
     /// Handles every event before `end`.
-    pub fn run_window(&mut self, end: Timestamp) {
+    pub fn run_events(&mut self, end: Timestamp) {
         let last = Timestamp(end.0 - 1);
         let mut first_event_of_instant = self.event_count;
         while self.frame_count < self.frame_limit {

@@ -19,7 +19,7 @@ use crate::faults::{FaultStage, FaultState};
 use crate::fidelity::Fidelity;
 use crate::network::NetworkFaults;
 use crate::node::Node;
-use crate::parallel::{divide_nodes, run_shards};
+use crate::parallel::{ShardRunner, divide_nodes};
 use crate::pipeline::{AnswerChecker, RecordSink, spawn_arrival_thread};
 use crate::queue::END_OF_TIME;
 use crate::shard::{Setup, Shard};
@@ -64,6 +64,7 @@ pub(crate) struct Simulation<E: Fidelity> {
     /// One for each second.
     pub hot_prefix_copies: Vec<f64>,
     events: BTreeSet<(Timestamp, GlobalEvent)>,
+    runner: ShardRunner<E::Payload>,
 }
 
 impl<E: Fidelity> Simulation<E> {
@@ -101,7 +102,7 @@ impl<E: Fidelity> Simulation<E> {
             spawn_arrival_thread::<E>(workload),
             checker,
         );
-        // Only a single shard can stop between two events of a window.
+        // Only a single shard can stop after a given event.
         let has_frame_trigger = scenario
             .faults
             .iter()
@@ -142,6 +143,7 @@ impl<E: Fidelity> Simulation<E> {
             hot_chain: hot_chain.unwrap_or_default(),
             hot_prefix_copies: Vec::new(),
             events: [(origin, GlobalEvent::Sample)].into(),
+            runner: ShardRunner::new(scenario, &node_ranges)?,
             setup,
         };
         simulation.get_gateway_shard().clients = Some(Box::new(clients));
@@ -153,11 +155,10 @@ impl<E: Fidelity> Simulation<E> {
     }
 
     fn run_to_end(mut self, report_progress: &dyn Fn()) -> anyhow::Result<Report> {
-        let started_at = Instant::now();
-        let (origin, end) = (
-            self.setup.origin,
-            self.setup.origin + self.setup.plan.scored_time.end,
-        );
+        let (origin, scored_time) = (self.setup.origin, &self.setup.plan.scored_time);
+        let (start, end) = (origin + scored_time.start, origin + scored_time.end);
+        // The virtual and the wall-clock time of the last sample before the scored time.
+        let mut timing_start = (origin, Instant::now());
         let mut speed = None;
         let mut last_busy_at = origin;
         loop {
@@ -166,10 +167,11 @@ impl<E: Fidelity> Simulation<E> {
                 GlobalEvent::Sample => {
                     report_progress();
                     self.sample_workers();
-                    if self.now >= end {
-                        speed.get_or_insert_with(|| {
-                            (self.now - origin).div_duration_f64(started_at.elapsed())
-                        });
+                    if self.now <= start {
+                        timing_start = (self.now, Instant::now());
+                    } else if self.now >= end && speed.is_none() {
+                        let (at, instant) = timing_start;
+                        speed = Some((self.now - at).div_duration_f64(instant.elapsed()));
                     }
                     if self.now < end
                         || !self.events.is_empty()
@@ -201,7 +203,7 @@ impl<E: Fidelity> Simulation<E> {
         self.shards
             .iter_mut()
             .for_each(Shard::dispatch_ready_inputs);
-        run_shards(&mut self.shards, at);
+        self.runner.run_shards(&mut self.shards, at);
         if let Some((count, index)) = frame_trigger
             && self.get_gateway_shard().frame_count >= count
         {

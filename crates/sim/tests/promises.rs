@@ -84,12 +84,13 @@ fn the_history_depends_on_the_seed_but_not_on_the_threads() {
         scenario.config.model.mean_output_tokens = 10;
         scenario.network.latency = Duration::from_millis(2);
         scenario.network.latency_jitter = Duration::from_millis(1);
+        scenario.network.report_delay = Duration::from_millis(20);
         (scenario.workload.seed, scenario.thread_count) = (seed, thread_count);
         run_scenario(&scenario).figures["history_digest"]
     };
     let expected = get_digest(1, 1);
     assert_eq!(
-        [get_digest(1, 1), get_digest(1, 2), get_digest(1, 4)],
+        [get_digest(1, 1), get_digest(1, 2), get_digest(1, 5)],
         [expected; 3]
     );
     assert_ne!(get_digest(2, 1), expected);
