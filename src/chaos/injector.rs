@@ -6,18 +6,20 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use kvfleet_bench::Fault;
+use kvfleet_config::Config;
 use kvfleet_protocol::Role;
 use kvfleet_sim::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};
 use nix::sys::signal::Signal;
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tempfile::TempDir;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::disk;
+use super::drain::wait_for_drain;
 use super::packet_filter::PacketFilter;
 use super::proxy::{Link, LinkFaults, Proxies};
-use super::schedule::WORKER_FAULTS;
+use super::schedule::{COOLDOWN_TIME, WORKER_FAULTS};
 use crate::cluster::{LocalCluster, ProcessEntry};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,6 +36,7 @@ pub struct ResolvedFault {
 
 pub struct Injector<'a> {
     cluster: RefCell<&'a mut LocalCluster>,
+    config: &'a Config,
     /// `None` if partitions use the packet filter.
     proxies: Option<Proxies>,
     /// The fields that a restart does not change.
@@ -42,7 +45,7 @@ pub struct Injector<'a> {
 
 impl<'a> Injector<'a> {
     /// Starts the proxies, if the cluster's layout has them, and then the cluster.
-    pub async fn launch_cluster(cluster: &'a mut LocalCluster) -> anyhow::Result<Self> {
+    pub async fn launch_cluster(cluster: &'a mut LocalCluster, config: &'a Config) -> anyhow::Result<Self> {
         let processes = cluster.get_manifest().processes.clone();
         let routes: Vec<_> = (processes.iter().enumerate())
             .map(|(index, process)| (cluster.get_advertised_address(index), process.address))
@@ -56,6 +59,7 @@ impl<'a> Injector<'a> {
         cluster.launch().await?;
         Ok(Self {
             cluster: RefCell::new(cluster),
+            config,
             proxies,
             processes,
         })
@@ -107,14 +111,21 @@ impl<'a> Injector<'a> {
     }
 
     /// Injects `faults` at their times from `origin`. Returns one record for each fault and node,
-    /// with the node's process index.
+    /// with the node's process index. A drain may outlast its duration until `drain_limit`.
     pub async fn inject_faults(
         &self,
         faults: &[ResolvedFault],
         origin: Instant,
+        drain_limit: Duration,
     ) -> anyhow::Result<Vec<(usize, Fault)>> {
         let tasks = faults.iter().enumerate().map(async |(fault_index, fault)| {
-            let result = self.inject_fault(fault_index, fault, origin).await;
+            let drain_limit = faults
+                .iter()
+                .filter(|other| other.start > fault.start)
+                .filter(|other| other.nodes.iter().any(|node| fault.nodes.contains(node)))
+                .map(|other| other.start.saturating_sub(COOLDOWN_TIME))
+                .fold(drain_limit, Duration::min);
+            let result = self.inject_fault(fault_index, fault, origin, drain_limit).await;
             result.with_context(|| format!("fault {}", fault.script))
         });
         Ok(futures::future::try_join_all(tasks).await?.concat())
@@ -125,6 +136,7 @@ impl<'a> Injector<'a> {
         fault_index: usize,
         fault: &ResolvedFault,
         origin: Instant,
+        drain_limit: Duration,
     ) -> anyhow::Result<Vec<(usize, Fault)>> {
         let ScriptedFault { kind, duration, .. } = fault.script;
         let mut old_disks = Vec::new();
@@ -148,7 +160,17 @@ impl<'a> Injector<'a> {
         for &node in &fault.nodes {
             self.start_node_fault(node, kind, &mut random)?;
         }
-        sleep(duration).await;
+        let end_time = Instant::now() + duration;
+        if kind == FaultKind::Drain {
+            let drains = (fault.nodes.iter())
+                .map(|&node| wait_for_drain(&self.cluster, node, self.config));
+            let kill_time = end_time.max(origin + drain_limit);
+            match timeout_at(kill_time, futures::future::try_join_all(drains)).await {
+                Ok(result) => drop(result?),
+                Err(_) => eprintln!("{} is cut short by SIGKILL before it is overdue", fault.script),
+            }
+        }
+        sleep_until(end_time).await;
         drop(packet_filter);
         if let Some(proxies) = &self.proxies {
             proxies.modify_faults(|all| remove_links(select_links(all, kind), &links));

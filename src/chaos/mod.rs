@@ -1,6 +1,7 @@
 //! Fault injection into a local cluster.
 
 mod disk;
+mod drain;
 mod injector;
 mod packet_filter;
 mod proxy;

@@ -11,7 +11,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 const FAULT_MILLISECONDS: Range<u64> = 500..6000;
 /// The minimum time between two faults of one node, so that its restart has ended.
-const COOLDOWN_TIME: Duration = Duration::from_secs(3);
+pub(super) const COOLDOWN_TIME: Duration = Duration::from_secs(3);
 const ROLES: [Role; 4] = [Role::Scheduler, Role::Gateway, Role::Prefill, Role::Decode];
 const NODE_FAULTS: [FaultKind; 8] = [
     FaultKind::Kill,

@@ -192,13 +192,18 @@ impl LocalCluster {
         self.children[index].as_ref()?.id()
     }
 
-    /// Fails, with the end of the node's log, if the node has exited.
-    pub fn require_running(&mut self, index: usize) -> anyhow::Result<()> {
+    /// Returns `None` while the node runs.
+    pub fn get_exit_status(&mut self, index: usize) -> anyhow::Result<Option<ExitStatus>> {
         let name = &self.layout.manifest.processes[index].name;
         let child = self.children[index]
             .as_mut()
             .with_context(|| format!("{name} is down"))?;
-        match child.try_wait()? {
+        Ok(child.try_wait()?)
+    }
+
+    /// Fails, with the end of the node's log, if the node has exited.
+    pub fn require_running(&mut self, index: usize) -> anyhow::Result<()> {
+        match self.get_exit_status(index)? {
             Some(status) => bail!("{}", self.describe_exit(index, status)),
             None => Ok(()),
         }

@@ -1,5 +1,6 @@
 //! `kvfleet chaos`: load and faults on real processes, checked against each promise.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -79,6 +80,10 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn get_fault_period(job: &LoadJob) -> Range<Duration> {
+    job.plan.scored_time.start..job.plan.scored_time.end.saturating_sub(HEALED_TIME)
+}
+
 fn select_faults(args: &Args, job: &LoadJob) -> anyhow::Result<Vec<ScriptedFault>> {
     if !args.faults.is_empty() {
         return Ok(args.faults.clone());
@@ -89,7 +94,7 @@ fn select_faults(args: &Args, job: &LoadJob) -> anyhow::Result<Vec<ScriptedFault
         prefill_workers: args.cluster.get_count(Role::Prefill),
         decode_workers: args.cluster.get_count(Role::Decode),
     };
-    let period = job.plan.scored_time.start..job.plan.scored_time.end.saturating_sub(HEALED_TIME);
+    let period = get_fault_period(job);
     let mut faults = generate_faults(topology, args.workload.seed, period, args.fault_gap);
     faults.retain(|fault| !(args.packet_filter && crate::chaos::needs_proxies(fault.kind)));
     ensure!(
@@ -112,7 +117,7 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
     let mut cluster = LocalCluster::prepare(&args.cluster, &config, layout)?;
     let client = create_client_options(&cluster.get_manifest().gateway_urls, &config);
 
-    let injector = Injector::launch_cluster(&mut cluster).await?;
+    let injector = Injector::launch_cluster(&mut cluster, &config).await?;
     let job = LoadJob::new(&args.workload, &config, fleet, client)?;
     let faults = select_faults(args, &job)?
         .into_iter()
@@ -126,7 +131,7 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
     let mut records = Vec::new();
     let (mut observations, mut faults) = tokio::try_join!(
         run_load(&job, None, |record| records.push(record)),
-        injector.inject_faults(&faults, job.get_origin()?.into()),
+        injector.inject_faults(&faults, job.get_origin()?.into(), get_fault_period(&job).end),
     )?;
     let _proxies = injector.into_proxies();
 

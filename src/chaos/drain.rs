@@ -1,0 +1,58 @@
+//! Checks that a node exits by itself after SIGTERM.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use kvfleet_config::Config;
+use kvfleet_protocol::{GatewayState, Role};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::LocalCluster;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The time that a node has beyond its configured drain time.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(4);
+/// Above the deadline of any request of a built-in workload.
+const MAX_OPEN_REQUEST_TIME: Duration = Duration::from_secs(300);
+
+/// Waits for the exit of `node`, which has just got SIGTERM. Fails if the exit is overdue or its
+/// status is not 0. A gateway's time starts when it has no open request.
+pub async fn wait_for_drain(
+    cluster: &RefCell<&mut LocalCluster>,
+    node: usize,
+    config: &Config,
+) -> anyhow::Result<()> {
+    let process = cluster.borrow().get_manifest().processes[node].clone();
+    let client = cluster.borrow().admin_client.clone();
+    let exit_timeout = EXIT_TIMEOUT
+        + match process.role {
+            Role::Scheduler => Duration::ZERO,
+            Role::Gateway => config.gateway.drain_delay,
+            Role::Prefill | Role::Decode => config.worker.drain_timeout,
+        };
+    let started_at = Instant::now();
+    let mut last_busy_at = started_at;
+    loop {
+        let status = cluster.borrow_mut().get_exit_status(node)?;
+        match status {
+            Some(status) if status.success() => return Ok(()),
+            Some(status) => bail!("{}", cluster.borrow().describe_exit(node, status)),
+            None => ensure!(
+                last_busy_at.elapsed() < exit_timeout,
+                "the drain of {} hangs: it still runs {:.1?} after SIGTERM",
+                process.name,
+                started_at.elapsed()
+            ),
+        }
+        if process.role == Role::Gateway && started_at.elapsed() < MAX_OPEN_REQUEST_TIME {
+            let get_state = client.get_json::<GatewayState>(&process.admin_url, "/state");
+            if let Ok(Ok(state)) = timeout(POLL_INTERVAL, get_state).await
+                && state.open_request_count > 0
+            {
+                last_busy_at = Instant::now();
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
