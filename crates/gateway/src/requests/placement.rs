@@ -80,6 +80,9 @@ impl<C> RequestManager<C> {
         let Some(scheduler) = self.schedulers.select(now, &placement.asked_schedulers) else {
             return false;
         };
+        if let Some(link) = self.schedulers.get_mut(scheduler) {
+            link.last_asked_at = now;
+        }
         placement.asked_schedulers.push(scheduler);
         placement.booking_schedulers.push(scheduler);
         let message = Message::PlanRequest(placement.plan_request.clone());

@@ -7,8 +7,10 @@ use rustc_hash::FxHashSet;
 
 /// The time without any message after which a scheduler counts as silent.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
-/// A scheduler whose reply is overdue for this long gets no more plan requests until it replies.
+/// A scheduler whose reply is overdue for this long gets one plan request each `PROBE_INTERVAL`
+/// until it replies. Waiting for it would only delay the refusal of the others.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(50);
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct SchedulerLink {
     pub id: NodeId,
@@ -18,6 +20,8 @@ pub(super) struct SchedulerLink {
     /// When a plan request timed out, if no reply has come since. Heartbeats do not clear this,
     /// because they still arrive through a one-way partition.
     pub reply_overdue_since: Option<Timestamp>,
+    /// The time of the last plan request on this connection.
+    pub last_asked_at: Timestamp,
     pub members: FxHashSet<NodeId>,
 }
 
@@ -26,11 +30,12 @@ impl SchedulerLink {
         self.reply_overdue_since.is_some() || now - self.last_received_at > HEARTBEAT_TIMEOUT
     }
 
-    /// A connection loses nothing and a scheduler answers every plan request, so the overdue reply
-    /// shows the end of the fault. Until then, waiting for another would only delay a refusal.
+    /// The overdue reply usually shows the end of the fault. Probes cover one that never comes,
+    /// because its request was lost with an earlier connection.
     fn can_plan(&self, now: Timestamp) -> bool {
-        let is_unresponsive = |since| now - since >= UNRESPONSIVE_TIMEOUT;
-        self.heartbeat.is_ready && !self.reply_overdue_since.is_some_and(is_unresponsive)
+        let is_unresponsive =
+            (self.reply_overdue_since).is_some_and(|since| now - since >= UNRESPONSIVE_TIMEOUT);
+        self.heartbeat.is_ready && (!is_unresponsive || now - self.last_asked_at >= PROBE_INTERVAL)
     }
 }
 
@@ -48,6 +53,7 @@ impl SchedulerSet {
             heartbeat: SchedulerHeartbeat::default(),
             last_received_at: now,
             reply_overdue_since: None,
+            last_asked_at: Timestamp::ZERO,
             members: FxHashSet::default(),
         });
     }

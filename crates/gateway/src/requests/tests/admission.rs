@@ -97,6 +97,22 @@ fn refuses_at_once_while_every_scheduler_owes_an_old_reply() {
 }
 
 #[test]
+fn a_request_that_was_lost_with_its_connection_does_not_disable_the_scheduler() {
+    let mut harness = Harness::new();
+    harness.submit(RequestId(1));
+    for rank in 0..3 {
+        harness.handle_event(NetworkEvent::Disconnected(get_scheduler(rank)));
+    }
+    harness.connect(get_scheduler(0), Some(0));
+    harness.receive_heartbeat(0, true);
+    harness.advance_milliseconds(300);
+    harness.events.clear();
+    harness.submit(REQUEST);
+    harness.accept_attempt(get_attempt(1), 0);
+    assert_eq!(harness.events, [Observed::Admitted]);
+}
+
+#[test]
 fn waits_for_a_slow_worker_but_not_for_a_disconnected_one() {
     for is_disconnected in [false, true] {
         let mut harness = Harness::new();
