@@ -16,7 +16,9 @@ fn a_drain_that_hangs_fails_the_run() {
     let flags = "chaos --prefill 1 --decode 2 --gateways 1 --schedulers 1 --load 0.1 --duration 90s \
                  --set worker.drain_timeout=100ms --fault 3s:drain:decode-0:100ms --state-dir";
     let mut command = Command::new(BINARY);
-    command.args(flags.split_whitespace()).arg(state_directory.path());
+    command
+        .args(flags.split_whitespace())
+        .arg(state_directory.path());
     let mut cluster = TestCluster {
         up: command.stderr(Stdio::piped()).spawn().unwrap(),
         state_directory,

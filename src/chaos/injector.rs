@@ -45,7 +45,10 @@ pub struct Injector<'a> {
 
 impl<'a> Injector<'a> {
     /// Starts the proxies, if the cluster's layout has them, and then the cluster.
-    pub async fn launch_cluster(cluster: &'a mut LocalCluster, config: &'a Config) -> anyhow::Result<Self> {
+    pub async fn launch_cluster(
+        cluster: &'a mut LocalCluster,
+        config: &'a Config,
+    ) -> anyhow::Result<Self> {
         let processes = cluster.get_manifest().processes.clone();
         let routes: Vec<_> = (processes.iter().enumerate())
             .map(|(index, process)| (cluster.get_advertised_address(index), process.address))
@@ -125,7 +128,9 @@ impl<'a> Injector<'a> {
                 .filter(|other| other.nodes.iter().any(|node| fault.nodes.contains(node)))
                 .map(|other| other.start.saturating_sub(COOLDOWN_TIME))
                 .fold(drain_limit, Duration::min);
-            let result = self.inject_fault(fault_index, fault, origin, drain_limit).await;
+            let result = self
+                .inject_fault(fault_index, fault, origin, drain_limit)
+                .await;
             result.with_context(|| format!("fault {}", fault.script))
         });
         Ok(futures::future::try_join_all(tasks).await?.concat())
@@ -162,12 +167,15 @@ impl<'a> Injector<'a> {
         }
         let end_time = Instant::now() + duration;
         if kind == FaultKind::Drain {
-            let drains = (fault.nodes.iter())
-                .map(|&node| wait_for_drain(&self.cluster, node, self.config));
+            let drains =
+                (fault.nodes.iter()).map(|&node| wait_for_drain(&self.cluster, node, self.config));
             let kill_time = end_time.max(origin + drain_limit);
             match timeout_at(kill_time, futures::future::try_join_all(drains)).await {
                 Ok(result) => drop(result?),
-                Err(_) => eprintln!("{} is cut short by SIGKILL before it is overdue", fault.script),
+                Err(_) => eprintln!(
+                    "{} is cut short by SIGKILL before it is overdue",
+                    fault.script
+                ),
             }
         }
         sleep_until(end_time).await;

@@ -131,7 +131,11 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
     let mut records = Vec::new();
     let (mut observations, mut faults) = tokio::try_join!(
         run_load(&job, None, |record| records.push(record)),
-        injector.inject_faults(&faults, job.get_origin()?.into(), get_fault_period(&job).end),
+        injector.inject_faults(
+            &faults,
+            job.get_origin()?.into(),
+            get_fault_period(&job).end
+        ),
     )?;
     let _proxies = injector.into_proxies();
 

@@ -15,7 +15,8 @@ pub struct RequestsConfig {
     /// The target for the mean time between tokens.
     #[serde(with = "kvfleet_model::duration")]
     pub token_interval_target: Duration,
-    /// The silence after which a gateway moves a worker's requests.
+    /// The silence after which a gateway moves a worker's requests. For a worker that streams
+    /// tokens it is three times the longest recent gap between tokens, from 60% to 100% of this.
     #[serde(with = "kvfleet_model::duration")]
     pub worker_timeout: Duration,
 }

@@ -89,6 +89,8 @@ impl<C> RequestManager<C> {
             request.busy_workers.clear();
             let capacity = max_tokens.min(INITIAL_OUTPUT_CAPACITY);
             request.output.reserve(capacity as usize);
+        } else {
+            self.token_gaps.record_gap(now - request.last_token_at);
         }
         let request = &mut self.requests[slot];
         request.output.extend_from_slice(tokens);

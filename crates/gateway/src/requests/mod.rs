@@ -14,6 +14,7 @@ mod schedulers;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod token_gaps;
 mod workers;
 
 use std::cmp::Reverse;
@@ -37,6 +38,7 @@ pub use interface::*;
 use request::{Phase, Request};
 use round_trip::{MIN_PLACEMENT_TIME, RoundTripEstimate};
 use schedulers::SchedulerSet;
+use token_gaps::TokenGaps;
 use workers::WorkerLink;
 
 /// The gap between tokens, beyond the stream interval, after which a request leaves a worker that
@@ -85,6 +87,7 @@ pub struct RequestManager<C> {
     outputs: VecDeque<QueuedOutput>,
     schedulers: SchedulerSet,
     round_trip: RoundTripEstimate,
+    token_gaps: TokenGaps,
     workers: FxHashMap<NodeId, WorkerLink>,
     /// Sorted. The known workers that are disconnected or owe an overdue `ReserveReply`.
     excluded_workers: Vec<NodeId>,
@@ -113,6 +116,7 @@ impl<C> RequestManager<C> {
             outputs: VecDeque::new(),
             schedulers: SchedulerSet::default(),
             round_trip: RoundTripEstimate::default(),
+            token_gaps: TokenGaps::default(),
             workers: FxHashMap::default(),
             excluded_workers: Vec::new(),
             next_check_at: None,

@@ -8,6 +8,7 @@ use kvfleet_protocol::{
 use rustc_hash::FxHashSet;
 
 use super::RequestManager;
+use super::request::Phase;
 
 /// The time between liveness checks while any worker has attempts.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -160,7 +161,9 @@ impl<C> RequestManager<C> {
     /// Sends due heartbeats and resets the connections of silent workers.
     pub(super) fn check_workers(&mut self, now: Timestamp) {
         let silent_before = now - self.config.worker_timeout;
-        let is_silence_observed = self.resumed_at < silent_before;
+        let stalled_before =
+            now - (self.token_gaps).compute_timeout(now, self.config.worker_timeout);
+        let is_streaming = |&slot: &usize| self.requests[slot].phase == Phase::Streaming;
         // A heartbeat that would be due before the next check goes out with this one.
         let heartbeat_due_before = now + CHECK_INTERVAL - GATEWAY_HEARTBEAT_INTERVAL;
         let mut silent_workers = Vec::new();
@@ -172,9 +175,11 @@ impl<C> RequestManager<C> {
                 continue;
             }
             self.next_check_at = Some(now + CHECK_INTERVAL);
-            let is_silent = has_attempts && link.last_received_at < silent_before
-                || is_reply_owed && link.reply_owed_since < silent_before;
-            if is_silent && is_silence_observed {
+            let received_at = link.last_received_at.max(self.resumed_at);
+            let is_silent = has_attempts && received_at < silent_before
+                || received_at < stalled_before && link.slots.iter().any(is_streaming)
+                || is_reply_owed && link.reply_owed_since.max(self.resumed_at) < silent_before;
+            if is_silent {
                 silent_workers.push(worker);
             } else if has_attempts && link.last_sent_at < heartbeat_due_before {
                 link.last_sent_at = now;

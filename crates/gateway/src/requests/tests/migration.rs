@@ -22,7 +22,7 @@ fn migrates_off_a_paused_worker_and_drops_its_late_tokens() {
     harness
         .live_workers
         .retain(|&worker| worker != get_decode(0));
-    harness.advance_milliseconds(340);
+    harness.advance_milliseconds(200);
     assert_eq!(get_attempt_number(&harness), 1);
     harness.advance_milliseconds(40);
     let request = harness.get_last_plan_request().1;
@@ -47,6 +47,23 @@ fn migrates_off_a_paused_worker_and_drops_its_late_tokens() {
     };
     assert_eq!(harness.events, [Observed::Tokens(vec![7]), completed]);
     harness.assert_idle();
+}
+
+#[test]
+fn waits_the_whole_worker_timeout_after_a_long_gap_or_before_the_first_token() {
+    let mut after_gap = start_streaming();
+    after_gap.advance_milliseconds(120);
+    after_gap.receive_tokens(0, get_attempt(1), 6, &[7], false);
+    let mut prefilling = Harness::new();
+    prefilling.submit(REQUEST);
+    prefilling.accept_attempt(get_attempt(1), 0);
+    for mut harness in [after_gap, prefilling] {
+        harness.live_workers.clear();
+        harness.advance_milliseconds(340);
+        assert_eq!(get_attempt_number(&harness), 1);
+        harness.advance_milliseconds(40);
+        assert_eq!(get_attempt_number(&harness), 2);
+    }
 }
 
 #[test]
