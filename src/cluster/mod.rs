@@ -34,10 +34,16 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_LARGE_FLEET_PROCESSES: usize = 64;
 const LARGE_FLEET_WORKER_NICENESS: i32 = 10;
 
-/// Keeps the calling process's wake-ups from preempting gateways and schedulers, whose delay counts
-/// against every request's admission time. See `journal/thousand-processes.md`.
-fn lower_priority() -> std::io::Result<()> {
-    // Both calls are optimizations, so a failure is ignored.
+/// Prepares the calling process to share a machine with hundreds of workers
+/// (journal/thousand-processes.md). Each call is an optimization, so a failure is ignored.
+fn prepare_large_fleet_worker() -> std::io::Result<()> {
+    // With equal code addresses, the workers share the CPU's branch predictions.
+    #[cfg(target_os = "linux")]
+    // SAFETY: the call takes no pointer.
+    unsafe {
+        nix::libc::personality(nix::libc::ADDR_NO_RANDOMIZE as _);
+    }
+    // Wake-ups must not preempt gateways and schedulers, whose delay counts against admission.
     let _ = rustix::process::nice(LARGE_FLEET_WORKER_NICENESS);
     #[cfg(target_os = "linux")]
     // SAFETY: the parameter points to a valid structure for the duration of the call.
@@ -171,7 +177,7 @@ impl LocalCluster {
         unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
         if is_large_fleet && entry.role.is_worker() {
             // SAFETY: the function makes only system calls and does not allocate.
-            unsafe { command.pre_exec(lower_priority) };
+            unsafe { command.pre_exec(prepare_large_fleet_worker) };
         }
         let child = command
             .spawn()

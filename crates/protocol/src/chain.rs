@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// Invariant: a key commits to every earlier key of its chain. Two chains with an equal key at
 /// one index are equal up to that index, and a key occurs at only one index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BlockKey(pub [u8; 16]);
+pub struct BlockKey(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 impl BlockKey {
     #[inline]

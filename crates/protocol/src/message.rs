@@ -1,6 +1,7 @@
 //! Everything that travels on a control connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,8 @@ pub enum Message {
     // Scheduler to worker.
     /// A clock value for the worker to echo.
     Ping(u64),
+    /// The shortest time between the stream's reports, once its snapshot is complete.
+    ReportInterval(Duration),
     /// Asks for a new stream of reports.
     Resync,
     /// Lets the next report carry about this many more blocks of the stream's snapshot. The first

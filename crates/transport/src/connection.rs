@@ -168,6 +168,10 @@ impl Connection {
 
     /// Flushes the last answer and reads the next request of a data connection, with a timeout.
     pub async fn read_request<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<T> {
+        // A first request arrives with the handshake, and the welcome then leaves with its answer.
+        if let Some(request) = self.take_frame(max_bytes)? {
+            return Ok(request);
+        }
         let request = async {
             self.flush().await?;
             self.read_frame(max_bytes).await

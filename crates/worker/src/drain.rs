@@ -27,7 +27,7 @@ impl<E: Engine> Worker<E> {
                 is_finished: false,
             });
             self.queue_demotions(now);
-            self.send_reports(now);
+            self.send_reports(now, 0);
             self.run_pending_work(now);
         }
     }
@@ -53,7 +53,7 @@ impl<E: Engine> Worker<E> {
                 started_at,
                 is_finished: true,
             });
-            self.send_reports(now);
+            self.send_reports(now, 0);
             self.outputs.push_back(Output::Drained);
         }
     }

@@ -1,8 +1,8 @@
 //! The streams of reports to the schedulers.
 
 use kvfleet_protocol::{
-    AttemptUpdate, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, PingEcho, Timestamp,
-    WorkerCounters, WorkerLoad, WorkerReport,
+    AttemptUpdate, ExtentEvent, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, PingEcho,
+    Timestamp, WorkerCounters, WorkerLoad, WorkerReport,
 };
 use kvfleet_store::SnapshotCursor;
 
@@ -18,6 +18,18 @@ struct ReportStream {
     snapshot_credit: u32,
     /// The last ping's value and arrival time.
     ping: Option<(u64, Timestamp)>,
+    /// A multiple of `Settings::ticks_per_report`.
+    ticks_per_report: u64,
+    /// What other streams have reported, and this one has not.
+    updates: Vec<AttemptUpdate>,
+    events: Vec<ExtentEvent>,
+}
+
+impl ReportStream {
+    /// A snapshot advances with each report, so its stream keeps the worker's own interval.
+    fn is_due(&self, tick_index: u64) -> bool {
+        self.snapshot.is_some() || tick_index.is_multiple_of(self.ticks_per_report)
+    }
 }
 
 #[derive(Default)]
@@ -33,6 +45,11 @@ impl Reporter {
 
     pub fn is_connected(&self) -> bool {
         !self.streams.is_empty()
+    }
+
+    /// Without a stream, reporting still has to discard the recorded updates and events.
+    pub fn is_due(&self, tick_index: u64) -> bool {
+        self.streams.is_empty() || self.streams.iter().any(|stream| stream.is_due(tick_index))
     }
 
     pub fn remove_stream(&mut self, scheduler: NodeId) {
@@ -92,6 +109,11 @@ impl<E: Engine> Worker<E> {
         };
         match message {
             Message::Ping(value) => stream.ping = Some((value, now)),
+            Message::ReportInterval(interval) => {
+                let report_count = interval.div_duration_f64(self.settings.report_interval) as u32;
+                stream.ticks_per_report =
+                    self.settings.ticks_per_report * u64::from(report_count.max(1));
+            }
             Message::SnapshotCredit(block_count) => stream.snapshot_credit = block_count,
             Message::Resync => self.start_report_stream(now, scheduler),
             Message::PoolOrder(order) => self.handle_pool_order(now, *order),
@@ -111,20 +133,35 @@ impl<E: Engine> Worker<E> {
             snapshot: Some(SnapshotCursor::default()),
             snapshot_credit: INITIAL_SNAPSHOT_BLOCKS,
             ping: previous.and_then(|stream| stream.ping),
+            ticks_per_report: self.settings.ticks_per_report,
+            updates: Vec::new(),
+            events: Vec::new(),
         });
-        self.send_reports(now);
+        self.send_reports(now, 0);
     }
 
-    pub(crate) fn send_reports(&mut self, now: Timestamp) {
-        let common = Box::new(WorkerReport {
-            load: self.get_load(now),
-            counters: self.get_counters(),
-            updates: std::mem::take(&mut self.reporter.updates),
-            events: self.store.take_events(),
-            ..WorkerReport::default()
-        });
-        let reports = std::iter::repeat_n(common, self.reporter.streams.len());
-        for (index, mut report) in reports.enumerate() {
+    /// Reports on the streams that are due at `tick_index`. All are due at 0.
+    pub(crate) fn send_reports(&mut self, now: Timestamp, tick_index: u64) {
+        let (load, counters) = (self.get_load(now), self.get_counters());
+        let changes = (
+            std::mem::take(&mut self.reporter.updates),
+            self.store.take_events(),
+        );
+        let copies = std::iter::repeat_n(changes, self.reporter.streams.len());
+        for (index, (updates, events)) in copies.enumerate() {
+            let stream = &mut self.reporter.streams[index];
+            append_items(&mut stream.updates, updates);
+            append_items(&mut stream.events, events);
+            if !stream.is_due(tick_index) {
+                continue;
+            }
+            let mut report = Box::new(WorkerReport {
+                load: load.clone(),
+                counters,
+                updates: std::mem::take(&mut stream.updates),
+                events: std::mem::take(&mut stream.events),
+                ..WorkerReport::default()
+            });
             if self.reporter.streams[index].next_sequence_number == 0 {
                 report.profile = Some(self.settings.profile.clone());
                 report.updates = self.replay_live_attempts();
@@ -180,5 +217,14 @@ impl<E: Engine> Worker<E> {
             });
         }
         updates
+    }
+}
+
+/// Like `Vec::append`, without a copy if `items` is empty.
+fn append_items<T>(items: &mut Vec<T>, mut new_items: Vec<T>) {
+    if items.is_empty() {
+        *items = new_items;
+    } else {
+        items.append(&mut new_items);
     }
 }

@@ -52,6 +52,7 @@ pub(crate) struct Settings {
     pub job_blocks: u32,
     pub ssd_read_blocks: u32,
     pub ssd_write_blocks: u32,
+    pub report_interval: Duration,
     /// Divides `report_interval`.
     pub tick_interval: Duration,
     pub ticks_per_report: u64,
@@ -111,6 +112,7 @@ impl Settings {
             )),
             ssd_write_blocks: count_job_blocks(profile.dram_bytes / 32)
                 .min(config.pool.stripe_blocks),
+            report_interval: worker.report_interval,
             tick_interval,
             ticks_per_report: ticks_per_report.into(),
             ticks_per_flush: (worker.stream_interval.as_nanos() / tick_interval.as_nanos()) as u64,

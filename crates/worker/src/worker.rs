@@ -236,7 +236,8 @@ impl<E: Engine> Worker<E> {
             ticks_per_flush,
             ..
         } = self.settings;
-        let is_report_tick = |index: u64| index.is_multiple_of(ticks_per_report);
+        let is_report_tick =
+            |index: u64| index.is_multiple_of(ticks_per_report) && self.reporter.is_due(index);
         let is_flush_tick =
             |index: u64| ticks_per_flush > 0 && index.is_multiple_of(ticks_per_flush);
         let index = self.tick_index;
@@ -245,6 +246,7 @@ impl<E: Engine> Worker<E> {
             && self.serves.is_empty()
             && !is_report_tick(index + 1)
             && !is_flush_tick(index + 1);
+        let is_reporting = is_report_tick(index);
         let tick_count = 1 + u32::from(is_next_skipped);
         self.tick_index += u64::from(tick_count);
         // Time for which this process did not run is excluded from its peers' timeouts.
@@ -265,8 +267,8 @@ impl<E: Engine> Worker<E> {
         self.check_gateways(now, pause);
         self.queue_demotions(now);
         self.check_drain(now);
-        if is_report_tick(index) {
-            self.send_reports(now);
+        if is_reporting {
+            self.send_reports(now, index);
         }
     }
 

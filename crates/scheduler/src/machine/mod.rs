@@ -54,6 +54,7 @@ pub struct Scheduler {
     /// The time for which this process has run, as of `last_tick_at`.
     running_time: Timestamp,
     last_tick_at: Timestamp,
+    last_planned_at: Timestamp,
     is_input_backlogged: bool,
     next_heartbeat_at: Timestamp,
     next_collection_at: Timestamp,
@@ -79,6 +80,7 @@ impl Scheduler {
             outputs: VecDeque::new(),
             running_time: Timestamp::ZERO,
             last_tick_at: now,
+            last_planned_at: now,
             is_input_backlogged: false,
             next_heartbeat_at: now,
             next_collection_at: now,
@@ -187,6 +189,7 @@ impl Scheduler {
     }
 
     fn handle_plan_request(&mut self, now: Timestamp, gateway: NodeId, request: &PlanRequest) {
+        self.last_planned_at = now;
         let (result, explanation) = if self.readiness.heartbeat.is_ready {
             let decision = self.planner.plan(now, request, &self.index);
             (decision.result, Some(decision.explanation))

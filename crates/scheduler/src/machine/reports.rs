@@ -15,6 +15,11 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A report older than this may only look old because the ping was delayed, so it is measured
 /// again at this interval.
 const SLOW_PING_INTERVAL: Duration = Duration::from_millis(200);
+/// From this many workers, reports cost more CPU than decisions, so they are requested less often.
+const MIN_LARGE_FLEET_WORKERS: usize = 128;
+const MAX_ACTIVE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica that has planned nothing for this long counts as a standby.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time after which a `Resync` that started no stream is sent again.
 const RESYNC_TIMEOUT: Duration = Duration::from_secs(2);
 /// Beyond this backlog of one worker, a resync is cheaper than catching up.
@@ -30,6 +35,8 @@ pub(super) struct ReportStream {
     next_sequence_number: Option<u64>,
     resync_sent_at: Option<Timestamp>,
     ping_sent_at: Option<Timestamp>,
+    /// The last `ReportInterval` that was sent on this stream.
+    requested_interval: Duration,
     /// The age of the last report on arrival.
     pub report_age: Duration,
     /// The stream's snapshot has been received and applied.
@@ -83,6 +90,7 @@ impl Scheduler {
         index: WorkerIndex,
         mut report: WorkerReport,
     ) {
+        let interval = self.select_report_interval(now);
         let worker = &mut self.workers[index as usize];
         if !worker.is_connected {
             return;
@@ -96,6 +104,7 @@ impl Scheduler {
             }
             worker.stream.next_sequence_number = Some(0);
             worker.stream.resync_sent_at = None;
+            worker.stream.requested_interval = Duration::ZERO;
             worker.stream.is_indexed = false;
             worker.is_active = false;
             self.backlog.discard(index);
@@ -137,6 +146,9 @@ impl Scheduler {
         let age = stream.report_age;
         if stream.is_ping_due(now) {
             stream.ping_sent_at = Some(now);
+            if std::mem::replace(&mut stream.requested_interval, interval) != interval {
+                self.send(id, Message::ReportInterval(interval));
+            }
             self.send(id, Message::Ping(now.0));
         }
         if !report.is_snapshot_complete && is_backlog_empty {
@@ -148,6 +160,19 @@ impl Scheduler {
             self.activate_worker(now, index);
         }
         self.planner.handle_report(now, index, age, &report);
+    }
+
+    /// Returns the shortest useful time between one worker's reports. A standby needs them only
+    /// often enough not to suspend the worker (journal/thousand-processes.md).
+    fn select_report_interval(&self, now: Timestamp) -> Duration {
+        let timeout = self.config.scheduler.worker_timeout;
+        if self.workers.len() < MIN_LARGE_FLEET_WORKERS {
+            Duration::ZERO
+        } else if now - self.last_planned_at < STANDBY_TIMEOUT {
+            (timeout / 4).min(MAX_ACTIVE_REPORT_INTERVAL)
+        } else {
+            (timeout / 2).min(2 * MAX_ACTIVE_REPORT_INTERVAL)
+        }
     }
 
     /// Attempt updates are missing as well as events, so the worker gets no work meanwhile.

@@ -13,7 +13,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use kvfleet_protocol::Block;
 use nix::libc;
-use nix::sys::uio::{preadv, pwritev};
+use nix::sys::uio::pwritev;
+use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::format::{DATA_FILE_NAME, RECORD_BYTES, RECORD_FILE_NAME, decode_record, encode_record};
 use super::recovery::{RecoveredExtent, SlotRecord, link_records, rebuild_extents};
@@ -100,20 +101,41 @@ impl FileDisk {
     ///
     /// `allocate` returns a buffer of exactly the given length. A large block bypasses the page
     /// cache if its buffer is aligned to 4,096 bytes.
-    pub fn read<B>(&self, job: &SsdRead, mut allocate: impl FnMut(usize) -> B) -> Vec<Block>
+    pub fn read<B>(&self, job: &SsdRead, allocate: impl FnMut(usize) -> B) -> Vec<Block>
+    where
+        B: AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
+    {
+        self.read_with_flags(job, allocate, ReadWriteFlags::empty())
+    }
+
+    /// Returns all of a small job's blocks if the page cache holds them. Never waits for the device.
+    pub fn read_cached(&self, job: &SsdRead) -> Option<Vec<Block>> {
+        let is_small = job.get_byte_count() < LARGE_BLOCK_BYTES as u64;
+        is_small
+            .then(|| self.read_with_flags(job, |length| vec![0; length], ReadWriteFlags::NOWAIT))
+            .filter(|blocks| blocks.len() == job.keys.len())
+    }
+
+    fn read_with_flags<B>(
+        &self,
+        job: &SsdRead,
+        mut allocate: impl FnMut(usize) -> B,
+        flags: ReadWriteFlags,
+    ) -> Vec<Block>
     where
         B: AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
     {
         let mut blocks = Vec::with_capacity(job.keys.len());
         let mut records = vec![[0; RECORD_BYTES]; job.keys.len()];
         let record_offset = u64::from(job.first_slot) * RECORD_BYTES as u64;
-        let record_buffer = records.as_flattened_mut();
-        if (self.record_file.read_exact_at(record_buffer, record_offset)).is_err() {
+        let record_buffer = &mut [IoSliceMut::new(records.as_flattened_mut())];
+        let result = preadv2(&self.record_file, record_buffer, record_offset, flags);
+        if result != Ok(job.keys.len() * RECORD_BYTES) {
             return blocks;
         }
         let payloads = self
             .split_batches(&job.keys, job.first_slot)
-            .flat_map(|(keys, offset)| self.read_batch(keys.len(), offset, &mut allocate));
+            .flat_map(|(keys, offset)| self.read_batch(keys.len(), offset, &mut allocate, flags));
         let slots = job.keys.iter().zip(&records).zip(job.first_slot..);
         blocks.extend(
             payloads
@@ -191,6 +213,7 @@ impl FileDisk {
         block_count: usize,
         offset: i64,
         allocate: impl FnMut(usize) -> B,
+        flags: ReadWriteFlags,
     ) -> Vec<Bytes>
     where
         B: AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
@@ -210,7 +233,12 @@ impl FileDisk {
             .map(|buffer| IoSliceMut::new(buffer.as_mut()))
             .collect();
         // Whatever a failed or short read leaves in the buffers fails its checksum.
-        _ = preadv(self.select_data_file(&slices), &mut slices, offset);
+        _ = preadv2(
+            self.select_data_file(&slices),
+            &mut slices,
+            offset as u64,
+            flags,
+        );
         let split_buffer =
             |mut bytes: Bytes| (0..buffer_blocks).map(move |_| bytes.split_to(self.block_bytes));
         buffers

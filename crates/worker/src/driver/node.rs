@@ -27,7 +27,9 @@ use super::DriverOptions;
 use super::executors::Executors;
 use super::timer::Timer;
 use super::{fetch, serve};
-use crate::{EngineJob, FetchId, Output, ServeId, SimulatedEngine, Worker, WorkerOptions};
+use crate::{
+    EngineJob, FetchId, Output, ServeId, SimulatedEngine, SsdReadJob, Worker, WorkerOptions,
+};
 
 /// A timer that fires this late means that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(50);
@@ -264,10 +266,7 @@ impl Node {
                     }
                 }
                 Output::EngineJob(job) => self.run_engine_job(core, job),
-                Output::SsdRead(job) => self.spawn_ssd_job(move |node, disk| {
-                    let blocks = disk.read(&job.read, |length| node.buffers.allocate(length));
-                    node.apply_input(|worker, now| worker.handle_ssd_read(now, job, blocks));
-                }),
+                Output::SsdRead(job) => self.run_ssd_read(core, job),
                 Output::SsdWrite(job) => self.spawn_ssd_job(move |node, disk| {
                     let result = disk.write(&job);
                     if let Err(error) = &result {
@@ -294,6 +293,17 @@ impl Node {
         self.executors.spawn_compute(move || {
             let result = job.run(&node.engine);
             node.apply_input(|worker, now| worker.handle_engine_result(now, result));
+        });
+    }
+
+    /// A small read from the page cache costs less than the two thread switches of a job.
+    fn run_ssd_read(self: &Arc<Self>, core: &mut Core, job: SsdReadJob) {
+        if let Some(blocks) = (self.disk.as_ref()).and_then(|disk| disk.read_cached(&job.read)) {
+            return core.worker.handle_ssd_read(self.clock.now(), job, blocks);
+        }
+        self.spawn_ssd_job(move |node, disk| {
+            let blocks = disk.read(&job.read, |length| node.buffers.allocate(length));
+            node.apply_input(|worker, now| worker.handle_ssd_read(now, job, blocks));
         });
     }
 

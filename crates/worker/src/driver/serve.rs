@@ -140,9 +140,6 @@ async fn write_replies(
     mut replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
 ) -> io::Result<()> {
     loop {
-        if replies.is_empty() {
-            connection.flush().await?;
-        }
         tokio::select! {
             biased;
             reply = replies.recv() => {
@@ -153,6 +150,9 @@ async fn write_replies(
                     serve.unconfirmed.push_back(if is_referenced { blocks.clone() } else { Vec::new() });
                 }
                 connection.write_reply(&reply).await?;
+                if replies.is_empty() {
+                    connection.flush().await?;
+                }
             }
             // This also notices a reader that closes while it waits.
             result = connection.read_confirmation() => {

@@ -14,10 +14,11 @@ use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFl
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-/// Deadlines are rounded up to this, so that close ones share a wake-up.
+/// Deadlines are rounded up to a multiple of this on the system's clock, so that close ones share a
+/// wake-up, and those of different processes share an interrupt.
 const RESOLUTION_NANOSECONDS: u64 = 1_000_000;
 /// Bounds a deadline, so that it fits a `timespec`.
-const MAX_DELAY: Duration = Duration::from_secs(1 << 30);
+const MAX_DEADLINE: Timestamp = Timestamp(1 << 60);
 
 struct Descriptor(TimerFd);
 
@@ -30,6 +31,8 @@ impl AsRawFd for Descriptor {
 pub(super) struct Timer {
     descriptor: AsyncFd<Descriptor>,
     clock: Clock,
+    /// The system's monotonic time at `Timestamp::ZERO`. It errs late, so no expiry is early.
+    origin_nanoseconds: u64,
     /// `None` once it has expired.
     deadline: Option<Timestamp>,
 }
@@ -43,30 +46,25 @@ impl Timer {
         // SAFETY: `Descriptor` owns its file descriptor and never replaces it.
         let descriptor =
             unsafe { AsyncFd::register_with_interest(Descriptor(timer), Interest::READABLE) }?;
+        let now = clock.now();
+        let system_time = Duration::from(nix::time::ClockId::CLOCK_MONOTONIC.now()?);
         Ok(Self {
             descriptor,
             clock,
+            origin_nanoseconds: system_time.as_nanos() as u64 - now.0,
             deadline: None,
         })
     }
 
     pub fn set_deadline(&mut self, deadline: Timestamp) {
-        let deadline = Timestamp(
-            deadline
-                .0
-                .checked_next_multiple_of(RESOLUTION_NANOSECONDS)
-                .unwrap_or(u64::MAX),
-        );
+        let system_time = (self.origin_nanoseconds + deadline.min(MAX_DEADLINE).0)
+            .next_multiple_of(RESOLUTION_NANOSECONDS);
+        let deadline = Timestamp(system_time - self.origin_nanoseconds);
         if self.deadline.replace(deadline) != Some(deadline) {
-            // A zero delay would disarm the timer.
-            let delay = (deadline - self.clock.now()).clamp(Duration::from_nanos(1), MAX_DELAY);
-            let expiration = Expiration::OneShot(delay.into());
-            let result = self
-                .descriptor
-                .get_ref()
-                .0
-                .set(expiration, TimerSetTimeFlags::empty());
-            result.expect("the descriptor and the delay are valid");
+            let expiration = Expiration::OneShot(Duration::from_nanos(system_time).into());
+            let timer = &self.descriptor.get_ref().0;
+            let result = timer.set(expiration, TimerSetTimeFlags::TFD_TIMER_ABSTIME);
+            result.expect("the descriptor and the deadline are valid");
         }
     }
 
