@@ -10,6 +10,11 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+/// The descriptors that a process can open without growing its table.
+const DESCRIPTOR_COUNT: u32 = 1 << 17;
+/// Fewer, since one machine may run a thousand workers.
+const WORKER_DESCRIPTOR_COUNT: u32 = 1 << 12;
+
 #[derive(Parser)]
 #[command(version, about)]
 struct Cli {
@@ -60,6 +65,10 @@ fn main() -> ExitCode {
         allocator::restart_with_huge_pages();
     }
     process::raise_descriptor_limit();
+    process::reserve_descriptor_table(match cli.command {
+        Command::Worker(_) => WORKER_DESCRIPTOR_COUNT,
+        _ => DESCRIPTOR_COUNT,
+    });
     process::ignore_file_size_signal();
     let result = match cli.command {
         Command::Demo(args) => commands::demo::run(args),

@@ -34,6 +34,25 @@ pub fn raise_descriptor_limit() {
     }
 }
 
+/// Sizes the descriptor table for `descriptor_count` entries of 8 bytes, or for the limit. Call it
+/// before starting a thread: in a process with threads, each doubling of the table blocks every
+/// `accept` and `connect` for an RCU grace period, up to tens of milliseconds.
+/// See `journal/late-refusals.md`.
+pub fn reserve_descriptor_table(descriptor_count: u32) {
+    let result = getrlimit(Resource::RLIMIT_NOFILE)
+        .map_err(std::io::Error::from)
+        .and_then(|(limit, _)| {
+            let last_descriptor = limit.min(descriptor_count.into()) as i32 - 1;
+            Ok(rustix::io::fcntl_dupfd_cloexec(
+                std::io::stderr(),
+                last_descriptor,
+            )?)
+        });
+    if let Err(error) = result {
+        tracing::debug!(%error, descriptor_count, "cannot size the descriptor table");
+    }
+}
+
 /// Makes a write past the file size limit fail like one to a full disk, not end the process.
 pub fn ignore_file_size_signal() {
     use nix::sys::signal::{SigHandler, Signal, signal};

@@ -7,6 +7,8 @@ use std::process::Command;
 
 use common::{BINARY, TestCluster, wait_until};
 use kvfleet_admin::AdminClient;
+use kvfleet_config::Config;
+use nix::sys::resource::{Resource, getrlimit};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
@@ -121,4 +123,16 @@ fn a_state_directory_holds_one_cluster() {
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("another cluster uses"));
     assert_eq!(cluster.read_manifest().as_ref(), Some(&cluster.manifest));
+}
+
+#[test]
+fn gateway_starts_with_a_descriptor_table_for_all_of_its_connections() {
+    let cluster = TestCluster::start(&SMALL_CLUSTER);
+    let pid = &cluster.get_process("gateway-0")["pid"];
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let table_size = status.lines().find_map(|line| line.strip_prefix("FDSize:"));
+    let table_size: u64 = table_size.unwrap().trim().parse().unwrap();
+    let (_, limit) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    let max_connections = Config::default().gateway.max_connections as u64;
+    assert!(table_size >= max_connections.min(limit), "{table_size}");
 }
