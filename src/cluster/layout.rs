@@ -11,6 +11,7 @@ use super::addresses::{AddressReservations, get_distinct_address};
 use super::{ClusterManifest, ProcessEntry};
 
 pub const CONFIG_FILE_NAME: &str = "generated-config.toml";
+const MIN_LARGE_FLEET_WORKERS: u32 = 60;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Local cluster")]
@@ -36,6 +37,11 @@ pub struct ClusterArgs {
 }
 
 impl ClusterArgs {
+    /// Returns whether the workers are so many that they compete for this machine's cores.
+    pub fn is_large_fleet(&self) -> bool {
+        self.get_count(Role::Prefill) + self.get_count(Role::Decode) >= MIN_LARGE_FLEET_WORKERS
+    }
+
     pub fn get_count(&self, role: Role) -> u32 {
         let prefill_count = self.prefill.unwrap_or(8);
         match role {

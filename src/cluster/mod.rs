@@ -30,8 +30,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long the nodes of one role may drain before they are killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// From this size, the nodes of one machine compete for its cores.
-const MIN_LARGE_FLEET_PROCESSES: usize = 64;
+/// The automatic value assumes that a gateway has the machine to itself.
+const LARGE_FLEET_HTTP_THREADS: usize = 2;
 const LARGE_FLEET_WORKER_NICENESS: i32 = 10;
 
 /// Prepares the calling process to share a machine with hundreds of workers
@@ -62,6 +62,7 @@ pub struct LocalCluster {
     /// Parallel to the manifest's processes. `None` once an exit has been collected.
     children: Vec<Option<Child>>,
     layout: Layout,
+    is_large_fleet: bool,
     state_directory: StateDirectory,
     pub admin_client: AdminClient,
 }
@@ -80,11 +81,17 @@ impl LocalCluster {
         config: &Config,
         options: LayoutOptions,
     ) -> anyhow::Result<Self> {
+        let mut config = config.clone();
+        if args.is_large_fleet() && config.gateway.http_threads == 0 {
+            config.gateway.http_threads = LARGE_FLEET_HTTP_THREADS;
+        }
+        let config = &config;
         let state_directory = StateDirectory::open(args.state_dir.as_deref(), config)?;
         let layout = build_layout(args, config, options, &state_directory.path)?;
         Ok(Self {
             children: layout.manifest.processes.iter().map(|_| None).collect(),
             layout,
+            is_large_fleet: args.is_large_fleet(),
             state_directory,
             admin_client: AdminClient::new(config.security.admin_token.clone()),
         })
@@ -161,7 +168,6 @@ impl LocalCluster {
     }
 
     fn spawn_node(&mut self, index: usize) -> anyhow::Result<()> {
-        let is_large_fleet = self.children.len() >= MIN_LARGE_FLEET_PROCESSES;
         let entry = &mut self.layout.manifest.processes[index];
         let log_path = self.state_directory.get_log_path(&entry.name);
         let log = File::options().create(true).append(true).open(log_path)?;
@@ -175,7 +181,7 @@ impl LocalCluster {
         command.process_group(0).kill_on_drop(true);
         // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
         unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
-        if is_large_fleet && entry.role.is_worker() {
+        if self.is_large_fleet && entry.role.is_worker() {
             // SAFETY: the function makes only system calls and does not allocate.
             unsafe { command.pre_exec(prepare_large_fleet_worker) };
         }

@@ -80,6 +80,10 @@ impl Connection {
         }
     }
 
+    pub(crate) fn is_encrypted(&self) -> bool {
+        matches!(self.stream, Either::Right(_))
+    }
+
     /// Makes the current runtime poll the socket, instead of the one that accepted it.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
         let socket = match &mut self.stream {
@@ -120,6 +124,11 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether bytes have been read from the socket that no frame has consumed.
+    pub fn has_buffered_input(&self) -> bool {
+        !self.read_buffer.is_empty()
     }
 
     fn reserve_read_buffer(&mut self) {

@@ -8,6 +8,7 @@ mod certificates;
 mod connection;
 mod control;
 mod data_client;
+mod deferred_read;
 mod dialer;
 mod endpoint;
 mod fetch;

@@ -85,7 +85,7 @@ pub(crate) fn enable_failure_detection(stream: &TcpStream) -> io::Result<()> {
 }
 
 /// Sets an integer option that `socket2` does not expose.
-fn set_option(socket: &impl AsFd, level: i32, name: i32, value: i32) -> io::Result<()> {
+pub(crate) fn set_option(socket: &impl AsFd, level: i32, name: i32, value: i32) -> io::Result<()> {
     // SAFETY: the descriptor is open, and the pointer and the length describe `value`.
     let result = unsafe {
         libc::setsockopt(

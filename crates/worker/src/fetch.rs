@@ -6,13 +6,15 @@ use kvfleet_protocol::{BlockRange, FetchReply, FetchRequest, NodeId, Role, Tier,
 
 use crate::range_set::RangeSet;
 use crate::serve::Origin;
-use crate::task::{Purpose, TaskId};
+use crate::task::TaskId;
 use crate::{Engine, FetchId, Output, Worker};
 
 /// A source that sends nothing for this long has failed. A live one sends every 120 ms at least.
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The same for a decode task's last source, whose failure costs a new plan.
 const LAST_SOURCE_TIMEOUT: Duration = Duration::from_millis(400);
+/// The same for a copy between workers, whose source sends every 600 ms at least.
+const BACKGROUND_SOURCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// One TCP stream moves a few GB/s, so a range is split into streams of at least this size.
 const MIN_STREAM_BYTES: u64 = 32 << 20;
 const MAX_PARALLEL_STREAMS: u64 = 8;
@@ -127,6 +129,29 @@ impl<E: Engine> Worker<E> {
         }
     }
 
+    /// Returns whether the driver may leave the stream's replies in its socket until all have
+    /// arrived, which saves a wake-up for each slice. It must then report progress after each tick,
+    /// and read as soon as a tick passes without a new block.
+    ///
+    /// This holds if the worker coalesces its output, no other request waits for the blocks,
+    /// and the source's throughput is not being measured.
+    pub fn can_defer_reads(&self, fetch_id: FetchId) -> bool {
+        let Some(fetch) = self.fetches.get(fetch_id) else {
+            return false;
+        };
+        let task = &self.tasks[fetch.task];
+        self.settings.ticks_per_flush > 0
+            && (task.is_last_source(fetch.source) || task.get_attempt().is_none())
+            && self.acquiring.find_related(&task.chain).len() == 1
+            && (self.awaiting_serves.find_related(&task.chain).into_iter())
+                .all(|serve_id| self.serves[serve_id].priority.is_background)
+    }
+
+    pub(crate) fn has_foreground_fetches(&self) -> bool {
+        let mut tasks = self.acquiring.iter().map(|task_id| &self.tasks[task_id]);
+        tasks.any(|task| !task.priority.is_background && !task.fetches.is_empty())
+    }
+
     pub(crate) fn open_fetches(
         &mut self,
         now: Timestamp,
@@ -224,10 +249,11 @@ impl<E: Engine> Worker<E> {
             fetch.last_received_at = now.min(fetch.last_received_at + pause);
             fetch.measured_since = now.min(fetch.measured_since + pause);
             let task = &self.tasks[fetch.task];
-            let is_last_source = matches!(&task.purpose, Purpose::Decode(attempt, _)
-                if attempt.plan.prefill.last().is_some_and(|last| last.worker == fetch.source));
+            let is_last_source = task.is_last_source(fetch.source);
             let timeout = if is_last_source {
                 LAST_SOURCE_TIMEOUT
+            } else if task.priority.is_background {
+                BACKGROUND_SOURCE_TIMEOUT
             } else {
                 SOURCE_TIMEOUT
             };

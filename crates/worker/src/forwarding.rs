@@ -8,6 +8,10 @@ use crate::serve::{Origin, Serve};
 use crate::ssd::SsdReads;
 use crate::{Engine, Output, ServeId, Worker};
 
+/// A copy usually waits for a decode worker, a prefill worker and a holder. Up to this count, a
+/// change is no sign of a cycle and waits for the next periodic `Pending`.
+const MAX_USUAL_COPY_HOP_COUNT: u32 = 3;
+
 impl<E: Engine> Worker<E> {
     /// Pins `blocks`, queues those in DRAM and awaits the rest. Returns those that are only on SSD.
     pub(crate) fn locate_served_blocks(
@@ -165,7 +169,9 @@ impl<E: Engine> Worker<E> {
             serve.awaited.remove_all(&missing);
             if serve.awaited.is_empty() {
                 self.awaiting_serves.remove(serve_id);
-            } else if hop_count != serve.sent_hop_count {
+            } else if hop_count != serve.sent_hop_count
+                && !(serve.priority.is_background && hop_count <= MAX_USUAL_COPY_HOP_COUNT)
+            {
                 // Only growth is sent at once, which bounds the replies between two ticks by the
                 // limit. A prefill worker that forwards one fetch is the usual case, and waits too.
                 serve.has_unsent_hop_count = true;

@@ -17,6 +17,8 @@ use crate::{Engine, Output, ServeId, Worker};
 const RESERVATION_GRACE: Duration = Duration::from_millis(15);
 /// The next tick after this much silence sends `Pending`.
 const PENDING_INTERVAL: Duration = Duration::from_millis(70);
+/// The same for a background stream, whose reader has a longer timeout.
+const BACKGROUND_PENDING_INTERVAL: Duration = Duration::from_millis(500);
 /// A reader that takes no slice for this long, plus the slice's time at the minimum rate, is
 /// disconnected.
 const READER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -293,7 +295,11 @@ impl<E: Engine> Worker<E> {
         {
             serve.last_flushed_at = now.min(serve.last_flushed_at + pause);
             if serve.unflushed_count == 0 {
-                if now - serve.last_sent_at >= PENDING_INTERVAL || serve.has_unsent_hop_count {
+                let interval = match serve.priority.is_background {
+                    true => BACKGROUND_PENDING_INTERVAL,
+                    false => PENDING_INTERVAL,
+                };
+                if now - serve.last_sent_at >= interval || serve.has_unsent_hop_count {
                     idle.push(serve_id);
                 }
             } else if now - serve.last_flushed_at

@@ -110,6 +110,12 @@ impl Task {
         }
     }
 
+    /// Returns whether this is a decode task that has no source left after `source`.
+    pub fn is_last_source(&self, source: NodeId) -> bool {
+        matches!(&self.purpose, Purpose::Decode(attempt, _)
+            if attempt.plan.prefill.last().is_some_and(|last| last.worker == source))
+    }
+
     pub fn get_fetch_steps(&self) -> &[FetchStep] {
         match &self.purpose {
             Purpose::Prefill(attempt, _) | Purpose::Decode(attempt, _) => {

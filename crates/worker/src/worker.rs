@@ -203,6 +203,11 @@ impl<E: Engine> Worker<E> {
         self.reporter.is_connected() && self.drain.is_none()
     }
 
+    /// Returns a number that changes with each round of periodic checks.
+    pub fn get_tick_index(&self) -> u64 {
+        self.tick_index
+    }
+
     pub fn get_store(&self) -> &Store<E::Payload> {
         &self.store
     }
@@ -241,11 +246,11 @@ impl<E: Engine> Worker<E> {
         let is_flush_tick =
             |index: u64| ticks_per_flush > 0 && index.is_multiple_of(ticks_per_flush);
         let index = self.tick_index;
-        // Without streams to watch, a tick that sends nothing is skipped.
-        let is_next_skipped = self.fetches.is_empty()
-            && self.serves.is_empty()
-            && !is_report_tick(index + 1)
-            && !is_flush_tick(index + 1);
+        // Unless a request depends on a stream's timeouts, a tick that sends nothing is skipped.
+        let is_next_skipped = !is_report_tick(index + 1)
+            && !is_flush_tick(index + 1)
+            && !self.has_foreground_fetches()
+            && (self.serves.values()).all(|serve| serve.priority.is_background);
         let is_reporting = is_report_tick(index);
         let tick_count = 1 + u32::from(is_next_skipped);
         self.tick_index += u64::from(tick_count);

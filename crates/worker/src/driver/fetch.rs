@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfleet_protocol::{DataRequest, FetchReply, FetchRequest, NodeId, ReplyFrame};
+use kvfleet_protocol::{Block, DataRequest, FetchReply, FetchRequest, NodeId, ReplyFrame};
 use kvfleet_transport::FetchStream;
 use tokio::task::AbortHandle;
 
@@ -72,8 +72,11 @@ async fn read_stream(
             node.apply_input(|worker, now| worker.handle_fetch_progress(now, fetch));
         }
     };
+    let deliver =
+        |reply| node.apply_input(|worker, now| worker.handle_fetch_reply(now, fetch, reply));
+    let mut undelivered = None;
     loop {
-        let reply = match stream.read_frame().await? {
+        let mut reply = match stream.read_frame().await? {
             ReplyFrame::Missing(blocks) => FetchReply::Missing(blocks),
             ReplyFrame::Pending { hop_count } => FetchReply::Pending { hop_count },
             ReplyFrame::Blocks {
@@ -109,8 +112,12 @@ async fn read_stream(
                 }
             }
         };
-        let deliver =
-            || node.apply_input(|worker, now| worker.handle_fetch_reply(now, fetch, reply));
+        if let Some(mut earlier) = undelivered.take() {
+            match append_blocks(&mut earlier, &mut reply) {
+                true => reply = earlier,
+                false => deliver(earlier),
+            }
+        }
         if stream.is_complete() {
             // The connection is idle first, so that a fetch caused by this reply can reuse it.
             if !is_last {
@@ -118,9 +125,82 @@ async fn read_stream(
             }
             node.fetch_durations
                 .observe(start_time.elapsed().as_secs_f64());
-            deliver();
+            deliver(reply);
             return Ok(());
         }
-        deliver();
+        let block_count = match &reply {
+            FetchReply::Blocks { blocks, .. } if !node.executors.has_large_blocks => blocks.len(),
+            _ => 0,
+        };
+        if block_count > 0 && stream.get_connection().has_buffered_input() {
+            // Slices that were read together are stored and reported as one extent.
+            undelivered = Some(reply);
+            continue;
+        }
+        deliver(reply);
+        if (1..stream.get_unanswered_count()).contains(&block_count) {
+            wait_for_remaining_blocks(node, fetch, &mut stream).await?;
+        }
+    }
+}
+
+/// Moves the blocks of `later` to `earlier` if they continue it, and returns whether they do.
+fn append_blocks(earlier: &mut FetchReply<Block>, later: &mut FetchReply<Block>) -> bool {
+    match (earlier, later) {
+        (
+            FetchReply::Blocks {
+                first_index,
+                blocks,
+                tier,
+            },
+            FetchReply::Blocks {
+                first_index: later_index,
+                blocks: later_blocks,
+                tier: later_tier,
+            },
+        ) if tier == later_tier
+            && *first_index as usize + blocks.len() == *later_index as usize =>
+        {
+            blocks.append(later_blocks);
+            true
+        }
+        _ => false,
+    }
+}
+
+/// Leaves replies in the socket for as long as [`Worker::can_defer_reads`] allows.
+///
+/// [`Worker::can_defer_reads`]: crate::Worker::can_defer_reads
+async fn wait_for_remaining_blocks(
+    node: &Arc<Node>,
+    fetch: FetchId,
+    stream: &mut FetchStream<'_>,
+) -> io::Result<()> {
+    let can_defer_reads = || node.inspect_worker(|worker, _| worker.can_defer_reads(fetch));
+    if !can_defer_reads() {
+        return Ok(());
+    }
+    let byte_count = stream.get_unanswered_count() as u64 * node.block_bytes;
+    let Some(read) = stream.get_connection().defer_reads(byte_count)? else {
+        return Ok(());
+    };
+    let (mut unread_bytes, mut is_first_tick) = (0, true);
+    loop {
+        tokio::select! {
+            biased;
+            result = read.wait_until_readable() => return result,
+            () = node.ticked.notified() => {}
+        }
+        let previous_bytes = std::mem::replace(&mut unread_bytes, read.count_unread_bytes()?);
+        // The first tick may follow the last block closely.
+        let is_expected_silence = std::mem::take(&mut is_first_tick) && unread_bytes == 0;
+        if unread_bytes >= previous_bytes + node.block_bytes {
+            node.apply_input(|worker, now| worker.handle_fetch_progress(now, fetch));
+        } else if !is_expected_silence {
+            return Ok(());
+        }
+        if !can_defer_reads() {
+            return Ok(());
+        }
     }
 }

@@ -56,6 +56,8 @@ pub(super) struct Node {
     pub is_zero_copy: bool,
     pub fetch_durations: Histogram,
     pub drained: Notify,
+    /// Signalled after each tick of the state machine.
+    pub ticked: Notify,
     /// Ends the tasks of incoming data connections.
     pub stopped: CancellationToken,
 }
@@ -140,6 +142,7 @@ impl Node {
                 is_zero_copy: config.transport.zero_copy,
                 fetch_durations: Histogram::new(exponential_buckets(0.001, 2.0, 13)),
                 drained: Notify::new(),
+                ticked: Notify::new(),
                 stopped: CancellationToken::new(),
             }
         }))
@@ -186,7 +189,13 @@ impl Node {
                 yield_now().await;
                 poll_fn(|context| Poll::Ready(self.poll_events(context).is_ready())).await;
             }
-            self.apply_input(|worker, now| worker.handle_timeout(now));
+            self.apply_input(|worker, now| {
+                let tick_index = worker.get_tick_index();
+                worker.handle_timeout(now);
+                if worker.get_tick_index() != tick_index {
+                    self.ticked.notify_waiters();
+                }
+            });
             // A timer that is always due must not keep the sockets from being polled.
             tokio::task::coop::consume_budget().await;
         }
