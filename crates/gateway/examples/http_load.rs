@@ -26,6 +26,7 @@ use tokio::net::{TcpListener, TcpStream};
 const PREFIX_COUNT: u64 = 200;
 const PIECE_COUNT: usize = 50_000;
 const WORDS_PER_PIECE: usize = 40;
+const MAX_WORD_BYTES: usize = 100;
 
 #[derive(Parser)]
 enum Command {
@@ -86,6 +87,15 @@ struct Samples {
     event_count: usize,
 }
 
+/// Divides text that has no spaces, such as Chinese.
+fn split_long_word(mut rest: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let word;
+        (word, rest) = rest.split_at(rest.floor_char_boundary(MAX_WORD_BYTES));
+        Some(word).filter(|word| !word.is_empty())
+    })
+}
+
 /// Returns the JSON fragments that prompts consist of.
 fn generate_pieces(load: &Load) -> anyhow::Result<Vec<String>> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(0);
@@ -97,6 +107,7 @@ fn generate_pieces(load: &Load) -> anyhow::Result<Vec<String>> {
     let words: Vec<_> = corpus
         .iter()
         .flat_map(|text| text.split_inclusive(' '))
+        .flat_map(split_long_word)
         .collect();
     let piece_words = WORDS_PER_PIECE.min(load.prompt_bytes / 20 + 1);
     let mut generate_word = || match (load.prompt, words.choose(&mut random)) {

@@ -18,6 +18,8 @@ use serde_json::Value;
 use self::fields::Fields;
 pub(crate) use self::fields::Message;
 pub(crate) use self::scanner::{BodyScanner, ScannedBody};
+#[cfg(test)]
+pub(crate) use self::tests::get_fuzz_case_count;
 use self::token_ids::is_json_whitespace;
 use crate::error::ApiError;
 

@@ -10,7 +10,7 @@ use super::token_ids::TokenIdParser;
 use super::*;
 
 /// `KVFLEET_FUZZ_CASES` lengthens the fuzz tests.
-fn get_fuzz_case_count() -> u64 {
+pub(crate) fn get_fuzz_case_count() -> u64 {
     std::env::var("KVFLEET_FUZZ_CASES").map_or(30_000, |count| count.parse().unwrap())
 }
 

@@ -1,19 +1,32 @@
 //! Turns generated ids into JSON string content, with one table lookup for most tokens.
 
-use std::ops::Range;
-
 use anyhow::Context;
 use tokenizers::DecodeOptions;
+
+/// With its length and tag, a short text fills 16 bytes.
+const SHORT_TEXT_BYTES: usize = 14;
+
+/// The JSON-escaped text of a token. Generated ids are spread over the whole table, so each costs a
+/// cache miss, and a pointer to the text would cost a second one.
+#[derive(Clone, Copy)]
+#[repr(align(16))]
+enum TokenText {
+    Empty,
+    Short([u8; SHORT_TEXT_BYTES], u8),
+    /// An index in `Decoder::long_texts`.
+    Long(u32),
+    /// The token holds part of a character.
+    Partial,
+}
 
 pub(crate) struct Decoder {
     tokenizer: tokenizers::Tokenizer,
     /// An ordinary token and its text. Decoding after it keeps the leading space that some
     /// tokenizers strip at the start of a text.
     anchor: (u32, String),
-    /// The JSON-escaped text of all tokens.
-    escaped_text: Vec<u8>,
-    /// For each id, its range in `escaped_text`, or `None` if it holds part of a character.
-    ranges: Vec<Option<Range<u32>>>,
+    /// By id.
+    texts: Vec<TokenText>,
+    long_texts: Vec<Vec<u8>>,
 }
 
 /// The tokens of one answer that wait for the rest of their character.
@@ -37,17 +50,26 @@ impl Decoder {
         let mut decoder = Self {
             tokenizer,
             anchor,
-            escaped_text: Vec::new(),
-            ranges: Vec::new(),
+            texts: Vec::new(),
+            long_texts: Vec::new(),
         };
         for id in 0..id_count.min(vocab_size) {
             let text = decoder.decode_continuation(&[id]);
-            let start = decoder.escaped_text.len() as u32;
-            write_escaped(&text, &mut decoder.escaped_text);
-            let range = start..decoder.escaped_text.len() as u32;
-            decoder
-                .ranges
-                .push((!text.contains(char::REPLACEMENT_CHARACTER)).then_some(range));
+            let mut escaped = Vec::new();
+            write_escaped(&text, &mut escaped);
+            decoder.texts.push(match escaped.len() {
+                _ if text.contains(char::REPLACEMENT_CHARACTER) => TokenText::Partial,
+                0 => TokenText::Empty,
+                length @ ..=SHORT_TEXT_BYTES => {
+                    let mut bytes = [0; SHORT_TEXT_BYTES];
+                    bytes[..length].copy_from_slice(&escaped);
+                    TokenText::Short(bytes, length as u8)
+                }
+                _ => {
+                    decoder.long_texts.push(escaped);
+                    TokenText::Long(decoder.long_texts.len() as u32 - 1)
+                }
+            });
         }
         Ok(decoder)
     }
@@ -71,15 +93,20 @@ impl Decoder {
         output: &mut Vec<u8>,
     ) {
         for &id in ids {
-            match self.ranges.get(id as usize) {
-                Some(Some(range)) if !range.is_empty() => {
+            match self.texts.get(id as usize) {
+                Some(TokenText::Short(bytes, length)) => {
                     self.flush_pending(state, output);
-                    output.extend_from_slice(
-                        &self.escaped_text[range.start as usize..range.end as usize],
-                    );
+                    // A copy of fixed length does not branch on the entry, so the misses overlap.
+                    let output_length = output.len() + usize::from(*length);
+                    output.extend_from_slice(bytes);
+                    output.truncate(output_length);
                 }
-                Some(None) => state.pending_ids.push(id),
-                _ => {}
+                Some(&TokenText::Long(index)) => {
+                    self.flush_pending(state, output);
+                    output.extend_from_slice(&self.long_texts[index as usize]);
+                }
+                Some(TokenText::Partial) => state.pending_ids.push(id),
+                Some(TokenText::Empty) | None => {}
             }
         }
         if is_last {
@@ -87,6 +114,7 @@ impl Decoder {
         }
     }
 
+    #[inline]
     fn flush_pending(&self, state: &mut DecoderState, output: &mut Vec<u8>) {
         if !state.pending_ids.is_empty() {
             write_escaped(&self.decode_continuation(&state.pending_ids), output);

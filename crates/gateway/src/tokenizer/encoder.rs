@@ -1,42 +1,69 @@
 //! Tokenizes text in segments whose ids, joined, equal those of the whole text.
 
+use tokenizers::pipeline::PreTokenize;
 use tokenizers::{EncodeOptions, Token};
 
+use super::byte_pair::BytePairEncoder;
 use crate::error::ApiError;
 
 pub(super) const SEGMENT_BYTES: usize = 8 << 10;
 /// One segment is tokenized without interruption, in about 25 bytes of memory for each of its own.
 pub(super) const MAX_SEGMENT_BYTES: usize = 8 << 20;
 
-/// Text on which segmenting must not change the ids, or the tokenizer is never given segments.
-const PROBE_TEXT: &str = "It is 1 or 22 and 4444 of the same  words, isn't it? A (b) c 'd e 's f\n\
-    g \n h \t i   j été 日本 x \u{301}y Z .5 - k <l> m";
+/// The characters before which a segment may end. The punctuation serves text that has no spaces:
+/// Chinese, Japanese, CSV and compact JSON.
+const SEPARATORS: [char; 6] = [' ', ',', '"', '，', '。', '、'];
+/// Text on which ending segments at a separator must not change the ids, or the tokenizer is never
+/// given such segments. Each `_` stands for the separator.
+const PROBE_TEXT: &str = "It_is 1_or_22_and_4444_of the same__words,_isn't_it?_A_(b)_c_'d_e_'s_f\n\
+    g_\n h_\t i_ _j_été_日本_語_かな_カナ_한글_1_000_x_\u{301}y_Z_.5_-_k_<l>_m";
 
 pub(super) struct Encoder {
     tokenizer: tokenizers::Tokenizer,
-    is_segmentable: bool,
+    byte_pair_encoder: Option<BytePairEncoder>,
+    /// Those of `SEPARATORS` that are safe for this tokenizer.
+    separators: Vec<char>,
 }
 
 impl Encoder {
     pub fn new(tokenizer: tokenizers::Tokenizer) -> Self {
         let mut encoder = Self {
+            byte_pair_encoder: BytePairEncoder::new(&tokenizer),
             tokenizer,
-            is_segmentable: false,
+            separators: Vec::new(),
         };
-        encoder.is_segmentable = encoder.probe_segmenting() == Ok(true);
+        let is_safe = |&separator: &char| {
+            (separator == ' ' || encoder.splits_words_at(separator))
+                && encoder.probe_segmenting(separator) == Ok(true)
+        };
+        encoder.separators = SEPARATORS.into_iter().filter(is_safe).collect();
         encoder
     }
 
-    fn probe_segmenting(&self) -> Result<bool, ApiError> {
-        let mut text = PROBE_TEXT.to_owned();
+    /// A probe of ids alone would miss a rare token that ends with punctuation.
+    fn splits_words_at(&self, separator: char) -> bool {
+        let text = PROBE_TEXT.replace('_', &separator.to_string());
+        let mut words = Vec::new();
+        let pre_tokenizer = self.tokenizer.get_pre_tokenizer();
+        let result = pre_tokenizer.pre_tokenize(&text, &mut Default::default(), &mut words);
+        let mut end = 0;
+        result.is_ok()
+            && split_segments(&text, 1, &[separator]).all(|segment| {
+                end += segment.len();
+                words.iter().any(|word| word.end as usize == end)
+            })
+    }
+
+    fn probe_segmenting(&self, separator: char) -> Result<bool, ApiError> {
+        let mut text = PROBE_TEXT.replace('_', &separator.to_string());
         for (_, token) in self
             .tokenizer
             .get_added_vocabulary()
             .get_added_tokens_decoder()
         {
-            text += &format!(" a {0} a{0}a", token.content);
+            text += &format!("{1}a{1}{0}{1}a{0}a", token.content, separator);
         }
-        let segments: Result<Vec<_>, _> = split_segments(&text, 1)
+        let segments: Result<Vec<_>, _> = split_segments(&text, 1, &[separator])
             .map(|segment| self.encode_segment(segment))
             .collect();
         Ok(segments?.concat() == self.encode_segment(&text)?)
@@ -49,15 +76,8 @@ impl Encoder {
             .map(|tokens| tokens.iter().map(|(token, _)| token.id()).collect())
     }
 
-    pub fn split_text<'a>(&self, text: &'a str) -> impl Iterator<Item = &'a str> + use<'a> {
-        split_segments(
-            text,
-            if self.is_segmentable {
-                SEGMENT_BYTES
-            } else {
-                text.len()
-            },
-        )
+    pub fn find_first_segment<'a>(&self, text: &'a str) -> &'a str {
+        (split_segments(text, SEGMENT_BYTES, &self.separators).next()).unwrap_or_default()
     }
 
     pub fn encode_segment(&self, segment: &str) -> Result<Vec<u32>, ApiError> {
@@ -68,29 +88,60 @@ impl Encoder {
                 segment.len()
             )));
         }
+        let ids = match &self.byte_pair_encoder {
+            Some(encoder) => encoder.encode_text(segment),
+            None => self.encode_with_library(segment),
+        };
+        ids.map_err(|error| {
+            ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
+        })
+    }
+
+    fn encode_with_library(&self, text: &str) -> tokenizers::Result<Vec<u32>> {
         let options = EncodeOptions::no_specials()
             .without_truncation()
             .without_padding();
-        let mut tokens = Vec::with_capacity(segment.len() / 3);
-        self.tokenizer
-            .encode_into(segment, &options, &mut tokens)
-            .map_err(|error| {
-                ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
-            })?;
-        Ok(tokens.iter().copied().map(Token::id).collect())
+        let mut tokens = Vec::with_capacity(text.len() / 3);
+        self.tokenizer.encode_into(text, &options, &mut tokens)?;
+        Ok(tokens.into_iter().map(Token::id).collect())
     }
 }
 
-/// Ends each segment at the first word end after `min_bytes`: a letter or digit before a space.
-/// Texts with a common prefix therefore have the same segments within that prefix.
-fn split_segments(mut text: &str, min_bytes: usize) -> impl Iterator<Item = &str> {
+/// Ends each segment at the first word end after `min_bytes`: a letter or digit before one of
+/// `separators`. Texts with a common prefix therefore have the same segments within that prefix.
+fn split_segments<'a>(
+    mut text: &'a str,
+    min_bytes: usize,
+    separators: &[char],
+) -> impl Iterator<Item = &'a str> {
+    let mut is_first_byte = [false; 256];
+    for separator in separators {
+        is_first_byte[usize::from(separator.encode_utf8(&mut [0; 4]).as_bytes()[0])] = true;
+    }
     std::iter::from_fn(move || {
-        let candidates = text.as_bytes().get(min_bytes..).unwrap_or_default();
-        let end = memchr::memchr_iter(b' ', candidates)
-            .map(|offset| min_bytes + offset)
-            .find(|&index| text[..index].ends_with(char::is_alphanumeric));
+        let start = match separators {
+            [] => text.len(),
+            _ => text.ceil_char_boundary(min_bytes),
+        };
+        let is_word_end = |index: usize| {
+            let (before, after) = text.split_at(index);
+            after.starts_with(separators)
+                && before.ends_with(match after.starts_with(' ') {
+                    true => char::is_alphanumeric,
+                    false => is_unambiguous_letter,
+                })
+        };
+        let end = (text.as_bytes()[start..].iter().zip(start..))
+            .find(|&(&byte, index)| is_first_byte[usize::from(byte)] && is_word_end(index))
+            .map(|(_, index)| index);
         let segment;
         (segment, text) = text.split_at(end.unwrap_or(text.len()));
         Some(segment).filter(|segment| !segment.is_empty())
     })
+}
+
+/// `char::is_alphanumeric` includes marks and symbols that pre-tokenizers join to punctuation.
+fn is_unambiguous_letter(character: char) -> bool {
+    character.is_ascii_alphanumeric()
+        || matches!(character, 'ぁ'..='ゖ' | 'ァ'..='ヺ' | '一'..='龥' | '가'..='힣')
 }

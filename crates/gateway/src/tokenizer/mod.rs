@@ -1,5 +1,6 @@
 //! Text to token ids and back.
 
+mod byte_pair;
 mod chat_template;
 mod decoder;
 mod encoder;

@@ -51,6 +51,10 @@ fn generate_text(seed: u64, byte_count: usize) -> String {
         "日本",
         "🙂",
         ".",
+        ",",
+        "\"",
+        "。",
+        "ा",
         "<|endoftext|>",
     ];
     let mut text = String::new();
@@ -138,6 +142,20 @@ fn segments_and_cache_hits_give_the_ids_of_the_whole_text() {
                 "seed {seed}"
             );
         }
+    }
+}
+
+#[test]
+fn text_without_spaces_is_cached_too() {
+    let builder = &BUILT_IN.prompt_builder;
+    for piece in ["这是一个句子，", r#"{"key":[12,34]},"#] {
+        let text = piece.repeat(100_000 / piece.len());
+        assert_eq!(
+            encode_text(&BUILT_IN, &text, 0),
+            encode_whole(&REFERENCE, &text)
+        );
+        let follow_up = builder.start_prompt(text + "?", true, Namespace([0; 32]));
+        assert!(follow_up.get_remaining_bytes() < 10_000);
     }
 }
 

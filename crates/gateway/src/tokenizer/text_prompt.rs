@@ -189,7 +189,7 @@ impl TextPromptBuilder {
     /// text can be short, and it has no key because it seldom recurs.
     fn find_next_segment<'a>(&self, prompt: &'a TextPrompt) -> (&'a str, Option<PrefixKey>) {
         let rest = &prompt.text[prompt.encoded_bytes..];
-        let text = self.encoder.split_text(rest).next().unwrap_or_default();
+        let text = self.encoder.find_first_segment(rest);
         let key = (text.len() >= SEGMENT_BYTES).then(|| {
             let hashes = [prompt.key.hash, self.hash_bytes(text.as_bytes())];
             PrefixKey {
