@@ -8,6 +8,7 @@ mod common;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -296,30 +297,34 @@ fn measure_the_fetch_of_a_full_size_prefix() {
         "--dram-capacity 6GB --ssd-capacity 0 --policy mooncake",
     );
     cluster.send_signal("decode-0", Signal::SIGKILL);
-    wait_until("the worker has exited", || {
-        get_admin_text(&cluster, "decode-0", "/health")
-            .is_none()
-            .then_some(())
-    });
     let argv: Vec<String> =
         serde_json::from_value(cluster.get_process("decode-0")["argv"].clone()).unwrap();
-    let mut command = Command::new(&argv[0]);
-    let _worker = KillOnDrop(
-        command
-            .args(&argv[1..])
-            .args(["--dram-capacity", "2.16GB"])
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap(),
-    );
-    wait_until("the worker is ready", || {
-        get_admin_text(&cluster, "decode-0", "/health")
-    });
+    let get_health = || get_admin_text(&cluster, "decode-0", "/health");
+    let start_decode_worker = || {
+        wait_until("the worker has exited", || {
+            get_health().is_none().then_some(())
+        });
+        // A virtual machine's host takes back the memory that stays free for some seconds.
+        std::thread::sleep(Duration::from_secs(4));
+        let start_time = Instant::now();
+        let mut command = Command::new(&argv[0]);
+        command.args(&argv[1..]).args(["--dram-capacity", "2.16GB"]);
+        let worker = KillOnDrop(command.stderr(Stdio::null()).spawn().unwrap());
+        wait_until("the worker is ready", get_health);
+        println!("a new worker is ready after {:.1?}", start_time.elapsed());
+        // This prompt has no full block.
+        wait_until("the worker gets requests", || {
+            complete_prompt(&cluster, 2, 10)
+        });
+        worker
+    };
+    let worker = start_decode_worker();
     for seed in 0..2 {
         wait_until("the prompt is cached", || {
             complete_prompt(&cluster, seed, PROMPT_TOKENS)
         });
     }
+    drop(worker);
     let get_received_bytes = || {
         get_metric(
             &cluster,
@@ -327,11 +332,68 @@ fn measure_the_fetch_of_a_full_size_prefix() {
             "kvfleet_transfer_received_bytes_total",
         )
     };
-    for round in 0..10 {
-        let earlier_bytes = get_received_bytes();
-        let first_token_time = complete_prompt(&cluster, round % 2, PROMPT_TOKENS).unwrap();
-        let fetched_bytes = get_received_bytes() - earlier_bytes;
-        println!("fetched {fetched_bytes} bytes, first token after {first_token_time:.1?}");
-        assert_eq!(fetched_bytes, 117 * FULL_BLOCK_BYTES as u64);
+    for _ in 0..3 {
+        let _worker = start_decode_worker();
+        for round in 0..4 {
+            let earlier_bytes = get_received_bytes();
+            let first_token_time = complete_prompt(&cluster, round % 2, PROMPT_TOKENS).unwrap();
+            let fetched_bytes = get_received_bytes() - earlier_bytes;
+            println!("fetched {fetched_bytes} bytes, first token after {first_token_time:.1?}");
+            assert_eq!(fetched_bytes, 117 * FULL_BLOCK_BYTES as u64);
+        }
+    }
+}
+
+#[test]
+#[ignore = "a benchmark that saturates the machine"]
+fn measure_small_fetches_beside_bulk_gets() {
+    const BULK_CLIENT_COUNT: usize = 4;
+    const REQUEST_COUNT: u32 = 1000;
+    const METRIC: &str = "kvfleet_fetch_duration_seconds";
+    // Blocks of 4 KiB travel on the control thread, and blocks of 64 KiB on bulk threads.
+    for bytes_per_token in [8, 128] {
+        // A fetch waits for the prefill, whose simulated time is not what this measures.
+        let cluster = &start_cluster(
+            bytes_per_token,
+            "--dram-capacity 2GB --ssd-capacity 0 --policy mooncake \
+             --set hardware.prefill_tokens_per_second=1e9",
+        );
+        let (is_finished, all_stored) = (
+            &AtomicBool::new(false),
+            &Barrier::new(BULK_CLIENT_COUNT + 1),
+        );
+        let run_bulk_client = |client_index| {
+            let client = connect_pool_client(cluster);
+            let keys: Vec<_> = (0..16)
+                .map(|index| format!("{client_index}/{index}"))
+                .collect();
+            let mut values = vec![vec![1; 16 << 20]; keys.len()];
+            client.put(&keys, 0, &values).unwrap();
+            all_stored.wait();
+            while !is_finished.load(Ordering::Relaxed) {
+                assert!(!client.get(&keys, 0, &mut values).unwrap().contains(&None));
+            }
+        };
+        let completed_count = std::thread::scope(|scope| {
+            for client_index in 0..BULK_CLIENT_COUNT {
+                scope.spawn(move || run_bulk_client(client_index));
+            }
+            all_stored.wait();
+            let requests =
+                (0..REQUEST_COUNT).filter_map(|seed| complete_prompt(cluster, seed, 513));
+            let completed_count = requests.count();
+            is_finished.store(true, Ordering::Relaxed);
+            completed_count
+        });
+        assert_eq!(completed_count, REQUEST_COUNT as usize);
+        let count_fetches =
+            |suffix: &str| get_metric(cluster, "decode-0", &format!("{METRIC}{suffix}"));
+        let counts = ["0.001", "0.002", "0.004", "0.008"]
+            .map(|bound| count_fetches(&format!("_bucket{{le=\"{bound}\"}}")));
+        println!(
+            "of {} fetches of {} bytes, {counts:?} took at most 1, 2, 4 and 8 ms",
+            count_fetches("_count"),
+            512 * bytes_per_token
+        );
     }
 }

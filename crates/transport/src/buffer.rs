@@ -12,9 +12,8 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use crate::region::{Region, VacantRegions};
+use crate::region::{HUGE_PAGE_BYTES, Region, VacantRegions};
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Smaller buffers come from the heap.
 pub const MIN_SLOT_BYTES: usize = 64 << 10;
 /// Slot sizes and slab sizes each waste at most one part in this many.
@@ -106,6 +105,13 @@ impl BufferPool {
         }))
     }
 
+    /// Like [`Self::allocate`], with the page faults taken by the caller's thread.
+    pub fn allocate_resident(&self, length: usize) -> Buffer {
+        let mut buffer = self.allocate(length);
+        touch_pages(buffer.as_mut(), get_page_bytes());
+        buffer
+    }
+
     /// Returns a buffer for each length. Small ones share allocations of at most 64 KiB.
     pub fn allocate_run(&self, lengths: &[u32]) -> Vec<Buffer> {
         let mut shared = BytesMut::new();
@@ -165,6 +171,24 @@ impl BufferPool {
                 unsafe { regions.return_region(slab.memory) };
             }
         }
+    }
+}
+
+/// Takes the huge page faults of `bytes` in user mode, before a system call writes to them.
+///
+/// A fault inside a system call holds the lock of the whole address space, for 10 ms or more in a
+/// virtual machine, and so blocks every thread that maps memory (journal/first-touch.md). A fault
+/// in user mode locks only its own mapping.
+pub(crate) fn touch_huge_pages(bytes: &mut [u8]) {
+    touch_pages(bytes, HUGE_PAGE_BYTES);
+}
+
+/// Overwrites one byte of each page.
+fn touch_pages(bytes: &mut [u8], page_bytes: usize) {
+    let last_index = bytes.len().checked_sub(1);
+    for index in (0..bytes.len()).step_by(page_bytes).chain(last_index) {
+        // SAFETY: the pointer comes from a mutable reference.
+        unsafe { std::ptr::write_volatile(&mut bytes[index], 0) };
     }
 }
 

@@ -22,6 +22,7 @@ use tokio_util::either::Either;
 use tokio_util::io::poll_read_buf;
 
 use crate::buffer::MIN_SLOT_BYTES;
+use crate::priority::yield_cpu_if_due;
 
 /// The unit of hashing and of socket calls for large blocks: it stays in the L2 cache.
 pub(crate) const CHUNK_BYTES: usize = 512 << 10;
@@ -151,6 +152,7 @@ impl Connection {
 
     /// Fills `destination`. Large reads go from the socket straight into it.
     pub(crate) async fn read_exact(&mut self, mut destination: &mut [u8]) -> io::Result<()> {
+        yield_cpu_if_due();
         loop {
             let buffered_bytes = self.read_buffer.len().min(destination.len());
             let (head, rest) = destination.split_at_mut(buffered_bytes);
@@ -274,6 +276,7 @@ impl Connection {
         let mut parts: Vec<_> = parts.map(|slice| IoSlice::new(slice)).collect();
         let mut remaining = &mut parts[..];
         while !remaining.is_empty() {
+            yield_cpu_if_due();
             let byte_count = match &mut self.stream {
                 Either::Left(socket) => socket.write_vectored(remaining).await?,
                 Either::Right(tls) => tls.write_vectored(remaining).await?,

@@ -1,8 +1,8 @@
 //! Address space for slabs, reserved in large mappings that last as long as their pool.
 //!
-//! `mmap` and `munmap` lock the whole address space and wait for other threads' page faults. With
-//! a call for each slab, a worker that is filling its DRAM would stall its own control thread
-//! (journal/bulk-transfer.md).
+//! `mmap` and `munmap` lock the whole address space, and then wait for the page faults of each
+//! mapping that they change. With a call for each slab, a worker that is filling its DRAM would
+//! stall its own control thread (journal/first-touch.md).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const MAPPING_BYTES: usize = 1 << 30;
 
 /// A part of a mapping that overlaps no other region.
@@ -53,15 +54,17 @@ impl VacantRegions {
         let regions = regions_by_length.entry(length).or_default();
         if regions.is_empty() {
             let region_count = MAPPING_BYTES.div_ceil(length);
+            // The unadvised tail keeps the kernel from merging this mapping with the previous one,
+            // which would wait for the page faults of that.
             let mapping = MmapOptions::new()
-                .len(region_count * length)
+                .len(region_count * length + HUGE_PAGE_BYTES)
                 .no_reserve_swap()
                 .map_anon();
             let mapping = mapping.unwrap_or_else(|error| {
                 panic!("cannot map {region_count} x {length} bytes for blocks: {error}")
             });
             // Fails only on kernels without transparent huge pages.
-            let _ = mapping.advise(Advice::HugePage);
+            let _ = mapping.advise_range(Advice::HugePage, 0, region_count * length);
             let mapping = Arc::new(MmapRaw::from(mapping));
             let create_region = |index| Region {
                 mapping: mapping.clone(),

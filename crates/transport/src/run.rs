@@ -6,7 +6,7 @@ use std::io;
 
 use kvfleet_protocol::{Block, BlockKey, ChecksumHasher, FetchReply, ReplyFrame, compute_checksum};
 
-use crate::buffer::BufferPool;
+use crate::buffer::{BufferPool, touch_huge_pages};
 use crate::connection::{CHUNK_BYTES, Connection};
 
 /// The checksum of a received block.
@@ -132,12 +132,14 @@ impl Connection {
             if destination.len() > CHUNK_BYTES {
                 let mut hasher = ChecksumHasher::default();
                 for chunk in destination.chunks_mut(CHUNK_BYTES) {
+                    touch_huge_pages(chunk);
                     self.read_exact(chunk).await?;
                     hasher.update(chunk);
                     on_progress();
                 }
                 computed.push(hasher.finish(keys[index]));
             } else {
+                touch_huge_pages(destination);
                 self.read_exact(destination).await?;
                 computed.push(compute_checksum(keys[index], destination));
             }

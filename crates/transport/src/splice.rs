@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
+use crate::priority::yield_cpu_if_due;
+
 const PIPE_BYTES: i32 = 1 << 20;
 const MAX_IDLE_PIPES: usize = 32;
 
@@ -42,6 +44,7 @@ pub(crate) async fn splice_slices(
     {
         IoSlice::advance_slices(slices, piped_bytes);
         while piped_bytes > 0 {
+            yield_cpu_if_due();
             let send = || Ok(splice(&reader, None, socket, None, piped_bytes, flags)?);
             piped_bytes -= socket.async_io(Interest::WRITABLE, send).await?;
         }

@@ -23,7 +23,8 @@ const BACKGROUND_PENDING_INTERVAL: Duration = Duration::from_millis(500);
 /// disconnected.
 const READER_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_READER_BYTES_PER_SECOND: u64 = 10_000_000;
-/// A stream has two slices under way, and more while they stay below both limits.
+/// A stream has two slices under way, and more from DRAM while they stay below both limits. Its
+/// reservation covers only two from SSD.
 const WINDOW_BYTES: u64 = 12 << 20;
 const WINDOW_SLICES: usize = 16;
 
@@ -222,9 +223,10 @@ impl<E: Engine> Worker<E> {
         if serve.is_aborted {
             return;
         }
-        while let Some(slice) = serve.ready.pop_front_if(|_| {
+        while let Some(slice) = serve.ready.pop_front_if(|slice| {
             serve.window.len() < 2
-                || (serve.window.len() < WINDOW_SLICES
+                || (slice.origin != Origin::Ssd
+                    && serve.window.len() < WINDOW_SLICES
                     && serve.window.iter().sum::<u64>() < WINDOW_BYTES)
         }) {
             serve.window.push_back(slice.byte_count);

@@ -32,6 +32,9 @@ pub struct Args {
     /// Client processes, each with one call in progress
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=256))]
     clients: u16,
+    /// Keep all values on one of the two workers
+    #[arg(long)]
+    one_worker: bool,
     /// Duration of the put phase, and of the get phase
     #[arg(long, value_name = "S", default_value_t = 3.0)]
     seconds: f64,
@@ -47,7 +50,7 @@ pub struct Args {
     /// Also measure plain TCP on the same working set, over stream counts and congestion controls
     #[arg(long)]
     plain_tcp: bool,
-    /// During the get phase, also time 4 KiB gets and the workers' control threads
+    /// Also time 4 KiB gets during the get phase, and the workers' control threads
     #[arg(long)]
     probe: bool,
     /// Copy every send
@@ -89,6 +92,7 @@ impl std::fmt::Display for Throughput {
 struct Report {
     value_size: usize,
     clients: u16,
+    one_worker: bool,
     batch_size: usize,
     working_set_size: usize,
     tls: bool,
@@ -125,6 +129,10 @@ pub fn run(args: Args) -> Result<()> {
         ByteSize::b(working_set_size as u64 * 9 / 8) + ByteSize::mib(64);
     config.hardware.ssd_capacity = ByteSize::b(0);
     config.hardware.rate_limiters = false;
+    if args.one_worker {
+        // A stripe's first key selects its worker, and all chains share that key.
+        config.pool.stripe_blocks = MAX_POOL_KEYS as u32;
+    }
 
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -177,14 +185,16 @@ fn build_workload(args: &Args) -> Result<Workload> {
     let default_batch_size =
         (DEFAULT_BATCH_BYTES.min(client_bytes) / value_size).clamp(1, MAX_DEFAULT_BATCH_SIZE);
     let batch_size = args.batch_size.unwrap_or(default_batch_size);
+    let max_batch_size = MAX_POOL_KEYS - usize::from(args.one_worker);
     ensure!(
-        (1..=MAX_POOL_KEYS).contains(&batch_size),
-        "--batch-size is {batch_size}, but must be between 1 and {MAX_POOL_KEYS}"
+        (1..=max_batch_size).contains(&batch_size),
+        "--batch-size is {batch_size}, but must be between 1 and {max_batch_size}"
     );
     Ok(Workload {
         value_size,
         batch_size,
         resident_batch_count: client_bytes.div_ceil(batch_size * value_size).max(1),
+        shared_key_count: args.one_worker.into(),
         zero_copy: !args.no_zero_copy,
         phase_duration: Duration::from_secs_f64(args.seconds),
         ..Default::default()
@@ -231,20 +241,25 @@ async fn measure_cluster(
         ))
     };
 
-    run_phase(Phase::WarmUp).await?;
+    let warm_up = run_phase(Phase::WarmUp);
+    let first_fill_latency = match args.probe {
+        true => Some(probe::time_control_threads(cluster, warm_up).await?.1),
+        false => warm_up.await.map(|_| None)?,
+    };
     let (_, put) = run_phase(Phase::Put).await?;
     println!("put  {put}");
     run_phase(Phase::Fill).await?;
     let probe = async {
-        match args.probe {
-            true => probe::measure_latency(
+        match first_fill_latency {
+            Some(first_fill_latency) => probe::measure_latency(
                 cluster,
                 workload.get_client_options(),
                 workload.phase_duration,
+                first_fill_latency,
             )
             .await
             .map(Some),
-            false => Ok(None),
+            None => Ok(None),
         }
     };
     let ((_, get), probe) = tokio::try_join!(run_phase(Phase::Get), probe)?;
@@ -253,6 +268,7 @@ async fn measure_cluster(
     Ok(Report {
         value_size: workload.value_size,
         clients: args.clients,
+        one_worker: args.one_worker,
         batch_size: workload.batch_size,
         working_set_size: usize::from(args.clients) * workload.get_resident_bytes(),
         tls: args.tls,

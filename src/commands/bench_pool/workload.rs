@@ -14,11 +14,10 @@ const TAG_BYTES: usize = 8;
 pub const MIN_VALUE_BYTES: usize = 2 * TAG_BYTES;
 /// The warm-up writes this many working sets, which exceeds the workers' DRAM.
 const WARM_UP_ROUNDS: usize = 6;
-const WARM_UP_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-const WARM_UP_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Unique for each value of a run. It is also the value's key.
 type Tag = [u8; TAG_BYTES];
+const SHARED_KEY: Tag = [0xff; TAG_BYTES];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Workload {
@@ -28,6 +27,8 @@ pub struct Workload {
     pub client_index: u16,
     pub value_size: usize,
     pub batch_size: usize,
+    /// The keys without values that start every chain.
+    pub shared_key_count: usize,
     /// The batches in this client's part of the working set.
     pub resident_batch_count: usize,
     pub phase_duration: Duration,
@@ -83,8 +84,7 @@ impl<'a> WorkloadClient<'a> {
             let resident_index =
                 self.next_batch_index.saturating_sub(resident_count) + batch_count % resident_count;
             match phase {
-                Phase::WarmUp => self.put_batch_with_retries()?,
-                Phase::Put | Phase::Fill => self.put_batch()?,
+                Phase::WarmUp | Phase::Put | Phase::Fill => self.put_batch()?,
                 Phase::Get => self.get_batch(resident_index)?,
                 Phase::Compare => self.compare_batch(resident_index)?,
             }
@@ -113,6 +113,10 @@ impl<'a> WorkloadClient<'a> {
         (0..batch_size).map(build_tag).collect()
     }
 
+    fn build_chain(&self, tags: &[Tag]) -> Vec<Tag> {
+        [&vec![SHARED_KEY; self.workload.shared_key_count], tags].concat()
+    }
+
     fn write_source_tags(&mut self, tags: &[Tag]) {
         for (source, tag) in self.sources.iter_mut().zip(tags) {
             source.as_mut()[..TAG_BYTES].copy_from_slice(tag);
@@ -124,25 +128,17 @@ impl<'a> WorkloadClient<'a> {
         let tags = self.build_tags(self.next_batch_index);
         self.next_batch_index += 1;
         self.write_source_tags(&tags);
-        Ok(self.client.put(&tags, 0, &self.sources)?)
-    }
-
-    /// On a virtual machine, the first touch of gigabytes can stall workers for so long that the
-    /// scheduler counts them as silent. Only the untimed warm-up tolerates that.
-    fn put_batch_with_retries(&mut self) -> Result<()> {
-        let deadline = Instant::now() + WARM_UP_RETRY_TIMEOUT;
-        loop {
-            match self.put_batch() {
-                Err(_) if Instant::now() < deadline => std::thread::sleep(WARM_UP_RETRY_DELAY),
-                result => return result,
-            }
-        }
+        let (keys, first_index) = (self.build_chain(&tags), self.workload.shared_key_count);
+        Ok(self.client.put(&keys, first_index, &self.sources)?)
     }
 
     /// The client verifies each value's checksum; this checks its length and tags as well.
     fn get_batch(&mut self, batch_index: usize) -> Result<()> {
         let tags = self.build_tags(batch_index);
-        let lengths = self.client.get(&tags, 0, &mut self.destinations)?;
+        let (keys, first_index) = (self.build_chain(&tags), self.workload.shared_key_count);
+        let lengths = self
+            .client
+            .get(&keys, first_index, &mut self.destinations)?;
         for (index, (length, tag)) in lengths.into_iter().zip(&tags).enumerate() {
             let value = self.destinations[index].as_ref();
             ensure!(

@@ -11,7 +11,7 @@ use std::time::Duration;
 use kvfleet_protocol::{
     BlockRange, Chain, MAX_POOL_KEYS, MAX_POOL_VALUE_BYTES, NodeId, PoolKey, derive_pool_chain,
 };
-use kvfleet_transport::{Connector, Purpose};
+use kvfleet_transport::{Connector, MAX_INTERACTIVE_BYTES, Purpose, deprioritize_current_thread};
 
 use directory::Directory;
 use threads::TransferThreads;
@@ -33,6 +33,9 @@ pub struct PoolClientOptions {
     pub timeout: Duration,
     /// Sends values of 64 KiB or more without copying them. It applies without TLS.
     pub zero_copy: bool,
+    /// The threads for calls of more than 128 KiB yield the CPU to other threads. Turn it off where
+    /// other threads keep all cores busy.
+    pub deprioritize_bulk: bool,
 }
 
 impl PoolClientOptions {
@@ -46,6 +49,7 @@ impl PoolClientOptions {
                 .unwrap_or(NonZeroUsize::MIN),
             timeout: Duration::from_secs(1),
             zero_copy: true,
+            deprioritize_bulk: true,
         }
     }
 }
@@ -80,7 +84,9 @@ pub enum PoolError {
 ///
 /// Calls block, and may come from several threads at once. In async code, use `spawn_blocking`.
 pub struct PoolClient {
-    threads: TransferThreads,
+    /// For lookups and calls of few bytes, so that they wait for no large transfer.
+    interactive_threads: TransferThreads,
+    bulk_threads: TransferThreads,
     directory: Directory,
     tenant: String,
     timeout: Duration,
@@ -101,18 +107,27 @@ impl PoolClient {
         let purpose = Purpose::Pool {
             api_key: options.api_key,
         };
-        let threads = TransferThreads::start(
-            options.thread_count.get(),
-            &connector,
-            &purpose,
-            options.zero_copy,
-        )
-        .map_err(|error| setup_error(&error))?;
+        let start_threads = |prepare_thread| {
+            TransferThreads::start(
+                options.thread_count.get(),
+                &connector,
+                &purpose,
+                options.zero_copy,
+                prepare_thread,
+            )
+            .map_err(|error| setup_error(&error))
+        };
+        let interactive_threads = start_threads(|| {})?;
+        let bulk_threads = start_threads(match options.deprioritize_bulk {
+            true => deprioritize_current_thread,
+            false => || {},
+        })?;
         let directory = Directory::new(options.schedulers, options.timeout);
-        let tenant =
-            threads.run_operation(async |_| directory.authenticate(&connector, &purpose).await)?;
+        let tenant = interactive_threads
+            .run_operation(async |_| directory.authenticate(&connector, &purpose).await)?;
         Ok(Self {
-            threads,
+            interactive_threads,
+            bulk_threads,
             directory,
             tenant,
             timeout: options.timeout,
@@ -138,8 +153,8 @@ impl PoolClient {
                 values[offset].len()
             )));
         }
-        self.threads
-            .install(|| self.put_values(&hashed, first_index, &values))
+        let threads = self.select_threads(values.iter().map(|value| value.len()).sum());
+        threads.install(|| self.put_values(threads, &hashed, first_index, &values))
     }
 
     /// Returns the number of leading `keys` whose values are cached. It is a hint: a value may be
@@ -147,7 +162,7 @@ impl PoolClient {
     pub fn lookup(&self, keys: &[impl AsRef<[u8]>]) -> Result<usize, PoolError> {
         let hashed = self.hash_keys(keys, 0, keys.len())?;
         let holders = self
-            .threads
+            .interactive_threads
             .run_operation(async |client| self.directory.locate_values(client, &hashed).await)?;
         Ok(holders
             .iter()
@@ -165,9 +180,16 @@ impl PoolClient {
         buffers: &mut [impl AsMut<[u8]>],
     ) -> Result<Vec<Option<usize>>, PoolError> {
         let hashed = self.hash_keys(keys, first_index, buffers.len())?;
-        let buffers = buffers.iter_mut().map(AsMut::as_mut).collect();
-        self.threads
-            .install(|| self.get_values(&hashed, first_index, buffers))
+        let buffers: Vec<_> = buffers.iter_mut().map(AsMut::as_mut).collect();
+        let threads = self.select_threads(buffers.iter().map(|buffer| buffer.len()).sum());
+        threads.install(|| self.get_values(threads, &hashed, first_index, buffers))
+    }
+
+    fn select_threads(&self, byte_count: usize) -> &TransferThreads {
+        match byte_count <= MAX_INTERACTIVE_BYTES {
+            true => &self.interactive_threads,
+            false => &self.bulk_threads,
+        }
     }
 
     fn hash_keys(

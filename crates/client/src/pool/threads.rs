@@ -24,10 +24,12 @@ impl TransferThreads {
         connector: &Connector,
         purpose: &Purpose,
         zero_copy: bool,
+        prepare_thread: fn(),
     ) -> io::Result<Self> {
         let pool = rayon::ThreadPoolBuilder::new()
             .num_threads(thread_count)
             .thread_name(|index| format!("kvfleet-pool-{index}"))
+            .start_handler(move |_| prepare_thread())
             .build()
             .map_err(io::Error::other)?;
         let create_context = |_| {

@@ -8,6 +8,7 @@ use kvfleet_transport::{DataClient, FetchStream, count_leading};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::threads::TransferThreads;
 use super::{HashedKeys, PoolClient, PoolError};
 
 /// A call is divided evenly among the threads, within these bounds for a batch.
@@ -33,6 +34,7 @@ struct Destination<'a> {
 impl PoolClient {
     pub(super) fn put_values(
         &self,
+        threads: &TransferThreads,
         keys: &HashedKeys,
         first_index: usize,
         values: &[&[u8]],
@@ -42,7 +44,7 @@ impl PoolClient {
         }
         let blocks = first_index as u32..keys.wire.len() as u32;
         let byte_count = values.iter().map(|value| value.len() as u64).sum();
-        let workers = self.threads.run_operation(async |client| {
+        let workers = threads.run_operation(async |client| {
             self.directory
                 .place_values(client, keys, blocks, byte_count)
                 .await
@@ -53,13 +55,18 @@ impl PoolClient {
             .map(|(worker, value)| (Some(worker), value.len()))
             .collect();
         let mut values = values.to_vec();
-        let batches = self.split_into_batches(first_index, &routes, &mut values);
+        let batches = self.split_into_batches(
+            threads.get_thread_count(),
+            first_index,
+            &routes,
+            &mut values,
+        );
         let steps = batches.iter().map(|batch| FetchStep {
             blocks: batch.blocks.clone(),
             sources: [batch.worker].into_iter().collect(),
         });
         let steps = steps.collect();
-        self.threads.run_for_each(batches, async |client, batch| {
+        threads.run_for_each(batches, async |client, batch| {
             let reason = match timeout(batch.timeout, put_batch(client, keys, &batch)).await {
                 Ok(Ok(Ok(()))) => return Ok(()),
                 Ok(Ok(Err(reason))) => reason,
@@ -78,12 +85,12 @@ impl PoolClient {
 
     pub(super) fn get_values(
         &self,
+        threads: &TransferThreads,
         keys: &HashedKeys,
         first_index: usize,
         buffers: Vec<&mut [u8]>,
     ) -> Result<Vec<Option<usize>>, PoolError> {
-        let holders = self
-            .threads
+        let holders = threads
             .run_operation(async |client| self.directory.locate_values(client, keys).await)?;
         let mut destinations: Vec<_> = buffers
             .into_iter()
@@ -106,24 +113,28 @@ impl PoolClient {
                         (holder.copied(), destination.buffer.len())
                     });
             let routes: Vec<_> = routes.collect();
-            let batches = self.split_into_batches(first_index, &routes, &mut destinations);
+            let batches = self.split_into_batches(
+                threads.get_thread_count(),
+                first_index,
+                &routes,
+                &mut destinations,
+            );
             if batches.is_empty() {
                 break;
             }
-            self.threads
-                .run_for_each(batches, async |client, mut batch| {
-                    if failed_workers.lock().contains(&batch.worker) {
-                        return Ok(());
-                    }
-                    let result = timeout(batch.timeout, get_batch(client, keys, &mut batch)).await;
-                    result
-                        .unwrap_or_else(|elapsed| Err(elapsed.into()))
-                        .unwrap_or_else(|error| {
-                            tracing::debug!(worker = %batch.worker, %error, "a get failed");
-                            failed_workers.lock().push(batch.worker);
-                            Ok(())
-                        })
-                })?;
+            threads.run_for_each(batches, async |client, mut batch| {
+                if failed_workers.lock().contains(&batch.worker) {
+                    return Ok(());
+                }
+                let result = timeout(batch.timeout, get_batch(client, keys, &mut batch)).await;
+                result
+                    .unwrap_or_else(|elapsed| Err(elapsed.into()))
+                    .unwrap_or_else(|error| {
+                        tracing::debug!(worker = %batch.worker, %error, "a get failed");
+                        failed_workers.lock().push(batch.worker);
+                        Ok(())
+                    })
+            })?;
         }
         Ok(destinations
             .iter()
@@ -134,6 +145,7 @@ impl PoolClient {
     /// `routes` gives the worker, if any, and the size of each of `items`.
     fn split_into_batches<'a, T>(
         &self,
+        thread_count: usize,
         first_index: usize,
         routes: &[(Option<NodeId>, usize)],
         mut items: &'a mut [T],
@@ -143,7 +155,7 @@ impl PoolClient {
             .filter_map(|&(worker, size)| worker.map(|_| size))
             .sum();
         let batch_bytes = total_bytes
-            .div_ceil(self.threads.get_thread_count())
+            .div_ceil(thread_count)
             .clamp(MIN_BATCH_BYTES, MAX_BATCH_BYTES);
         let mut batches = Vec::new();
         let mut start = first_index as u32;

@@ -6,6 +6,7 @@
 use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock};
 
+use kvfleet_transport::deprioritize_current_thread;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
 
@@ -14,8 +15,19 @@ const LARGE_BLOCK_BYTES: u64 = 64 << 10;
 /// More threads than cores let a short transfer preempt a long one.
 const BULK_THREADS_PER_CORE: usize = 2;
 
+/// The threads that run a transfer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TransferClass {
+    /// The control thread, for other workers' transfers of small blocks.
+    Control,
+    /// Threads that move only small values, so that none waits for a large one.
+    Interactive,
+    /// Threads that yield the CPU to all others.
+    Bulk,
+}
+
 #[derive(Default)]
-struct BulkThread {
+struct TransferThread {
     runtime: OnceLock<Runtime>,
     /// Each task holds a clone, so the reference count is the thread's load.
     load: Arc<()>,
@@ -26,44 +38,61 @@ pub(super) struct Executors {
     pub control: Handle,
     pub has_large_blocks: bool,
     core_count: usize,
-    bulk_threads: Vec<BulkThread>,
+    prepare_bulk_thread: fn(),
+    interactive_threads: Vec<TransferThread>,
+    bulk_threads: Vec<TransferThread>,
     /// Only its blocking pool is used.
     compute: OnceLock<Runtime>,
 }
 
 impl Executors {
-    pub fn new(block_bytes: u64) -> Self {
+    pub fn new(block_bytes: u64, deprioritize_bulk: bool) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let create_threads = |count| (0..count).map(|_| TransferThread::default()).collect();
         Self {
             control: Handle::current(),
             has_large_blocks: block_bytes >= LARGE_BLOCK_BYTES,
             core_count,
-            bulk_threads: (0..BULK_THREADS_PER_CORE * core_count)
-                .map(|_| BulkThread::default())
-                .collect(),
+            prepare_bulk_thread: match deprioritize_bulk {
+                true => deprioritize_current_thread,
+                false => || {},
+            },
+            interactive_threads: create_threads(core_count),
+            bulk_threads: create_threads(BULK_THREADS_PER_CORE * core_count),
             compute: OnceLock::new(),
         }
     }
 
-    /// Runs a transfer on the bulk thread with the fewest tasks, which starts on its first use, or
-    /// else on the control thread.
+    /// Returns the class of transfers between workers.
+    pub fn get_fetch_class(&self) -> TransferClass {
+        match self.has_large_blocks {
+            true => TransferClass::Bulk,
+            false => TransferClass::Control,
+        }
+    }
+
+    /// Runs a transfer on the thread of `class` with the fewest tasks, which starts on its first use.
     pub fn spawn_transfer(
         &self,
-        is_bulk: bool,
+        class: TransferClass,
         task: impl Future<Output: Send> + Send + 'static,
     ) -> AbortHandle {
-        let threads = self.bulk_threads.iter().take_while(|_| is_bulk);
-        let Some(thread) = threads.min_by_key(|thread| Arc::strong_count(&thread.load)) else {
-            return self.control.spawn(task).abort_handle();
+        let (threads, name) = match class {
+            TransferClass::Control => return self.control.spawn(task).abort_handle(),
+            TransferClass::Interactive => (&self.interactive_threads, "interactive"),
+            TransferClass::Bulk => (&self.bulk_threads, "bulk"),
         };
+        let thread = (threads.iter())
+            .min_by_key(|thread| Arc::strong_count(&thread.load))
+            .expect("each class has a thread for each core");
         let load = thread.load.clone();
         let runtime = thread.runtime.get_or_init(|| {
-            let runtime = Builder::new_multi_thread()
-                .worker_threads(1)
-                .thread_name("bulk")
-                .enable_all()
-                .build();
-            runtime.expect("cannot start a thread for bulk transfers")
+            let mut builder = Builder::new_multi_thread();
+            builder.worker_threads(1).thread_name(name).enable_all();
+            if class == TransferClass::Bulk {
+                builder.on_thread_start(self.prepare_bulk_thread);
+            }
+            (builder.build()).expect("cannot start a thread for transfers")
         });
         let counted_task = async move {
             let _load = load;
@@ -77,6 +106,7 @@ impl Executors {
             let runtime = Builder::new_current_thread()
                 .max_blocking_threads(self.core_count)
                 .thread_name("engine")
+                .on_thread_start(self.prepare_bulk_thread)
                 .build();
             runtime.expect("a runtime without drivers needs no resources")
         });
@@ -87,9 +117,8 @@ impl Executors {
 impl Drop for Executors {
     /// A runtime's own `drop` blocks, which Tokio forbids in a task.
     fn drop(&mut self) {
-        let runtimes = self
-            .bulk_threads
-            .iter_mut()
+        let runtimes = (self.interactive_threads.iter_mut())
+            .chain(&mut self.bulk_threads)
             .map(|thread| &mut thread.runtime);
         runtimes
             .chain([&mut self.compute])

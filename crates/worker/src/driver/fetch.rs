@@ -33,7 +33,7 @@ pub(super) fn spawn_fetch_task(
 ) -> AbortHandle {
     let executors = &node.executors;
     let node = node.clone();
-    executors.spawn_transfer(executors.has_large_blocks, async move {
+    executors.spawn_transfer(executors.get_fetch_class(), async move {
         match read_stream(&node, fetch, source, request).await {
             Ok(()) => {}
             Err(FetchError::Io(error)) => {

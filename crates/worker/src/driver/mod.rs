@@ -6,6 +6,7 @@
 
 mod executors;
 mod fetch;
+mod memory;
 mod metrics;
 mod node;
 mod serve;
@@ -84,13 +85,14 @@ pub async fn run_worker(
     let audit_log = audit_log.transpose()?;
     let (store, disk) = open_store(&config, &options)?;
     let admin = AdminServer::bind(node_options.admin_listen, &config.security).await?;
+    let buffers = memory::create_buffer_pool(&config);
     let endpoint = Endpoint::bind(&config, &node_options, options.role).await?;
     let info = endpoint.info();
     tracing::info!(name = info.name, address = %info.id, admin = %admin.get_address()?, "worker started");
 
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
-    let node = Node::start(&config, &options, endpoint, store, disk, audit_log)?;
+    let node = Node::start(&config, &options, endpoint, store, disk, buffers, audit_log)?;
     let _stop_tasks = node.stopped.clone().drop_guard();
     metrics::register_metrics(&node, &mut registry);
     let (health_node, state_node) = (node.clone(), node.clone());

@@ -35,9 +35,6 @@ use crate::{
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(50);
 /// An engine job of at most this size costs less than a thread switch.
 const MAX_INLINE_JOB_BYTES: u64 = 128 << 10;
-/// Unused buffers are kept while all buffers stay within the DRAM capacity plus these.
-const SPARE_BUFFER_FRACTION: f64 = 0.04;
-const SPARE_BUFFER_BYTES: usize = 32 << 20;
 
 type BlockWorker = Worker<SimulatedEngine>;
 
@@ -91,6 +88,7 @@ impl Node {
         endpoint: Endpoint,
         store: Store<Block>,
         disk: Option<FileDisk>,
+        buffers: BufferPool,
         audit_log: Option<File>,
     ) -> std::io::Result<Arc<Self>> {
         let clock = Clock::start();
@@ -102,10 +100,6 @@ impl Node {
             speed_factor: options.speed_factor,
             seed: endpoint.info().incarnation,
         };
-        let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes as f64;
-        let buffers = BufferPool::new(
-            (dram_bytes * (1.0 + SPARE_BUFFER_FRACTION)) as usize + SPARE_BUFFER_BYTES,
-        );
         let block_bytes = config.model.get_block_bytes();
         let fetch_client = DataClient::new(
             endpoint.get_connector().clone(),
@@ -134,7 +128,7 @@ impl Node {
                 engine: SimulatedEngine::with_buffers(&config.model, buffers.clone()),
                 disk,
                 audit_log,
-                executors: Executors::new(block_bytes),
+                executors: Executors::new(block_bytes, config.transport.deprioritize_bulk),
                 buffers,
                 fetch_client,
                 block_bytes,
@@ -311,7 +305,7 @@ impl Node {
             return core.worker.handle_ssd_read(self.clock.now(), job, blocks);
         }
         self.spawn_ssd_job(move |node, disk| {
-            let blocks = disk.read(&job.read, |length| node.buffers.allocate(length));
+            let blocks = disk.read(&job.read, |length| node.buffers.allocate_resident(length));
             node.apply_input(|worker, now| worker.handle_ssd_read(now, job, blocks));
         });
     }

@@ -9,9 +9,12 @@ use kvfleet_protocol::{
     Block, Chain, DataRequest, FetchReply, FetchRequest, MAX_FRAME_BYTES, MAX_POOL_FRAME_BYTES,
     MAX_POOL_VALUE_BYTES, PoolRequest, PutReply,
 };
-use kvfleet_transport::{Connection, DataConnection, derive_requested_chain};
-use tokio::sync::mpsc;
+use kvfleet_transport::{
+    Connection, DataConnection, MAX_INTERACTIVE_BYTES, derive_requested_chain,
+};
+use tokio::sync::{mpsc, oneshot};
 
+use super::executors::TransferClass;
 use super::node::{Node, ServeReceiver};
 use crate::ServeId;
 
@@ -19,6 +22,27 @@ use crate::ServeId;
 /// hold a reservation of DRAM.
 const PUT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PUT_BYTES_PER_SECOND: f64 = 1e7;
+
+/// Asks for a connection's task to continue on a bulk thread, which answers when it has the task.
+/// It stays there, because clients have other connections for small requests. `None` if the task does not run on an interactive thread.
+struct BulkMigration(Option<oneshot::Sender<oneshot::Sender<()>>>);
+
+impl BulkMigration {
+    /// `byte_count` is what the current request is known to transfer.
+    async fn migrate_if_large(
+        &mut self,
+        connection: &mut Connection,
+        byte_count: usize,
+    ) -> io::Result<()> {
+        if let Some(request) = self.0.take_if(|_| byte_count > MAX_INTERACTIVE_BYTES) {
+            let (sender, migrated) = oneshot::channel();
+            let _ = request.send(sender);
+            migrated.await.map_err(io::Error::other)?;
+            connection.move_to_current_runtime()?;
+        }
+        Ok(())
+    }
+}
 
 /// A serve that the state machine has not finished.
 struct OpenServe {
@@ -33,13 +57,19 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
         DataConnection::Fetch(connection) => (connection, None),
         DataConnection::Pool { connection, tenant } => (connection, Some(tenant)),
     };
-    let is_bulk = tenant.is_some() || node.executors.has_large_blocks;
+    let class = match tenant {
+        Some(_) => TransferClass::Interactive,
+        None => node.executors.get_fetch_class(),
+    };
+    let (migration_sender, migration_request) = (class == TransferClass::Interactive)
+        .then(oneshot::channel)
+        .unzip();
     let task_node = node.clone();
     let task = async move {
         let mut open_serve = None;
         connection.set_zero_copy(task_node.is_zero_copy);
         let requests = async {
-            if is_bulk {
+            if class != TransferClass::Control {
                 connection.move_to_current_runtime()?;
             }
             serve_requests(
@@ -47,6 +77,7 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
                 &mut connection,
                 tenant.as_deref(),
                 &mut open_serve,
+                &mut BulkMigration(migration_sender),
             )
             .await
         };
@@ -69,10 +100,23 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
             task_node.apply_input(|worker, now| worker.handle_serve_closed(now, serve));
         }
     };
-    node.executors.spawn_transfer(
-        is_bulk,
-        node.stopped.clone().run_until_cancelled_owned(task),
-    );
+    let task = node.stopped.clone().run_until_cancelled_owned(task);
+    let Some(migration_request) = migration_request else {
+        node.executors.spawn_transfer(class, task);
+        return;
+    };
+    let (mut task, task_node) = (Box::pin(task), node.clone());
+    node.executors.spawn_transfer(class, async move {
+        tokio::select! {
+            _ = &mut task => {}
+            Ok(migrated) = migration_request => {
+                task_node.executors.spawn_transfer(TransferClass::Bulk, async move {
+                    let _ = migrated.send(());
+                    task.await
+                });
+            }
+        }
+    });
 }
 
 /// Answers requests until the last one or an error, which leaves an unfinished serve in `open_serve`.
@@ -81,6 +125,7 @@ async fn serve_requests(
     connection: &mut Connection,
     tenant: Option<&str>,
     open_serve: &mut Option<OpenServe>,
+    migration: &mut BulkMigration,
 ) -> io::Result<()> {
     let mut is_last_request = false;
     while !is_last_request {
@@ -104,7 +149,9 @@ async fn serve_requests(
                 }
                 PoolRequest::Put { keys, lengths } => {
                     let chain = derive_requested_chain(tenant, &keys, lengths.len())?;
-                    let reply = receive_put(node, connection, chain, lengths).await?;
+                    let byte_count = lengths.iter().map(|&length| length as usize).sum();
+                    migration.migrate_if_large(connection, byte_count).await?;
+                    let reply = receive_put(node, connection, chain, lengths, byte_count).await?;
                     connection.queue_frame(&reply)?;
                     continue;
                 }
@@ -121,7 +168,7 @@ async fn serve_requests(
         });
         let is_aborted = tokio::select! {
             biased;
-            result = write_replies(node, connection, serve, replies) => result.map(|()| false)?,
+            result = write_replies(node, connection, serve, replies, migration) => result.map(|()| false)?,
             Ok(()) = &mut abort => true,
         };
         // An abort closes the channel of replies too.
@@ -138,13 +185,17 @@ async fn write_replies(
     connection: &mut Connection,
     serve: &mut OpenServe,
     mut replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
+    migration: &mut BulkMigration,
 ) -> io::Result<()> {
+    let mut byte_count = 0;
     loop {
         tokio::select! {
             biased;
             reply = replies.recv() => {
                 let Some(reply) = reply else { return Ok(()) };
                 if let FetchReply::Blocks { blocks, .. } = &reply {
+                    byte_count += blocks.iter().map(|block| block.bytes.len()).sum::<usize>();
+                    migration.migrate_if_large(connection, byte_count).await?;
                     // Recorded before the write, which an abort may interrupt.
                     let is_referenced = connection.needs_confirmation(&reply);
                     serve.unconfirmed.push_back(if is_referenced { blocks.clone() } else { Vec::new() });
@@ -156,6 +207,13 @@ async fn write_replies(
             }
             // This also notices a reader that closes while it waits.
             result = connection.read_confirmation() => {
+                // The last reply can leave while the state machine is still ending the stream. The
+                // lock waits for that, and what arrived is then the reader's next request.
+                if result.is_err()
+                    && node.inspect_worker(|_, _| replies.is_closed() && replies.is_empty())
+                {
+                    return Ok(());
+                }
                 result?;
                 serve.unconfirmed.front_mut().ok_or(io::ErrorKind::InvalidData)?.clear();
             }
@@ -176,8 +234,8 @@ async fn receive_put(
     connection: &mut Connection,
     chain: Chain,
     lengths: Vec<u32>,
+    byte_count: usize,
 ) -> io::Result<PutReply> {
-    let byte_count: usize = lengths.iter().map(|&length| length as usize).sum();
     if byte_count > MAX_POOL_VALUE_BYTES {
         let message =
             format!("a put of {byte_count} bytes exceeds the limit of {MAX_POOL_VALUE_BYTES}");

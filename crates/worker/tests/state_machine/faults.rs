@@ -206,6 +206,22 @@ fn ssd_data_that_survived_a_restart_is_used_at_the_ssd_rate() {
 }
 
 #[test]
+fn serve_from_ssd_reads_no_more_than_it_has_reserved_for_a_stalled_reader() {
+    let mut cluster = create_cluster_with_ssd_document(Config::default());
+    cluster.submit_request(create_reader(1, &[0], 2));
+    cluster.run_until(|cluster| cluster.nodes[0].worker.get_state().transfer_count > 0);
+    cluster.nodes[1].is_paused = true;
+    cluster.nodes[2].is_paused = true;
+    cluster.run_for(milliseconds(500));
+    let reserved_bytes = cluster.nodes[0].worker.get_store().get_reserved_bytes();
+    let read_bytes = cluster.get_counters(0).ssd_read_bytes;
+    assert!(
+        (1..=reserved_bytes).contains(&read_bytes),
+        "{read_bytes} bytes read, {reserved_bytes} reserved"
+    );
+}
+
+#[test]
 fn ssd_load_does_not_wait_forever_for_memory() {
     for is_checked in [true, false] {
         let mut cluster = create_cluster_with_ssd_document(create_small_config());
