@@ -60,6 +60,8 @@ pub(crate) enum ClientAction {
 pub(crate) enum GatewayStatus {
     Healthy,
     Unhealthy,
+    /// It refuses connections, and finishes its open requests.
+    Closed,
     /// Stopped, or silent for longer than clients wait.
     Unreachable,
 }
@@ -358,7 +360,10 @@ impl Clients {
         client
             .record
             .record_attempt(now - self.origin, attempt.gateway_index);
-        if self.gateway_statuses[attempt.gateway_index] == GatewayStatus::Unreachable {
+        if matches!(
+            self.gateway_statuses[attempt.gateway_index],
+            GatewayStatus::Closed | GatewayStatus::Unreachable
+        ) {
             return self.interrupt_client(now, slot);
         }
         self.serial_number += 1;

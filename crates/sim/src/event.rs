@@ -74,6 +74,8 @@ pub(crate) enum Input<P> {
     Timeout,
     Network(NetworkEvent),
     Drain,
+    /// The end of a gateway's `gateway.drain_delay`.
+    CloseListener,
     Client(ClientInput),
     FetchReply(FetchId, FetchReply<P>),
     FetchClosed(FetchId),

@@ -28,6 +28,16 @@ pub(crate) enum Process<E: Fidelity> {
     Worker(Box<WorkerProcess<E>>),
 }
 
+/// How a gateway's HTTP side shuts down. Its state machine takes no part in that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DrainPhase {
+    Serving,
+    /// `/health` fails, but requests are served for `gateway.drain_delay`.
+    Delaying,
+    /// The listener is closed, and the process exits with its last request.
+    Closed,
+}
+
 /// A machine, which outlives its processes. `repr(C)` keeps what every event reads at the start.
 #[repr(C)]
 pub(crate) struct Node<E: Fidelity> {
@@ -48,6 +58,7 @@ pub(crate) struct Node<E: Fidelity> {
     pub disk: MemoryDisk<E::Payload>,
     /// Those of a gateway's processes that have ended.
     pub past_counters: Vec<RequestCounters>,
+    drain_phase: DrainPhase,
     /// What became due while the process was paused.
     deferred_inputs: Vec<Input<E::Payload>>,
 }
@@ -77,6 +88,7 @@ impl<E: Fidelity> Node<E> {
             },
             disk: MemoryDisk::default(),
             past_counters: Vec::new(),
+            drain_phase: DrainPhase::Serving,
             deferred_inputs: Vec::new(),
         }
     }
@@ -102,6 +114,7 @@ impl<E: Fidelity> Shard<E> {
         self.stop_node(node);
         let host = self.get_node_mut(node);
         host.incarnation += 1;
+        host.drain_phase = DrainPhase::Serving;
         let seed = host.random.random();
         let (config, topology) = (&self.setup.config, self.setup.scenario.topology);
         let role = topology.get_role(node);
@@ -201,7 +214,9 @@ impl<E: Fidelity> Shard<E> {
             }
             Process::Gateway(gateway) => {
                 self.drive_gateway(node, gateway, input);
-                (gateway.poll_timeout(), gateway.is_drained())
+                let is_drained = self.get_node(node).drain_phase == DrainPhase::Closed
+                    && gateway.get_state().open_request_count == 0;
+                (gateway.poll_timeout(), is_drained)
             }
             Process::Worker(process) => {
                 let has_exited = self.drive_worker(node, process, input);
@@ -261,14 +276,22 @@ impl<E: Fidelity> Shard<E> {
                 gateway.handle_network_event(now, event);
             }
             Input::Timeout => gateway.handle_timeout(now),
-            Input::Drain => gateway.start_drain(),
+            Input::Drain if self.get_node(node).drain_phase == DrainPhase::Serving => {
+                self.get_node_mut(node).drain_phase = DrainPhase::Delaying;
+                self.delay_input(
+                    node,
+                    self.setup.config.gateway.drain_delay,
+                    Input::CloseListener,
+                );
+            }
+            Input::CloseListener => self.get_node_mut(node).drain_phase = DrainPhase::Closed,
             Input::Client(input) => apply_client_input(now, gateway, input),
             _ => {}
         }
-        let status = if gateway.is_ready() {
-            GatewayStatus::Healthy
-        } else {
-            GatewayStatus::Unhealthy
+        let status = match self.get_node(node).drain_phase {
+            DrainPhase::Serving if gateway.is_ready() => GatewayStatus::Healthy,
+            DrainPhase::Serving | DrainPhase::Delaying => GatewayStatus::Unhealthy,
+            DrainPhase::Closed => GatewayStatus::Closed,
         };
         self.get_clients().set_gateway_status(now, node, status);
         while let Some(output) = gateway.poll_output() {

@@ -250,7 +250,7 @@ impl<E: Fidelity> Shard<E> {
                 let is_written = self.get_node_mut(node).disk.write(&job).is_ok();
                 worker.handle_ssd_write(now, *job, is_written);
             }
-            Input::Client(_) => {}
+            Input::Client(_) | Input::CloseListener => {}
         }
     }
 

@@ -21,8 +21,6 @@ pub(super) enum AttemptEnd {
         cached_tokens: Option<u32>,
     },
     Error(CompletionError),
-    /// A refusal by a gateway that is shutting down, which says nothing of the others.
-    Draining(CompletionError),
     Interrupted(String),
 }
 
@@ -216,14 +214,6 @@ async fn read_error(
         .await
         .map_err(anyhow::Error::from_boxed)?;
     let detail = serde_json::from_slice::<Chunk>(&body.to_bytes())?.error;
-    let is_draining = detail
-        .as_ref()
-        .is_some_and(|detail| detail.code.as_deref() == Some("draining"));
-    let error = head.create_error(detail);
-    *end = Some(if is_draining && head.is_refusal() {
-        AttemptEnd::Draining(error)
-    } else {
-        AttemptEnd::Error(error)
-    });
+    *end = Some(AttemptEnd::Error(head.create_error(detail)));
     Ok(())
 }

@@ -145,7 +145,6 @@ impl CompletionClient {
         );
         let api_key = request.api_key.as_deref().or(self.api_key.as_deref());
         let mut call = Call::new(request, api_key, self.clock, state, handle_event);
-        let mut drain_count = 0;
         loop {
             let attempt = call
                 .state
@@ -163,15 +162,6 @@ impl CompletionClient {
                     });
                 }
                 AttemptEnd::Error(error) => return Err(call.state.handle_error(error)),
-                AttemptEnd::Draining(error) => {
-                    gateway.mark_unhealthy();
-                    drain_count += 1;
-                    if drain_count >= gateway_count
-                        || !self.gateways.iter().any(|other| other.is_healthy())
-                    {
-                        return Err(call.state.handle_error(error));
-                    }
-                }
                 AttemptEnd::Interrupted(cause) => {
                     gateway.mark_unhealthy();
                     (call.handle_event)(CompletionEvent::Interrupted { cause: &cause });

@@ -66,7 +66,6 @@ impl ResponseHead {
 #[derive(Deserialize)]
 pub(super) struct ErrorDetail {
     pub message: String,
-    pub code: Option<String>,
 }
 
 #[derive(Deserialize)]

@@ -176,20 +176,6 @@ async fn refusal_is_final_and_becomes_a_failure_while_resuming() {
 }
 
 #[tokio::test]
-async fn draining_gateway_is_skipped_unless_it_is_the_last() {
-    let draining = Behavior::Reject(503, "draining");
-    run_against(&[draining, Behavior::Answer], &create_request())
-        .await
-        .0
-        .assert_complete();
-    let (observation, _) = run_against(&[draining, draining], &create_request()).await;
-    assert!(matches!(
-        observation.result,
-        Err(CompletionError::Refused { .. })
-    ));
-}
-
-#[tokio::test]
 async fn explicit_errors_end_the_completion() {
     let (observation, _) =
         run_against(&[Behavior::FailStream, Behavior::Answer], &create_request()).await;

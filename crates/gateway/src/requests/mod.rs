@@ -94,7 +94,6 @@ pub struct RequestManager<C> {
     next_check_at: Option<Timestamp>,
     /// When the gateway's own last pause ended. Silence before that is no evidence of failure.
     resumed_at: Timestamp,
-    is_draining: bool,
     counters: RequestCounters,
     summary: TrafficSummary,
     /// `None` while `summary` is empty.
@@ -121,7 +120,6 @@ impl<C> RequestManager<C> {
             excluded_workers: Vec::new(),
             next_check_at: None,
             resumed_at: Timestamp::ZERO,
-            is_draining: false,
             counters: RequestCounters::default(),
             summary: TrafficSummary::default(),
             summary_due_at: None,
@@ -182,11 +180,6 @@ impl<C> RequestManager<C> {
             self.finish_request(now, slot, QueuedEvent::Cancelled);
             self.requests[slot].phase = Phase::Cancelled;
         }
-    }
-
-    /// Refuses new requests from now on. Open ones run to their end.
-    pub fn start_drain(&mut self) {
-        self.is_draining = true;
     }
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
@@ -293,15 +286,9 @@ impl<C> RequestManager<C> {
     /// Returns whether a new request can be admitted: a ready scheduler lists workers, and at
     /// least nine in ten of the known workers are connected.
     pub fn is_ready(&self) -> bool {
-        !self.is_draining
-            && !self.workers.is_empty()
+        !self.workers.is_empty()
             && self.excluded_workers.len() * 10 <= self.workers.len()
             && self.schedulers.iter().any(|link| link.heartbeat.is_ready)
-    }
-
-    /// Returns whether a drain has finished, so that the process may exit.
-    pub fn is_drained(&self) -> bool {
-        self.is_draining && self.slots.is_empty()
     }
 
     pub fn get_state(&self) -> GatewayState {
@@ -324,9 +311,7 @@ impl<C> RequestManager<C> {
         let waited = now - request.submission.arrived_at;
         request.placement_ends_at = now + self.round_trip.get_placement_timeout();
         let earliest_admission = now + MIN_PLACEMENT_TIME;
-        let refusal = if self.is_draining {
-            Some(Refusal::Draining)
-        } else if earliest_admission > request.get_failure_time() {
+        let refusal = if earliest_admission > request.get_failure_time() {
             Some(Refusal::Scheduler(RefusalReason::DeadlineTooShort))
         } else {
             (earliest_admission > request.get_expiry_time()).then_some(Refusal::GatewayOverload)

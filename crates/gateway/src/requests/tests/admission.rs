@@ -223,21 +223,6 @@ fn acceptance_after_the_window_is_a_refusal_even_before_the_timer_runs() {
 }
 
 #[test]
-fn drain_refuses_new_requests_and_finishes_open_ones() {
-    let mut harness = Harness::new();
-    harness.submit(REQUEST);
-    harness.prefill_attempt(get_attempt(1), 0);
-    assert!(harness.manager.is_ready());
-    harness.manager.start_drain();
-    assert!(!harness.manager.is_ready());
-    harness.submit(RequestId(8));
-    harness.receive_tokens(0, get_attempt(1), 0, &[1], true);
-    assert_eq!(harness.events[1], Observed::Refused(Refusal::Draining));
-    assert!(matches!(harness.events[2], Observed::Completed { .. }));
-    harness.assert_idle();
-}
-
-#[test]
 fn an_estimate_is_admitted_but_only_the_real_prompt_starts() {
     let mut harness = Harness::new();
     let submission = harness.create_submission(REQUEST);
