@@ -5,6 +5,7 @@
 //! `http_load mock 127.0.0.1:9001 127.0.0.1:9002` starts workers for a router under comparison.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,12 +16,12 @@ use axum::body::Body;
 use axum::routing::{get, post};
 use clap::{Parser, ValueEnum};
 use futures::StreamExt;
-use kvfleet_gateway::get_time_since_receipt;
+use kvfleet_transport::{enable_receive_timestamps, poll_read_with_age};
 use memchr::memmem;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 
 const PREFIX_COUNT: u64 = 200;
@@ -176,6 +177,8 @@ async fn run_connection(
     .await;
     let mut stream = TcpStream::connect(load.address).await?;
     stream.set_nodelay(true)?;
+    enable_receive_timestamps(&stream)?;
+    let mut read_bytes = Box::new_uninit_slice(4096);
     let mut response = Vec::new();
     loop {
         let request = build_request(load, pieces, &mut random);
@@ -190,19 +193,19 @@ async fn run_connection(
         let mut head = None;
         let (status, latency) = loop {
             let start = response.len();
-            response.reserve(4096);
+            let mut buffer = ReadBuf::uninit(&mut read_bytes);
+            let age = poll_fn(|context| poll_read_with_age(&stream, context, &mut buffer)).await?;
             ensure!(
-                stream.read_buf(&mut response).await? > 0,
+                !buffer.filled().is_empty(),
                 "the server closed the connection"
             );
+            response.extend_from_slice(buffer.filled());
             if window.contains(&Instant::now()) {
                 samples.event_count += memmem::find_iter(&response[start..], b"data: ").count();
             }
             if head.is_none() && memmem::find(&response, b"\r\n\r\n").is_some() {
                 // The kernel's timestamp excludes the time that the response waited for this process.
-                let latency = sent_at
-                    .elapsed()
-                    .saturating_sub(get_time_since_receipt(&stream));
+                let latency = sent_at.elapsed().saturating_sub(age);
                 head = Some((str::from_utf8(&response[9..12])?.parse()?, latency));
             }
             // A JSON body ends with a brace, and a chunked one with an empty chunk.

@@ -14,5 +14,4 @@ mod preparation;
 pub mod requests;
 mod tokenizer;
 
-pub use http::get_time_since_receipt;
 pub use node::run_gateway;

@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions, SecurityConfig};
 use kvfleet_protocol::{GatewayState, Role};
-use kvfleet_transport::{Endpoint, bind_listener, load_https_config};
+use kvfleet_transport::{Endpoint, bind_listener, enable_receive_timestamps, load_https_config};
 use prometheus_client::registry::Registry;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -52,6 +52,7 @@ pub async fn run_gateway(
         .into_std()?;
     // Before any client connects, since a connection inherits the listener's socket options.
     grow_receive_buffer(&listener).context("cannot set SO_RCVLOWAT on --http-listen")?;
+    enable_receive_timestamps(&listener).context("cannot set SO_TIMESTAMP on --http-listen")?;
     let admin_server = AdminServer::bind(options.admin_listen, security).await?;
     let endpoint = Endpoint::bind(&config, &options, Role::Gateway).await?;
     tracing::info!(

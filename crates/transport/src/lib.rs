@@ -21,6 +21,7 @@ mod region;
 mod run;
 mod socket;
 mod splice;
+mod timestamp;
 mod tls;
 
 pub use buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};
@@ -35,4 +36,5 @@ pub use pool_query::{PendingPoolQuery, derive_requested_chain};
 pub use priority::{MAX_INTERACTIVE_BYTES, deprioritize_current_thread};
 pub use run::{ReceivedChecksum, count_leading};
 pub use socket::bind_listener;
+pub use timestamp::{enable_receive_timestamps, poll_read_with_age};
 pub use tls::{create_provider, load_https_config};

@@ -3,17 +3,15 @@
 //! The arrival is the kernel's receive timestamp, so a busy client does not count its own delay
 //! against the gateway.
 
-use std::io::{self, IoSlice, IoSliceMut};
-use std::os::fd::AsRawFd;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::Instant;
 
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
-use nix::sys::time::{TimeVal, TimeValLike};
+use kvfleet_transport::{enable_receive_timestamps, poll_read_with_age};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 #[derive(Default)]
@@ -71,31 +69,11 @@ pub(super) struct TimedStream {
 
 impl TimedStream {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
-        setsockopt(&stream, sockopt::ReceiveTimestamp, &true)?;
+        enable_receive_timestamps(&stream)?;
         Ok(Self {
             stream,
             timer: ExchangeTimer::default(),
         })
-    }
-
-    /// Returns the byte count and the time since the bytes arrived.
-    fn receive_with_age(&self, buffer: &mut [u8]) -> io::Result<(usize, Duration)> {
-        let mut control = nix::cmsg_space!(TimeVal);
-        let mut slices = [IoSliceMut::new(buffer)];
-        let message = recvmsg::<()>(
-            self.stream.as_raw_fd(),
-            &mut slices,
-            Some(&mut control),
-            MsgFlags::empty(),
-        )?;
-        let age = message.cmsgs()?.find_map(|control| match control {
-            ControlMessageOwned::ScmTimestamp(time) => (UNIX_EPOCH
-                + Duration::from_micros(time.num_microseconds() as u64))
-            .elapsed()
-            .ok(),
-            _ => None,
-        });
-        Ok((message.bytes, age.unwrap_or_default()))
     }
 }
 
@@ -108,20 +86,10 @@ impl AsyncRead for TimedStream {
         if !self.timer.0.lock().is_awaiting_response {
             return Pin::new(&mut self.stream).poll_read(context, buffer);
         }
-        loop {
-            ready!(self.stream.poll_read_ready(context))?;
-            match self.stream.try_io(Interest::READABLE, || {
-                self.receive_with_age(buffer.initialize_unfilled())
-            }) {
-                Ok((byte_count, age)) => {
-                    buffer.advance(byte_count);
-                    self.timer.0.lock().received_at = Instant::now().checked_sub(age);
-                    return Poll::Ready(Ok(()));
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => return Poll::Ready(Err(error)),
-            }
-        }
+        let age = ready!(poll_read_with_age(&self.stream, context, buffer))?;
+        let received_at = Instant::now().checked_sub(age);
+        self.timer.0.lock().received_at = received_at;
+        Poll::Ready(Ok(()))
     }
 }
 

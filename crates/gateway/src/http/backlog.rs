@@ -2,7 +2,6 @@
 //! clock. See `journal/gateway-overload.md`.
 
 use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
 use std::net::TcpListener;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -10,12 +9,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use socket2::SockRef;
+use kvfleet_transport::poll_read_with_age;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-/// The kernel counts in ticks, typically of 4 ms, so a shorter wait may be none at all.
-const MIN_MEASURABLE_WAIT: Duration = Duration::from_millis(5);
+/// A shorter wait is no sign of a queue.
+const MIN_QUEUE_WAIT: Duration = Duration::from_millis(5);
 /// The mean wait at which the HTTP threads count as overloaded.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(4);
 /// The number of recent requests in that mean. A shorter burst is served up to `MAX_WAIT`.
@@ -26,15 +25,15 @@ const MAX_WAIT: Duration = Duration::from_millis(28);
 /// What the tasks of one connection can learn from its socket.
 #[derive(Default)]
 pub(super) struct SocketActivity {
-    wait_milliseconds: AtomicU64,
+    wait_microseconds: AtomicU64,
     has_read: AtomicBool,
     has_written: AtomicBool,
 }
 
 impl SocketActivity {
-    /// Returns how far the reader is behind the client.
+    /// Returns how far the last read was behind the client.
     pub fn get_wait(&self) -> Duration {
-        Duration::from_millis(self.wait_milliseconds.load(Ordering::Relaxed))
+        Duration::from_micros(self.wait_microseconds.load(Ordering::Relaxed))
     }
 
     /// Returns whether a read has completed since the last call.
@@ -52,12 +51,7 @@ impl SocketActivity {
 /// being replaced: reading opens the receive window, so bytes that the client wrote long ago can
 /// arrive just now.
 fn combine_waits(sample: Duration, earlier: Duration, since_earlier: Duration) -> Duration {
-    let wait = sample.max(earlier.saturating_sub(since_earlier));
-    if wait < MIN_MEASURABLE_WAIT {
-        Duration::ZERO
-    } else {
-        wait
-    }
+    sample.max(earlier.saturating_sub(since_earlier))
 }
 
 /// Sheds requests before their bodies are parsed while a standing queue exists.
@@ -69,6 +63,11 @@ pub(super) struct BacklogMonitor {
 impl BacklogMonitor {
     /// Records the `wait` of a request's headers, and returns whether to refuse the request.
     pub fn record_and_check(&self, wait: Duration) -> bool {
+        let wait = if wait < MIN_QUEUE_WAIT {
+            Duration::ZERO
+        } else {
+            wait
+        };
         // A lost update only drops one sample.
         let previous = self.mean_wait_nanoseconds.load(Ordering::Relaxed);
         let sample = wait.min(MAX_WAIT).as_nanos() as u64;
@@ -78,11 +77,10 @@ impl BacklogMonitor {
     }
 }
 
-/// A socket that measures the wait each time that it becomes readable.
+/// A socket that measures the wait at each read. Its listener must enable receive timestamps.
 pub(super) struct MeasuredStream {
     stream: TcpStream,
     activity: Arc<SocketActivity>,
-    was_empty: bool,
     /// The time of the last sample. A write, which ends an upload, clears it.
     sampled_at: Option<Instant>,
 }
@@ -92,25 +90,20 @@ impl MeasuredStream {
         Self {
             stream,
             activity,
-            was_empty: true,
             sampled_at: None,
         }
     }
 
-    fn sample_wait(&mut self) {
+    fn record_wait(&mut self, sample: Duration) {
         let now = Instant::now();
         let since_earlier = self
             .sampled_at
             .replace(now)
             .map_or(Duration::MAX, |at| now - at);
-        let wait = combine_waits(
-            get_time_since_receipt(&self.stream),
-            self.activity.get_wait(),
-            since_earlier,
-        );
+        let wait = combine_waits(sample, self.activity.get_wait(), since_earlier);
         self.activity
-            .wait_milliseconds
-            .store(wait.as_millis() as u64, Ordering::Relaxed);
+            .wait_microseconds
+            .store(wait.as_micros() as u64, Ordering::Relaxed);
     }
 
     fn prepare_write(&mut self) -> Pin<&mut TcpStream> {
@@ -126,22 +119,10 @@ impl AsyncRead for MeasuredStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.was_empty {
-            ready!(self.stream.poll_read_ready(context))?;
-            // Readiness can be spurious. Without unread bytes, the time is that of earlier ones.
-            if matches!(
-                SockRef::from(&self.stream).peek(&mut [MaybeUninit::uninit()]),
-                Ok(1)
-            ) {
-                self.sample_wait();
-            }
-        }
-        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
-        self.was_empty = result.is_pending();
-        self.activity
-            .has_read
-            .fetch_or(result.is_ready(), Ordering::Relaxed);
-        result
+        let age = ready!(poll_read_with_age(&self.stream, context, buffer))?;
+        self.record_wait(age);
+        self.activity.has_read.store(true, Ordering::Relaxed);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -208,32 +189,6 @@ pub(crate) fn grow_receive_buffer(_listener: &TcpListener) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns the time since the kernel last received data on `stream`.
-#[cfg(target_os = "linux")]
-pub fn get_time_since_receipt(stream: &TcpStream) -> Duration {
-    use std::os::fd::AsRawFd;
-    // SAFETY: `tcp_info` consists of integers, so zeros are valid, and they remain if the call
-    // fails. The descriptor is open, and the pointer and `length` describe `info`.
-    let info = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let mut length = size_of_val(&info) as libc::socklen_t;
-        libc::getsockopt(
-            stream.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_INFO,
-            (&raw mut info).cast(),
-            &mut length,
-        );
-        info
-    };
-    Duration::from_millis(info.tcpi_last_data_recv.into())
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn get_time_since_receipt(_stream: &TcpStream) -> Duration {
-    Duration::ZERO
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -257,7 +212,7 @@ mod tests {
         grow_receive_buffer(&listener).unwrap();
         let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (mut server, _) = listener.accept().unwrap();
-        assert!(SockRef::from(&server).recv_buffer_size().unwrap() >= 1 << 20);
+        assert!(socket2::SockRef::from(&server).recv_buffer_size().unwrap() >= 1 << 20);
         let timeout = Duration::from_secs(20);
         server.set_read_timeout(Some(timeout)).unwrap();
         client.write_all(b"a").unwrap();
@@ -268,12 +223,7 @@ mod tests {
 
     #[test]
     fn an_earlier_wait_fades() {
-        for (milliseconds, expected) in [
-            ([30, 0, 0], 30),
-            ([0, 30, 10], 20),
-            ([0, 30, 99], 0),
-            ([4, 0, 0], 0),
-        ] {
+        for (milliseconds, expected) in [([30, 0, 0], 30), ([0, 30, 10], 20), ([0, 30, 99], 0)] {
             let [sample, earlier, since_earlier] = milliseconds.map(Duration::from_millis);
             assert_eq!(
                 combine_waits(sample, earlier, since_earlier).as_millis(),

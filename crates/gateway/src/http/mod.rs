@@ -10,7 +10,6 @@ mod routes;
 mod stream;
 mod threads;
 
-pub use backlog::get_time_since_receipt;
 pub(crate) use backlog::grow_receive_buffer;
 pub(crate) use connections::serve_connections;
 pub(crate) use response::write_token_ids;
