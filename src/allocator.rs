@@ -2,11 +2,14 @@
 //!
 //! Nodes allocate a message on one thread and free it on another, which mimalloc does without
 //! locks (journal/scheduler-driver.md). Its heap uses small pages by default, so that an idle
-//! worker takes a few megabytes. `MIMALLOC_ALLOW_THP=2` makes a scheduler's decisions a quarter
-//! faster but stalled some for 10 ms in a virtual machine; set it where huge page faults are cheap.
+//! worker takes a few megabytes.
+
+mod huge_pages;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+
+pub use huge_pages::spawn_huge_page_thread;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

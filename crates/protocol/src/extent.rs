@@ -35,6 +35,7 @@ pub enum ExtentEvent {
         /// The index in the chain of the extent's first block.
         first_index: u32,
         offset: u32,
+        #[serde(with = "packed_fingerprints")]
         fingerprints: Vec<u32>,
         is_home: bool,
     },
@@ -44,6 +45,25 @@ pub enum ExtentEvent {
         head: u64,
         block_count: u32,
     },
+}
+
+/// One string of little-endian bytes. As varints, uniform values are larger and ten times slower.
+mod packed_fingerprints {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(values: &[u32], serializer: S) -> Result<S::Ok, S::Error> {
+        let chunks: Vec<[u8; 4]> = values.iter().map(|value| value.to_le_bytes()).collect();
+        serializer.serialize_bytes(chunks.as_flattened())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u32>, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        match bytes.as_chunks() {
+            (chunks, []) => Ok(chunks.iter().copied().map(u32::from_le_bytes).collect()),
+            _ => Err(D::Error::invalid_length(bytes.len(), &"a multiple of 4")),
+        }
+    }
 }
 
 /// An order-independent summary of a set of blocks, to compare an index with a store.

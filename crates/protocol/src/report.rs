@@ -104,6 +104,16 @@ pub enum AttemptUpdate {
     },
 }
 
+impl AttemptUpdate {
+    pub fn get_attempt(&self) -> AttemptId {
+        let (Self::Reserved { attempt, .. }
+        | Self::DecodeStarted { attempt, .. }
+        | Self::PrefillFinished { attempt }
+        | Self::Ended { attempt, .. }) = *self;
+        attempt
+    }
+}
+
 /// A scheduler's own clock value, returned to it so that it can compute a report's age.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PingEcho {

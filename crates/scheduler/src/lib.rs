@@ -9,6 +9,7 @@ mod planner;
 mod pool;
 mod prefetch;
 pub mod status;
+mod table;
 
 pub use driver::run_scheduler;
 pub use machine::Scheduler;

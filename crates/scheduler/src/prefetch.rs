@@ -1,5 +1,18 @@
 //! Software prefetching, for loads whose addresses are known well before their use.
 
+/// One pass over a batch. Each pass reads what the one before loaded, and starts the loads that
+/// depend on it, so that the batch waits for memory once for each level of pointers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PrefetchStage {
+    First,
+    Second,
+    Third,
+}
+
+impl PrefetchStage {
+    pub const ALL: [Self; 3] = [Self::First, Self::Second, Self::Third];
+}
+
 /// Starts loading the cache line at `address`, which need not be valid.
 #[inline]
 pub(crate) fn prefetch_line<T>(address: *const T) {
@@ -15,8 +28,31 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
 /// Starts loading every cache line of `value`.
 #[inline]
 pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
-    let (start, size) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
-    for offset in (0..size).step_by(64).chain(size.checked_sub(1)) {
-        prefetch_line(start.wrapping_add(offset));
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// Starts loading `slice[index]`, which need not exist.
+#[inline]
+pub(crate) fn prefetch_element<T>(slice: &[T], index: usize) {
+    prefetch_bytes(slice.as_ptr().wrapping_add(index).cast(), size_of::<T>());
+}
+
+/// Starts loading the last `count` elements of a vector, and the slot after them.
+#[inline]
+pub(crate) fn prefetch_tail<T>(slice: &[T], count: usize) {
+    let tail = &slice[slice.len().saturating_sub(count)..];
+    prefetch_bytes(tail.as_ptr().cast(), size_of_val(tail) + size_of::<T>());
+}
+
+#[inline]
+pub(crate) fn prefetch_bytes(start: *const u8, byte_count: usize) {
+    if byte_count == 0 {
+        return;
+    }
+    let end = start.wrapping_add(byte_count);
+    let mut line = start.map_addr(|address| address & !63);
+    while line < end {
+        prefetch_line(line);
+        line = line.wrapping_add(64);
     }
 }

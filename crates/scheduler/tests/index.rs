@@ -83,7 +83,7 @@ impl Scenario {
             ));
         }
         chains.remove(0);
-        let mut index = BlockIndex::default();
+        let mut index = BlockIndex::new(24);
         (0..worker_count).for_each(|worker| index.add_worker(worker));
         Self {
             random,

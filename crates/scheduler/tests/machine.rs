@@ -328,3 +328,21 @@ fn its_own_backlog_delays_suspensions_but_does_not_prevent_them() {
     harness.advance_time(Duration::from_secs(2));
     assert_eq!(harness.get_last_heartbeat().active_worker_count, 3);
 }
+
+#[test]
+fn the_index_becomes_complete_although_every_report_has_many_events() {
+    let mut harness = Harness::new();
+    for (port, role) in [(1, Role::Prefill), (2, Role::Decode)] {
+        harness.start_worker(port, role);
+        let worker = harness.get_worker_mut(port);
+        (worker.is_paused, worker.is_snapshot_complete) = (true, false);
+        harness.restart_stream(port);
+        harness.get_worker_mut(port).is_snapshot_complete = true;
+    }
+    for _ in 0..10 {
+        harness.send_report(1, store_many_chains(40));
+        harness.send_report(2, store_many_chains(40));
+        harness.advance_time(REPORT_INTERVAL);
+    }
+    assert!(harness.get_last_heartbeat().is_index_complete);
+}

@@ -44,7 +44,10 @@ pub struct Endpoint {
     dialers: FxHashMap<NodeId, AbortOnDropHandle<()>>,
     connections: FxHashMap<NodeId, PeerConnection>,
     events: mpsc::Receiver<ControlEvent>,
-    gateway_events: mpsc::Receiver<ControlEvent>,
+    /// A sender of `events`.
+    waker: mpsc::Sender<ControlEvent>,
+    /// The queue of the gateways' connections, until [`Endpoint::split_off_gateways`] takes it.
+    gateway_events: Option<mpsc::Receiver<ControlEvent>>,
     // What to yield before the next entry of `events`, in this order.
     received: Option<(NodeId, std::vec::IntoIter<Message>)>,
     closed_peers: Vec<NodeId>,
@@ -81,7 +84,7 @@ impl Endpoint {
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (gateway_sender, gateway_events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let control = Arc::new(ControlContext {
-            events: event_sender,
+            events: event_sender.clone(),
             gateway_events: gateway_sender,
             next_connection_id: Default::default(),
             tasks: Default::default(),
@@ -127,7 +130,8 @@ impl Endpoint {
             dialers: FxHashMap::default(),
             connections: FxHashMap::default(),
             events,
-            gateway_events,
+            waker: event_sender,
+            gateway_events: Some(gateway_events),
             received: None,
             closed_peers: Vec::new(),
             replacement: None,
@@ -161,6 +165,31 @@ impl Endpoint {
             .control
             .select_runtime
             .set(Box::new(select));
+    }
+
+    /// Moves the gateways' connections to a second endpoint, which another thread can own. Call it
+    /// once, before any event is received.
+    pub fn split_off_gateways(&mut self) -> Self {
+        Self {
+            info: self.info.clone(),
+            listen_address: self.listen_address,
+            runtime: self.runtime.clone(),
+            listener_context: self.listener_context.clone(),
+            dialer_context: self.dialer_context.clone(),
+            background_tasks: Vec::new(),
+            dialers: FxHashMap::default(),
+            connections: FxHashMap::default(),
+            events: (self.gateway_events.take()).expect("an endpoint is split only once"),
+            waker: self.dialer_context.control.gateway_events.clone(),
+            gateway_events: None,
+            received: None,
+            closed_peers: Vec::new(),
+            replacement: None,
+        }
+    }
+
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        self.connections.contains_key(&peer)
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
@@ -203,9 +232,9 @@ impl Endpoint {
             if let Some(event) = self.take_prepared_event() {
                 return Poll::Ready(event);
             }
-            let event = match self.events.poll_recv(context) {
-                Poll::Ready(event) => event,
-                Poll::Pending => ready!(self.gateway_events.poll_recv(context)),
+            let event = match (self.events.poll_recv(context), &mut self.gateway_events) {
+                (Poll::Pending, Some(gateway_events)) => ready!(gateway_events.poll_recv(context)),
+                (event, _) => ready!(event),
             };
             let event = event.expect("the endpoint holds a sender");
             if let Some(event) = self.handle_control_event(event) {
@@ -216,29 +245,12 @@ impl Endpoint {
 
     /// Returns the next event if one is ready.
     pub fn try_receive(&mut self) -> Option<NetworkEvent> {
-        self.try_receive_with(|endpoint| {
-            endpoint
-                .events
-                .try_recv()
-                .or_else(|_| endpoint.gateway_events.try_recv())
-                .ok()
-        })
-    }
-
-    /// Like `try_receive`, but takes new input from gateways only.
-    pub fn try_receive_from_gateways(&mut self) -> Option<NetworkEvent> {
-        self.try_receive_with(|endpoint| endpoint.gateway_events.try_recv().ok())
-    }
-
-    fn try_receive_with(
-        &mut self,
-        take_event: impl Fn(&mut Self) -> Option<ControlEvent>,
-    ) -> Option<NetworkEvent> {
         loop {
             if let Some(event) = self.take_prepared_event() {
                 return Some(event);
             }
-            let event = take_event(self)?;
+            let event = (self.events.try_recv().ok())
+                .or_else(|| self.gateway_events.as_mut()?.try_recv().ok())?;
             if let Some(event) = self.handle_control_event(event) {
                 return Some(event);
             }
@@ -319,9 +331,7 @@ impl Endpoint {
             self.closed_peers.push(peer);
             // Wakes a task that waits in `poll_receive`. If the queue is full, it is awake.
             let _ = self
-                .dialer_context
-                .control
-                .events
+                .waker
                 .try_send(ControlEvent::Closed(peer, connection.id));
             let metrics = &self.dialer_context.control.metrics;
             metrics.connections.dec();

@@ -31,7 +31,7 @@ use worker::{FakeWorker, Inbox};
 const GATEWAY_COUNT: usize = 4;
 const LOST_WORKER_COUNT: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Parser)]
 struct Args {
@@ -46,6 +46,7 @@ struct Args {
     /// Stored or removed chains of 117 blocks per second
     #[arg(long, default_value_t = 100_000.0)]
     event_rate: f64,
+    /// Like real workers, these report less often if the scheduler asks for it
     #[arg(long, default_value_t = 50)]
     report_interval_ms: u64,
     /// Blocks in the index
@@ -164,18 +165,18 @@ impl Target {
             * 1024.0)
     }
 
-    /// Returns the CPU seconds of the decision thread, the gateways' thread and the other threads.
-    fn read_cpu_seconds(&self) -> Result<[f64; 3]> {
-        let mut seconds = [0.0; 3];
+    /// Returns the CPU seconds of the decision thread, the gateways' thread, the relay and the rest.
+    fn read_cpu_seconds(&self) -> Result<[f64; 4]> {
+        let mut seconds = [0.0; 4];
         for task in std::fs::read_dir(self.get_process_directory().join("task"))? {
             let path = task?.path();
             let name = std::fs::read_to_string(path.join("comm"))?;
-            let group = ["decisions", "gateways"]
+            let group = ["decisions", "gateways", "relay"]
                 .iter()
                 .position(|&group| group == name.trim());
             let statistics = std::fs::read_to_string(path.join("schedstat"))?;
             let nanoseconds = statistics.split(' ').next().context("no CPU time")?;
-            seconds[group.unwrap_or(2)] += nanoseconds.parse::<f64>()? * 1e-9;
+            seconds[group.unwrap_or(3)] += nanoseconds.parse::<f64>()? * 1e-9;
         }
         Ok(seconds)
     }
@@ -223,7 +224,7 @@ impl Target {
              per second: {:.0} admitted, {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
              round trip: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
              {}\n  {}\n  \
-             cores: {:.2} for decisions and the index, {:.2} for gateways, {:.2} for workers; {} suspensions",
+             cores: {:.2} for decisions and the index, {:.2} for gateways, {:.2} for the relay, {:.2} for workers; {} suspensions",
             (latencies.len() - refusal_count) as f64 / seconds,
             refusal_count as f64 / seconds,
             get_increase("reports_total") / seconds,
@@ -238,6 +239,7 @@ impl Target {
             (cpu_after[0] - cpu_before[0]) / seconds,
             (cpu_after[1] - cpu_before[1]) / seconds,
             (cpu_after[2] - cpu_before[2]) / seconds,
+            (cpu_after[3] - cpu_before[3]) / seconds,
             get_increase("suspensions_total"),
         );
         Ok(())

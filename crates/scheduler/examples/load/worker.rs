@@ -11,7 +11,7 @@ use kvfleet_protocol::{
     PingEcho, QueuedPrefill, Role, Tier, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
 };
 use kvfleet_transport::Connection;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::documents::Extent;
 
@@ -80,6 +80,13 @@ fn create_profile() -> WorkerProfile {
     }
 }
 
+fn create_interval(period: Duration) -> Interval {
+    let start = tokio::time::Instant::now() + period.mul_f64(rand::random());
+    let mut interval = tokio::time::interval_at(start, period);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    interval
+}
+
 impl Job {
     fn create_reserved_update(&self) -> AttemptUpdate {
         AttemptUpdate::Reserved {
@@ -119,10 +126,18 @@ impl FakeWorker {
     }
 
     pub async fn run(mut self, mut connection: Connection) -> std::io::Result<()> {
-        let start = tokio::time::Instant::now() + self.report_interval.mul_f64(rand::random());
-        let mut interval = tokio::time::interval_at(start, self.report_interval);
-        interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let min_interval = self.report_interval;
+        let mut requested_interval = min_interval;
+        let mut interval = create_interval(min_interval);
         loop {
+            // A snapshot advances with each report, so it keeps the shortest interval.
+            self.report_interval = match self.snapshot_position < self.extents.len() {
+                true => min_interval,
+                false => requested_interval.max(min_interval),
+            };
+            if interval.period() != self.report_interval {
+                interval = create_interval(self.report_interval);
+            }
             tokio::select! {
                 _ = interval.tick() => {
                     connection.queue_frame(&Message::Report(Box::new(self.create_report())))?;
@@ -130,6 +145,7 @@ impl FakeWorker {
                 }
                 message = connection.read_frame(MAX_FRAME_BYTES) => match message? {
                     Message::Ping(value) => self.ping = Some((value, Instant::now())),
+                    Message::ReportInterval(interval) => requested_interval = interval,
                     Message::Resync => self.sequence_number = 0,
                     Message::SnapshotCredit(block_count) => self.snapshot_credit = block_count,
                     _ => {}

@@ -9,12 +9,13 @@ use kvfleet_protocol::{
     Clock, Message, NetworkCommand, NetworkEvent, Plan, PoolAnswer, PoolQuery, Timestamp,
 };
 use kvfleet_transport::Endpoint;
-use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::metrics::DecisionMetrics;
+use super::relay::Relay;
 use crate::Scheduler;
+use crate::prefetch::prefetch_value;
 use crate::status::Overview;
 
 /// The time that one iteration gives to gateways. The limit keeps a flood of plan requests from
@@ -22,13 +23,11 @@ use crate::status::Overview;
 const GATEWAY_SLICE: Duration = Duration::from_micros(200);
 /// The time that one iteration gives to reports, and again to timeouts.
 const BACKGROUND_SLICE: Duration = Duration::from_micros(100);
-/// Reports whose cache misses overlap.
-const EVENT_BATCH_SIZE: usize = 16;
 /// The input is backlogged if its queue has not been empty for this time.
 const MAX_DRAIN_INTERVAL: Duration = Duration::from_millis(50);
 /// Sent plans stay referenced here until the gateways' thread has encoded them. They are then
 /// freed on the thread that allocated them, which keeps its free lists in its cache.
-const RETAINED_PLAN_COUNT: usize = 64;
+const RETAINED_PLAN_COUNT: usize = 128;
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An admin request, which runs between decisions.
@@ -37,7 +36,8 @@ pub(super) type Inspection = Box<dyn FnOnce(&Scheduler, Timestamp) + Send>;
 pub(super) struct DecisionLoop {
     clock: Clock,
     scheduler: Scheduler,
-    endpoint: Endpoint,
+    gateways: Endpoint,
+    workers: Relay,
     pool_queries: mpsc::Receiver<(PoolQuery, oneshot::Sender<PoolAnswer>)>,
     inspections: mpsc::Receiver<Inspection>,
     overview: watch::Sender<Overview>,
@@ -49,7 +49,8 @@ pub(super) struct DecisionLoop {
 impl DecisionLoop {
     pub fn new(
         config: &Config,
-        endpoint: Endpoint,
+        gateways: Endpoint,
+        workers: Relay,
         metrics: DecisionMetrics,
         inspections: mpsc::Receiver<Inspection>,
         overview: watch::Sender<Overview>,
@@ -58,8 +59,9 @@ impl DecisionLoop {
         Self {
             clock,
             scheduler: Scheduler::new(config, rand::random(), clock.now()),
-            pool_queries: endpoint.accept_pool_queries(),
-            endpoint,
+            pool_queries: gateways.accept_pool_queries(),
+            gateways,
+            workers,
             inspections,
             overview,
             next_overview_at: Timestamp::ZERO,
@@ -75,7 +77,7 @@ impl DecisionLoop {
         loop {
             self.handle_gateway_events();
             let started_at = self.clock.now();
-            let has_events = self.handle_other_events();
+            let has_events = self.handle_queued_worker_events();
             self.send_outputs();
             if !has_events {
                 drained_at = started_at;
@@ -83,6 +85,7 @@ impl DecisionLoop {
             self.scheduler
                 .set_input_backlogged(started_at - drained_at > MAX_DRAIN_INTERVAL);
             let timeout = self.handle_timeouts();
+            self.workers.send_batch();
             self.metrics
                 .record_background_duration(self.clock.now() - started_at);
             let is_busy = timeout.is_none() || has_events;
@@ -93,15 +96,16 @@ impl DecisionLoop {
             }
             tokio::select! {
                 biased;
-                () = &mut cancellation => return self.endpoint,
+                () = &mut cancellation => return self.gateways,
                 Some(inspect) = self.inspections.recv() => inspect(&self.scheduler, self.clock.now()),
                 Some((query, answer)) = self.pool_queries.recv() => {
                     let _ = answer.send(self.scheduler.handle_pool_query(&query));
                 }
                 () = async {}, if is_busy => tokio::task::consume_budget().await,
-                event = self.endpoint.receive(), if !is_busy => {
-                    self.handle_event(event);
+                event = self.gateways.receive(), if !is_busy => {
+                    self.handle_gateway_event(event);
                 }
+                Some(events) = self.workers.events.recv(), if !is_busy => self.handle_worker_events(events),
                 () = &mut timer => {}
             }
         }
@@ -110,44 +114,58 @@ impl DecisionLoop {
     /// Replies leave together, so that they wake the gateways' thread once.
     fn handle_gateway_events(&mut self) {
         let slice_end = self.clock.now() + GATEWAY_SLICE;
-        while let Some(event) = self.endpoint.try_receive_from_gateways() {
-            if self.handle_event(event) >= slice_end {
+        while let Some(event) = self.gateways.try_receive() {
+            if self.handle_gateway_event(event) >= slice_end {
                 break;
             }
         }
         self.send_outputs();
     }
 
-    /// Returns whether events may still be waiting.
-    fn handle_other_events(&mut self) -> bool {
-        let slice_end = self.clock.now() + BACKGROUND_SLICE;
-        let mut events = SmallVec::<[NetworkEvent; EVENT_BATCH_SIZE]>::new();
-        loop {
-            let received = std::iter::from_fn(|| self.endpoint.try_receive());
-            events.extend(received.take(EVENT_BATCH_SIZE));
-            self.scheduler.prefetch_reports(&events);
-            if events.is_empty() {
-                return false;
-            }
-            let mut last_started_at = Timestamp::ZERO;
-            for event in events.drain(..) {
-                last_started_at = self.handle_event(event);
-            }
-            if last_started_at >= slice_end {
-                return true;
-            }
-        }
-    }
-
     /// Returns the time at which the handling of `event` started.
-    fn handle_event(&mut self, event: NetworkEvent) -> Timestamp {
+    fn handle_gateway_event(&mut self, event: NetworkEvent) -> Timestamp {
         let is_decision = matches!(event, NetworkEvent::Received(_, Message::PlanRequest(_)));
+        if let NetworkEvent::Connected { peer, .. } = &event {
+            // A worker that had this address is gone.
+            let commands = &mut self.workers.next_batch.commands;
+            commands.push(NetworkCommand::Reset(peer.id));
+        }
         let started_at = self.clock.now();
         self.scheduler.handle_network_event(started_at, event);
         if is_decision {
             self.metrics.record_duration(self.clock.now() - started_at);
         }
         started_at
+    }
+
+    /// Returns whether events may still be waiting.
+    fn handle_queued_worker_events(&mut self) -> bool {
+        let slice_end = self.clock.now() + BACKGROUND_SLICE;
+        while let Ok(events) = self.workers.events.try_recv() {
+            self.handle_worker_events(events);
+            if self.clock.now() >= slice_end {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn handle_worker_events(&mut self, mut events: Vec<NetworkEvent>) {
+        prefetch_value(events.as_slice());
+        // An address can pass between a gateway and a worker, whose events have separate queues.
+        // The state machine must see one connection at a time, and the newer one wins.
+        events.retain(|event| match event {
+            NetworkEvent::Connected { peer, .. } if self.gateways.is_connected(peer.id) => {
+                self.gateways.execute(NetworkCommand::Reset(peer.id));
+                self.handle_gateway_events();
+                true
+            }
+            NetworkEvent::Disconnected(peer) => !self.gateways.is_connected(*peer),
+            _ => true,
+        });
+        self.scheduler
+            .handle_network_events(self.clock.now(), &mut events);
+        self.workers.next_batch.handled_events.push(events);
     }
 
     /// Returns the next timeout, or `None` if one is still due.
@@ -171,6 +189,8 @@ impl DecisionLoop {
     }
 
     fn send_outputs(&mut self) {
+        let orders = std::iter::from_fn(|| self.scheduler.poll_order());
+        self.workers.next_batch.orders.extend(orders);
         while let Some(command) = self.scheduler.poll_output() {
             if let NetworkCommand::Send(_, Message::PlanReply(reply)) = &command {
                 self.metrics.record_reply(reply);
@@ -179,7 +199,14 @@ impl DecisionLoop {
                     self.sent_plans.push_front(plan.clone());
                 }
             }
-            self.endpoint.execute(command);
+            match command {
+                NetworkCommand::Send(peer, _) | NetworkCommand::Reset(peer)
+                    if self.gateways.is_connected(peer) =>
+                {
+                    self.gateways.execute(command);
+                }
+                _ => self.workers.next_batch.commands.push(command),
+            }
         }
     }
 }

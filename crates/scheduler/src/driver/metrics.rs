@@ -23,6 +23,8 @@ const DURATION_BUCKETS: [f64; 16] = [
 /// What the decision thread updates for each plan request.
 pub(super) struct DecisionMetrics {
     decisions: Family<[(&'static str, &'static str); 1], Counter>,
+    /// A series of `decisions`, which would take a lock and a hash to find.
+    placements: Counter,
     durations: Histogram,
     background_durations: Histogram,
 }
@@ -30,12 +32,13 @@ pub(super) struct DecisionMetrics {
 impl DecisionMetrics {
     /// Also registers the metrics that are read from `overview`.
     pub fn register(registry: &mut Registry, overview: watch::Receiver<Overview>) -> Self {
+        let decisions = Family::<_, Counter>::default();
         let metrics = Self {
-            decisions: Family::default(),
+            placements: decisions.get_or_create_owned(&[("result", "placed")]),
+            decisions,
             durations: Histogram::new(DURATION_BUCKETS),
             background_durations: Histogram::new(DURATION_BUCKETS),
         };
-        drop(metrics.decisions.get_or_create(&[("result", "placed")]));
         let registry = registry.sub_registry_with_prefix("kvfleet_scheduler");
         registry.register(
             "decisions",
@@ -66,11 +69,10 @@ impl DecisionMetrics {
     }
 
     pub fn record_reply(&self, reply: &PlanReply) {
-        let result = reply
-            .result
-            .as_ref()
-            .map_or_else(|reason| reason.as_str(), |_| "placed");
-        self.decisions.get_or_create(&[("result", result)]).inc();
+        match reply.result {
+            Ok(_) => self.placements.inc(),
+            Err(reason) => (self.decisions.get_or_create(&[("result", reason.as_str())])).inc(),
+        };
     }
 }
 

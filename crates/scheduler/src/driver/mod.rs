@@ -1,10 +1,12 @@
 //! Runs the scheduler as a process.
 //!
-//! One thread owns the state machine, one serves the gateways' sockets, and a few serve the
-//! workers' sockets. The caller's runtime does handshakes, pool clients and the admin port.
+//! One thread owns the state machine, one serves the gateways' sockets, a few serve the workers'
+//! sockets, and one relays between those and the first. The caller's runtime
+//! does handshakes, pool clients and the admin port.
 
 mod decision_loop;
 mod metrics;
+mod relay;
 mod routes;
 mod socket_threads;
 
@@ -20,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::status::Overview;
 use decision_loop::DecisionLoop;
 use metrics::DecisionMetrics;
+use relay::Relay;
 use socket_threads::SocketThreads;
 
 /// Admin requests beyond this number wait in their HTTP handlers.
@@ -32,8 +35,8 @@ pub async fn run_scheduler(
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
     let admin = AdminServer::bind(options.admin_listen, &config.security).await?;
-    let endpoint = Endpoint::bind(&config, &options, Role::Scheduler).await?;
-    let _socket_threads = SocketThreads::start(&endpoint)?;
+    let mut endpoint = Endpoint::bind(&config, &options, Role::Scheduler).await?;
+    let socket_threads = SocketThreads::start(&endpoint)?;
     tracing::info!(
         name = ?endpoint.info().name,
         address = %endpoint.get_listen_address(),
@@ -46,7 +49,16 @@ pub async fn run_scheduler(
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
     let metrics = DecisionMetrics::register(&mut registry, overview.clone());
-    let decision_loop = DecisionLoop::new(&config, endpoint, metrics, inspections, overview_sender);
+    let gateways = endpoint.split_off_gateways();
+    let (relay, relay_task) = Relay::spawn(socket_threads.get_relay_runtime(), endpoint);
+    let decision_loop = DecisionLoop::new(
+        &config,
+        gateways,
+        relay,
+        metrics,
+        inspections,
+        overview_sender,
+    );
 
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
@@ -63,7 +75,8 @@ pub async fn run_scheduler(
         () = admin.serve(is_healthy, registry, routes::create_router(inspection_sender)) => {
             anyhow::bail!("the admin server stopped")
         }
-        endpoint = end_receiver => endpoint.context("the decision thread panicked")?.close().await,
+        gateways = end_receiver => drop(gateways.context("the decision thread panicked")?),
     }
+    relay_task.await?.close().await;
     Ok(())
 }

@@ -13,6 +13,8 @@ const REPORT_THREAD_COUNT: usize = 5;
 /// Reports then arrive in batches: waking two threads for each report cost more than handling it
 /// (journal/scheduler-driver.md).
 const REPORT_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// The same for the relay, so that a busy decision thread makes no system call to wake it.
+const RELAY_BATCH_INTERVAL: Duration = Duration::from_micros(500);
 
 /// Gateways have a thread of their own, so that no plan request waits behind reports.
 pub(super) struct SocketThreads(Vec<Runtime>);
@@ -48,7 +50,14 @@ impl SocketThreads {
                 .unwrap_or(&handles[0])
                 .clone()
         });
+        let mut builder = create_builder("relay");
+        builder.on_thread_park(|| std::thread::sleep(RELAY_BATCH_INTERVAL));
+        threads.0.push(builder.build()?);
         Ok(threads)
+    }
+
+    pub fn get_relay_runtime(&self) -> &Handle {
+        self.0[self.0.len() - 1].handle()
     }
 }
 

@@ -4,8 +4,9 @@ use kvfleet_protocol::{BlockKey, BlockRange, Tier};
 
 use super::BlockIndex;
 use super::run::{CopyClass, Holder, NO_RUN, RunId};
-use super::table::mix_bits;
 use crate::WorkerIndex;
+use crate::prefetch::prefetch_element;
+use crate::table::mix_bits;
 
 /// The most holdings that a lookup lists for one run and one of: surplus copies in DRAM, home
 /// copies in DRAM, SSD copies.
@@ -74,6 +75,13 @@ impl ChainLookup {
 }
 
 impl BlockIndex {
+    /// Starts the first load of `find_holdings`.
+    pub(crate) fn prefetch_chain(&self, chain: &[BlockKey]) {
+        if let Some(root) = chain.first() {
+            self.table.prefetch_root(root.to_fingerprint());
+        }
+    }
+
     /// Finds the extents of active workers that hold blocks of `chain`, also after holes. Of many
     /// holders it lists the longest, and `sample_seed` selects among equals.
     pub fn find_holdings(&self, chain: &[BlockKey], sample_seed: u64, lookup: &mut ChainLookup) {
@@ -83,14 +91,13 @@ impl BlockIndex {
         let Some(root) = chain.first() else {
             return;
         };
-        self.table.prefetch_slot(root.to_head_fingerprint());
         let head_mask = self.table.get_head_mask(root.to_fingerprint());
         if head_mask == 0 {
             return;
         }
         // Three passes, so that the cache misses of each overlap.
         lookup.heads.clear();
-        for base in (0..chain.len()).step_by(64) {
+        for base in (0..chain.len()).step_by(self.head_period.0 as usize) {
             let mut mask = head_mask;
             while mask != 0 {
                 let start = base + mask.trailing_zeros() as usize;
@@ -107,6 +114,12 @@ impl BlockIndex {
         for &(start, head) in &lookup.heads {
             if let Some(run) = self.table.find_run(head) {
                 self.match_path(chain, start, run, &mut lookup.runs);
+            }
+        }
+        for matched in &lookup.runs {
+            let holders = self.table.runs[matched.run].holders.iter();
+            for holder in holders.take(SAMPLED_HOLDERS_PER_CLASS) {
+                prefetch_element(&self.owner_states, holder.get_owner() as usize);
             }
         }
         for matched in &lookup.runs {

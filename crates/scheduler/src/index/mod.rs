@@ -9,12 +9,11 @@
 
 mod lookup;
 mod run;
-mod table;
+mod slab;
 mod update;
 
 use kvfleet_protocol::StoreDigest;
 use serde::{Deserialize, Serialize};
-use slab::Slab;
 
 use crate::WorkerIndex;
 pub use lookup::{ChainLookup, Holding, SAMPLED_HOLDERS_PER_CLASS};
@@ -46,10 +45,22 @@ pub struct IndexSize {
     pub garbage_count: u64,
 }
 
+/// The period with which a root's mask records the positions of heads.
+#[derive(Clone, Copy)]
+struct HeadPeriod(u32);
+
+impl Default for HeadPeriod {
+    fn default() -> Self {
+        Self(u64::BITS)
+    }
+}
+
 #[derive(Default)]
 pub struct BlockIndex {
+    head_period: HeadPeriod,
     table: RunTable,
-    owners: Slab<Owner>,
+    owners: Vec<Owner>,
+    vacant_owners: Vec<OwnerId>,
     owner_states: Vec<OwnerState>,
     worker_owners: Vec<Option<OwnerId>>,
     garbage_count: u64,
@@ -57,22 +68,37 @@ pub struct BlockIndex {
 }
 
 impl BlockIndex {
+    /// Most extents start at a multiple of `stripe_blocks`. With a period that is a multiple or a
+    /// divisor of it, those heads share a few bits of the mask, and lookups probe few other blocks.
+    pub fn new(stripe_blocks: u32) -> Self {
+        let is_aligned = |period: &u32| {
+            period.is_multiple_of(stripe_blocks) || stripe_blocks.is_multiple_of(*period)
+        };
+        let period = (u64::BITS / 2..=u64::BITS).rfind(is_aligned);
+        Self {
+            head_period: period.map_or_else(HeadPeriod::default, HeadPeriod),
+            ..Self::default()
+        }
+    }
+
     /// Starts `worker` with no extents, and discards any that it had.
     pub fn add_worker(&mut self, worker: WorkerIndex) {
         self.remove_worker(worker);
         // Holder entries have room for MAX_OWNERS owners, including the retired ones.
-        if self.owners.len() == MAX_OWNERS {
+        if self.owners.len() == MAX_OWNERS && self.vacant_owners.is_empty() {
             self.collect_garbage(u32::MAX);
         }
-        let owner = self.owners.insert(Owner::default());
-        if owner == self.owner_states.len() {
+        let owner = self.vacant_owners.pop().unwrap_or_else(|| {
+            self.owners.push(Owner::default());
             self.owner_states.push(OwnerState::Retired);
-        }
-        self.owner_states[owner] = OwnerState::Active(worker);
+            self.owners.len() as OwnerId - 1
+        });
+        self.owners[owner as usize] = Owner::default();
+        self.owner_states[owner as usize] = OwnerState::Active(worker);
         if self.worker_owners.len() <= worker as usize {
             self.worker_owners.resize(worker as usize + 1, None);
         }
-        self.worker_owners[worker as usize] = Some(owner as OwnerId);
+        self.worker_owners[worker as usize] = Some(owner);
     }
 
     /// Takes constant time.
@@ -83,7 +109,7 @@ impl BlockIndex {
         self.worker_owners[worker as usize] = None;
         self.owner_states[owner as usize] = OwnerState::Retired;
         match self.owners[owner as usize].holder_count {
-            0 => drop(self.owners.remove(owner as usize)),
+            0 => self.vacant_owners.push(owner),
             holder_count => self.garbage_count += holder_count,
         }
     }
@@ -127,7 +153,7 @@ impl BlockIndex {
                 self.garbage_count -= 1;
                 self.owners[owner as usize].holder_count -= 1;
                 if self.owners[owner as usize].holder_count == 0 {
-                    self.owners.remove(owner as usize);
+                    self.vacant_owners.push(owner);
                 }
                 false
             });

@@ -5,8 +5,9 @@ use std::ops::Range;
 use kvfleet_protocol::{BlockKey, Tier};
 use smallvec::SmallVec;
 
-use super::table::{ChunkedSlab, ShardedTable, mix_bits};
+use super::slab::ChunkedSlab;
 use crate::prefetch::{prefetch_line, prefetch_value};
+use crate::table::{ShardedTable, mix_bits};
 
 pub(super) type RunId = u32;
 /// One stream of reports of one worker. A worker gets a new one when its entries are discarded.
@@ -14,6 +15,8 @@ pub(super) type OwnerId = u32;
 
 pub(super) const NO_RUN: RunId = RunId::MAX;
 
+/// At 12 million entries, a shard rehashes 12,000 of them.
+const SHARD_BITS: u32 = 10;
 const LENGTH_BITS: u32 = 10;
 const CLASS_SHIFT: u32 = 30;
 /// A longer extent continues in a branch.
@@ -225,7 +228,7 @@ impl Run {
 #[repr(C, packed(4))]
 struct RootEntry {
     run_count: u32,
-    /// Bit `i % 64` is set if an extent may start at block `i`. Bits are never cleared: a stale
+    /// Bit `i % head_period` is set if an extent may start at block `i`. Bits are never cleared: a stale
     /// one costs a probe.
     head_mask: u64,
 }
@@ -234,15 +237,17 @@ struct RootEntry {
 #[derive(Default)]
 pub(super) struct RunTable {
     pub runs: ChunkedSlab<Run>,
-    run_ids: ShardedTable<RunId>,
+    run_ids: ShardedTable<RunId, SHARD_BITS>,
     /// Keyed by hash alone: roots that collide share an entry, which costs probes only.
-    roots: ShardedTable<RootEntry>,
+    roots: ShardedTable<RootEntry, SHARD_BITS>,
 }
 
 impl RunTable {
     #[inline]
     pub fn find_run(&self, key: u64) -> Option<RunId> {
-        self.run_ids.find(key, |&id| self.runs[id].key == key)
+        self.run_ids
+            .find(key, |&id| self.runs[id].key == key)
+            .copied()
     }
 
     /// The first of two steps that bring a run into the cache ahead of `find_run`.
@@ -254,7 +259,7 @@ impl RunTable {
     /// The second step. Returns the run that probably has `key`, without reading it.
     #[inline]
     pub fn prefetch_run(&self, key: u64) -> Option<&Run> {
-        let run = &self.runs[self.run_ids.find(key, |_| true)?];
+        let run = &self.runs[*self.run_ids.find(key, |_| true)?];
         prefetch_line(run);
         Some(run)
     }

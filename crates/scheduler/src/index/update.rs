@@ -1,13 +1,13 @@
 //! Applies workers' extent events.
 
 use kvfleet_protocol::{ExtentEvent, Tier, TierDigest};
-use smallvec::SmallVec;
 
 use super::run::{
     CopyClass, Holder, MAX_RUN_BLOCKS, NO_RUN, OwnerId, RunId, prefetch_fingerprints,
 };
 use super::{BlockIndex, Owner};
 use crate::WorkerIndex;
+use crate::prefetch::{PrefetchStage, prefetch_element};
 
 const PREFETCH_BATCH_EVENTS: usize = 16;
 
@@ -28,11 +28,6 @@ impl Owner {
     }
 }
 
-fn get_head(event: &ExtentEvent) -> u64 {
-    let (ExtentEvent::Stored { head, .. } | ExtentEvent::Truncated { head, .. }) = *event;
-    head
-}
-
 fn sum_fingerprints(fingerprints: &[u32]) -> u64 {
     fingerprints.iter().copied().map(u64::from).sum()
 }
@@ -41,43 +36,59 @@ impl BlockIndex {
     /// Applies events in order, and faster than one by one.
     pub fn apply_events(&mut self, worker: WorkerIndex, events: &[ExtentEvent]) {
         for batch in events.chunks(PREFETCH_BATCH_EVENTS) {
-            self.prefetch_events(batch.iter());
+            for stage in PrefetchStage::ALL {
+                self.prefetch_events(stage, batch);
+            }
             batch
                 .iter()
                 .for_each(|event| self.apply_event(worker, event));
         }
     }
 
-    /// An event follows up to three dependent pointers. Each pass loads one level for all of the
-    /// first few `events`.
-    pub(crate) fn prefetch_events<'a>(&self, events: impl Iterator<Item = &'a ExtentEvent>) {
-        let events: SmallVec<[_; PREFETCH_BATCH_EVENTS]> =
-            events.take(PREFETCH_BATCH_EVENTS).collect();
-        for event in &events {
-            self.table.prefetch_slot(get_head(event));
-            if let ExtentEvent::Stored {
-                root, fingerprints, ..
-            } = event
-            {
-                self.table.prefetch_root(*root);
-                prefetch_fingerprints(fingerprints);
-            }
-        }
-        let runs: SmallVec<[_; PREFETCH_BATCH_EVENTS]> = (events.iter())
-            .filter_map(|&event| Some((self.table.prefetch_run(get_head(event))?, event)))
-            .collect();
-        for (run, event) in runs {
-            let (ExtentEvent::Stored { offset, .. }
+    /// An event follows up to three dependent pointers: to a slot, a run and its fingerprints.
+    #[inline]
+    pub(crate) fn prefetch_events(&self, stage: PrefetchStage, events: &[ExtentEvent]) {
+        for event in events {
+            let (ExtentEvent::Stored { head, offset, .. }
             | ExtentEvent::Truncated {
+                head,
                 block_count: offset,
                 ..
             }) = *event;
-            prefetch_fingerprints(
-                run.get_fingerprints()
-                    .get(offset as usize..)
-                    .unwrap_or_default(),
-            );
-            self.table.prefetch_root(run.root);
+            match stage {
+                PrefetchStage::First => {
+                    self.table.prefetch_slot(head);
+                    if let ExtentEvent::Stored {
+                        root, fingerprints, ..
+                    } = event
+                    {
+                        self.table.prefetch_root(*root);
+                        prefetch_fingerprints(fingerprints);
+                    }
+                }
+                PrefetchStage::Second => drop(self.table.prefetch_run(head)),
+                PrefetchStage::Third => {
+                    if let Some(run) = self.table.prefetch_run(head) {
+                        let fingerprints = run.get_fingerprints().get(offset as usize..);
+                        prefetch_fingerprints(fingerprints.unwrap_or_default());
+                        self.table.prefetch_root(run.root);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Starts loading what any event of `worker` reads.
+    #[inline]
+    pub(crate) fn prefetch_worker(&self, stage: PrefetchStage, worker: WorkerIndex) {
+        match stage {
+            PrefetchStage::First => prefetch_element(&self.worker_owners, worker as usize),
+            PrefetchStage::Second => {
+                if let Some(owner) = self.get_owner(worker) {
+                    prefetch_element(&self.owners, owner as usize);
+                }
+            }
+            PrefetchStage::Third => {}
         }
     }
 
@@ -111,7 +122,8 @@ impl BlockIndex {
                 let mut end = self.truncate_extent(owner, tier, head, offset as usize, Some(class));
                 if offset == 0 {
                     let run = self.table.find_run(head).unwrap_or_else(|| {
-                        self.table.create_run(head, root, 1 << (first_index % 64))
+                        self.table
+                            .create_run(head, root, 1 << (first_index % self.head_period.0))
                     });
                     end = Some(ExtentEnd { run, offset: 0 });
                 }

@@ -10,7 +10,7 @@ use crate::index::BlockIndex;
 /// The most events that one call applies, which takes about 50 us at full size.
 const SLICE_EVENTS: usize = 128;
 /// Enough for the live events of a report, and too few for a part of a snapshot.
-const IMMEDIATE_EVENTS: usize = 16;
+pub(super) const IMMEDIATE_EVENTS: usize = 16;
 
 #[derive(Default)]
 struct WorkerQueue {
@@ -29,18 +29,18 @@ pub(super) struct EventBacklog {
 }
 
 impl EventBacklog {
-    /// Applies a few events at once, and queues a larger batch.
+    /// Applies a few `events`, which the caller has prefetched, and takes a larger batch.
     pub fn submit(
         &mut self,
         worker: WorkerIndex,
-        events: Vec<ExtentEvent>,
+        events: &mut Vec<ExtentEvent>,
         index: &mut BlockIndex,
     ) {
         if events.is_empty() {
             return;
         }
         if events.len() <= IMMEDIATE_EVENTS && self.get_worker_event_count(worker) == 0 {
-            return index.apply_events(worker, &events);
+            return (events.iter()).for_each(|event| index.apply_event(worker, event));
         }
         if self.queues.len() <= worker as usize {
             self.queues
@@ -49,7 +49,7 @@ impl EventBacklog {
         let queue = &mut self.queues[worker as usize];
         queue.event_count += events.len();
         self.event_count += events.len();
-        queue.batches.push_back(events.into_iter());
+        queue.batches.push_back(std::mem::take(events).into_iter());
         if !std::mem::replace(&mut queue.is_scheduled, true) {
             self.scheduled_workers.push_back(worker);
         }

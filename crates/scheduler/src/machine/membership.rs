@@ -13,7 +13,9 @@ use super::Scheduler;
 use super::readiness::FleetCounts;
 use super::reports::ReportStream;
 use crate::WorkerIndex;
-use crate::monitor::UsageMeter;
+use crate::monitor::{USAGE_WINDOW, UsageMeter};
+use crate::prefetch::prefetch_value;
+use crate::table::hash_identifier;
 
 pub(super) struct Worker {
     pub id: NodeId,
@@ -33,10 +35,25 @@ pub(super) struct Worker {
     pub stream: ReportStream,
 }
 
+impl Worker {
+    pub fn prefetch_meter(&self, now: Timestamp) {
+        if now >= self.metered_at + USAGE_WINDOW
+            && let Some(meter) = &self.meter
+        {
+            prefetch_value(&**meter);
+        }
+    }
+}
+
 impl Scheduler {
-    pub(super) fn handle_connection(&mut self, peer: NodeInfo) {
+    pub(super) fn find_worker(&self, id: NodeId) -> Option<WorkerIndex> {
+        let is_match = |&index: &WorkerIndex| self.workers[index as usize].id == id;
+        (self.worker_indices.find(hash_identifier(id), is_match)).copied()
+    }
+
+    pub(super) fn handle_connection(&mut self, peer: &NodeInfo) {
         // An address can return as another process, even with another role.
-        if let Some(&index) = self.worker_indices.get(&peer.id) {
+        if let Some(index) = self.find_worker(peer.id) {
             let worker = &mut self.workers[index as usize];
             if (worker.role, worker.incarnation) == (peer.role, peer.incarnation) {
                 worker.is_connected = true;
@@ -55,7 +72,7 @@ impl Scheduler {
 
     pub(super) fn handle_disconnection(&mut self, now: Timestamp, peer: NodeId) {
         self.gateway_names.remove(&peer);
-        if let Some(&index) = self.worker_indices.get(&peer) {
+        if let Some(index) = self.find_worker(peer) {
             self.workers[index as usize].is_connected = false;
             self.suspend_worker(now, index, "disconnected");
             // The next connection starts a new stream, which sends every extent again.
@@ -116,8 +133,8 @@ impl Scheduler {
         }
     }
 
-    fn add_gateway(&mut self, peer: NodeInfo) {
-        self.gateway_names.insert(peer.id, peer.name);
+    fn add_gateway(&mut self, peer: &NodeInfo) {
+        self.gateway_names.insert(peer.id, peer.name.clone());
         let update = MembershipUpdate {
             added: self.workers.iter().map(|(_, worker)| worker.id).collect(),
             removed: Vec::new(),
@@ -127,10 +144,10 @@ impl Scheduler {
         self.send(peer.id, Message::SchedulerHeartbeat(heartbeat));
     }
 
-    fn add_worker(&mut self, peer: NodeInfo) {
+    fn add_worker(&mut self, peer: &NodeInfo) {
         let index = self.workers.insert(Worker {
             id: peer.id,
-            name: peer.name.into(),
+            name: peer.name.as_str().into(),
             role: peer.role,
             incarnation: peer.incarnation,
             is_connected: true,
@@ -141,7 +158,8 @@ impl Scheduler {
             last_seen_at: self.running_time,
             stream: ReportStream::default(),
         });
-        self.worker_indices.insert(peer.id, index as WorkerIndex);
+        self.worker_indices
+            .insert(hash_identifier(peer.id), index as WorkerIndex);
         self.send_to_gateways(Message::Membership(MembershipUpdate {
             added: vec![peer.id],
             removed: Vec::new(),
@@ -150,7 +168,8 @@ impl Scheduler {
 
     fn remove_worker(&mut self, index: WorkerIndex, should_notify_gateways: bool) {
         let worker = self.workers.remove(index as usize);
-        self.worker_indices.remove(&worker.id);
+        self.worker_indices
+            .remove(hash_identifier(worker.id), |&other| other == index);
         self.backlog.discard(index);
         self.index.remove_worker(index);
         if worker.meter.is_some() {

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Message, NetworkCommand, NetworkEvent, NodeId, PlanReply, PlanRequest, RefusalReason, Timestamp,
+    Message, NetworkCommand, NetworkEvent, NodeId, PlanReply, PlanRequest, PoolOrder,
+    RefusalReason, Timestamp,
 };
-use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::WorkerIndex;
@@ -23,6 +23,7 @@ use crate::index::{BlockIndex, ChainLookup};
 use crate::monitor::{DecisionLog, PlanState, PrefixSampler, TrafficHistory};
 use crate::planner::Planner;
 use crate::status::Totals;
+use crate::table::ShardedTable;
 use backlog::EventBacklog;
 use membership::Worker;
 use readiness::Readiness;
@@ -48,7 +49,8 @@ pub struct Scheduler {
     readiness: Readiness,
     /// Keyed by [`WorkerIndex`].
     workers: Slab<Worker>,
-    worker_indices: FxHashMap<NodeId, WorkerIndex>,
+    /// By the hash of the [`NodeId`].
+    worker_indices: ShardedTable<WorkerIndex, 2>,
     gateway_names: BTreeMap<NodeId, String>,
     outputs: VecDeque<NetworkCommand>,
     /// The time for which this process has run, as of `last_tick_at`.
@@ -70,12 +72,12 @@ impl Scheduler {
         Self {
             config: config.clone(),
             lookup: ChainLookup::default(),
-            index: BlockIndex::default(),
+            index: BlockIndex::new(config.pool.stripe_blocks),
             backlog: EventBacklog::default(),
             planner: Planner::new(config, seed),
             readiness: Readiness::default(),
             workers: Slab::new(),
-            worker_indices: FxHashMap::default(),
+            worker_indices: ShardedTable::default(),
             gateway_names: BTreeMap::new(),
             outputs: VecDeque::new(),
             running_time: Timestamp::ZERO,
@@ -93,23 +95,36 @@ impl Scheduler {
     }
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
-        if let NetworkEvent::Received(peer, message) = &event
+        self.handle_network_events(now, &mut [event]);
+    }
+
+    /// Handles `events` in order, and faster than one by one. They stay allocated, so that a driver
+    /// can free them on another thread.
+    pub(crate) fn handle_network_events(&mut self, now: Timestamp, events: &mut [NetworkEvent]) {
+        self.prefetch_reports(now, events);
+        events
+            .iter_mut()
+            .for_each(|event| self.dispatch_event(now, event));
+    }
+
+    fn dispatch_event(&mut self, now: Timestamp, event: &mut NetworkEvent) {
+        if let NetworkEvent::Received(peer, message) = event
             && let Err(error) = validation::validate_message(message, &self.config.model)
         {
             tracing::warn!(%peer, error, "closing the connection of a peer with an invalid message");
             return self.outputs.push_back(NetworkCommand::Reset(*peer));
         }
         match event {
-            NetworkEvent::Connected { peer, .. } => self.handle_connection(*peer),
-            NetworkEvent::Disconnected(peer) => self.handle_disconnection(now, peer),
+            NetworkEvent::Connected { peer, .. } => self.handle_connection(peer),
+            NetworkEvent::Disconnected(peer) => self.handle_disconnection(now, *peer),
             NetworkEvent::Received(peer, Message::Report(report)) => {
-                if let Some(&worker) = self.worker_indices.get(&peer) {
-                    self.handle_report(now, worker, *report);
+                if let Some(worker) = self.find_worker(*peer) {
+                    self.handle_report(now, worker, report);
                 }
             }
             NetworkEvent::Received(peer, message) => {
-                if self.gateway_names.contains_key(&peer) {
-                    self.handle_gateway_message(now, peer, message);
+                if self.gateway_names.contains_key(peer) {
+                    self.handle_gateway_message(now, *peer, message);
                 }
             }
         }
@@ -147,30 +162,32 @@ impl Scheduler {
     }
 
     pub fn poll_output(&mut self) -> Option<NetworkCommand> {
-        if let Some(command) = self.outputs.pop_front() {
-            return Some(command);
-        }
-        loop {
-            let (worker, order) = self.planner.poll_order()?;
-            if let Some(worker) = self.workers.get(worker as usize) {
-                self.totals.pool_order_count += 1;
-                let message = Message::PoolOrder(Box::new(order));
-                return Some(NetworkCommand::Send(worker.id, message));
-            }
-        }
+        self.outputs.pop_front().or_else(|| {
+            let (worker, order) = self.poll_order()?;
+            Some(NetworkCommand::Send(
+                worker,
+                Message::PoolOrder(Box::new(order)),
+            ))
+        })
     }
 
-    fn handle_gateway_message(&mut self, now: Timestamp, gateway: NodeId, message: Message) {
-        match message {
-            Message::PlanRequest(request) => self.handle_plan_request(now, gateway, &request),
+    /// Returns the outputs that are orders, for a driver that boxes them on another thread.
+    pub(crate) fn poll_order(&mut self) -> Option<(NodeId, PoolOrder)> {
+        let order = self.planner.poll_order()?;
+        self.totals.pool_order_count += 1;
+        Some(order)
+    }
+
+    fn handle_gateway_message(&mut self, now: Timestamp, gateway: NodeId, message: &Message) {
+        match *message {
+            Message::PlanRequest(ref request) => self.handle_plan_request(now, gateway, request),
             Message::PlanAdmitted(attempt) => {
                 self.planner.handle_admitted(now, attempt);
                 self.decisions
                     .record_plan_state(attempt, PlanState::Admitted);
             }
-            Message::PlanShared(request, plan) => {
-                self.planner
-                    .handle_shared(now, &request, &plan, &self.index);
+            Message::PlanShared(ref request, ref plan) => {
+                self.planner.handle_shared(now, request, plan, &self.index);
                 self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
                 self.prefix_sampler.record_chain(now, &request.chain);
             }
@@ -179,10 +196,10 @@ impl Scheduler {
                 self.decisions
                     .record_plan_state(attempt, PlanState::Cancelled);
             }
-            Message::TrafficSummary(summary) => {
+            Message::TrafficSummary(ref summary) => {
                 let good_count = &mut self.totals.good_request_count;
                 *good_count = good_count.wrapping_add(summary.good_count);
-                self.traffic.current.summary.add_summary(&summary);
+                self.traffic.current.summary.add_summary(summary);
             }
             _ => {}
         }
@@ -190,6 +207,7 @@ impl Scheduler {
 
     fn handle_plan_request(&mut self, now: Timestamp, gateway: NodeId, request: &PlanRequest) {
         self.last_planned_at = now;
+        self.decisions.prefetch_next_record();
         let (result, explanation) = if self.readiness.heartbeat.is_ready {
             let decision = self.planner.plan(now, request, &self.index);
             (decision.result, Some(decision.explanation))

@@ -89,7 +89,7 @@ impl Scheduler {
                 while !subrange.is_empty() {
                     let stripe_start = subrange.start - subrange.start % stripe_blocks;
                     let end = subrange.end.min(stripe_start.saturating_add(stripe_blocks));
-                    match home.or_else(|| self.select_stripe_worker(chain[stripe_start as usize])) {
+                    match home.or_else(|| self.planner.select_home(chain[stripe_start as usize])) {
                         Some(id) => {
                             let (blocks, sources) = (subrange.start..end, smallvec![id]);
                             append_fetch_step(&mut steps, FetchStep { blocks, sources });
@@ -101,20 +101,5 @@ impl Scheduler {
             },
         );
         is_complete.then_some(steps)
-    }
-
-    /// Depends on the stripe's first key alone, so that concurrent and successive puts of one
-    /// stripe go to one worker before any report has mentioned it.
-    fn select_stripe_worker(&self, first_key: BlockKey) -> Option<NodeId> {
-        const HASHED_PROBE_COUNT: u64 = 32;
-        let slot_count = self.workers.capacity() as u64;
-        let stride = u64::from(first_key.to_fingerprint() | 1);
-        let hashed_slots = (0..HASHED_PROBE_COUNT)
-            .map(|probe| ((first_key.to_head_fingerprint() >> 1) + probe * stride) % slot_count);
-        hashed_slots
-            .chain(0..slot_count)
-            .filter_map(|slot| self.workers.get(slot as usize))
-            .find(|worker| worker.is_active && !worker.is_draining)
-            .map(|worker| worker.id)
     }
 }

@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkEvent, PingEcho, Role, Timestamp, WorkerReport,
+    ExtentEvent, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkEvent, PingEcho, Role, Timestamp,
+    WorkerReport,
 };
+use smallvec::SmallVec;
 
 use super::Scheduler;
+use super::backlog::IMMEDIATE_EVENTS;
 use crate::WorkerIndex;
 use crate::monitor::{USAGE_WINDOW, UsageMeter};
-use crate::prefetch::{prefetch_line, prefetch_value};
+use crate::prefetch::{PrefetchStage, prefetch_value};
+use crate::table::hash_identifier;
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A report older than this may only look old because the ping was delayed, so it is measured
@@ -39,6 +43,7 @@ pub(super) struct ReportStream {
     requested_interval: Duration,
     /// The age of the last report on arrival.
     pub report_age: Duration,
+    is_snapshot_received: bool,
     /// The stream's snapshot has been received and applied.
     pub is_indexed: bool,
 }
@@ -60,35 +65,58 @@ impl ReportStream {
     }
 }
 
+fn get_immediate_events(report: &WorkerReport) -> &[ExtentEvent] {
+    match report.events.len() <= IMMEDIATE_EVENTS {
+        true => &report.events,
+        false => &[],
+    }
+}
+
 impl Scheduler {
-    /// Starts the loads that handling the reports among `events` needs. Another core decoded them,
-    /// and each concerns another worker, so one by one nearly every load would be a serial miss.
-    pub(crate) fn prefetch_reports(&self, events: &[NetworkEvent]) {
+    /// Starts the loads that handling the reports among `events` needs. Each concerns another
+    /// worker, so one by one nearly every load would be a serial miss.
+    pub(super) fn prefetch_reports(&self, now: Timestamp, events: &[NetworkEvent]) {
         let reports = events.iter().filter_map(|event| match event {
-            NetworkEvent::Received(peer, Message::Report(report)) => Some((peer, &**report)),
+            NetworkEvent::Received(peer, Message::Report(report)) => Some((*peer, &**report)),
             _ => None,
         });
-        reports
-            .clone()
-            .for_each(|(_, report)| prefetch_value(report));
         for (peer, report) in reports.clone() {
-            prefetch_line(report.load.prefill_queue.as_ptr());
-            prefetch_line(report.updates.as_ptr());
-            prefetch_line(report.events.as_ptr());
-            if let Some(&index) = self.worker_indices.get(peer) {
-                prefetch_value(&self.workers[index as usize]);
-                self.planner.prefetch_worker(index);
+            prefetch_value(report);
+            self.worker_indices.prefetch(hash_identifier(peer));
+        }
+        let mut senders = SmallVec::<[(WorkerIndex, &WorkerReport); 32]>::new();
+        for (peer, report) in reports {
+            prefetch_value(report.load.prefill_queue.as_slice());
+            prefetch_value(report.updates.as_slice());
+            prefetch_value(get_immediate_events(report));
+            if let Some(&index) = self.worker_indices.find(hash_identifier(peer), |_| true) {
+                senders.push((index, report));
             }
         }
-        self.index
-            .prefetch_events(reports.flat_map(|(_, report)| &report.events));
+        for &(index, _) in &senders {
+            // A slab reads an entry's tag for its address. In a loop this short, the misses overlap.
+            prefetch_value(&self.workers[index as usize]);
+        }
+        for stage in PrefetchStage::ALL {
+            for &(index, report) in &senders {
+                self.planner.prefetch_report(stage, index, report);
+                if stage == PrefetchStage::Second {
+                    self.workers[index as usize].prefetch_meter(now);
+                }
+                if !report.events.is_empty() {
+                    self.index.prefetch_worker(stage, index);
+                    self.index
+                        .prefetch_events(stage, get_immediate_events(report));
+                }
+            }
+        }
     }
 
     pub(super) fn handle_report(
         &mut self,
         now: Timestamp,
         index: WorkerIndex,
-        mut report: WorkerReport,
+        report: &mut WorkerReport,
     ) {
         let interval = self.select_report_interval(now);
         let worker = &mut self.workers[index as usize];
@@ -97,7 +125,7 @@ impl Scheduler {
         }
         worker.last_seen_at = self.running_time;
         if let (0, Some(profile)) = (report.sequence_number, &report.profile) {
-            let meter = Box::new(UsageMeter::new(worker.role, profile, &report));
+            let meter = Box::new(UsageMeter::new(worker.role, profile, report));
             worker.metered_at = now;
             if worker.meter.replace(meter).is_none() {
                 self.readiness.record_join(now);
@@ -105,6 +133,7 @@ impl Scheduler {
             worker.stream.next_sequence_number = Some(0);
             worker.stream.resync_sent_at = None;
             worker.stream.requested_interval = Duration::ZERO;
+            worker.stream.is_snapshot_received = false;
             worker.stream.is_indexed = false;
             worker.is_active = false;
             self.backlog.discard(index);
@@ -126,7 +155,7 @@ impl Scheduler {
             && let Some(meter) = &mut worker.meter
         {
             worker.metered_at = now;
-            let ssd_hit_blocks = meter.end_window(elapsed, &report);
+            let ssd_hit_blocks = meter.end_window(elapsed, report);
             if worker.role == Role::Prefill {
                 let block_tokens = u64::from(self.config.model.block_tokens);
                 self.traffic.current.ssd_hit_tokens += u64::from(ssd_hit_blocks) * block_tokens;
@@ -136,10 +165,13 @@ impl Scheduler {
         let is_backlog_empty = self.backlog.get_worker_event_count(index) == 0;
         let (id, stream) = (worker.id, &mut worker.stream);
         stream.next_sequence_number = Some(report.sequence_number + 1);
-        let events = std::mem::take(&mut report.events);
-        self.backlog.submit(index, events, &mut self.index);
-        stream.is_indexed = stream.is_indexed
+        self.backlog
+            .submit(index, &mut report.events, &mut self.index);
+        // A busy worker's every report can be queued, so the snapshot also counts as applied if it
+        // ended in an earlier report.
+        stream.is_indexed |= stream.is_snapshot_received && is_backlog_empty
             || report.is_snapshot_complete && self.backlog.get_worker_event_count(index) == 0;
+        stream.is_snapshot_received = report.is_snapshot_complete;
         if let Some(echo) = report.echo {
             stream.update_age(now, echo);
         }
@@ -159,7 +191,7 @@ impl Scheduler {
         if !self.workers[index as usize].is_active {
             self.activate_worker(now, index);
         }
-        self.planner.handle_report(now, index, age, &report);
+        self.planner.handle_report(now, index, age, report);
     }
 
     /// Returns the shortest useful time between one worker's reports. A standby needs them only

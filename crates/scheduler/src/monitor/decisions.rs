@@ -8,6 +8,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use crate::planner::Explanation;
+use crate::prefetch::prefetch_value;
 
 /// A plan can be admitted and then cancelled.
 const STATE_CHANGES_PER_DECISION: usize = 2;
@@ -69,6 +70,13 @@ impl DecisionLog {
             request_ids: VecDeque::with_capacity(capacity),
             records: VecDeque::with_capacity(capacity),
             state_changes: VecDeque::with_capacity(capacity * STATE_CHANGES_PER_DECISION),
+        }
+    }
+
+    /// A full ring overwrites its oldest record.
+    pub fn prefetch_next_record(&self) {
+        if let Some(record) = self.records.front() {
+            prefetch_value(record);
         }
     }
 

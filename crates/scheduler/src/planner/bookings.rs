@@ -3,16 +3,16 @@
 use std::collections::VecDeque;
 
 use kvfleet_protocol::{AttemptId, BlockKey, Chain};
-use rustc_hash::FxHashMap;
-use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::chain::count_common_blocks;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::{PrefetchStage, prefetch_element, prefetch_line, prefetch_value};
+use crate::table::{ShardedTable, hash_identifier};
 
 /// The time between checks of a booking. One that is not admitted at its first check expires.
 const CHECK_INTERVAL_SECONDS: f64 = 1.0;
+const CHECK_PREFETCH_DISTANCE: usize = 8;
 /// As many as fit a cache line.
 const BOOKINGS_PER_BUCKET: usize = 5;
 /// Keeps an entry for about half a second at 30,000 requests/s.
@@ -38,7 +38,7 @@ pub struct Booking {
     pub expiry_time: f64,
 }
 
-/// Identifies a booking in the slab. `serial_number` distinguishes reuses of one `position`.
+/// Identifies a booking in `Bookings::entries`. `serial_number` distinguishes reuses of one `position`.
 #[derive(Clone, Copy, Debug, Default)]
 struct Handle {
     position: u32,
@@ -52,8 +52,11 @@ struct Bucket([(u32, Handle); BOOKINGS_PER_BUCKET]);
 
 #[derive(Debug)]
 pub struct Bookings {
-    bookings: Slab<(u32, Booking)>,
-    handles: FxHashMap<AttemptId, Handle>,
+    /// Each with its serial number. Unlike in a slab, an entry's address needs no load.
+    entries: Vec<Option<(u32, Booking)>>,
+    vacant_positions: Vec<u32>,
+    /// By the hash of the attempt.
+    positions: ShardedTable<u32, 5>,
     /// A lossy table of the keys of `iter_checkpoints`. Entries are overwritten, never removed:
     /// a lost one costs a computation that could have been shared.
     buckets: Vec<Bucket>,
@@ -64,8 +67,9 @@ pub struct Bookings {
 impl Default for Bookings {
     fn default() -> Self {
         Self {
-            bookings: Slab::new(),
-            handles: FxHashMap::default(),
+            entries: Vec::new(),
+            vacant_positions: Vec::new(),
+            positions: ShardedTable::default(),
             buckets: vec![Bucket::default(); BUCKET_COUNT],
             checks: VecDeque::new(),
             last_serial_number: 0,
@@ -88,23 +92,36 @@ fn iter_checkpoints(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = (usiz
 
 impl Bookings {
     pub fn get_count(&self) -> usize {
-        self.bookings.len()
+        self.entries.len() - self.vacant_positions.len()
+    }
+
+    fn find_position(&self, attempt: AttemptId) -> Option<u32> {
+        let is_match = |&position: &u32| {
+            let entry = self.entries[position as usize].as_ref();
+            entry.is_some_and(|(_, booking)| booking.attempt == attempt)
+        };
+        (self.positions.find(hash_identifier(attempt), is_match)).copied()
     }
 
     pub fn get_mut(&mut self, attempt: AttemptId) -> Option<&mut Booking> {
-        Some(&mut self.bookings[self.handles.get(&attempt)?.position as usize].1)
+        let position = self.find_position(attempt)?;
+        Some(&mut self.entries[position as usize].as_mut()?.1)
     }
 
     fn get_booking(&self, handle: Handle) -> Option<&Booking> {
-        let (serial_number, booking) = self.bookings.get(handle.position as usize)?;
+        let (serial_number, booking) = self.entries.get(handle.position as usize)?.as_ref()?;
         (*serial_number == handle.serial_number).then_some(booking)
     }
 
     /// The booking's attempt must not have another.
     pub fn insert(&mut self, now: f64, booking: Booking) {
         self.last_serial_number = self.last_serial_number.wrapping_add(1);
+        let position = self.vacant_positions.pop().unwrap_or_else(|| {
+            self.entries.push(None);
+            self.entries.len() as u32 - 1
+        });
         let handle = Handle {
-            position: self.bookings.vacant_key() as u32,
+            position,
             serial_number: self.last_serial_number,
         };
         for (bucket, fingerprint) in iter_checkpoints(&booking.chain) {
@@ -112,15 +129,37 @@ impl Bookings {
             entries.copy_within(..BOOKINGS_PER_BUCKET - 1, 1);
             entries[0] = (fingerprint, handle);
         }
-        self.handles.insert(booking.attempt, handle);
+        self.positions
+            .insert(hash_identifier(booking.attempt), position);
         self.checks
             .push_back((now + CHECK_INTERVAL_SECONDS, handle));
-        self.bookings.insert((handle.serial_number, booking));
+        self.entries[position as usize] = Some((handle.serial_number, booking));
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Booking> {
-        let handle = self.handles.remove(&attempt)?;
-        Some(self.bookings.remove(handle.position as usize).1)
+        let position = self.find_position(attempt)?;
+        self.positions
+            .remove(hash_identifier(attempt), |&other| other == position);
+        self.vacant_positions.push(position);
+        Some(self.entries[position as usize].take()?.1)
+    }
+
+    /// Starts loading what `finish_participant` uses: a slot, a booking and its chain's counter.
+    #[inline]
+    pub fn prefetch_attempt(&self, stage: PrefetchStage, attempt: AttemptId) {
+        let key = hash_identifier(attempt);
+        if stage == PrefetchStage::First {
+            return self.positions.prefetch(key);
+        }
+        let Some(&position) = self.positions.find(key, |_| true) else {
+            return;
+        };
+        if stage == PrefetchStage::Second {
+            prefetch_element(&self.entries, position as usize);
+        } else if let Some((_, booking)) = &self.entries[position as usize] {
+            prefetch_line(booking.chain.as_ptr());
+            prefetch_value(booking.participants.as_slice());
+        }
     }
 
     /// Records that `worker` reported the end of its part. The last such report ends the booking.
@@ -143,6 +182,9 @@ impl Bookings {
     /// Starts loading what `visit_overlapping` and `insert` use for `chain`.
     pub fn prefetch_chain(&self, chain: &[BlockKey]) {
         iter_checkpoints(chain).for_each(|(bucket, _)| prefetch_value(&self.buckets[bucket]));
+        if let Some(&position) = self.vacant_positions.last() {
+            prefetch_element(&self.entries, position as usize);
+        }
     }
 
     /// Visits the newest bookings that share the most blocks with `chain`, and that block count.
@@ -170,6 +212,9 @@ impl Bookings {
     /// Leaves the workers' booked jobs and sequences, which `reconcile_report` removes.
     pub fn remove_expired(&mut self, now: f64) {
         while let Some((_, handle)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
+            if let Some((_, upcoming)) = self.checks.get(CHECK_PREFETCH_DISTANCE) {
+                prefetch_element(&self.entries, upcoming.position as usize);
+            }
             match self.get_booking(handle) {
                 Some(booking) if !booking.is_admitted || booking.expiry_time <= now => {
                     drop(self.remove(booking.attempt))

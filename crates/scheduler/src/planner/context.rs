@@ -1,6 +1,6 @@
 //! What a policy sees of one request.
 
-use kvfleet_protocol::{BlockRange, PlanRequest, Role, Tier};
+use kvfleet_protocol::{BlockKey, BlockRange, PlanRequest, Role, Tier};
 use smallvec::SmallVec;
 
 use super::bookings::Bookings;
@@ -74,27 +74,32 @@ pub struct ChainSources {
 }
 
 impl ChainSources {
+    /// The first of two steps. It starts loading the holders' views for `find_sources`.
+    pub fn find_holdings(
+        &mut self,
+        chain: &[BlockKey],
+        fleet: &Fleet,
+        index: &BlockIndex,
+        seed: u64,
+    ) {
+        index.find_holdings(chain, seed, &mut self.lookup);
+        for holding in self.lookup.get_holdings() {
+            fleet.prefetch_source(holding.worker);
+        }
+    }
+
     /// With `bookings`, blocks in flight count as sources.
     pub fn find_sources(
         &mut self,
         request: &PlanRequest,
         fleet: &Fleet,
-        index: &BlockIndex,
         bookings: Option<&Bookings>,
-        seed: u64,
     ) {
         let get_usable = |worker| {
             let view = fleet.get_worker(worker)?;
             (view.is_reachable() && !request.excluded_workers.contains(&view.id)).then_some(view)
         };
-        if let Some(bookings) = bookings {
-            bookings.prefetch_chain(&request.chain);
-        }
-        index.find_holdings(&request.chain, seed, &mut self.lookup);
         let holdings = self.lookup.get_holdings();
-        holdings
-            .iter()
-            .for_each(|holding| fleet.prefetch_source(holding.worker));
         self.is_sampled = holdings.windows(SAMPLED_HOLDERS_PER_CLASS).any(|window| {
             window[0].blocks.start == window[SAMPLED_HOLDERS_PER_CLASS - 1].blocks.start
         });
@@ -170,6 +175,7 @@ pub struct PlanContext<'a> {
     pub fleet: &'a Fleet,
     pub index: &'a BlockIndex,
     pub sources: &'a ChainSources,
+    pub sampled_workers: &'a [WorkerIndex],
 }
 
 impl PlanContext<'_> {
@@ -197,7 +203,6 @@ impl PlanContext<'_> {
                 && self.is_candidate(source.worker, role)
                 && holders.iter().all(|&(_, worker)| worker != source.worker)
             {
-                self.fleet.prefetch_candidate(source.worker);
                 holders.truncate(count - 1);
                 holders.insert(position, (source.blocks.len(), source.worker));
             }
@@ -220,6 +225,12 @@ impl PlanContext<'_> {
             .get_ranking(role)
             .iter()
             .filter(move |&worker| self.is_candidate(worker, role))
+    }
+
+    /// Returns random candidates of `role`.
+    pub fn iter_sampled(&self, role: Role) -> impl Iterator<Item = WorkerIndex> {
+        let workers = self.sampled_workers.iter().copied();
+        workers.filter(move |&worker| self.is_candidate(worker, role))
     }
 
     /// Returns the time allowed until the first token, given what an idle fleet would need.

@@ -22,10 +22,12 @@ use kvfleet_protocol::{
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
 use crate::pool::Pool;
+use crate::prefetch::{PrefetchStage, prefetch_value};
 use baseline::{CacheAwarePolicy, LeastLoadedPolicy};
 use bookings::Bookings;
 use context::{ChainSources, PlanContext};
@@ -36,6 +38,10 @@ type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
 
 /// Expired bookings are collected in batches, at most this much later than they expire.
 const EXPIRY_BATCH_SECONDS: f64 = 0.02;
+/// The random candidates of each role.
+const SAMPLED_WORKER_COUNT: usize = 2;
+/// A longer chain is read sparsely.
+const MAX_PREFETCHED_KEYS: usize = 400;
 
 trait Policy: Send {
     fn plan(
@@ -75,8 +81,9 @@ pub struct Decision {
 
 pub struct Planner {
     policy: Box<dyn Policy>,
-    /// Only the `kvfleet` policy has one.
-    pool: Option<Pool>,
+    pool: Pool,
+    /// Only under the `kvfleet` policy do plans use the pool. It places puts under all.
+    is_pool_managed: bool,
     block_tokens: u32,
     first_token_target: f64,
     fleet: Fleet,
@@ -88,6 +95,13 @@ pub struct Planner {
 
 fn convert_to_duration(seconds: f64) -> Duration {
     Duration::from_nanos((seconds * 1e9) as u64)
+}
+
+/// Returns the attempts whose booked part has ended on the worker that sent `report`.
+fn iter_finished_attempts(report: &WorkerReport) -> impl Iterator<Item = AttemptId> {
+    (report.updates.iter())
+        .filter(|update| !matches!(update, AttemptUpdate::Reserved { .. }))
+        .map(AttemptUpdate::get_attempt)
 }
 
 impl Planner {
@@ -107,8 +121,8 @@ impl Planner {
         };
         Self {
             policy,
-            pool: (config.policy.name == PolicyName::Kvfleet)
-                .then(|| Pool::new(config, rng.random())),
+            pool: Pool::new(config, rng.random()),
+            is_pool_managed: config.policy.name == PolicyName::Kvfleet,
             block_tokens: config.model.block_tokens,
             first_token_target: config.requests.first_token_target.as_secs_f64(),
             fleet: Fleet::new(config, rng.random()),
@@ -130,31 +144,37 @@ impl Planner {
     ) {
         self.fleet
             .add_worker(now.as_secs_f64(), worker, id, role, profile);
-        if let Some(pool) = &mut self.pool {
-            pool.add_worker(now, worker, id, profile);
-        }
+        self.pool.add_worker(now, worker, id, profile);
     }
 
     /// Call it after the index has removed the worker.
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
         self.fleet.remove_worker(worker);
-        if let Some(pool) = &mut self.pool {
-            pool.remove_worker(self.last_report_time, worker);
-        }
+        self.pool.remove_worker(self.last_report_time, worker);
     }
 
     /// A suspended worker is neither a participant nor a source.
     pub fn set_suspended(&mut self, now: Timestamp, worker: WorkerIndex, is_suspended: bool) {
         self.fleet
             .set_suspended(now.as_secs_f64(), worker, is_suspended);
-        if let Some(pool) = &mut self.pool {
-            pool.set_suspended(now, worker, is_suspended);
-        }
+        self.pool.set_suspended(now, worker, is_suspended);
     }
 
-    /// Starts loading what `handle_report` reads of `worker`.
-    pub fn prefetch_worker(&self, worker: WorkerIndex) {
-        self.fleet.prefetch_candidate(worker);
+    /// Starts loading what `handle_report` uses.
+    #[inline]
+    pub fn prefetch_report(
+        &self,
+        stage: PrefetchStage,
+        worker: WorkerIndex,
+        report: &WorkerReport,
+    ) {
+        self.fleet.prefetch_report(stage, worker, report);
+        for attempt in iter_finished_attempts(report) {
+            self.bookings.prefetch_attempt(stage, attempt);
+        }
+        if stage == PrefetchStage::First {
+            self.pool.prefetch_worker(worker);
+        }
     }
 
     /// Applies the load, counters and updates of a report that was written `age` ago.
@@ -168,16 +188,9 @@ impl Planner {
         self.last_report_time = now;
         self.fleet
             .reconcile_report(now.as_secs_f64(), worker, (now - age).as_secs_f64(), report);
-        if let Some(pool) = &mut self.pool {
-            pool.handle_load(worker, &report.load);
-        }
-        for update in &report.updates {
-            if let AttemptUpdate::PrefillFinished { attempt }
-            | AttemptUpdate::DecodeStarted { attempt, .. }
-            | AttemptUpdate::Ended { attempt, .. } = *update
-            {
-                self.bookings.finish_participant(attempt, worker);
-            }
+        self.pool.handle_load(worker, &report.load);
+        for attempt in iter_finished_attempts(report) {
+            self.bookings.finish_participant(attempt, worker);
         }
     }
 
@@ -190,7 +203,13 @@ impl Planner {
                 explanation,
             };
         }
+        let sampled_workers = self.sample_workers();
+        self.prefetch_request(request, index);
+        // These loads overlap with the index lookup.
         self.fleet.prefetch_least_loaded();
+        for &worker in &sampled_workers {
+            self.fleet.prefetch_candidate(worker);
+        }
         self.prepare_attempt(now, request, index);
         let context = PlanContext {
             now: now.as_secs_f64(),
@@ -200,13 +219,15 @@ impl Planner {
             fleet: &self.fleet,
             index,
             sources: &self.sources,
+            sampled_workers: &sampled_workers,
         };
         let result = self
             .policy
             .plan(&context, &mut self.rng, &mut explanation)
             .map(|mut plan| {
-                if let Some(pool) = &mut self.pool {
-                    pool.prepare_plan(now, request, &self.sources.lookup, &mut plan);
+                if self.is_pool_managed {
+                    self.pool
+                        .prepare_plan(now, request, &self.sources.lookup, &mut plan);
                 }
                 self.book_plan(now.as_secs_f64(), request, &plan, index, false);
                 Arc::new(plan)
@@ -218,9 +239,7 @@ impl Planner {
     }
 
     pub fn handle_admitted(&mut self, now: Timestamp, attempt: AttemptId) {
-        if let Some(pool) = &mut self.pool {
-            pool.handle_admitted(now, attempt);
-        }
+        self.pool.handle_admitted(now, attempt);
         if let Some(booking) = self.bookings.get_mut(attempt) {
             booking.is_admitted = true;
         }
@@ -234,18 +253,22 @@ impl Planner {
         plan: &Plan,
         index: &BlockIndex,
     ) {
+        self.prefetch_request(request, index);
+        for assignment in plan.prefill.iter().chain([&plan.decode]) {
+            if let Some(worker) = self.fleet.find_worker(assignment.worker) {
+                self.fleet.prefetch_candidate(worker);
+            }
+        }
         self.prepare_attempt(now, request, index);
         self.book_plan(now.as_secs_f64(), request, plan, index, true);
-        if let Some(pool) = &mut self.pool {
-            pool.handle_shared(now, request, &self.sources.lookup);
+        if self.is_pool_managed {
+            self.pool.handle_shared(now, request, &self.sources.lookup);
         }
     }
 
     pub fn handle_cancelled(&mut self, now: Timestamp, attempt: AttemptId) {
         self.release_booking(now, attempt);
-        if let Some(pool) = &mut self.pool {
-            pool.handle_cancelled(attempt);
-        }
+        self.pool.handle_cancelled(attempt);
     }
 
     fn release_booking(&mut self, now: Timestamp, attempt: AttemptId) {
@@ -265,9 +288,7 @@ impl Planner {
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, index: &BlockIndex) {
-        if let Some(pool) = &mut self.pool {
-            pool.handle_timeout(now, index);
-        }
+        self.pool.handle_timeout(now, index);
         self.bookings.remove_expired(now.as_secs_f64());
     }
 
@@ -275,30 +296,64 @@ impl Planner {
         let check_time = self.bookings.get_next_check_time();
         let check_time = check_time
             .map(|time| Timestamp::ZERO + convert_to_duration(time + EXPIRY_BATCH_SECONDS));
-        check_time
-            .into_iter()
-            .chain(self.pool.as_ref().and_then(Pool::poll_timeout))
-            .min()
+        check_time.into_iter().chain(self.pool.poll_timeout()).min()
     }
 
-    pub fn poll_order(&mut self) -> Option<(WorkerIndex, PoolOrder)> {
-        self.pool.as_mut()?.poll_order()
+    pub fn poll_order(&mut self) -> Option<(NodeId, PoolOrder)> {
+        loop {
+            let (worker, order) = self.pool.poll_order()?;
+            if let Some(id) = self.pool.get_active_id(worker) {
+                return Some((id, order));
+            }
+        }
     }
 
     /// Returns the DRAM copies that the pool aims for, if the prefix that ends at `key` is hot.
     pub fn get_target_copy_count(&self, now: Timestamp, key: BlockKey) -> Option<u32> {
-        self.pool.as_ref()?.get_target_copy_count(now, key)
+        self.pool.get_target_copy_count(now, key)
+    }
+
+    /// Returns the home for a pool client's stripe that starts at `first_key`.
+    pub fn select_home(&self, first_key: BlockKey) -> Option<NodeId> {
+        self.pool.select_home(first_key)
     }
 
     pub fn get_booking_count(&self) -> u64 {
         self.bookings.get_count() as u64
     }
 
+    /// Starts the loads that depend on the request alone.
+    fn prefetch_request(&self, request: &PlanRequest, index: &BlockIndex) {
+        let chain = &request.chain;
+        self.bookings
+            .prefetch_attempt(PrefetchStage::First, request.attempt);
+        prefetch_value(&chain[..chain.len().min(MAX_PREFETCHED_KEYS)]);
+        index.prefetch_chain(chain);
+        self.bookings.prefetch_chain(chain);
+    }
+
+    fn sample_workers(&mut self) -> SmallVec<[WorkerIndex; 2 * SAMPLED_WORKER_COUNT]> {
+        let mut workers = SmallVec::new();
+        for ranking in [&self.fleet.prefill_ranking, &self.fleet.decode_ranking] {
+            for _ in 0..SAMPLED_WORKER_COUNT {
+                if let Some(worker) = ranking.sample_worker(&mut self.rng) {
+                    workers.push(worker);
+                }
+            }
+        }
+        workers
+    }
+
     fn prepare_attempt(&mut self, now: Timestamp, request: &PlanRequest, index: &BlockIndex) {
+        self.sources
+            .find_holdings(&request.chain, &self.fleet, index, self.rng.random());
+        if self.is_pool_managed {
+            self.pool
+                .prefetch_chain(&request.chain, &self.sources.lookup);
+        }
         self.release_booking(now, request.attempt);
         // The baselines do not know of blocks in flight.
-        let bookings = self.pool.is_some().then_some(&self.bookings);
-        self.sources
-            .find_sources(request, &self.fleet, index, bookings, self.rng.random());
+        let bookings = self.is_pool_managed.then_some(&self.bookings);
+        self.sources.find_sources(request, &self.fleet, bookings);
     }
 }

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use kvfleet_protocol::{BlockKey, Timestamp};
 
-use super::expiring_map::ExpiringMap;
 use crate::index::ChainLookup;
+use crate::table::ShardedTable;
 
 /// Time constants of the two averages, in seconds. Their difference is the trend.
 const FAST_TIME_CONSTANT: f64 = 0.25;
 const SLOW_TIME_CONSTANT: f64 = 2.0;
 /// This request, and what remains of another one after about three seconds.
 const BRANCH_REQUEST_COUNT: f64 = 1.2;
-const ENTRY_LIFETIME: Duration = Duration::from_secs(4);
+const ENTRY_LIFETIME: Duration = Duration::from_secs(6);
 /// Far below any retention time.
 const HOME_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -41,16 +41,26 @@ pub(super) struct Demand {
 }
 
 pub(super) struct DemandTracker {
-    /// By the prefix's last key.
-    counts: ExpiringMap<BlockKey, Counts>,
+    /// By the hash of the prefix's last key. A collision only adds two prefixes' counts.
+    counts: ShardedTable<Counts, 10>,
     block_bytes: u64,
     transfer_seconds_per_block: f64,
+}
+
+/// Returns the block count of the longest cached prefix, and its key in the table.
+fn find_cached_prefix(chain: &[BlockKey], lookup: &ChainLookup) -> Option<(u32, u64)> {
+    let holdings = lookup.get_holdings().iter();
+    let block_count = holdings.map(|holding| holding.blocks.end).max()?;
+    Some((
+        block_count,
+        chain[block_count as usize - 1].to_head_fingerprint(),
+    ))
 }
 
 impl DemandTracker {
     pub fn new(block_bytes: u64) -> Self {
         Self {
-            counts: ExpiringMap::new(ENTRY_LIFETIME),
+            counts: ShardedTable::default(),
             block_bytes,
             transfer_seconds_per_block: 0.0,
         }
@@ -64,21 +74,22 @@ impl DemandTracker {
         }
     }
 
+    pub fn prefetch_counts(&self, chain: &[BlockKey], lookup: &ChainLookup) {
+        if let Some((_, key)) = find_cached_prefix(chain, lookup) {
+            self.counts.prefetch(key);
+        }
+    }
+
     pub fn record_request(
         &mut self,
         now: Timestamp,
         chain: &[BlockKey],
         lookup: &ChainLookup,
     ) -> Demand {
-        let ends = lookup
-            .get_holdings()
-            .iter()
-            .map(|holding| holding.blocks.end);
-        let Some(block_count) = ends.max() else {
+        let Some((block_count, key)) = find_cached_prefix(chain, lookup) else {
             return Demand::default();
         };
-        let key = chain[block_count as usize - 1];
-        let mut counts = self.counts.get(&key).copied().unwrap_or_default();
+        let mut counts = self.counts.remove(key, |_| true).unwrap_or_default();
         let elapsed_seconds = (now - counts.updated_at).as_secs_f64();
         counts.fast = counts.fast * (-elapsed_seconds / FAST_TIME_CONSTANT).exp() + 1.0;
         counts.slow = counts.slow * (-elapsed_seconds / SLOW_TIME_CONSTANT).exp() + 1.0;
@@ -87,7 +98,8 @@ impl DemandTracker {
         if is_refresh_due {
             counts.refresh_due_at = now + HOME_REFRESH_INTERVAL;
         }
-        self.counts.insert(now, key, counts);
+        let is_expired = |other: &Counts| other.updated_at + ENTRY_LIFETIME < now;
+        self.counts.insert_expiring(key, counts, is_expired);
 
         let slow_rate = counts.slow / SLOW_TIME_CONSTANT;
         // The fast count includes this request, which says nothing about the rate.

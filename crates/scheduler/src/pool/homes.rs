@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, BlockRange, Chain, PlanRequest, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockRange, PlanRequest, Timestamp};
 use smallvec::SmallVec;
 
-use super::expiring_map::ExpiringMap;
 use super::placement::Placement;
 use crate::WorkerIndex;
 use crate::index::ChainLookup;
+use crate::table::ShardedTable;
 
 /// After a request's first token, the time for its homes to fetch and report their stripes.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
-const ORDER_LIFETIME: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum StripeState {
@@ -31,26 +30,32 @@ pub(super) struct Stripe {
     pub state: StripeState,
 }
 
-pub(super) type Stripes = SmallVec<[Stripe; 4]>;
+pub(super) type Stripes = SmallVec<[Stripe; 8]>;
 
+#[derive(Default)]
 struct OrderedStripe {
-    chain: Chain,
-    end: u32,
+    /// One byte of each block's key, in place of the whole chain. A false match delays one block's
+    /// home until the chain's next request.
+    tags: SmallVec<[u8; 24]>,
     worker: WorkerIndex,
     expires_at: Timestamp,
 }
 
 pub(super) struct HomeDirectory {
     stripe_blocks: u32,
-    /// By the stripe's first key.
-    orders: ExpiringMap<BlockKey, OrderedStripe>,
+    /// By the hash of the stripe's first key.
+    orders: ShardedTable<OrderedStripe, 10>,
+}
+
+fn get_tag(key: &BlockKey) -> u8 {
+    key.to_fingerprint() as u8
 }
 
 impl HomeDirectory {
     pub fn new(stripe_blocks: u32) -> Self {
         Self {
             stripe_blocks,
-            orders: ExpiringMap::new(ORDER_LIFETIME),
+            orders: ShardedTable::default(),
         }
     }
 
@@ -58,17 +63,41 @@ impl HomeDirectory {
         &mut self,
         now: Timestamp,
         first_token_after: Duration,
-        chain: &Chain,
+        chain: &[BlockKey],
         stripe: &Stripe,
     ) {
+        let keys = &chain[stripe.blocks.start as usize..stripe.blocks.end as usize];
         let order = OrderedStripe {
-            chain: chain.clone(),
-            end: stripe.blocks.end,
+            tags: keys.iter().map(get_tag).collect(),
             worker: stripe.worker,
             expires_at: now + first_token_after + REPORT_TIMEOUT,
         };
+        let key = keys[0].to_head_fingerprint();
+        self.orders.remove(key, |_| true);
         self.orders
-            .insert(now, chain[stripe.blocks.start as usize], order);
+            .insert_expiring(key, order, |other| other.expires_at <= now);
+    }
+
+    /// Starts loading what `assign_stripes` uses for the last stored stripe and the blocks after it.
+    pub fn prefetch_stripes(
+        &self,
+        chain: &[BlockKey],
+        lookup: &ChainLookup,
+        placement: &Placement,
+    ) {
+        let last_home = lookup
+            .get_holdings()
+            .iter()
+            .rfind(|holding| holding.is_home);
+        let blocks = last_home.map_or(0..0, |holding| holding.blocks.clone());
+        let next_start = (blocks.end + 1).next_multiple_of(self.stripe_blocks);
+        let later_starts = (next_start..chain.len() as u32).step_by(self.stripe_blocks as usize);
+        for start in [blocks.start, blocks.end].into_iter().chain(later_starts) {
+            if let Some(key) = chain.get(start as usize) {
+                self.orders.prefetch(key.to_head_fingerprint());
+                placement.prefetch_selection(key.to_head_fingerprint());
+            }
+        }
     }
 
     /// Covers the request's chain with stripes.
@@ -173,11 +202,12 @@ impl HomeDirectory {
 
     /// Returns the part of `chain` from `start` that an unexpired order covers.
     fn find_order(&self, now: Timestamp, chain: &[BlockKey], start: u32) -> Option<Stripe> {
-        let order = self.orders.get(&chain[start as usize])?;
-        let indices = start as usize..order.end as usize;
-        let is_shared = |&index: &usize| order.chain.get(index) == chain.get(index);
+        let keys = &chain[start as usize..];
+        let order = self.orders.find(keys[0].to_head_fingerprint(), |_| true)?;
+        let shared =
+            std::iter::zip(keys, &order.tags).take_while(|&(key, &tag)| get_tag(key) == tag);
         (now < order.expires_at).then(|| Stripe {
-            blocks: start..start + indices.take_while(is_shared).count() as u32,
+            blocks: start..start + shared.count() as u32,
             worker: order.worker,
             state: StripeState::Ordered,
         })

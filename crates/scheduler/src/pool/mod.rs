@@ -5,7 +5,6 @@
 //! repeated one costs a recomputation or a transfer.
 
 mod demand;
-mod expiring_map;
 mod homes;
 mod placement;
 mod repair;
@@ -18,15 +17,15 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AttemptId, BlockRange, Chain, FetchStep, NodeId, Plan, PlanRequest, PoolOrder, Retention,
-    Timestamp, WorkerLoad, WorkerProfile,
+    AttemptId, BlockKey, BlockRange, Chain, FetchStep, NodeId, Plan, PlanRequest, PoolOrder,
+    Retention, Timestamp, WorkerLoad, WorkerProfile,
 };
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup};
+use crate::table::{ShardedTable, hash_identifier};
 use demand::DemandTracker;
-use expiring_map::ExpiringMap;
 use homes::{HomeDirectory, Stripe, StripeState, Stripes};
 use placement::Placement;
 use repair::RepairScan;
@@ -40,12 +39,25 @@ const MIGRATION_COPY_KEEP_FOR: Duration = Duration::from_secs(30);
 /// Far longer than a gateway takes to admit or cancel a plan.
 const PREPARED_PLAN_TIMEOUT: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Copy)]
+enum CopyPurpose {
+    NewHome,
+    Refresh,
+    MigrationBackup,
+}
+
 /// The orders that a plan causes if it is admitted.
 struct PreparedPlan {
+    attempt: AttemptId,
+    expires_at: Timestamp,
     chain: Chain,
     stripes: Stripes,
-    orders: SmallVec<[(WorkerIndex, FetchStep, Retention); 3]>,
+    copies: SmallVec<[(WorkerIndex, BlockRange, CopyPurpose); 8]>,
+    /// The decode worker, whose egress is idle, and then the last prefill worker, whose egress
+    /// carries handoffs.
+    sources: SmallVec<[NodeId; 2]>,
     first_token_after: Duration,
+    backup_keep_for: Duration,
 }
 
 #[derive(Default)]
@@ -89,7 +101,8 @@ pub struct Pool {
     demand: DemandTracker,
     replicator: Replicator,
     repair: RepairScan,
-    prepared_plans: ExpiringMap<AttemptId, PreparedPlan>,
+    /// By the hash of the attempt.
+    prepared_plans: ShardedTable<Option<Box<PreparedPlan>>, 4>,
     orders: OrderQueue,
     lookup: ChainLookup,
 }
@@ -102,7 +115,7 @@ impl Pool {
             demand: DemandTracker::new(config.model.get_block_bytes()),
             replicator: Replicator::new(seed),
             repair: RepairScan::default(),
-            prepared_plans: ExpiringMap::new(PREPARED_PLAN_TIMEOUT),
+            prepared_plans: ShardedTable::default(),
             orders: OrderQueue::default(),
             lookup: ChainLookup::default(),
         }
@@ -130,6 +143,35 @@ impl Pool {
             self.repair.record_loss(now, worker);
         }
         self.placement.set_active(worker, !is_suspended);
+    }
+
+    pub fn get_active_id(&self, worker: WorkerIndex) -> Option<NodeId> {
+        self.placement.get_active_id(worker)
+    }
+
+    /// Depends on `first_key` alone, so that concurrent and successive puts of one stripe go to one
+    /// worker before any report has mentioned it.
+    pub fn select_home(&self, first_key: BlockKey) -> Option<NodeId> {
+        let key = first_key.to_head_fingerprint();
+        self.get_active_id(self.placement.select_worker(key, |_| true)?)
+    }
+
+    /// Starts loading what `handle_load` uses.
+    pub fn prefetch_worker(&self, worker: WorkerIndex) {
+        self.placement.prefetch_worker(worker);
+    }
+
+    /// Starts loading what `prepare_plan` uses.
+    pub fn prefetch_chain(&self, chain: &[BlockKey], lookup: &ChainLookup) {
+        self.demand.prefetch_counts(chain, lookup);
+        self.homes.prefetch_stripes(chain, lookup, &self.placement);
+        for holding in lookup
+            .get_holdings()
+            .iter()
+            .filter(|holding| holding.is_home)
+        {
+            self.placement.prefetch_worker(holding.worker);
+        }
     }
 
     pub fn handle_load(&mut self, worker: WorkerIndex, load: &WorkerLoad) {
@@ -160,42 +202,23 @@ impl Pool {
         let stripes =
             self.homes
                 .assign_stripes(now, request, lookup, demand.is_branch, &self.placement);
-        let mut prepared = PreparedPlan {
-            chain: request.chain.clone(),
-            stripes,
-            orders: SmallVec::new(),
-            first_token_after: plan.predicted_first_token_after,
-        };
+        let mut copies = SmallVec::new();
         for Stripe {
             blocks,
             worker,
             state,
-        } in &prepared.stripes
+        } in &stripes
         {
             let Some(home) = self.placement.get_active_id(*worker) else {
                 continue;
             };
-            let build_step = |sources| FetchStep {
-                blocks: blocks.clone(),
-                sources,
-            };
             match state {
                 StripeState::New if !keep_as_home(plan, home, blocks) => {
-                    // The decode worker's egress is idle, while the prefill worker's carries handoffs.
-                    let last_prefill = plan.prefill.last().map(|assignment| assignment.worker);
-                    let sources = [plan.decode.worker]
-                        .into_iter()
-                        .chain(last_prefill)
-                        .collect();
-                    prepared
-                        .orders
-                        .push((*worker, build_step(sources), Retention::Home));
+                    copies.push((*worker, blocks.clone(), CopyPurpose::NewHome));
                 }
                 // A home that is not read, because other copies are, would otherwise be evicted.
                 StripeState::Stored if demand.is_refresh_due && !is_read_by_plan(plan, home) => {
-                    prepared
-                        .orders
-                        .push((*worker, build_step(smallvec![]), Retention::Home));
+                    copies.push((*worker, blocks.clone(), CopyPurpose::Refresh));
                 }
                 _ => {}
             }
@@ -206,24 +229,53 @@ impl Pool {
                     .placement
                     .select_worker(request.attempt.request.0, |id| id != home)
             {
-                let keep_for = request.deadline_after.min(MIGRATION_COPY_KEEP_FOR);
-                let retention = Retention::Surplus { keep_for };
-                prepared
-                    .orders
-                    .push((backup, build_step(smallvec![home]), retention));
+                copies.push((backup, blocks.clone(), CopyPurpose::MigrationBackup));
             }
         }
-        self.prepared_plans.insert(now, request.attempt, prepared);
+        let sources = [&plan.decode].into_iter().chain(plan.prefill.last());
+        let prepared = Box::new(PreparedPlan {
+            attempt: request.attempt,
+            expires_at: now + PREPARED_PLAN_TIMEOUT,
+            chain: request.chain.clone(),
+            stripes,
+            copies,
+            sources: sources.map(|assignment| assignment.worker).collect(),
+            first_token_after: plan.predicted_first_token_after,
+            backup_keep_for: request.deadline_after.min(MIGRATION_COPY_KEEP_FOR),
+        });
+        self.take_prepared_plan(request.attempt);
+        self.prepared_plans.insert_expiring(
+            hash_identifier(request.attempt),
+            Some(prepared),
+            |other| other.as_ref().is_none_or(|other| other.expires_at < now),
+        );
+    }
+
+    fn take_prepared_plan(&mut self, attempt: AttemptId) -> Option<Box<PreparedPlan>> {
+        self.prepared_plans
+            .remove(hash_identifier(attempt), |other| {
+                other.as_ref().is_some_and(|other| other.attempt == attempt)
+            })?
     }
 
     /// Every worker accepted the plan, so they now expect the blocks that homes will fetch.
     pub fn handle_admitted(&mut self, now: Timestamp, attempt: AttemptId) {
-        let Some(prepared) = self.prepared_plans.remove(&attempt) else {
+        let Some(prepared) = self.take_prepared_plan(attempt) else {
             return;
         };
-        for (worker, step, retention) in prepared.orders {
+        for (worker, blocks, purpose) in &prepared.copies {
+            let keep_for = prepared.backup_keep_for;
+            let (source_count, retention) = match purpose {
+                CopyPurpose::NewHome => (prepared.sources.len(), Retention::Home),
+                CopyPurpose::Refresh => (0, Retention::Home),
+                CopyPurpose::MigrationBackup => (1, Retention::Surplus { keep_for }),
+            };
+            let step = FetchStep {
+                blocks: blocks.clone(),
+                sources: SmallVec::from_slice(&prepared.sources[..source_count]),
+            };
             self.orders
-                .push_copy(worker, &prepared.chain, step, retention);
+                .push_copy(*worker, &prepared.chain, step, retention);
         }
         for stripe in prepared
             .stripes
@@ -237,13 +289,13 @@ impl Pool {
     }
 
     pub fn handle_cancelled(&mut self, attempt: AttemptId) {
-        self.prepared_plans.remove(&attempt);
+        self.take_prepared_plan(attempt);
     }
 
     /// Another scheduler's plan. That scheduler orders its copies; this one only follows the
     /// demand, so that it can take over and can drop cold copies.
     pub fn handle_shared(&mut self, now: Timestamp, request: &PlanRequest, lookup: &ChainLookup) {
-        if self.prepared_plans.remove(&request.attempt).is_none() {
+        if self.take_prepared_plan(request.attempt).is_none() {
             let demand = self.demand.record_request(now, &request.chain, lookup);
             self.replicator
                 .observe_demand(now, &request.chain, &demand, false);

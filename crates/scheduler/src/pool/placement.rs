@@ -8,6 +8,7 @@ use kvfleet_model::mix;
 use kvfleet_protocol::{NodeId, WorkerLoad, WorkerProfile};
 
 use crate::WorkerIndex;
+use crate::prefetch::prefetch_element;
 
 /// With this fraction of DRAM waiting for demotion, a worker's SSD is not keeping up.
 const BACKLOGGED_DIRTY_SHARE: f64 = 0.92;
@@ -62,6 +63,18 @@ impl Placement {
         };
     }
 
+    pub fn prefetch_worker(&self, worker: WorkerIndex) {
+        prefetch_element(&self.members, worker as usize);
+    }
+
+    /// Starts loading the worker that `select_worker` most likely returns.
+    pub fn prefetch_selection(&self, key: u64) {
+        let mut workers = self.iter_draws(key).map(|(worker, _)| worker);
+        if let Some(worker) = workers.find(|&worker| (worker as usize) < self.members.len()) {
+            self.prefetch_worker(worker);
+        }
+    }
+
     pub fn get_active_id(&self, worker: WorkerIndex) -> Option<NodeId> {
         self.get_active_member(worker).map(|member| member.id)
     }
@@ -78,13 +91,8 @@ impl Placement {
         key: u64,
         is_eligible: impl Fn(NodeId) -> bool,
     ) -> Option<WorkerIndex> {
-        // A mask, unlike a remainder, keeps the earlier draws when workers are added.
-        let mask = self.members.len().next_power_of_two() as u64 - 1;
-        let mut state = key;
         let mut fallback = None;
-        for _ in 0..MAX_DRAWS {
-            state = mix(state);
-            let worker = (state & mask) as WorkerIndex;
+        for (worker, state) in self.iter_draws(key) {
             if let Some(member) = self.get_active_member(worker)
                 && member.weight > 0
                 && is_eligible(member.id)
@@ -96,7 +104,22 @@ impl Placement {
                 fallback = Some(worker);
             }
         }
-        fallback
+        // The draws can miss the few eligible workers of a fleet that has mostly failed.
+        fallback.or_else(|| {
+            (0..self.members.len() as WorkerIndex).find(|&worker| {
+                self.accepts_copies(worker) && self.get_active_id(worker).is_some_and(&is_eligible)
+            })
+        })
+    }
+
+    /// Returns workers, each with 64 random bits.
+    fn iter_draws(&self, key: u64) -> impl Iterator<Item = (WorkerIndex, u64)> {
+        // A mask, unlike a remainder, keeps the earlier draws when workers are added.
+        let mask = self.members.len().next_power_of_two() as u64 - 1;
+        (0..MAX_DRAWS).scan(key, move |state, _| {
+            *state = mix(*state);
+            Some(((*state & mask) as WorkerIndex, *state))
+        })
     }
 
     fn get_active_member(&self, worker: WorkerIndex) -> Option<&Member> {

@@ -14,6 +14,7 @@ use super::Pool;
 use super::homes::{ChainRange, Stripe, StripeState};
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
+use crate::prefetch::{prefetch_line, prefetch_value};
 
 const MAX_RECENT_CHAINS: usize = 8192;
 /// Bounds one slice to about 100 us.
@@ -23,7 +24,7 @@ const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 
 struct RecentChain {
     chain: Chain,
-    homes: SmallVec<[WorkerIndex; 4]>,
+    homes: SmallVec<[WorkerIndex; 10]>,
 }
 
 #[derive(Default)]
@@ -41,6 +42,9 @@ impl RepairScan {
         if self.recent_chains.len() == MAX_RECENT_CHAINS {
             self.recent_chains.pop_front();
             self.unchecked_count = self.unchecked_count.saturating_sub(1);
+            // For the next call.
+            prefetch_line(self.recent_chains[0].chain.as_ptr());
+            prefetch_value(&self.recent_chains[1]);
         }
         let homes = stripes.iter().map(|stripe| stripe.worker).collect();
         self.recent_chains.push_back(RecentChain { chain, homes });
@@ -56,8 +60,9 @@ impl RepairScan {
         self.next_slice_at
     }
 
-    /// Advances the scan by one slice, and returns the chains that had a home on a lost worker.
-    fn take_affected_chains(&mut self, now: Timestamp) -> Vec<Chain> {
+    /// Advances the scan by one slice, and returns the positions of the chains that had a home on
+    /// a lost worker.
+    fn find_affected_chains(&mut self, now: Timestamp) -> Vec<usize> {
         let mut chains = Vec::new();
         if self.next_slice_at.is_none_or(|due_at| now < due_at) {
             return chains;
@@ -65,11 +70,9 @@ impl RepairScan {
         let slice_start = self.unchecked_count.saturating_sub(MAX_CHAINS_PER_SLICE);
         while self.unchecked_count > slice_start && chains.len() < MAX_LOOKUPS_PER_SLICE {
             self.unchecked_count -= 1;
-            let RecentChain { chain, homes } = &mut self.recent_chains[self.unchecked_count];
-            let home_count = homes.len();
-            homes.retain(|home| !self.lost_workers.contains(home));
-            if homes.len() < home_count {
-                chains.push(chain.clone());
+            let homes = &self.recent_chains[self.unchecked_count].homes;
+            if homes.iter().any(|home| self.lost_workers.contains(home)) {
+                chains.push(self.unchecked_count);
             }
         }
         self.next_slice_at = (self.unchecked_count > 0).then_some(now + SLICE_INTERVAL);
@@ -82,9 +85,16 @@ impl RepairScan {
 
 impl Pool {
     pub(super) fn repair_next_chains(&mut self, now: Timestamp, index: &BlockIndex) {
-        for chain in self.repair.take_affected_chains(now) {
+        for position in self.repair.find_affected_chains(now) {
+            let chain = self.repair.recent_chains[position].chain.clone();
             index.find_holdings(&chain, now.0, &mut self.lookup);
-            for stripe in self.select_promotions(now, &chain) {
+            let stripes = self.select_homes(now, &chain);
+            self.repair.recent_chains[position].homes =
+                stripes.iter().map(|stripe| stripe.worker).collect();
+            for stripe in stripes
+                .into_iter()
+                .filter(|stripe| stripe.state == StripeState::New)
+            {
                 self.homes
                     .record_order(now, Duration::ZERO, &chain, &stripe);
                 let step = FetchStep {
@@ -97,12 +107,16 @@ impl Pool {
         }
     }
 
-    fn select_promotions(&self, now: Timestamp, chain: &Chain) -> Vec<Stripe> {
-        let mut promotions = Vec::new();
+    /// Returns the chain's homes, and as new ones the surplus copies of the blocks that have none.
+    fn select_homes(&self, now: Timestamp, chain: &Chain) -> Vec<Stripe> {
+        let mut stripes = Vec::new();
         self.homes
             .visit_ranges(now, chain, &self.lookup, &self.placement, |range| {
                 let blocks = match range {
-                    ChainRange::Assigned(stripe) => return stripe.blocks.end,
+                    ChainRange::Assigned(stripe) => {
+                        stripes.push(stripe.clone());
+                        return stripe.blocks.end;
+                    }
                     ChainRange::Unassigned(blocks) => blocks,
                 };
                 let holder = (self.lookup.get_holdings().iter())
@@ -110,13 +124,13 @@ impl Pool {
                     .filter(|holding| self.placement.accepts_copies(holding.worker))
                     .max_by_key(|holding| holding.blocks.end);
                 let end = holder.map_or(blocks.end, |holding| holding.blocks.end.min(blocks.end));
-                promotions.extend(holder.map(|holding| Stripe {
+                stripes.extend(holder.map(|holding| Stripe {
                     blocks: blocks.start..end,
                     worker: holding.worker,
                     state: StripeState::New,
                 }));
                 end
             });
-        promotions
+        stripes
     }
 }

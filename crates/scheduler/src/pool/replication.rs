@@ -228,19 +228,23 @@ impl Pool {
         for worker in surplus_holders {
             self.orders.push_drop(worker, chain, 0..block_count, false);
         }
-        // Of two homes the one with the lower id stays, so that schedulers agree.
+        // Of two homes, one that is not draining stays, and then the lower id, so that schedulers agree.
+        let get_rank = |worker| {
+            let id = self.placement.get_active_id(worker)?;
+            Some((!self.placement.accepts_copies(worker), id))
+        };
         let homes = self
             .lookup
             .get_holdings()
             .iter()
             .filter(|holding| holding.is_home);
         for home in homes.clone() {
-            let id = self.placement.get_active_id(home.worker);
+            let rank = get_rank(home.worker);
             for other in homes.clone() {
                 let blocks = home.blocks.start.max(other.blocks.start)
                     ..home.blocks.end.min(other.blocks.end);
-                let other_id = self.placement.get_active_id(other.worker);
-                if !blocks.is_empty() && other_id.is_some() && other_id < id {
+                let other_rank = get_rank(other.worker);
+                if !blocks.is_empty() && other_rank.is_some() && other_rank < rank {
                     self.orders.push_drop(home.worker, chain, blocks, true);
                 }
             }

@@ -1,9 +1,8 @@
 //! Tests of the orders that the pool gives for what the index shows.
 
 use kvfleet_model::mix;
-use kvfleet_protocol::{
-    Assignment, BlockKey, ExtentEvent, OutputLimits, RequestId, TenantId, Tier,
-};
+use kvfleet_protocol::{Assignment, ExtentEvent, OutputLimits, RequestId, TenantId, Tier};
+use smallvec::smallvec;
 
 use super::*;
 
@@ -382,4 +381,64 @@ fn standby_orders_no_replica_but_drops_cold_copies() {
     (60..90).for_each(|worker| fixture.index.add_worker(worker));
     assert_eq!(fixture.advance_time(10_000), []);
     assert_eq!(fixture.pool.poll_timeout(), None);
+}
+
+#[test]
+fn another_surplus_copy_is_promoted_when_a_promoted_home_disappears() {
+    let mut fixture = Fixture::new(100);
+    let chain = extend_chain(&[], 1, 10);
+    fixture.report_copy(50, &chain, 0..10, true);
+    fixture.report_copy(60, &chain, 0..10, false);
+    fixture.report_copy(70, &chain, 0..8, false);
+    fixture.admit_request(&chain);
+    for (lost, promotion) in [
+        (50, create_promotion(60, 0..10)),
+        (60, create_promotion(70, 0..8)),
+    ] {
+        fixture.index.remove_worker(lost);
+        fixture.pool.remove_worker(fixture.now, lost);
+        assert_eq!(fixture.advance_time(100), [promotion]);
+    }
+}
+
+#[test]
+fn of_two_homes_the_draining_one_is_dropped() {
+    let mut fixture = Fixture::new(100);
+    let prefix = extend_chain(&[], 0, 156);
+    fixture.report_copy(50, &prefix, 0..156, true);
+    fixture.report_copy(60, &prefix, 0..156, true);
+    for _ in 0..500 {
+        let (request, lookup) = fixture.create_request(&prefix);
+        fixture.pool.handle_shared(fixture.now, &request, &lookup);
+    }
+    let load = WorkerLoad {
+        is_draining: true,
+        ..WorkerLoad::default()
+    };
+    fixture.pool.handle_load(50, &load);
+    assert_eq!(
+        fixture.advance_time(11_000),
+        [Order::Drop(50, 0..156, true)]
+    );
+}
+
+#[test]
+fn puts_are_spread_in_proportion_to_capacity_and_find_the_last_worker() {
+    let mut fixture = Fixture::new(300);
+    let keys = extend_chain(&[], 1, 3000);
+    (1..300).for_each(|worker| fixture.pool.set_suspended(fixture.now, worker, true));
+    assert!(
+        keys.iter()
+            .all(|&key| fixture.pool.select_home(key) == Some(get_node_id(0)))
+    );
+
+    let mut fixture = Fixture::new(2);
+    let half_load = WorkerLoad {
+        ssd_usable_bytes: (fixture.profile.ssd_bytes - fixture.profile.dram_bytes) / 2,
+        ..WorkerLoad::default()
+    };
+    fixture.pool.handle_load(0, &half_load);
+    let homes = keys.iter().map(|&key| fixture.pool.select_home(key));
+    let count = homes.filter(|&home| home == Some(get_node_id(0))).count();
+    assert!((900..1100).contains(&count), "{count}");
 }

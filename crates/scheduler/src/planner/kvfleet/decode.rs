@@ -2,6 +2,7 @@
 
 use kvfleet_config::{DecodeForecast, DecodePacking, PolicyConfig};
 use kvfleet_protocol::{Role, Tier};
+use smallvec::SmallVec;
 
 use super::fetch::{price_link_time, price_pins};
 use crate::WorkerIndex;
@@ -10,8 +11,6 @@ use crate::planner::context::PlanContext;
 use crate::planner::load::DecodeLoad;
 
 const LEAST_LOADED_CANDIDATES: usize = 3;
-const RANDOM_CANDIDATES: usize = 2;
-const HOLDER_CANDIDATES: usize = 3;
 const BEST_FIT_CANDIDATES: usize = 3;
 /// What filling a worker's whole capacity costs, in seconds of latency.
 const FILL_COST_SECONDS: f64 = 0.25;
@@ -35,7 +34,9 @@ const FORECAST_DEVIATIONS: f64 = 2.3;
 const OVERBOOKING_COST_SECONDS: f64 = 0.02;
 
 /// What a request needs from the decode pool.
-pub struct DecodeWork {
+pub struct DecodeWork<'a> {
+    /// The candidates that hold the most blocks.
+    pub holders: &'a [WorkerIndex],
     /// The prompt and the predicted output.
     pub final_tokens: f64,
     /// When the blocks arrive.
@@ -177,7 +178,7 @@ impl DecodePlacer {
         }
 
         let is_packing = is_nearly_full && config.decode_packing == DecodePacking::BestFit;
-        let mut candidates = context.find_holders(Role::Decode, HOLDER_CANDIDATES);
+        let mut candidates = SmallVec::<[_; 16]>::from_slice(work.holders);
         candidates.extend(
             context
                 .iter_least_loaded(Role::Decode)
@@ -194,9 +195,7 @@ impl DecodePlacer {
         } else {
             // Workers that have just joined stay the least loaded for seconds, far beyond the
             // rate at which their links can take handoffs.
-            let samples =
-                (0..RANDOM_CANDIDATES).filter_map(|_| fleet.decode_ranking.sample_worker(rng));
-            candidates.extend(samples.filter(|&worker| context.is_candidate(worker, Role::Decode)));
+            candidates.extend(context.iter_sampled(Role::Decode));
         }
         candidates
             .into_iter()

@@ -339,7 +339,9 @@ pub fn append_fetch_steps(
         let sources = source
             .into_iter()
             .chain(route.fallback.filter(|&fallback| fallback != reader));
-        let sources: SmallVec<_> = sources.map(|source| context.fleet[source].id).collect();
+        let sources: SmallVec<_> = sources
+            .map(|source| context.fleet.name_worker(source))
+            .collect();
         if blocks.is_empty() || sources.is_empty() {
             continue;
         }

@@ -24,6 +24,7 @@ use fetch::{Route, Router, Routes, append_fetch_steps, count_routed_blocks};
 use prefill::{EarliestWorkers, PrefillWork, Segment, Segments};
 use shedding::{Arrival, Shedder};
 
+const HOLDER_CANDIDATES: usize = 3;
 /// The prefill pressure rises from 0 to 1 while the shortest queue grows by this share of the
 /// first-token target.
 const WAIT_RANGE_SHARE: f64 = 0.2;
@@ -159,10 +160,9 @@ impl KvfleetPolicy {
         context: &PlanContext,
         earliest: &EarliestWorkers,
         work: &PrefillWork,
-        rng: &mut PlannerRng,
     ) -> Segments {
         let now = context.now;
-        let single = prefill::select_worker(context, &self.config, work, earliest, rng);
+        let single = prefill::select_worker(context, &self.config, work, earliest);
         let target_time = work
             .latest_finish_time
             .min(now + self.config.split_target.as_secs_f64());
@@ -194,6 +194,7 @@ impl KvfleetPolicy {
         &mut self,
         context: &PlanContext,
         budget: &Budget,
+        holders: &[WorkerIndex],
         ready_time: f64,
         rng: &mut PlannerRng,
     ) -> Result<DecodeChoice, RefusalReason> {
@@ -204,6 +205,7 @@ impl KvfleetPolicy {
         let decode_seconds =
             request.deadline_after.as_secs_f64() - (ready_time - now) - budget.handoff_seconds;
         let work = DecodeWork {
+            holders,
             final_tokens: f64::from(predict_final_tokens(
                 request.prompt_tokens,
                 request.limits,
@@ -243,7 +245,7 @@ impl KvfleetPolicy {
         };
         // The pool sets the retention.
         Assignment {
-            worker: context.fleet[worker].id,
+            worker: context.fleet.name_worker(worker),
             block_count,
             fetches,
             retention: Retention::Home,
@@ -297,8 +299,20 @@ impl Policy for KvfleetPolicy {
             .iter_least_loaded(Role::Decode)
             .next()
             .ok_or(RefusalReason::DecodeOverload)?;
+        let [prefill_holders, decode_holders] =
+            [Role::Prefill, Role::Decode].map(|role| context.find_holders(role, HOLDER_CANDIDATES));
+        // The loads overlap with the routing.
+        for &worker in prefill_holders.iter().chain(&decode_holders) {
+            context.fleet.prefetch_candidate(worker);
+        }
+        for worker in context.iter_sampled(Role::Prefill) {
+            context.fleet[worker].prefill.prefetch_jobs();
+        }
         let mut routes = self.router.route_prefill_blocks(context);
         explanation.cached_blocks = count_routed_blocks(&routes);
+        for &worker in &prefill_holders {
+            context.fleet[worker].prefill.prefetch_jobs();
+        }
         let budget = Budget::compute(context, &earliest, least_loaded, &routes)?;
         explanation.first_token_budget_seconds = budget.first_token_seconds as f32;
         self.shed_load(
@@ -316,6 +330,7 @@ impl Policy for KvfleetPolicy {
             count_routed_blocks(routes.iter().filter(|route| route.is_in_flight));
         let work = PrefillWork {
             routes: &routes,
+            holders: &prefill_holders,
             fetched_blocks: explanation.cached_blocks,
             fetch_time: routes
                 .iter()
@@ -324,7 +339,10 @@ impl Policy for KvfleetPolicy {
             computed_tokens: context.count_uncached_tokens(explanation.cached_blocks),
             latest_finish_time: budget.get_latest_prefill_time(now),
         };
-        let segments = self.place_prefill(context, &earliest, &work, rng);
+        let segments = self.place_prefill(context, &earliest, &work);
+        for segment in &segments {
+            context.fleet.prefetch_update(segment.worker);
+        }
         let last = segments[segments.len() - 1];
         explanation.predicted_first_token_seconds =
             (last.finish_time - now + budget.handoff_seconds) as f32;
@@ -332,7 +350,8 @@ impl Policy for KvfleetPolicy {
             return Err(RefusalReason::PrefillOverload);
         }
 
-        let decode = self.place_decode(context, &budget, last.finish_time, rng)?;
+        let decode = self.place_decode(context, &budget, &decode_holders, last.finish_time, rng)?;
+        context.fleet.prefetch_update(decode.worker);
         let decode_routes = self.router.route_decode_blocks(
             context,
             decode.worker,

@@ -6,7 +6,6 @@ use smallvec::SmallVec;
 
 use super::fetch::{Route, price_link_time, price_pins};
 use crate::WorkerIndex;
-use crate::planner::PlannerRng;
 use crate::planner::context::PlanContext;
 use crate::planner::load::PrefillJob;
 
@@ -15,8 +14,6 @@ const STRAGGLER_SPEED_SHARE: f64 = 0.75;
 /// The most entries of the ranking that are examined, stragglers included.
 const MAX_SCANNED_WORKERS: usize = 48;
 const EARLIEST_CANDIDATES: usize = 3;
-const HOLDER_CANDIDATES: usize = 3;
-const RANDOM_CANDIDATES: usize = 2;
 /// A job's due time is later than its predicted finish by this, and by a share of its wait, so
 /// that short jobs can overtake it without making it late.
 const SLACK_SECONDS: f64 = 0.01;
@@ -86,6 +83,8 @@ impl EarliestWorkers {
 /// What a request needs from the prefill pool.
 pub struct PrefillWork<'a> {
     pub routes: &'a [Route],
+    /// The candidates that hold the most blocks.
+    pub holders: &'a [WorkerIndex],
     pub fetched_blocks: u32,
     /// When the last route ends.
     pub fetch_time: f64,
@@ -240,33 +239,19 @@ pub fn select_worker(
     config: &PolicyConfig,
     work: &PrefillWork,
     earliest: &EarliestWorkers,
-    rng: &mut PlannerRng,
 ) -> Segment {
-    let sampled: SmallVec<[WorkerIndex; RANDOM_CANDIDATES]> = (0..RANDOM_CANDIDATES)
-        .filter_map(|_| context.fleet.prefill_ranking.sample_worker(rng))
-        .collect();
-    sampled
-        .iter()
-        .for_each(|&worker| context.fleet.prefetch_candidate(worker));
-    let mut candidates = context.find_holders(Role::Prefill, HOLDER_CANDIDATES);
+    let mut candidates = SmallVec::<[_; 16]>::from_slice(work.holders);
     let others = earliest
         .workers
         .iter()
         .copied()
         .take(EARLIEST_CANDIDATES)
         .chain(earliest.straggler);
-    for worker in others.chain(
-        sampled
-            .into_iter()
-            .filter(|&worker| context.is_candidate(worker, Role::Prefill)),
-    ) {
+    for worker in others.chain(context.iter_sampled(Role::Prefill)) {
         if !candidates.contains(&worker) {
             candidates.push(worker);
         }
     }
-    candidates
-        .iter()
-        .for_each(|&worker| context.fleet[worker].prefill.prefetch_jobs());
     let evaluated = candidates
         .into_iter()
         .map(|worker| evaluate_worker(context, config, work, worker));

@@ -1,11 +1,12 @@
 //! A decode worker's memory and step time: reported sequences and the bookings made since.
 
 use kvfleet_protocol::{AttemptId, AttemptUpdate, OutputLimits, WorkerProfile, WorkerReport};
-use rustc_hash::FxHashMap;
 
 use super::UNCLAIMED_TIMEOUT_SECONDS;
+use super::attempt_map::AttemptMap;
 use super::output_lengths::{OutputLengths, get_certain_tokens};
 use super::speed::Slowdown;
+use crate::prefetch::prefetch_tail;
 
 /// The share of the token interval target that a predicted step may take. The rest covers jitter.
 const STEP_TARGET_SHARE: f64 = 0.9;
@@ -44,7 +45,7 @@ pub struct DecodeLoad {
     step_seconds_per_token: f64,
     step_target_seconds: f64,
     slowdown: Slowdown,
-    sequences: FxHashMap<AttemptId, Sequence>,
+    sequences: AttemptMap<Sequence>,
     /// The sum of `final_tokens` over `sequences`.
     final_tokens: u64,
     unreported_sequences: Vec<UnreportedSequence>,
@@ -67,6 +68,17 @@ impl DecodeLoad {
             step_target_seconds: token_interval_target * STEP_TARGET_SHARE,
             ..Self::default()
         }
+    }
+
+    /// Starts loading what a booking or a report changes.
+    pub fn prefetch_update(&self) {
+        self.sequences.prefetch_tags();
+        prefetch_tail(&self.unreported_sequences, 8);
+    }
+
+    /// Starts loading what an update of `attempt` changes. It follows `prefetch_update`.
+    pub fn prefetch_sequence(&self, attempt: AttemptId) {
+        self.sequences.prefetch_entry(attempt);
     }
 
     fn get_slowdown(&self) -> f64 {
@@ -132,7 +144,7 @@ impl DecodeLoad {
     }
 
     pub fn book_sequence(&mut self, now: f64, attempt: AttemptId, final_tokens: u32) {
-        if !self.sequences.contains_key(&attempt) {
+        if !self.sequences.contains_key(attempt) {
             self.unreported_tokens += u64::from(final_tokens);
             self.unreported_sequences.push(UnreportedSequence {
                 attempt,
@@ -183,7 +195,7 @@ impl DecodeLoad {
                     self.cancel_sequence(attempt);
                 }
                 AttemptUpdate::DecodeStarted { attempt, at_step } => {
-                    if let Some(sequence) = self.sequences.get_mut(&attempt) {
+                    if let Some(sequence) = self.sequences.get_mut(attempt) {
                         sequence.start_step = Some(at_step);
                     }
                 }
@@ -192,7 +204,7 @@ impl DecodeLoad {
                     output_tokens,
                     is_end_of_sequence,
                 } => {
-                    if let Some(sequence) = self.sequences.remove(&attempt) {
+                    if let Some(sequence) = self.sequences.remove(attempt) {
                         self.final_tokens -= u64::from(sequence.final_tokens);
                         lengths.record_tokens(
                             sequence.limits,

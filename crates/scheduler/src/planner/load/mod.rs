@@ -2,6 +2,7 @@
 //!
 //! Times are seconds on the scheduler's clock.
 
+mod attempt_map;
 mod channel;
 mod decode;
 mod output_lengths;
@@ -10,13 +11,12 @@ mod prefill;
 mod ranking;
 mod speed;
 
+use std::cell::Cell;
 use std::mem::offset_of;
 use std::ops::Index;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{
-    MAX_PREFILL_SEGMENTS, NodeId, Role, WorkerCounters, WorkerProfile, WorkerReport,
-};
+use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, NodeId, Role, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
@@ -29,7 +29,8 @@ pub use prefill::{PrefillJob, PrefillQueue};
 use ranking::Ranking;
 
 use crate::WorkerIndex;
-use crate::prefetch::prefetch_line;
+use crate::prefetch::{PrefetchStage, prefetch_bytes, prefetch_value};
+use crate::table::hash_identifier;
 
 /// A booking ends if a report written this long after it does not list its attempt.
 const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
@@ -41,6 +42,8 @@ const UNLIMITED_SSD_RATE: f64 = 7e9;
 /// The resolution of the rankings. Workers that are closer than this are in random order.
 const PREFILL_KEY_SECONDS: f64 = 0.004;
 const DECODE_KEY_TOKENS: f64 = 1024.0;
+/// Several times the workers that one plan names.
+const NAMED_WORKER_SLOTS: usize = 256;
 
 /// Sums over the available workers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,6 +62,15 @@ impl FleetTotals {
         self.decode_committed_tokens += factor * other.decode_committed_tokens;
         self.decode_token_steps_per_second += factor * other.decode_token_steps_per_second;
     }
+}
+
+/// The counters from which speeds are measured.
+#[derive(Clone, Copy, Debug, Default)]
+struct WorkCounters {
+    busy_seconds: f64,
+    prefill_charged_tokens: u64,
+    decode_steps: u64,
+    decode_context_token_steps: u64,
 }
 
 /// A decision reads dozens of views, so fields that are used together share cache lines.
@@ -81,7 +93,7 @@ pub struct WorkerView {
     pub decode: DecodeLoad,
     /// This worker's part of the fleet's totals.
     totals: FleetTotals,
-    counters: WorkerCounters,
+    counters: WorkCounters,
 }
 
 impl WorkerView {
@@ -101,6 +113,8 @@ pub struct Fleet {
     token_interval_target: f64,
     workers: Vec<Option<WorkerView>>,
     indices: FxHashMap<NodeId, WorkerIndex>,
+    /// A direct-mapped cache of `indices`, with the workers that the last plans named.
+    named_workers: [Cell<WorkerIndex>; NAMED_WORKER_SLOTS],
     next_generation: u64,
     rng: Xoshiro256PlusPlus,
     /// Available prefill workers, the earliest free first.
@@ -127,6 +141,7 @@ impl Fleet {
             token_interval_target: config.requests.token_interval_target.as_secs_f64(),
             workers: Vec::new(),
             indices: FxHashMap::default(),
+            named_workers: [const { Cell::new(WorkerIndex::MAX) }; NAMED_WORKER_SLOTS],
             next_generation: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             prefill_ranking: Ranking::default(),
@@ -156,14 +171,42 @@ impl Fleet {
     }
 
     fn prefetch_view(&self, worker: WorkerIndex, byte_count: usize) {
-        let view = self
-            .workers
-            .as_ptr()
-            .wrapping_add(worker as usize)
-            .cast::<u8>();
-        (0..byte_count)
-            .step_by(64)
-            .for_each(|offset| prefetch_line(view.wrapping_add(offset)));
+        let view = self.workers.as_ptr().wrapping_add(worker as usize);
+        prefetch_bytes(view.cast(), byte_count);
+    }
+
+    /// Starts loading what a booking on `worker` changes, once its view is loaded.
+    pub fn prefetch_update(&self, worker: WorkerIndex) {
+        let Some(view) = self.get_worker(worker) else {
+            return;
+        };
+        prefetch_value(&view.totals);
+        self.get_ranking(view.role).prefetch_worker(worker);
+        match view.role {
+            Role::Prefill => view.prefill.prefetch_update(),
+            _ => view.decode.prefetch_update(),
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_report(
+        &self,
+        stage: PrefetchStage,
+        worker: WorkerIndex,
+        report: &WorkerReport,
+    ) {
+        match stage {
+            PrefetchStage::First => self.prefetch_view(worker, size_of::<WorkerView>()),
+            PrefetchStage::Second => self.prefetch_update(worker),
+            PrefetchStage::Third => {
+                let view = self.get_worker(worker);
+                if let Some(view) = view.filter(|view| view.role == Role::Decode) {
+                    for update in &report.updates {
+                        view.decode.prefetch_sequence(update.get_attempt());
+                    }
+                }
+            }
+        }
     }
 
     pub fn get_ranking(&self, role: Role) -> &Ranking {
@@ -182,8 +225,23 @@ impl Fleet {
             .for_each(|worker| self.prefetch_candidate(worker));
     }
 
+    /// Returns the id of `worker` for a plan. Booking the plan then finds it without a cache miss.
+    pub fn name_worker(&self, worker: WorkerIndex) -> NodeId {
+        let id = self[worker].id;
+        self.get_named_slot(id).set(worker);
+        id
+    }
+
     pub fn find_worker(&self, id: NodeId) -> Option<WorkerIndex> {
-        self.indices.get(&id).copied()
+        let named = self.get_named_slot(id).get();
+        match self.get_worker(named) {
+            Some(view) if view.id == id => Some(named),
+            _ => self.indices.get(&id).copied(),
+        }
+    }
+
+    fn get_named_slot(&self, id: NodeId) -> &Cell<WorkerIndex> {
+        &self.named_workers[hash_identifier(id) as usize % NAMED_WORKER_SLOTS]
     }
 
     /// Returns whether each role has an available worker that is not in `excluded_workers`.
@@ -231,7 +289,7 @@ impl Fleet {
             generation: self.next_generation,
             is_suspended: false,
             is_draining: false,
-            counters: WorkerCounters::default(),
+            counters: WorkCounters::default(),
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(profile.prefill_tokens_per_second),
             decode: DecodeLoad::new(profile, self.token_interval_target),
@@ -247,7 +305,7 @@ impl Fleet {
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
         self.set_suspended(0.0, worker, true);
         if let Some(view) = self.workers.get_mut(worker as usize).and_then(Option::take)
-            && self.find_worker(view.id) == Some(worker)
+            && self.indices.get(&view.id) == Some(&worker)
         {
             self.indices.remove(&view.id);
         }
@@ -265,15 +323,17 @@ impl Fleet {
         report: &WorkerReport,
     ) {
         let block_bytes = self.block_bytes as f64;
-        self.prefetch_view(worker, size_of::<WorkerView>());
         self.update_worker(now, worker, |view, lengths| {
-            let (load, counters) = (&report.load, &report.counters);
+            let load = &report.load;
+            let counters = WorkCounters {
+                busy_seconds: report.counters.busy_time.as_secs_f64(),
+                prefill_charged_tokens: report.counters.prefill_charged_tokens,
+                decode_steps: report.counters.decode_steps,
+                decode_context_token_steps: report.counters.decode_context_token_steps,
+            };
             // The first report's totals measure the speed since the worker started.
-            let previous = std::mem::replace(&mut view.counters, *counters);
-            let busy_seconds = counters
-                .busy_time
-                .saturating_sub(previous.busy_time)
-                .as_secs_f64();
+            let previous = std::mem::replace(&mut view.counters, counters);
+            let busy_seconds = (counters.busy_seconds - previous.busy_seconds).max(0.0);
             view.is_draining = load.is_draining;
             view.forward_free_time = view
                 .forward_free_time

@@ -1,25 +1,35 @@
 //! An ordered set of workers, from which a policy takes its candidates.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rand::Rng;
 
 use crate::WorkerIndex;
+use crate::prefetch::prefetch_element;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Entry {
+const NO_WORKER: WorkerIndex = WorkerIndex::MAX;
+
+#[derive(Clone, Copy, Debug)]
+#[repr(align(32))]
+struct Node {
     key: i64,
-    tie_breaker: u32,
-    worker: WorkerIndex,
+    /// The previous and the next worker with this key, or `NO_WORKER`.
+    neighbors: [WorkerIndex; 2],
+    /// In `members`. `None` for a worker that is not ranked.
+    position: Option<u32>,
 }
 
 /// Workers in order of an integer key, with equal keys in random order.
+///
+/// Keys are coarse, so there are far fewer than workers. Each has a linked list, and a change of
+/// key only writes to the neighbors, which does not wait for memory.
 #[derive(Debug, Default)]
 pub struct Ranking {
-    ordered: BTreeSet<Entry>,
+    /// The first and the last worker of each key.
+    list_ends: BTreeMap<i64, [WorkerIndex; 2]>,
     members: Vec<WorkerIndex>,
-    /// For each worker: its entry and its position in `members`.
-    entries: Vec<Option<(Entry, usize)>>,
+    /// Keyed by [`WorkerIndex`].
+    nodes: Vec<Node>,
 }
 
 impl Ranking {
@@ -27,65 +37,139 @@ impl Ranking {
         self.members.len()
     }
 
+    pub fn prefetch_worker(&self, worker: WorkerIndex) {
+        prefetch_element(&self.nodes, worker as usize);
+    }
+
     pub fn get_key(&self, worker: WorkerIndex) -> Option<i64> {
-        Some(self.entries.get(worker as usize)?.as_ref()?.0.key)
+        let node = self.nodes.get(worker as usize)?;
+        node.position.map(|_| node.key)
     }
 
     /// Adds `worker` or changes its key.
     pub fn set_key(&mut self, worker: WorkerIndex, key: i64, rng: &mut impl Rng) {
-        if self.entries.len() <= worker as usize {
-            self.entries.resize(worker as usize + 1, None);
-        }
-        let position = match self.entries[worker as usize] {
-            Some((entry, _)) if entry.key == key => return,
-            Some((entry, position)) => {
-                self.ordered.remove(&entry);
-                position
+        // Workers that join an idle fleet have equal keys, so each takes a random position.
+        // Later changes of key go to a random end of the list, which needs no load.
+        let sample = match self.get_key(worker) {
+            Some(old_key) if old_key == key => return,
+            Some(_) => {
+                self.unlink_worker(worker);
+                None
             }
             None => {
-                self.members.push(worker);
-                self.members.len() - 1
+                self.add_member(worker);
+                self.sample_worker(rng)
             }
         };
-        let entry = Entry {
-            key,
-            tie_breaker: rng.random(),
-            worker,
+        let ends = self.list_ends.entry(key).or_insert([NO_WORKER; 2]);
+        let neighbors = match sample {
+            Some(other) if other != worker && self.nodes[other as usize].key == key => {
+                [other, self.nodes[other as usize].neighbors[1]]
+            }
+            _ if sample == Some(worker) || rng.random() => [NO_WORKER, ends[0]],
+            _ => [ends[1], NO_WORKER],
         };
-        self.ordered.insert(entry);
-        self.entries[worker as usize] = Some((entry, position));
+        for (side, neighbor) in neighbors.into_iter().enumerate() {
+            match neighbor {
+                NO_WORKER => ends[side] = worker,
+                _ => self.nodes[neighbor as usize].neighbors[1 - side] = worker,
+            }
+        }
+        let node = &mut self.nodes[worker as usize];
+        (node.key, node.neighbors) = (key, neighbors);
     }
 
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
-        let Some((entry, position)) = self.entries.get_mut(worker as usize).and_then(Option::take)
-        else {
+        let node = self.nodes.get_mut(worker as usize);
+        let Some(position) = node.and_then(|node| node.position.take()) else {
             return;
         };
-        self.ordered.remove(&entry);
-        self.members.swap_remove(position);
-        if let Some(&moved) = self.members.get(position)
-            && let Some((_, moved_position)) = &mut self.entries[moved as usize]
-        {
-            *moved_position = position;
+        self.unlink_worker(worker);
+        self.members.swap_remove(position as usize);
+        if let Some(&moved) = self.members.get(position as usize) {
+            self.nodes[moved as usize].position = Some(position);
         }
     }
 
     /// Returns every worker, lowest key first.
     pub fn iter(&self) -> impl Iterator<Item = WorkerIndex> {
-        self.ordered.iter().map(|entry| entry.worker)
+        (self.list_ends.values()).flat_map(|ends| self.iter_list(ends[0]))
     }
 
     /// Returns the workers with a key of at most `key`, highest key first.
     pub fn iter_down_from(&self, key: i64) -> impl Iterator<Item = WorkerIndex> {
-        let bound = Entry {
-            key,
-            tie_breaker: u32::MAX,
-            worker: WorkerIndex::MAX,
-        };
-        self.ordered.range(..=bound).rev().map(|entry| entry.worker)
+        (self.list_ends.range(..=key).rev()).flat_map(|(_, ends)| self.iter_list(ends[0]))
     }
 
     pub fn sample_worker(&self, rng: &mut impl Rng) -> Option<WorkerIndex> {
         (!self.members.is_empty()).then(|| self.members[rng.random_range(0..self.members.len())])
+    }
+
+    fn iter_list(&self, first: WorkerIndex) -> impl Iterator<Item = WorkerIndex> {
+        std::iter::successors(Some(first), |&worker| {
+            Some(self.nodes[worker as usize].neighbors[1]).filter(|&next| next != NO_WORKER)
+        })
+    }
+
+    fn add_member(&mut self, worker: WorkerIndex) {
+        let vacant = Node {
+            key: 0,
+            neighbors: [NO_WORKER; 2],
+            position: None,
+        };
+        let node_count = self.nodes.len().max(worker as usize + 1);
+        self.nodes.resize(node_count, vacant);
+        self.nodes[worker as usize].position = Some(self.members.len() as u32);
+        self.members.push(worker);
+    }
+
+    fn unlink_worker(&mut self, worker: WorkerIndex) {
+        let Node { key, neighbors, .. } = self.nodes[worker as usize];
+        if neighbors == [NO_WORKER; 2] {
+            self.list_ends.remove(&key);
+            return;
+        }
+        for side in 0..2 {
+            let opposite = neighbors[1 - side];
+            if neighbors[side] != NO_WORKER {
+                self.nodes[neighbors[side] as usize].neighbors[1 - side] = opposite;
+            } else if let Some(ends) = self.list_ends.get_mut(&key) {
+                ends[side] = opposite;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn a_ranking_matches_a_map_through_changes_and_removals() {
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
+        let (mut ranking, mut expected) = (Ranking::default(), BTreeMap::new());
+        for _ in 0..5000 {
+            let (worker, key) = (random.random_range(0..30), random.random_range(-4..4));
+            if random.random_bool(0.3) {
+                ranking.remove_worker(worker);
+                expected.remove(&worker);
+            } else {
+                ranking.set_key(worker, key, &mut random);
+                expected.insert(worker, key);
+            }
+            assert!(ranking.iter().is_sorted_by_key(|worker| expected[&worker]));
+            let mut workers = Vec::from_iter(ranking.iter());
+            workers.sort_unstable();
+            assert!(workers.iter().eq(expected.keys()));
+            let lower_count = expected.values().filter(|&&other| other <= key).count();
+            assert_eq!(ranking.iter_down_from(key).count(), lower_count);
+            let sample = ranking.sample_worker(&mut random);
+            assert_eq!(
+                sample.is_some_and(|worker| expected.contains_key(&worker)),
+                !expected.is_empty()
+            );
+        }
     }
 }

@@ -1,0 +1,112 @@
+//! Owns the workers' endpoint, and exchanges batches with the decision thread.
+//!
+//! A connection's queues, waker and messages were last written by a socket thread, so each use of
+//! one is several cache misses. Here they do not delay decisions (journal/scheduler-budget.md).
+
+use std::sync::Arc;
+
+use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, NodeId, PoolOrder};
+use kvfleet_transport::Endpoint;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinHandle;
+
+/// Reports whose cache misses overlap. A batch takes the decision thread about 30 us.
+const EVENT_BATCH_SIZE: usize = 24;
+const QUEUED_BATCH_COUNT: usize = 128;
+
+/// What the decision thread passes to the relay. It holds no memory that the decision thread
+/// allocated: mimalloc would later collect that with one serial cache miss for each block.
+#[derive(Default)]
+pub(super) struct RelayBatch {
+    pub commands: Vec<NetworkCommand>,
+    pub orders: Vec<(NodeId, PoolOrder)>,
+    /// To be freed.
+    pub handled_events: Vec<Vec<NetworkEvent>>,
+}
+
+/// Both sides swap their batch with this one, so the buffers are reused. It is unbounded, because
+/// the relay empties it first and never waits for a socket.
+#[derive(Default)]
+struct Exchange {
+    batch: Mutex<RelayBatch>,
+    is_filled: Notify,
+}
+
+pub(super) struct Relay {
+    pub events: mpsc::Receiver<Vec<NetworkEvent>>,
+    pub next_batch: RelayBatch,
+    exchange: Arc<Exchange>,
+}
+
+impl RelayBatch {
+    fn is_empty(&self) -> bool {
+        self.commands.is_empty() && self.orders.is_empty() && self.handled_events.is_empty()
+    }
+
+    fn execute_commands(&mut self, endpoint: &mut Endpoint) {
+        let orders = (self.orders.drain(..)).map(|(worker, order)| {
+            NetworkCommand::Send(worker, Message::PoolOrder(Box::new(order)))
+        });
+        for command in self.commands.drain(..).chain(orders) {
+            endpoint.execute(command);
+        }
+        self.handled_events.clear();
+    }
+}
+
+impl Relay {
+    /// The task returns `endpoint` when the relay is dropped.
+    pub fn spawn(runtime: &Handle, endpoint: Endpoint) -> (Self, JoinHandle<Endpoint>) {
+        let (event_sender, events) = mpsc::channel(QUEUED_BATCH_COUNT);
+        let relay = Self {
+            events,
+            next_batch: RelayBatch::default(),
+            exchange: Arc::default(),
+        };
+        let task = exchange_batches(endpoint, event_sender, relay.exchange.clone());
+        (relay, runtime.spawn(task))
+    }
+
+    pub fn send_batch(&mut self) {
+        if self.next_batch.is_empty() {
+            return;
+        }
+        let (mut shared, next) = (self.exchange.batch.lock(), &mut self.next_batch);
+        if shared.is_empty() {
+            std::mem::swap(&mut *shared, next);
+            drop(shared);
+            self.exchange.is_filled.notify_one();
+        } else {
+            shared.commands.append(&mut next.commands);
+            shared.orders.append(&mut next.orders);
+            shared.handled_events.append(&mut next.handled_events);
+        }
+    }
+}
+
+async fn exchange_batches(
+    mut endpoint: Endpoint,
+    events: mpsc::Sender<Vec<NetworkEvent>>,
+    exchange: Arc<Exchange>,
+) -> Endpoint {
+    let mut outputs = RelayBatch::default();
+    loop {
+        let receive = async { (events.reserve().await, endpoint.receive().await) };
+        tokio::select! {
+            biased;
+            () = events.closed() => return endpoint,
+            () = exchange.is_filled.notified() => {
+                std::mem::swap(&mut *exchange.batch.lock(), &mut outputs);
+                outputs.execute_commands(&mut endpoint);
+            }
+            (Ok(permit), first) = receive => {
+                let mut batch = Vec::with_capacity(EVENT_BATCH_SIZE);
+                let further = std::iter::from_fn(|| endpoint.try_receive());
+                batch.extend([first].into_iter().chain(further).take(EVENT_BATCH_SIZE));
+                permit.send(batch);
+            }
+        }
+    }
+}
