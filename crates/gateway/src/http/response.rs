@@ -9,6 +9,7 @@ use http_body_util::{Either, Full};
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{FinishReason, RequestId};
 use serde_json::Value;
+use smallvec::SmallVec;
 
 use super::body::MemoryCharge;
 use super::stream::EventStream;
@@ -108,7 +109,8 @@ pub(super) struct AnswerWriter {
     pub options: RequestOptions,
     pub usage: Usage,
     /// The fields that start every object, up to the opening of `choices`.
-    envelope: String,
+    /// Inline, since a pointer would cost each chunk another cache miss.
+    envelope: SmallVec<[u8; 128]>,
     /// Goes into the first object.
     prompt_token_ids: Option<(Vec<u8>, MemoryCharge)>,
     decoder_state: DecoderState,
@@ -138,7 +140,7 @@ impl AnswerWriter {
                 r#"{{"id":"{id_prefix}-{id}","object":"{object}","created":{},"model":{},"choices":["#,
                 get_unix_time(),
                 Value::from(model.name.as_str()),
-            ),
+            ).as_bytes().into(),
             prompt_token_ids: request.prompt_token_ids.map(|json| (json, charge)),
             decoder_state: DecoderState::default(),
         }
@@ -175,7 +177,7 @@ impl AnswerWriter {
         if completion.is_some() {
             if self.options.includes_usage {
                 output.extend_from_slice(b"data: ");
-                output.extend_from_slice(self.envelope.as_bytes());
+                output.extend_from_slice(&self.envelope);
                 output.push(b']');
                 self.write_usage(completion, &mut output);
                 output.extend_from_slice(b"}\n\n");
@@ -215,7 +217,7 @@ impl AnswerWriter {
             ),
             (Api::Chat, true) => (r#"{"index":0,"delta":{"content":""#, r#""}"#),
         };
-        output.extend_from_slice(self.envelope.as_bytes());
+        output.extend_from_slice(&self.envelope);
         output.extend_from_slice(text_start.as_bytes());
         decoder.write_text(
             &mut self.decoder_state,
@@ -280,6 +282,7 @@ fn convert_to_bytes(output: Vec<u8>, charge: Option<MemoryCharge>) -> Bytes {
             output,
             _charge: charge,
         }),
-        None => output.into(),
+        // With spare capacity, `Bytes` would allocate a second time. mimalloc shrinks in place.
+        None => output.into_boxed_slice().into(),
     }
 }
