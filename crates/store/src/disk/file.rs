@@ -8,6 +8,7 @@ use std::io::{self, BufReader, IoSlice, IoSliceMut, Read};
 use std::ops::Deref;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -46,7 +47,7 @@ pub struct FileDisk {
     direct_file: Option<File>,
     block_bytes: usize,
     max_data_bytes: u64,
-    allocated_bytes: AtomicU64,
+    allocated_bytes: Mutex<u64>,
     next_sequence_number: AtomicU64,
 }
 
@@ -181,7 +182,10 @@ impl FileDisk {
         let end = required_bytes
             .next_multiple_of(PREALLOCATION_BYTES)
             .min(self.max_data_bytes);
-        let start = self.allocated_bytes.fetch_max(end, Ordering::Relaxed);
+        // Held during the call, or concurrent writes would overtake it and extend the file.
+        let mut allocated_bytes = self.allocated_bytes.lock().expect("no holder panics");
+        let start = *allocated_bytes;
+        *allocated_bytes = start.max(end);
         if start < end {
             #[cfg(target_os = "linux")]
             let _ = nix::fcntl::fallocate(
