@@ -348,9 +348,10 @@ fn measure_the_fetch_of_a_full_size_prefix() {
 #[ignore = "a benchmark that saturates the machine"]
 fn measure_small_fetches_beside_bulk_gets() {
     const BULK_CLIENT_COUNT: usize = 4;
+    const REQUEST_THREAD_COUNT: u32 = 8;
     const REQUEST_COUNT: u32 = 1000;
     const METRIC: &str = "kvfleet_fetch_duration_seconds";
-    // Blocks of 4 KiB travel on the control thread, and blocks of 64 KiB on bulk threads.
+    // Blocks of 4 KiB travel on the control thread, and blocks of 64 KiB on other threads.
     for bytes_per_token in [8, 128] {
         // A fetch waits for the prefill, whose simulated time is not what this measures.
         let cluster = &start_cluster(
@@ -379,9 +380,17 @@ fn measure_small_fetches_beside_bulk_gets() {
                 scope.spawn(move || run_bulk_client(client_index));
             }
             all_stored.wait();
-            let requests =
-                (0..REQUEST_COUNT).filter_map(|seed| complete_prompt(cluster, seed, 513));
-            let completed_count = requests.count();
+            let spawn_requests = |first_seed| {
+                let seeds = (first_seed..REQUEST_COUNT).step_by(REQUEST_THREAD_COUNT as usize);
+                scope.spawn(|| {
+                    seeds
+                        .filter_map(|seed| complete_prompt(cluster, seed, 513))
+                        .count()
+                })
+            };
+            let threads: Vec<_> = (0..REQUEST_THREAD_COUNT).map(spawn_requests).collect();
+            let counts = threads.into_iter().map(|thread| thread.join().unwrap_or(0));
+            let completed_count: usize = counts.sum();
             is_finished.store(true, Ordering::Relaxed);
             completed_count
         });

@@ -8,7 +8,8 @@ use crate::require;
 #[serde(default, deny_unknown_fields)]
 pub struct TransportConfig {
     /// The size of a worker's pool of idle fetch connections. While it is full, a small fetch from
-    /// any other peer uses its connection once.
+    /// any other peer uses its connection once. With blocks of 64 KiB or more, fetches of more than
+    /// 1 MiB have a second pool of this size.
     pub max_idle_connections: usize,
     /// Workers send blocks of 64 KiB or more without copying them. It applies without TLS.
     pub zero_copy: bool,

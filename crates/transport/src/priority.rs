@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
-/// A pool request of at most this size does not run on a bulk thread.
-pub const MAX_INTERACTIVE_BYTES: usize = 128 << 10;
+/// A request for at most this many bytes does not run on a bulk thread.
+pub const MAX_INTERACTIVE_BYTES: usize = 1 << 20;
 
 /// Two thirds of the CPU share of a normal thread.
 const BULK_NICE_INCREMENT: i32 = 2;

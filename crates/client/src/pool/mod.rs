@@ -33,7 +33,7 @@ pub struct PoolClientOptions {
     pub timeout: Duration,
     /// Sends values of 64 KiB or more without copying them. It applies without TLS.
     pub zero_copy: bool,
-    /// The threads for calls of more than 128 KiB yield the CPU to other threads. Turn it off where
+    /// The threads for calls of more than 1 MiB yield the CPU to other threads. Turn it off where
     /// other threads keep all cores busy.
     pub deprioritize_bulk: bool,
 }

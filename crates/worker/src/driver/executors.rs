@@ -6,7 +6,7 @@
 use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock};
 
-use kvfleet_transport::deprioritize_current_thread;
+use kvfleet_transport::{MAX_INTERACTIVE_BYTES, deprioritize_current_thread};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
 
@@ -20,7 +20,7 @@ const BULK_THREADS_PER_CORE: usize = 2;
 pub(super) enum TransferClass {
     /// The control thread, for other workers' transfers of small blocks.
     Control,
-    /// Threads that move only small values, so that none waits for a large one.
+    /// Threads that run only small requests, so that none waits for a large one.
     Interactive,
     /// Threads that yield the CPU to all others.
     Bulk,
@@ -63,11 +63,12 @@ impl Executors {
         }
     }
 
-    /// Returns the class of transfers between workers.
-    pub fn get_fetch_class(&self) -> TransferClass {
+    /// Returns the class of a fetch of `byte_count` bytes between workers.
+    pub fn get_fetch_class(&self, byte_count: u64) -> TransferClass {
         match self.has_large_blocks {
-            true => TransferClass::Bulk,
             false => TransferClass::Control,
+            true if byte_count <= MAX_INTERACTIVE_BYTES as u64 => TransferClass::Interactive,
+            true => TransferClass::Bulk,
         }
     }
 

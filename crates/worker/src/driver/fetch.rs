@@ -8,6 +8,7 @@ use kvfleet_protocol::{Block, DataRequest, FetchReply, FetchRequest, NodeId, Rep
 use kvfleet_transport::FetchStream;
 use tokio::task::AbortHandle;
 
+use super::executors::TransferClass;
 use super::node::Node;
 use crate::FetchId;
 
@@ -32,9 +33,10 @@ pub(super) fn spawn_fetch_task(
     request: FetchRequest,
 ) -> AbortHandle {
     let executors = &node.executors;
+    let class = executors.get_fetch_class(request.blocks.len() as u64 * node.block_bytes);
     let node = node.clone();
-    executors.spawn_transfer(executors.get_fetch_class(), async move {
-        match read_stream(&node, fetch, source, request).await {
+    executors.spawn_transfer(class, async move {
+        match read_stream(&node, class, fetch, source, request).await {
             Ok(()) => {}
             Err(FetchError::Io(error)) => {
                 tracing::debug!(%source, %error, "a fetch failed");
@@ -50,6 +52,7 @@ pub(super) fn spawn_fetch_task(
 
 async fn read_stream(
     node: &Arc<Node>,
+    class: TransferClass,
     fetch: FetchId,
     source: NodeId,
     request: FetchRequest,
@@ -57,14 +60,15 @@ async fn read_stream(
     let start_time = Instant::now();
     let (chain, blocks) = (request.chain.clone(), request.blocks.clone());
     // Large transfers always keep their connections, whose buffers and windows have grown.
-    let is_last = !node.executors.has_large_blocks && node.fetch_client.is_full_without(source);
-    let mut stream = FetchStream::open(
-        &node.fetch_client,
-        source,
-        &DataRequest { request, is_last },
-        blocks,
-    )
-    .await?;
+    let (client, is_last) = match class {
+        TransferClass::Bulk => (&node.bulk_fetch_client, false),
+        _ => (
+            &node.fetch_client,
+            node.fetch_client.is_full_without(source),
+        ),
+    };
+    let mut stream =
+        FetchStream::open(client, source, &DataRequest { request, is_last }, blocks).await?;
     let mut last_progress_time = start_time;
     let mut report_progress = || {
         if last_progress_time.elapsed() >= PROGRESS_INTERVAL {

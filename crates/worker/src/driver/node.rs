@@ -47,6 +47,8 @@ pub(super) struct Node {
     audit_log: Option<File>,
     pub executors: Executors,
     pub buffers: BufferPool,
+    /// Bulk fetches have their own connections, which stay on the holders' bulk threads.
+    pub bulk_fetch_client: DataClient,
     pub fetch_client: DataClient,
     pub block_bytes: u64,
     pub ignores_checksums: bool,
@@ -101,13 +103,16 @@ impl Node {
             seed: endpoint.info().incarnation,
         };
         let block_bytes = config.model.get_block_bytes();
-        let fetch_client = DataClient::new(
-            endpoint.get_connector().clone(),
-            Purpose::Fetch {
-                model: config.model.clone(),
-            },
-            config.transport.max_idle_connections,
-        );
+        let create_fetch_client = || {
+            DataClient::new(
+                endpoint.get_connector().clone(),
+                Purpose::Fetch {
+                    model: config.model.clone(),
+                },
+                config.transport.max_idle_connections,
+            )
+        };
+        let (fetch_client, bulk_fetch_client) = (create_fetch_client(), create_fetch_client());
         Ok(Arc::new_cyclic(|node: &std::sync::Weak<Self>| {
             let node = node.clone();
             endpoint.set_data_handler(move |connection| {
@@ -130,6 +135,7 @@ impl Node {
                 audit_log,
                 executors: Executors::new(block_bytes, config.transport.deprioritize_bulk),
                 buffers,
+                bulk_fetch_client,
                 fetch_client,
                 block_bytes,
                 ignores_checksums: options.ignores_checksums,

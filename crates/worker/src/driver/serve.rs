@@ -24,7 +24,7 @@ const PUT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PUT_BYTES_PER_SECOND: f64 = 1e7;
 
 /// Asks for a connection's task to continue on a bulk thread, which answers when it has the task.
-/// It stays there, because clients have other connections for small requests. `None` if the task does not run on an interactive thread.
+/// It stays there, because readers have other connections for small requests. `None` if the task does not run on an interactive thread.
 struct BulkMigration(Option<oneshot::Sender<oneshot::Sender<()>>>);
 
 impl BulkMigration {
@@ -59,7 +59,7 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
     };
     let class = match tenant {
         Some(_) => TransferClass::Interactive,
-        None => node.executors.get_fetch_class(),
+        None => node.executors.get_fetch_class(0),
     };
     let (migration_sender, migration_request) = (class == TransferClass::Interactive)
         .then(oneshot::channel)
