@@ -11,6 +11,7 @@ mod request;
 mod retry;
 mod round_trip;
 mod schedulers;
+mod sharing;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -98,6 +99,9 @@ pub struct RequestManager<C> {
     summary: TrafficSummary,
     /// `None` while `summary` is empty.
     summary_due_at: Option<Timestamp>,
+    /// The earliest time of the next batch of shared plans.
+    next_share_at: Timestamp,
+    has_unsent_plans: bool,
 }
 
 impl<C> RequestManager<C> {
@@ -123,6 +127,8 @@ impl<C> RequestManager<C> {
             counters: RequestCounters::default(),
             summary: TrafficSummary::default(),
             summary_due_at: None,
+            next_share_at: Timestamp::ZERO,
+            has_unsent_plans: false,
         }
     }
 
@@ -227,6 +233,7 @@ impl<C> RequestManager<C> {
         {
             self.send_summary(now);
         }
+        self.share_due_plans(now);
         while let Some(&Reverse((due_at, id))) = self.timers.peek()
             && due_at <= now
         {
@@ -241,7 +248,8 @@ impl<C> RequestManager<C> {
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let timer_at = self.timers.peek().map(|Reverse((due_at, _))| *due_at);
-        let timeouts = [timer_at, self.next_check_at, self.summary_due_at];
+        let share_at = self.has_unsent_plans.then_some(self.next_share_at);
+        let timeouts = [timer_at, self.next_check_at, self.summary_due_at, share_at];
         timeouts.into_iter().flatten().min()
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kvfleet_model::extend_prompt;
 use kvfleet_protocol::{
-    AttemptId, Message, NetworkCommand, NodeId, Plan, PlanReply, PlanRequest, RefusalReason,
-    RejectionReason, Reservation, Timestamp,
+    AttemptId, Message, NodeId, Plan, PlanReply, PlanRequest, RefusalReason, RejectionReason,
+    Reservation, Timestamp,
 };
 use smallvec::SmallVec;
 
@@ -86,7 +86,7 @@ impl<C> RequestManager<C> {
         placement.asked_schedulers.push(scheduler);
         placement.booking_schedulers.push(scheduler);
         let message = Message::PlanRequest(placement.plan_request.clone());
-        self.push_command(NetworkCommand::Send(scheduler, message));
+        self.send_to_scheduler(scheduler, message);
         self.enter_phase(
             now,
             slot,
@@ -296,37 +296,6 @@ impl<C> RequestManager<C> {
         self.announce_plan(now, slot, &plan);
         let timeout_at = now + plan.first_token_limit + FIRST_TOKEN_SLACK;
         self.enter_phase(now, slot, Phase::Prefilling, timeout_at);
-    }
-
-    /// Confirms the booking and shares it with the standbys. A silent standby is skipped: it
-    /// would only read a backlog of old plans, and the workers' reports restore its state.
-    fn announce_plan(&mut self, now: Timestamp, slot: usize, plan: &Arc<Plan>) {
-        let Some(placement) = &mut self.requests[slot].placement else {
-            return;
-        };
-        for link in self.schedulers.iter() {
-            let message = if placement.booking_schedulers.contains(&link.id) {
-                Message::PlanAdmitted(placement.plan_request.attempt)
-            } else if link.is_silent(now) {
-                continue;
-            } else {
-                placement.booking_schedulers.push(link.id);
-                Message::PlanShared(placement.plan_request.clone(), plan.clone())
-            };
-            let command = NetworkCommand::Send(link.id, message);
-            self.outputs.push_back(command.into());
-        }
-    }
-
-    fn cancel_bookings(&mut self, slot: usize) {
-        let request = &mut self.requests[slot];
-        if let Some(placement) = &mut request.placement {
-            for scheduler in placement.booking_schedulers.drain(..) {
-                let message = Message::PlanCancelled(request.attempt);
-                let command = NetworkCommand::Send(scheduler, message);
-                self.outputs.push_back(command.into());
-            }
-        }
     }
 
     /// Frees all that the live attempt holds on schedulers and workers.

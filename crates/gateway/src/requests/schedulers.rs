@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{NodeId, SchedulerHeartbeat, Timestamp};
+use kvfleet_protocol::{Message, NodeId, SchedulerHeartbeat, Timestamp};
 use rustc_hash::FxHashSet;
 
 /// The time without any message after which a scheduler counts as silent.
@@ -23,6 +23,8 @@ pub(super) struct SchedulerLink {
     /// The time of the last plan request on this connection.
     pub last_asked_at: Timestamp,
     pub members: FxHashSet<NodeId>,
+    /// The shared plans that wait for the next batch.
+    pub unsent_plans: Vec<Message>,
 }
 
 impl SchedulerLink {
@@ -55,6 +57,7 @@ impl SchedulerSet {
             reply_overdue_since: None,
             last_asked_at: Timestamp::ZERO,
             members: FxHashSet::default(),
+            unsent_plans: Vec::new(),
         });
     }
 
@@ -69,6 +72,10 @@ impl SchedulerSet {
 
     pub fn iter(&self) -> impl Iterator<Item = &SchedulerLink> {
         self.links.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut SchedulerLink> {
+        self.links.iter_mut()
     }
 
     pub fn is_listed(&self, worker: NodeId) -> bool {

@@ -28,6 +28,46 @@ fn starts_only_after_every_reservation_is_accepted() {
 }
 
 #[test]
+fn shares_plans_in_batches_but_before_their_cancellation() {
+    let mut harness = Harness::new();
+    let admit_request = |harness: &mut Harness, id| {
+        harness.submit(RequestId(id));
+        let attempt = harness.get_last_plan_request().1.attempt;
+        harness.accept_attempt(attempt, 0);
+    };
+    let list_standby_messages = |harness: &Harness| -> Vec<_> {
+        let messages = harness.commands.iter().filter_map(|command| match command {
+            NetworkCommand::Send(peer, _) if *peer != get_scheduler(1) => None,
+            NetworkCommand::Send(_, Message::PlanShared(request, _)) => {
+                Some(("shared", request.attempt.request.0))
+            }
+            NetworkCommand::Send(_, Message::PlanCancelled(attempt)) => {
+                Some(("cancelled", attempt.request.0))
+            }
+            _ => None,
+        });
+        messages.collect()
+    };
+    for id in 1..=3 {
+        admit_request(&mut harness, id);
+    }
+    harness.advance_milliseconds(19);
+    assert_eq!(list_standby_messages(&harness), [("shared", 1)]);
+    harness.advance_milliseconds(1);
+    assert_eq!(
+        list_standby_messages(&harness)[1..],
+        [("shared", 2), ("shared", 3)]
+    );
+    admit_request(&mut harness, 4);
+    harness.manager.cancel(harness.now, RequestId(4));
+    harness.collect_outputs();
+    assert_eq!(
+        list_standby_messages(&harness)[3..],
+        [("shared", 4), ("cancelled", 4)]
+    );
+}
+
+#[test]
 fn hedges_cancels_the_loser_and_demotes_it_until_it_replies() {
     let mut harness = Harness::new();
     harness.submit(REQUEST);
