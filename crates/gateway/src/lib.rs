@@ -11,6 +11,7 @@ mod metrics;
 mod node;
 mod parsing;
 mod preparation;
+mod priority;
 pub mod requests;
 mod tokenizer;
 

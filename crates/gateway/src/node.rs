@@ -18,6 +18,7 @@ use crate::cpu_pool::CpuPool;
 use crate::driver::Driver;
 use crate::http::{HttpThreads, Service, grow_receive_buffer, serve_connections};
 use crate::metrics::Metrics;
+use crate::priority::raise_thread_priority;
 use crate::tokenizer::Tokenizer;
 
 /// The most threads for HTTP, and for preparing prompts.
@@ -70,6 +71,8 @@ pub async fn run_gateway(
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     // With two threads or more, one long prompt does not block the rest.
     let cpu_pool = CpuPool::start((core_count - 1).clamp(2, MAX_THREAD_COUNT))?;
+    // After the pool has started, since tokenizing must not delay other processes.
+    raise_thread_priority();
     let http_threads = HttpThreads::start(match config.gateway.http_threads {
         0 => core_count.min(MAX_THREAD_COUNT),
         thread_count => thread_count,
