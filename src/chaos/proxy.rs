@@ -17,6 +17,9 @@ use tokio::task::JoinSet;
 /// The share of reads on a corrupting link that get one flipped bit.
 const CORRUPTED_READ_SHARE: f64 = 0.05;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A connection's buffer grows to the second size once a read has filled it.
+const INITIAL_BUFFER_BYTES: usize = 64 << 10;
+const MAX_BUFFER_BYTES: usize = 512 << 10;
 
 /// One direction between two nodes: the sender's address, then the receiver's.
 pub type Link = (IpAddr, IpAddr);
@@ -49,7 +52,7 @@ impl Proxies {
         });
         let mut listeners = JoinSet::new();
         for (advertised_address, node_address) in routes {
-            let listener = TcpListener::bind(advertised_address).await?;
+            let listener = kvfleet_transport::bind_listener(advertised_address)?;
             listeners.spawn(accept_connections(listener, node_address, controls.clone()));
         }
         Ok(Self {
@@ -128,7 +131,7 @@ async fn forward_bytes(
     controls: &Controls,
 ) -> anyhow::Result<()> {
     let mut faults = controls.faults.subscribe();
-    let mut buffer = Vec::with_capacity(64 << 10);
+    let mut buffer = Vec::with_capacity(INITIAL_BUFFER_BYTES);
     loop {
         buffer.clear();
         let byte_count = reader.read_buf(&mut buffer).await.unwrap_or(0);
@@ -141,5 +144,11 @@ async fn forward_bytes(
             buffer[rand::random_range(0..byte_count)] ^= 1 << rand::random_range(0..8);
         }
         writer.write_all(&buffer).await?;
+        if byte_count == buffer.capacity() {
+            buffer.clear();
+            buffer.reserve_exact(MAX_BUFFER_BYTES);
+            // Heartbeats and tokens share this thread with transfers of large blocks.
+            tokio::task::yield_now().await;
+        }
     }
 }

@@ -54,7 +54,7 @@ pub struct Args {
     report: ReportOptions,
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main]
 pub async fn run(mut args: Args) -> anyhow::Result<()> {
     ensure!(
         args.fault_gap >= Duration::from_millis(100),
