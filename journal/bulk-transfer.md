@@ -70,31 +70,22 @@ needs plain TCP, which needs loopback, where every process is trusted. It also m
 on several machines does not get this gain**: it runs TLS, at 9 to 12 GB/s and 1.2 to 1.4 CPU-s/GB.
 Kernel TLS was not tried.
 
-## Small gets beside bulk transfers
+## The idle third of one client's cores
 
-A whole 4 KiB `get`, with its scheduler lookup, beside one bulk client has p50 0.7 ms and p99 5.3 to
-5.8 ms (up to 10 ms when the machine is busier). Beside four clients, with 100 runnable threads on 16
-cores, p99 is about 20 ms. The target of 5 ms is missed. The likely cause is the wait for a running
-bulk thread's 3 ms time slice.
+A scheduler trace of one client with 16 values of 16 MiB shows all cores busy for 7 ms, then two to four
+late streams for another 5 ms, and 1.3 ms between calls. The host's load changed throughput by 40% between
+runs, so the comparison is by busy cores, as put / get, two runs each:
 
-| Attempt | p99, 1 client | p99, 4 clients | Cost |
-| --- | --- | --- | --- |
-| Tokio yields and event interval 1 | 5.1 to 5.5 | 18 to 22 | none, and no gain |
-| `sched_yield` after each hashed chunk | 7.4 to 5.0 | 20 to 8 | about 12% of get throughput |
-| the same, also before each `splice` | 7.4 to 3.8 | 20 to 19 | about 15% |
-| A 4 ms slice for bulk threads, so that others preempt them | 8.3 to 7.8 | 22 to 21 | none, and no gain |
+| Variant | Busy cores of 16 | Kept |
+| --- | --- | --- |
+| As it is | 11.3 / 9.6, 11.7 / 9.6 | |
+| Bulk threads that do not [yield](small-transfers.md) | 12.1 / 10.9, 11.7 / 10.7 | as a switch |
+| One `spawn` for each thread, not recursive splitting | 11.4 / 9.2, 10.5 / 9.3 | no |
+| `broadcast` | 11.3 / 9.5, 10.3 / 9.1 | no |
+| Client threads pinned to cores | 11.3 / 11.1, 10.9 / 11.1 | no: nothing for puts, and a library cannot know which cores are free |
 
-None was kept.
+In a put with four clients, the receiver's copy takes 20% of all CPU time, the sender's checksum from DRAM
+13% and the receiver's 8%. No other function is above 3%.
 
-## First touch of memory
-
-In steady state the control thread answered within 5 to 23 ms at full bulk load. But while four clients
-first filled the workers' DRAM, it sometimes stalled for 350 to 950 ms, and the scheduler counted the
-workers as silent. A fresh huge page can cost this guest tens of milliseconds, presumably while the
-host backs it. It happens only some of the time.
-
-The first guess was the address space lock, taken by an `mmap` for each slab. Slabs now come from
-1 GiB mappings, which cut the usual stall from 93 to 44 ms but not the rare long one. Faulting pages on
-at most a quarter of the cores showed no gain in four pairs of runs, none of which had the long stall,
-and was dropped. This remains open. It costs retries, never an answer. Touching all of DRAM at start
-would avoid it, at the price of the start time and of memory that a small run never needs.
+Latency beside these transfers is in [small transfers](small-transfers.md), and page faults are in
+[first touch](first-touch.md).

@@ -16,6 +16,11 @@ A model that did not write the code read every source file of `crates/store` and
 - `cancel_put` had an unused parameter. Metaphors and one-word function names were replaced.
 - `docs/workers.md` gave 1 MB for the 4 MiB limit of a small fetch, and its commands started workers
   without an SSD tier.
+- A serve from SSD reserved DRAM for five read jobs, but its window held up to 16 slices. A slice from
+  SSD now enters the window only as one of the first two.
+- When a stream's last reply was `Missing`, a bulk thread could send it before `FinishServe` closed the
+  channel, take the reader's next request for a confirmation, and close the connection. It now checks
+  under the state machine's lock whether the stream has ended. No test forces that interleaving.
 
 ## Left as it is
 
@@ -23,11 +28,6 @@ All found by reading, and not measured.
 
 - Inheritance undoes a deferral: a task that waits for a deferred task's blocks raises its priority
   again, so accepted work can be late. A fix changes scheduling, and needs new measurements.
-- A serve from SSD reserves DRAM for five read jobs, but its window holds up to 16 slices or about
-  12 MiB. Each such stream can exceed its reservation by that much.
 - Blocks below 64 KiB that one SSD read returns share a buffer, which stays allocated until the last of
   them is evicted.
-- When a stream's last reply is `Missing`, a bulk thread can send it before `FinishServe` closes the
-  channel, and then take the reader's next request for a confirmation. The connection is closed, and the
-  reader repeats the request on a new one.
 - The single-verb methods of `Store` (`pin`, `insert`, `remove`) follow Rust's collection convention.

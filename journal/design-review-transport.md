@@ -10,6 +10,7 @@ The review was by a model that did not write the code. The findings come from re
 | Unauthenticated handshakes and pool connections could take every file descriptor. | Limits of a quarter and a half of the descriptor limit. |
 | The admin port kept any number of idle connections forever, without the token. | At most 128. |
 | A pool client without `certificate_directory` sent its API key in plaintext to any address. | It refuses beyond loopback. |
+| Frame headers have no checksum without TLS, so a corrupted length could make `get` return `BufferTooSmall` instead of a miss. | The client reads a value that is too long into a temporary buffer, and reports the error only if the checksum passes. |
 | One scheduler's rejection failed a pool call, as during a rolling change of keys or versions. | The client tries the others first. |
 | A fault proxy stopped at its first `accept` error, which was an unrecorded partition. | It logs and retries. |
 | `chaos --fault` accepted worker faults on other roles, and `corrupt` then injected nothing. | An error before the load starts. |
@@ -40,6 +41,4 @@ memory that it was charged for. Each now gets its own allocation; no test measur
 - Tenants share the pool connection limit and the LRU order, and handshakes have no rate limit.
 - Extents are named by 64 bits of a key. A tenant can find two of its own keys that collide with
   about 2^32 hashes. The effect on the index was not examined.
-- Frame headers have no checksum without TLS. A corrupted length can make `get` return
-  `BufferTooSmall` instead of a miss.
 - Simulated clients do not use `ResumePacer`, so their resumes arrive as one burst.

@@ -51,3 +51,33 @@ that phase.
 
 Starting all threads in advance was not built: it costs 48 idle threads in each of 1,000 workers, and
 any other `mmap` would still stall.
+
+## A new worker's first fetch
+
+At 2.8 GB/s, the faults for a 2.1 GB prefix take 750 ms whatever the transfer does. The only way to meet
+150 ms is to take them earlier, so a worker with large blocks touches the memory for
+`transport.prefault_tokens` on all cores before it joins. That takes 0.7 s for 2.1 GB here, and the first
+fetch of three new workers then took 127, 115 and 120 ms, like the later ones.
+
+- Prefaulting the whole capacity by default was rejected. A local cluster's capacities often exceed
+  the machine's memory, and it works as long as they are not filled. For the same reason prefaulting
+  stops at a quarter of the machine's memory, and an operator can raise the key.
+- A background thread that stays ahead of the use was not built. At 0.24 GB/s it could not keep up on the
+  machines that need it, and on others a fault is cheap.
+- Joining first and prefaulting meanwhile would let the scheduler plan with a speed that the worker
+  does not have yet.
+
+Only buffers of the model's block size are prefaulted, not pool values of other sizes.
+
+## Faults with full-size blocks
+
+`chaos` with 18 MB blocks and the Mooncake trace had missed the recovery target. With the same capacities
+the simulator serves that trace 100% well, so neither the policy nor the capacities were the cause. On 3+3
+workers with 6.5 GB each and 16 cores, p99 TTFT was 3.5 s even before the first fault. There were two causes:
+
+- Each worker's DRAM beyond the prefaulted part was touched under load.
+- The fault proxies carry every block. They had four threads, BBR and reads of 64 KiB, and took half of all
+  CPU time. They now have a thread for each core, the nodes' congestion control, and buffers that grow.
+
+With both changed, and the same seed, p99 TTFT of completed requests fell from 3.0 to 1.4 s, late first
+tokens from 16 to 0, and 100% were good after healing instead of 85%.

@@ -53,3 +53,10 @@ transfers get a third of their former throughput. A slice as short as the yield 
 gives bulk threads the earliest deadlines and loses the gain. `transport.deprioritize_bulk` and the
 client option of that name therefore turn the mechanism off. It is on by default, because a
 serving machine with no idle core misses its deadlines anyway.
+
+## Fetches between workers
+
+Of 1,000 fetches of one block through the request path, beside four bulk clients, 997 took at most 4 ms
+with 4 KiB blocks, which use the control thread. With 64 KiB blocks on bulk threads only 734 did, and 935 once
+small fetches had their own threads and connections. The rest matched the number of new huge pages, one for
+each 32 blocks on each side, so the measurement now prefaults its memory.

@@ -353,11 +353,11 @@ fn measure_small_fetches_beside_bulk_gets() {
     const METRIC: &str = "kvfleet_fetch_duration_seconds";
     // Blocks of 4 KiB travel on the control thread, and blocks of 64 KiB on other threads.
     for bytes_per_token in [8, 128] {
-        // A fetch waits for the prefill, whose simulated time is not what this measures.
+        // This measures neither the prefill, for which a fetch waits, nor first page faults.
         let cluster = &start_cluster(
             bytes_per_token,
             "--dram-capacity 2GB --ssd-capacity 0 --policy mooncake \
-             --set hardware.prefill_tokens_per_second=1e9",
+             --set hardware.prefill_tokens_per_second=1e9 --set transport.prefault_tokens=1000000",
         );
         let (is_finished, all_stored) = (
             &AtomicBool::new(false),

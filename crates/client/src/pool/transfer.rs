@@ -3,7 +3,9 @@
 use std::io;
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockRange, FetchStep, NodeId, PoolRequest, PutReply, ReplyFrame};
+use kvfleet_protocol::{
+    BlockRange, FetchStep, MAX_POOL_VALUE_BYTES, NodeId, PoolRequest, PutReply, ReplyFrame,
+};
 use kvfleet_transport::{DataClient, FetchStream, count_leading};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -218,30 +220,102 @@ async fn get_batch(
         else {
             continue;
         };
-        let destinations = &mut batch.items[(first_index - batch.blocks.start) as usize..];
-        let mut slices = Vec::with_capacity(lengths.len());
-        for (destination, &length) in destinations.iter_mut().zip(&lengths) {
-            let (value_bytes, buffer_bytes) = (length as usize, destination.buffer.len());
-            let Some(slice) = destination.buffer.get_mut(..value_bytes) else {
-                let index = first_index as usize + slices.len();
-                return Ok(Err(PoolError::BufferTooSmall {
-                    index,
-                    value_bytes,
-                    buffer_bytes,
-                }));
-            };
-            slices.push(slice);
+        let byte_count: u64 = lengths.iter().copied().map(u64::from).sum();
+        if byte_count > MAX_POOL_VALUE_BYTES as u64 {
+            let message = format!("a reply of {byte_count} bytes exceeds {MAX_POOL_VALUE_BYTES}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
+        let destinations = &mut batch.items[(first_index - batch.blocks.start) as usize..];
+        // Only the checksum tells a value that is too long for its buffer from a corrupt length.
+        let mut overflow_buffers = vec![Vec::new(); lengths.len()];
+        let mut slices: Vec<_> = (destinations.iter_mut().zip(&mut overflow_buffers))
+            .zip(&lengths)
+            .map(|((destination, overflow), &length)| {
+                (destination.buffer.get_mut(..length as usize)).unwrap_or_else(|| {
+                    *overflow = vec![0; length as usize];
+                    overflow
+                })
+            })
+            .collect();
         let storage_keys = &keys.chain[first_index as usize..];
         let checksums = stream
             .get_connection()
             .read_run(storage_keys, &mut slices, || {})
             .await?;
-        for ((destination, length), checksum) in destinations.iter_mut().zip(lengths).zip(checksums)
-        {
-            destination.length = checksum.is_valid.then_some(length as usize);
+        let values = destinations.iter_mut().zip(lengths).zip(checksums);
+        for (index, ((destination, length), checksum)) in (first_index as usize..).zip(values) {
+            let (value_bytes, buffer_bytes) = (length as usize, destination.buffer.len());
+            if checksum.is_valid && value_bytes > buffer_bytes {
+                return Ok(Err(PoolError::BufferTooSmall {
+                    index,
+                    value_bytes,
+                    buffer_bytes,
+                }));
+            }
+            destination.length = checksum.is_valid.then_some(value_bytes);
         }
     }
     stream.finish().await;
     Ok(Ok(()))
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_config::{Config, NodeOptions};
+    use kvfleet_protocol::{Block, FetchReply, PoolKey, Role, Tier, derive_pool_chain};
+    use kvfleet_transport::{Connector, DataConnection, Endpoint, Purpose};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_value_that_fails_its_checksum_is_a_miss() {
+        let options = NodeOptions {
+            name: None,
+            listen: Some("127.0.0.1:0".parse().unwrap()),
+            advertise: None,
+            admin_listen: "127.0.0.1:0".parse().unwrap(),
+            schedulers: Vec::new(),
+        };
+        let config = Config::default();
+        let holder = Endpoint::bind(&config, &options, Role::Scheduler)
+            .await
+            .unwrap();
+        holder.set_data_handler(|incoming| {
+            let DataConnection::Pool { mut connection, .. } = incoming else {
+                panic!("expected a pool connection");
+            };
+            let reply = FetchReply::Blocks {
+                first_index: 0,
+                blocks: vec![Block {
+                    bytes: vec![1; 9].into(),
+                    checksum: 0,
+                }],
+                tier: Tier::Dram,
+            };
+            tokio::spawn(async move {
+                let _: PoolRequest = connection.read_request(1024).await.unwrap();
+                connection.write_reply(&reply).await.unwrap();
+                connection.flush().await.unwrap();
+            });
+        });
+        let connector = Connector::for_pool_client(None).unwrap();
+        let client = DataClient::new(connector, Purpose::Pool { api_key: None }, 1);
+        let wire = vec![PoolKey::from_bytes(b"key")];
+        let keys = HashedKeys {
+            chain: derive_pool_chain("tenant", &wire),
+            wire,
+        };
+        let mut batch = Batch {
+            worker: holder.info().id,
+            blocks: 0..1,
+            items: &mut [Destination {
+                buffer: &mut [0; 8],
+                length: None,
+            }],
+            timeout: Duration::MAX,
+        };
+        let result = get_batch(&client, &keys, &mut batch).await;
+        result.unwrap().unwrap();
+        assert_eq!(batch.items[0].length, None);
+    }
 }

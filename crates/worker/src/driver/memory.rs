@@ -30,12 +30,22 @@ pub(super) fn create_buffer_pool(config: &Config) -> BufferPool {
     let block_bytes = config.model.get_block_bytes();
     let block_count = (config.transport.prefault_tokens / u64::from(config.model.block_tokens))
         .min(dram_bytes / block_bytes);
-    prefault_blocks(&pool, block_bytes as usize, block_count as usize);
+    prefault_blocks(
+        &pool,
+        block_bytes as usize,
+        block_count as usize,
+        has_available_memory,
+    );
     pool
 }
 
 /// Leaves up to `block_count` resident, unused buffers of `block_bytes` in `pool`.
-fn prefault_blocks(pool: &BufferPool, block_bytes: usize, block_count: usize) {
+fn prefault_blocks(
+    pool: &BufferPool,
+    block_bytes: usize,
+    block_count: usize,
+    has_available_memory: fn() -> bool,
+) {
     if block_bytes < MIN_SLOT_BYTES || block_count == 0 {
         return;
     }
@@ -78,4 +88,22 @@ fn has_available_memory() -> bool {
         memory.mem_available.unwrap_or(memory.mem_free)
             >= memory.mem_total / AVAILABLE_MEMORY_DIVISOR
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefaults_reusable_buffers_unless_they_are_small_or_memory_is_short() {
+        const BLOCK_BYTES: usize = 2 << 20;
+        let pool = BufferPool::new(usize::MAX);
+        prefault_blocks(&pool, MIN_SLOT_BYTES - 1, 40, || true);
+        prefault_blocks(&pool, BLOCK_BYTES, 40, || false);
+        assert_eq!(pool.get_mapped_bytes(), 0);
+        prefault_blocks(&pool, BLOCK_BYTES, 40, || true);
+        assert_eq!(pool.get_mapped_bytes(), 40 * BLOCK_BYTES);
+        let _buffers: Vec<_> = (0..40).map(|_| pool.allocate(BLOCK_BYTES)).collect();
+        assert_eq!(pool.get_mapped_bytes(), 40 * BLOCK_BYTES);
+    }
 }
