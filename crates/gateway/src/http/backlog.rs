@@ -10,6 +10,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use kvfleet_transport::poll_read_with_age;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -18,7 +19,9 @@ const MIN_QUEUE_WAIT: Duration = Duration::from_millis(5);
 /// The mean wait at which the HTTP threads count as overloaded.
 const OVERLOAD_WAIT: Duration = Duration::from_millis(4);
 /// The number of recent requests in that mean. A shorter burst is served up to `MAX_WAIT`.
-const MEAN_REQUEST_COUNT: u64 = 512;
+const MEAN_REQUEST_COUNT: u32 = 512;
+/// The mean restarts after this long without a queue, so that one burst does not shed the next.
+const MEAN_RESET_TIME: Duration = Duration::from_millis(100);
 /// A request that has waited longer is refused at once, since admission would most likely be late.
 const MAX_WAIT: Duration = Duration::from_millis(28);
 
@@ -26,6 +29,7 @@ const MAX_WAIT: Duration = Duration::from_millis(28);
 #[derive(Default)]
 pub(super) struct SocketActivity {
     wait_microseconds: AtomicU64,
+    read_at: Mutex<Option<Instant>>,
     has_read: AtomicBool,
     has_written: AtomicBool,
 }
@@ -34,6 +38,10 @@ impl SocketActivity {
     /// Returns how far the last read was behind the client.
     pub fn get_wait(&self) -> Duration {
         Duration::from_micros(self.wait_microseconds.load(Ordering::Relaxed))
+    }
+
+    pub fn get_time_since_read(&self) -> Duration {
+        (self.read_at.lock()).map_or(Duration::ZERO, |read_at| read_at.elapsed())
     }
 
     /// Returns whether a read has completed since the last call.
@@ -57,23 +65,30 @@ fn combine_waits(sample: Duration, earlier: Duration, since_earlier: Duration) -
 /// Sheds requests before their bodies are parsed while a standing queue exists.
 #[derive(Default)]
 pub(super) struct BacklogMonitor {
-    mean_wait_nanoseconds: AtomicU64,
+    history: Mutex<WaitHistory>,
+}
+
+#[derive(Default)]
+struct WaitHistory {
+    mean_wait: Duration,
+    /// The last time that a request had waited `MIN_QUEUE_WAIT` or more.
+    last_queued_at: Option<Instant>,
 }
 
 impl BacklogMonitor {
     /// Records the `wait` of a request's headers, and returns whether to refuse the request.
-    pub fn record_and_check(&self, wait: Duration) -> bool {
-        let wait = if wait < MIN_QUEUE_WAIT {
-            Duration::ZERO
-        } else {
-            wait
-        };
-        // A lost update only drops one sample.
-        let previous = self.mean_wait_nanoseconds.load(Ordering::Relaxed);
-        let sample = wait.min(MAX_WAIT).as_nanos() as u64;
-        let mean = (previous * (MEAN_REQUEST_COUNT - 1) + sample) / MEAN_REQUEST_COUNT;
-        self.mean_wait_nanoseconds.store(mean, Ordering::Relaxed);
-        wait > MAX_WAIT || (!wait.is_zero() && Duration::from_nanos(mean) > OVERLOAD_WAIT)
+    pub fn record_and_check(&self, now: Instant, wait: Duration) -> bool {
+        let mut history = self.history.lock();
+        history.mean_wait = history.mean_wait * (MEAN_REQUEST_COUNT - 1) / MEAN_REQUEST_COUNT;
+        if wait < MIN_QUEUE_WAIT {
+            return false;
+        }
+        let previous_at = history.last_queued_at.replace(now);
+        if previous_at.is_some_and(|previous_at| now - previous_at > MEAN_RESET_TIME) {
+            history.mean_wait = Duration::ZERO;
+        }
+        history.mean_wait += wait.min(MAX_WAIT) / MEAN_REQUEST_COUNT;
+        wait > MAX_WAIT || history.mean_wait > OVERLOAD_WAIT
     }
 }
 
@@ -101,6 +116,7 @@ impl MeasuredStream {
             .replace(now)
             .map_or(Duration::MAX, |at| now - at);
         let wait = combine_waits(sample, self.activity.get_wait(), since_earlier);
+        *self.activity.read_at.lock() = Some(now);
         self.activity
             .wait_microseconds
             .store(wait.as_micros() as u64, Ordering::Relaxed);
@@ -195,13 +211,15 @@ mod tests {
 
     #[test]
     fn sheds_late_requests_and_those_in_a_standing_queue() {
-        let monitor = BacklogMonitor::default();
-        assert!(monitor.record_and_check(Duration::from_secs(10)));
+        let (monitor, now) = (BacklogMonitor::default(), Instant::now());
+        assert!(monitor.record_and_check(now, Duration::from_secs(10)));
         let decisions: Vec<_> = (0..500)
-            .map(|_| monitor.record_and_check(2 * OVERLOAD_WAIT))
+            .map(|_| monitor.record_and_check(now, 2 * OVERLOAD_WAIT))
             .collect();
         assert!(!decisions[300] && decisions[499]);
-        assert!(!monitor.record_and_check(Duration::ZERO));
+        assert!(!monitor.record_and_check(now, Duration::ZERO));
+        assert!(monitor.record_and_check(now + MEAN_RESET_TIME, 2 * OVERLOAD_WAIT));
+        assert!(!monitor.record_and_check(now + 3 * MEAN_RESET_TIME, 2 * OVERLOAD_WAIT));
     }
 
     #[cfg(target_os = "linux")]

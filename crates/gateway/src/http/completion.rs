@@ -77,7 +77,10 @@ impl Service {
                 "gateway.max_connections is reached",
             ));
         }
-        if self.backlog.record_and_check(connection.socket.get_wait()) {
+        if self
+            .backlog
+            .record_and_check(Instant::now(), connection.get_wait())
+        {
             return Err(refuse_for_cpu());
         }
         Ok(RequestHead {
@@ -99,7 +102,7 @@ impl Service {
         let received: Result<_, ApiError> =
             async { Ok((head?, read_body(&mut incoming, config, &mut charge).await?)) }.await;
         discard_body(incoming, config.gateway.client_timeout).await;
-        record.arrived_at = Instant::now() - connection.socket.get_wait();
+        record.arrived_at = Instant::now() - connection.get_wait();
         let (head, body) = received?;
 
         let (id, arrived_at) = (record.id, record.arrived_at);

@@ -10,6 +10,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
+use http::{Request, Version};
+use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -127,8 +129,21 @@ pub(super) struct ConnectionState {
     pub is_excess: bool,
     pub socket: Arc<SocketActivity>,
     has_request: AtomicBool,
+    is_http2: AtomicBool,
     /// Requests that wait for their status line.
     unanswered_requests: Gauge,
+}
+
+impl ConnectionState {
+    /// Returns how long ago the bytes that a request's task has just taken arrived.
+    pub fn get_wait(&self) -> Duration {
+        // One turn of an HTTP/2 connection reads many requests, whose tasks then run one by one. A
+        // pipelined HTTP/1.1 request waits for the previous response instead, which is no overload.
+        match self.is_http2.load(Ordering::Relaxed) {
+            true => self.socket.get_wait() + self.socket.get_time_since_read(),
+            false => self.socket.get_wait(),
+        }
+    }
 }
 
 struct Connection {
@@ -217,9 +232,11 @@ impl Connection {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         header_deadline: Instant,
     ) -> io::Result<()> {
-        let handler = service_fn(|request| {
+        let handler = service_fn(|request: Request<Incoming>| {
             let (service, state) = (self.service.clone(), self.state.clone());
             state.has_request.store(true, Ordering::Relaxed);
+            let is_http2 = request.version() == Version::HTTP_2;
+            state.is_http2.store(is_http2, Ordering::Relaxed);
             async move {
                 let _counted = GaugeGuard::new(&state.unanswered_requests);
                 Ok::<_, Infallible>(service.handle_request(request, &state).await)
