@@ -14,7 +14,7 @@ use kvfleet_bench::{Report, ReportOptions, WorkloadOptions};
 use kvfleet_config::{ConfigArgs, PolicyName};
 use kvfleet_sim::{
     FaultTarget, Objective, Scenario, ScriptedFault, Topology, add_random_faults, check_fault_run,
-    find_capacity, find_fleet, generate_scenario, parse_share, run_simulation,
+    choose_thread_count, find_capacity, find_fleet, generate_scenario, parse_share, run_simulation,
 };
 use rayon::prelude::*;
 use tracing::subscriber::NoSubscriber;
@@ -81,10 +81,10 @@ pub struct Args {
     /// Use real tokens and block bytes [default: only in fault runs of up to 100 workers]
     #[arg(long)]
     real_payloads: bool,
-    /// Threads for one simulation, up to about one for each 100 workers. Each needs a core to
-    /// itself. The history does not depend on it
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u8).range(1..=64))]
-    threads: u8,
+    /// Threads for one simulation. Each needs a core to itself, so pass 1 on a busy machine. The
+    /// history does not depend on it [default: from the fleet's size and the cores]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=64))]
+    threads: Option<u8>,
     #[command(flatten)]
     faults: FaultArgs,
     #[command(flatten)]
@@ -178,7 +178,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn run_scenarios(args: &Args) -> anyhow::Result<()> {
     let scenarios = create_scenarios(args)?;
-    if args.threads > 1 {
+    if scenarios[0].thread_count > 1 {
         crate::allocator::spawn_prefault_thread();
     }
     let progress = ProgressBar::new_spinner().with_style(ProgressStyle::with_template(
@@ -300,7 +300,11 @@ fn create_base_scenario(args: &Args) -> anyhow::Result<Scenario> {
         args.straggler_speed
     );
     let mut scenario = Scenario::new(config, args.workload.clone(), topology);
-    scenario.thread_count = args.threads.into();
+    let run_count = args.runs.loads.len().max(1) * args.runs.policies.len().max(1);
+    let core_count =
+        thread::available_parallelism()?.get() / run_count.min(rayon::current_num_threads());
+    scenario.thread_count =
+        (args.threads).map_or(choose_thread_count(topology, core_count), usize::from);
     scenario.network.latency = args.latency;
     scenario.network.report_delay = args.report_delay;
     scenario.straggler_share = args.stragglers;

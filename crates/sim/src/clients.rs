@@ -11,7 +11,7 @@ use kvfleet_gateway::requests::{RequestEvent, Submission};
 use kvfleet_model::extend_prompt;
 use kvfleet_protocol::{
     BlockKey, FinishReason, NodeId, OutputLimits, Plan, Prompt, RequestId, Reservation, Role,
-    TenantId, Timestamp,
+    TenantId, Timestamp, TokenBatch,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -260,6 +260,13 @@ impl Clients {
         };
         let error = client.state.handle_error(error);
         self.fail_client(now, slot, error);
+    }
+
+    /// Overlaps the cache misses that the events of `batch` would take one after another.
+    pub fn preload_request_ids(&self, batch: &TokenBatch) {
+        for run in &batch.runs {
+            std::hint::black_box(self.request_ids[get_slot(run.attempt.request)].is_some());
+        }
     }
 
     pub fn record_plan(&mut self, reservation: &Reservation) {

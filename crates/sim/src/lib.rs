@@ -24,6 +24,7 @@ mod topology;
 mod worker;
 
 pub use network::NetworkConditions;
+pub use parallel::choose_thread_count;
 pub use recovery::check_fault_run;
 pub use scenario::{PlantedBug, Scenario};
 pub use script::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};

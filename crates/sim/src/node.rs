@@ -273,6 +273,9 @@ impl<E: Fidelity> Shard<E> {
                 self.frame_count += u64::from(
                     matches!(&event, NetworkEvent::Received(_, message) if is_frame(message)),
                 );
+                if let NetworkEvent::Received(_, Message::Tokens(batch)) = &event {
+                    self.get_clients().preload_request_ids(batch);
+                }
                 gateway.handle_network_event(now, event);
             }
             Input::Timeout => gateway.handle_timeout(now),

@@ -22,7 +22,17 @@ const SPINS_BEFORE_YIELD: u32 = 2000;
 /// Steps in one network latency. Shorter steps let shards drift further apart before one waits,
 /// and move more cache lines between cores (journal/simulator-speed.md).
 const STEPS_PER_LATENCY: u32 = 4;
-pub(crate) const MAX_SHARD_COUNT: usize = 64;
+const MAX_SHARD_COUNT: usize = 64;
+const MIN_WORKERS_PER_THREAD: usize = 64;
+/// From here on, the shards of the scheduler and the gateways set the speed.
+const MAX_USEFUL_THREAD_COUNT: usize = 14;
+
+/// Returns the thread count that runs `topology` fastest on `core_count` idle cores. One core in
+/// eight is left to the threads that make prompts and check answers.
+pub fn choose_thread_count(topology: Topology, core_count: usize) -> usize {
+    let useful_count = topology.get_workers().len() / MIN_WORKERS_PER_THREAD;
+    (useful_count.min(core_count - core_count / 8)).clamp(1, MAX_USEFUL_THREAD_COUNT)
+}
 
 /// Returns the nodes of each shard. The gateways stay together, because they share the clients.
 /// From five threads on, they have a shard to themselves, and so do the schedulers.
@@ -190,6 +200,21 @@ impl Drop for PanicGuard<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_thread_count_is_bounded_by_the_cores_and_the_fleet() {
+        let choose_for = |(worker_count, core_count)| {
+            let topology = Topology {
+                schedulers: 1,
+                gateways: 1,
+                prefill_workers: worker_count,
+                decode_workers: worker_count,
+            };
+            choose_thread_count(topology, core_count)
+        };
+        let cases = [(10, 64), (500, 0), (500, 2), (500, 8), (500, 64)];
+        assert_eq!(cases.map(choose_for), [1, 1, 2, 7, 14]);
+    }
 
     #[test]
     fn shards_cover_every_node_once_and_keep_the_gateways_together() {

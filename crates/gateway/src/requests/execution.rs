@@ -1,6 +1,9 @@
 //! A started attempt: prefill completion, token relay and migration.
 
+use std::hint::black_box;
+
 use kvfleet_protocol::{AbortReason, AttemptId, Message, NodeId, Timestamp, TokenBatch, TokenRun};
+use smallvec::SmallVec;
 
 use super::request::Phase;
 use super::retry::RetryCause;
@@ -36,19 +39,7 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn handle_token_batch(&mut self, now: Timestamp, batch: &TokenBatch) {
-        // Each run misses the cache in the map, in its request and in the request's output. This
-        // loop is short enough for the processor to overlap the misses of many runs.
-        for run in &batch.runs {
-            if let Some(&slot) = self.slots.get(&run.attempt.request) {
-                let request = &self.requests[slot];
-                let last_token = request.output.last().copied();
-                std::hint::black_box((
-                    request.attempt.number,
-                    request.submission.limits.max_tokens,
-                    last_token,
-                ));
-            }
-        }
+        self.preload_requests(batch);
         let mut remaining_tokens = batch.tokens.as_slice();
         for run in &batch.runs {
             let Some((tokens, rest)) = remaining_tokens.split_at_checked(run.token_count as usize)
@@ -59,6 +50,21 @@ impl<C> RequestManager<C> {
             if let Some(&slot) = self.slots.get(&run.attempt.request) {
                 self.handle_token_run(now, slot, run, tokens);
             }
+        }
+    }
+
+    /// Each run misses the cache in the map, in its request and in the request's output. With one
+    /// short loop for each, the processor overlaps the misses of all runs.
+    fn preload_requests(&self, batch: &TokenBatch) {
+        let slots = (batch.runs.iter()).filter_map(|run| self.slots.get(&run.attempt.request));
+        let slots: SmallVec<[usize; 128]> = slots.copied().collect();
+        for &slot in &slots {
+            let request = &self.requests[slot];
+            black_box(request.attempt.number);
+            black_box(request.submission.limits.max_tokens);
+        }
+        for &slot in &slots {
+            black_box(self.requests[slot].output.last().copied());
         }
     }
 

@@ -18,8 +18,7 @@ mod tests;
 mod token_gaps;
 mod workers;
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,7 +46,7 @@ use workers::WorkerLink;
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A timer that fires this late shows that the gateway itself was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(100);
-/// Bounds how long the timer of a closed request stays in the heap.
+/// Bounds how long the timer of a closed request stays in `timers`.
 const MAX_TIMER_DELAY: Duration = Duration::from_secs(2);
 
 /// A [`RequestEvent`] that names its tokens by their indices in the request's output.
@@ -84,7 +83,8 @@ pub struct RequestManager<C> {
     slots: FxHashMap<RequestId, usize>,
     /// The slot whose terminal event `poll_output` returned last.
     delivered_slot: Option<usize>,
-    timers: BinaryHeap<Reverse<(Timestamp, RequestId)>>,
+    /// A B-tree, because each pop from a binary heap of this size takes several cache misses.
+    timers: BTreeSet<(Timestamp, RequestId)>,
     outputs: VecDeque<QueuedOutput>,
     schedulers: SchedulerSet,
     round_trip: RoundTripEstimate,
@@ -115,7 +115,7 @@ impl<C> RequestManager<C> {
             requests: Slab::new(),
             slots: FxHashMap::default(),
             delivered_slot: None,
-            timers: BinaryHeap::new(),
+            timers: BTreeSet::new(),
             outputs: VecDeque::new(),
             schedulers: SchedulerSet::default(),
             round_trip: RoundTripEstimate::default(),
@@ -234,10 +234,10 @@ impl<C> RequestManager<C> {
             self.send_summary(now);
         }
         self.share_due_plans(now);
-        while let Some(&Reverse((due_at, id))) = self.timers.peek()
+        while let Some(&(due_at, id)) = self.timers.first()
             && due_at <= now
         {
-            self.timers.pop();
+            self.timers.pop_first();
             if let Some(&slot) = self.slots.get(&id)
                 && self.requests[slot].timer_at == due_at
             {
@@ -247,7 +247,7 @@ impl<C> RequestManager<C> {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let timer_at = self.timers.peek().map(|Reverse((due_at, _))| *due_at);
+        let timer_at = self.timers.first().map(|&(due_at, _)| due_at);
         let share_at = self.has_unsent_plans.then_some(self.next_share_at);
         let timeouts = [timer_at, self.next_check_at, self.summary_due_at, share_at];
         timeouts.into_iter().flatten().min()
@@ -403,7 +403,7 @@ impl<C> RequestManager<C> {
             .min(now + MAX_TIMER_DELAY);
         if due_at < request.timer_at {
             request.timer_at = due_at;
-            self.timers.push(Reverse((due_at, request.attempt.request)));
+            self.timers.insert((due_at, request.attempt.request));
         }
     }
 

@@ -63,7 +63,7 @@ pub(super) struct Request<C> {
     /// `submission.prompt` is a stand-in of about the right length.
     pub is_estimate: bool,
     pub is_admitted: bool,
-    /// The time of the request's valid entry in the timer heap.
+    /// The time of the request's valid entry among the timers.
     pub timer_at: Timestamp,
     pub placement: Option<Box<Placement>>,
     /// The decode worker, then the prefill workers that have not been released.
