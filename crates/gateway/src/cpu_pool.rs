@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-/// New jobs are refused while the oldest one has waited this long.
-const CONGESTED_WAIT: Duration = Duration::from_millis(10);
+/// New jobs are refused while the first one has waited this long. A wait starts at the arrival of the
+/// job's request.
+const CONGESTED_WAIT: Duration = Duration::from_millis(12);
 /// A job that has waited this long is dropped if others wait behind it, since they can still be
 /// admitted in time.
-const MAX_WAIT: Duration = Duration::from_millis(15);
+const MAX_WAIT: Duration = Duration::from_millis(20);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -48,22 +49,26 @@ impl CpuPool {
         Ok(pool)
     }
 
+    pub fn has_waiting_jobs(&self) -> bool {
+        !self.shared.queue.lock().jobs.is_empty()
+    }
+
     fn is_congested(&self) -> bool {
         let queue = self.shared.queue.lock();
         queue
             .jobs
             .front()
-            .is_some_and(|(queued_at, _)| queued_at.elapsed() > CONGESTED_WAIT)
+            .is_some_and(|(arrived_at, _)| arrived_at.elapsed() > CONGESTED_WAIT)
     }
 
     /// Runs `job`, or drops it if the pool is overloaded.
-    pub fn submit(&self, job: impl FnOnce() + Send + 'static) {
+    pub fn submit(&self, arrived_at: Instant, job: impl FnOnce() + Send + 'static) {
         if !self.is_congested() {
             self.shared
                 .queue
                 .lock()
                 .jobs
-                .push_back((Instant::now(), Box::new(job)));
+                .push_back((arrived_at, Box::new(job)));
             self.shared.has_work.notify_one();
         }
     }
@@ -83,10 +88,10 @@ impl Shared {
             self.has_work.wait_while(&mut queue, |queue| {
                 queue.jobs.is_empty() && !queue.is_closed
             });
-            let (queued_at, job) = queue.jobs.pop_front()?;
+            let (arrived_at, job) = queue.jobs.pop_front()?;
             let is_last = queue.jobs.is_empty();
             drop(queue);
-            if is_last || queued_at.elapsed() <= MAX_WAIT {
+            if is_last || arrived_at.elapsed() <= MAX_WAIT {
                 return Some(job);
             }
         }
@@ -104,7 +109,7 @@ mod tests {
         let pool = CpuPool::start(1).unwrap();
         let (started_sender, started) = mpsc::channel();
         let (release, released) = mpsc::channel::<()>();
-        pool.submit(move || {
+        pool.submit(Instant::now(), move || {
             started_sender.send(()).unwrap();
             released.recv().unwrap();
         });
@@ -116,7 +121,7 @@ mod tests {
             let job = Box::new(move || sender.send(name).unwrap());
             pool.shared.queue.lock().jobs.push_back((stale_time, job));
         }
-        pool.submit(move || sender.send("new").unwrap());
+        pool.submit(Instant::now(), move || sender.send("new").unwrap());
         release.send(()).unwrap();
         assert_eq!(results.iter().collect::<Vec<_>>(), ["stale but last"]);
         assert!(!pool.is_congested());

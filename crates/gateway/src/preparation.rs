@@ -9,7 +9,8 @@ use kvfleet_protocol::Prompt;
 
 use crate::error::ApiError;
 use crate::parsing::{
-    Api, ParsedRequest, PromptInput, RequestOptions, ScannedBody, parse_request, reject_empty,
+    Api, ParsedRequest, PromptInput, RequestOptions, ScannedBody, TYPICAL_TEXT_BYTES_PER_TOKEN,
+    parse_request, reject_empty,
 };
 use crate::tokenizer::{TextPrompt, Tokenizer};
 
@@ -18,6 +19,8 @@ use crate::tokenizer::{TextPrompt, Tokenizer};
 const SHORT_STRUCTURE_BYTES: usize = 16 << 10;
 const SHORT_TEXT_BYTES: usize = 1 << 20;
 const SHORT_UNCACHED_TEXT_BYTES: usize = 40 << 10;
+/// The last limit on a busy gateway, whose HTTP threads must stay free to refuse in time.
+const BUSY_UNCACHED_TEXT_BYTES: usize = 1 << 10;
 
 /// What is known of a request whose prompt is not hashed yet.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +45,12 @@ pub(crate) enum Stage {
 }
 
 impl Stage {
-    pub fn is_short(&self) -> bool {
+    /// Returns whether to run this stage on the HTTP thread.
+    pub fn is_short(&self, is_busy: bool) -> bool {
+        let max_uncached_bytes = match is_busy {
+            true => BUSY_UNCACHED_TEXT_BYTES,
+            false => SHORT_UNCACHED_TEXT_BYTES,
+        };
         match self {
             Self::Parse(body) => {
                 body.get_structure_bytes() <= SHORT_STRUCTURE_BYTES
@@ -50,9 +58,9 @@ impl Stage {
             }
             // Writing the ids as JSON takes about as long as tokenizing.
             Self::Tokenize(options, text) if options.returns_token_ids => {
-                text.get_total_bytes() <= SHORT_UNCACHED_TEXT_BYTES
+                text.get_total_bytes() <= max_uncached_bytes
             }
-            Self::Tokenize(_, text) => text.get_remaining_bytes() <= SHORT_UNCACHED_TEXT_BYTES,
+            Self::Tokenize(_, text) => text.get_remaining_bytes() <= max_uncached_bytes,
         }
     }
 }
@@ -122,6 +130,8 @@ impl Preparer<'_> {
         mut text: TextPrompt,
     ) -> Result<PreparedRequest, ApiError> {
         let total_bytes = text.get_total_bytes();
+        // The first segment can be the whole text.
+        self.report_length(options, total_bytes / TYPICAL_TEXT_BYTES_PER_TOKEN)?;
         let check_progress = |byte_count, id_count| {
             let qualifier = if byte_count < total_bytes {
                 "at least "
@@ -177,5 +187,46 @@ impl Preparer<'_> {
             options.limits.max_tokens,
             self.model.context_limit
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_config::Config;
+    use serde_json::json;
+
+    use super::*;
+    use crate::parsing::BodyScanner;
+
+    #[test]
+    fn only_uncached_text_leaves_the_http_thread_and_it_starts_with_an_estimate() {
+        let config = Config::default();
+        let preparer = Preparer {
+            api: Api::Completions,
+            tenant: "tenant",
+            model: &config.model,
+            tokenizer: &Tokenizer::load(&config).unwrap(),
+            report_estimate: &|_| Ok(()),
+        };
+        let parse_text = |text: &str| {
+            let mut scanner = BodyScanner::new(&config.model, 0);
+            let body = json!({"prompt": text}).to_string();
+            scanner.scan_frame(body.as_bytes()).unwrap();
+            let stage = Stage::Parse(scanner.finish());
+            assert!(stage.is_short(true));
+            preparer.run_stage(stage).unwrap().continue_value().unwrap()
+        };
+        let document = "some words ".repeat(20_000);
+        assert!(!parse_text(&document).is_short(false));
+        preparer.run_to_end(parse_text(&document)).unwrap();
+        let follow_up = parse_text(&(document + &"more ".repeat(1000)));
+        assert!(follow_up.is_short(false) && !follow_up.is_short(true));
+
+        let stopping_preparer = Preparer {
+            report_estimate: &|estimate| Err(ApiError::reject_value(estimate.prompt_tokens)),
+            ..preparer
+        };
+        let result = stopping_preparer.run_to_end(parse_text(&"1a".repeat(50_000)));
+        assert_eq!(result.err().unwrap().message, "25000");
     }
 }

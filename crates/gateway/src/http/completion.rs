@@ -29,6 +29,8 @@ const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
 const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_PER_TOKEN: Duration = Duration::from_millis(50);
+/// A request that waited this long for its HTTP thread shows that the gateway is busy.
+const BUSY_WAIT: Duration = Duration::from_millis(2);
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
 
@@ -126,14 +128,15 @@ impl Service {
             (request, Some(self.create_writer(id, api, prepared, charge)))
         };
         let mut stage = Stage::Parse(body);
-        while stage.is_short() {
+        let is_busy = arrived_at.elapsed() > BUSY_WAIT || self.cpu_pool.has_waiting_jobs();
+        while stage.is_short(is_busy) {
             let progress = self.create_preparer(&head, &|_| Ok(())).run_stage(stage)?;
             match progress {
                 ControlFlow::Break(prepared) => return Ok(submit_prepared((prepared, charge))),
                 ControlFlow::Continue(next_stage) => stage = next_stage,
             }
         }
-        let (mut preparation, estimates) = self.start_preparation(head, stage, charge);
+        let (mut preparation, estimates) = self.start_preparation(head, stage, charge, arrived_at);
         let estimate = tokio::select! {
             biased;
             result = &mut preparation => return unwrap_preparation(result).map(submit_prepared),
@@ -180,6 +183,7 @@ impl Service {
         head: RequestHead,
         stage: Stage,
         charge: MemoryCharge,
+        arrived_at: Instant,
     ) -> (
         oneshot::Receiver<Preparation>,
         watch::Receiver<Option<Estimate>>,
@@ -187,7 +191,7 @@ impl Service {
         let (result_sender, result) = oneshot::channel();
         let (estimate_sender, estimates) = watch::channel(None);
         let service = self.clone();
-        self.cpu_pool.submit(move || {
+        self.cpu_pool.submit(arrived_at, move || {
             let report_estimate = |estimate| {
                 estimate_sender.send_replace(Some(estimate));
                 if result_sender.is_closed() {

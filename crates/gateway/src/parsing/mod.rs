@@ -24,7 +24,7 @@ use self::token_ids::is_json_whitespace;
 use crate::error::ApiError;
 
 const MAX_CACHE_SALT_CHARACTERS: usize = 1024;
-const TYPICAL_TEXT_BYTES_PER_TOKEN: usize = 4;
+pub(crate) const TYPICAL_TEXT_BYTES_PER_TOKEN: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Api {
