@@ -23,7 +23,7 @@ const SPINS_BEFORE_YIELD: u32 = 2000;
 /// and move more cache lines between cores (journal/simulator-speed.md).
 const STEPS_PER_LATENCY: u32 = 4;
 const MAX_SHARD_COUNT: usize = 64;
-const MIN_WORKERS_PER_THREAD: usize = 64;
+const MIN_WORKERS_PER_THREAD: usize = 32;
 /// From here on, the shards of the scheduler and the gateways set the speed.
 const MAX_USEFUL_THREAD_COUNT: usize = 14;
 
