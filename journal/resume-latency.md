@@ -28,3 +28,37 @@ the end of a queue.
 
 The p99 of 140 samples is the second largest, so differences of 100 ms are noise. Going ahead of the
 queues helps only the few largest uploads, and left the p99 TTFT of all requests at 1.0 s.
+
+## Detecting a paused decode worker sooner
+
+With 350 ms of detection, decode pauses gave a p99 stall of 0.95 to 1.16 s over nine seeds (24 pauses
+of 3 s, 8 s apart, about 690 requests in each). The rest of the stall is SSD reads and recomputation
+that all of the worker's streams need at once, so detection was the part to cut.
+
+| Option | Verdict |
+| --- | --- |
+| A lower `requests.worker_timeout` | It must cover two heartbeats, and more frequent heartbeats cost a large fleet too many wake-ups |
+| A second, speculative attempt during the silence | Not built: it breaks the rule of one live attempt, on which the exactly-once relay rests |
+| A timeout from the token gaps (chosen) | A streaming worker is heard every 12 to 28 ms. Its timeout is three times the longest gap of any stream in the last 15 to 30 s, from 210 to 350 ms. |
+
+The same nine seeds then gave 0.77 to 0.90 s. Of 24 further seeds, 23 were under 1 s and one gave
+1.16 s. A loaded machine has gaps over 117 ms, and so keeps the old timeout; so does nearly any fleet
+with a stream interval of 100 ms.
+
+## An abandoned prefill that outranked resumed streams
+
+The longest stall of those runs, 1.37 s, was a resumed stream whose prefill worker computed something
+else for a second. An upload had lost its decode worker to the pause. Its first prefill was detached
+and kept running, because the paused worker's fetch still awaited its blocks. The upload's second
+attempt waited for the first 93 of those blocks and lent the task its urgent priority, which the task
+then kept for the other 226.
+
+A detached task now keeps an inherited priority only while a local task waits for it. The two worst
+seeds went from p99 stalls of 0.98 and 1.16 s to 0.90 and 0.91 s, and the scripted case from 964 ms
+to under 150 ms. The detached task still computes blocks that nobody will read until the paused
+reader's stream closes. A stall of 2.7 s that was seen once before had no recorded seed, and did not
+recur in 51 runs before this change; a longer upload in this situation would give one.
+
+Prefill pauses keep the 350 ms of detection. Their longest stall was 0.8 to 1.3 s in 11 of 12 seeds,
+with about 40 requests each. In the twelfth (2.0 s), an upload of 200,000 tokens was planned again
+with one segment of 155,000.

@@ -7,6 +7,7 @@ use kvfleet_protocol::{AbortReason, AttemptUpdate, BlockRange, Message, QueuedPr
 
 use crate::job::Work;
 use crate::limiter::Priority;
+use crate::prefix::find_shared_blocks;
 use crate::range_set::RangeSet;
 use crate::task::{Attempt, Purpose, Task, TaskId};
 use crate::{Engine, Output, Worker};
@@ -28,6 +29,8 @@ pub(crate) struct PrefillWork {
     materializing: RangeSet,
     runnable_at: Timestamp,
     computed_tokens: u32,
+    /// The task's priority when it was detached from its attempt.
+    detached_priority: Option<Priority>,
     pub is_finished: bool,
 }
 
@@ -151,6 +154,7 @@ impl<E: Engine> Worker<E> {
             return false;
         }
         attempt.gateway = None;
+        work.detached_priority = Some(task.priority);
         work.uncharged_tail_tokens = 0;
         task.expires_at = attempt.deadline_at;
         self.queue_task_update(task_id);
@@ -198,6 +202,7 @@ impl<E: Engine> Worker<E> {
         }
 
         let Some(gateway) = attempt.gateway else {
+            self.update_detached_priority(task_id);
             return self.trim_detached_task(now, task_id);
         };
         let is_running = self
@@ -218,6 +223,27 @@ impl<E: Engine> Worker<E> {
             self.prefill.remove_task(task_id);
             self.apply_retention(now, task_id);
             self.send_to_gateway(now, gateway, message);
+        }
+    }
+
+    /// A detached task keeps an inherited priority only while the task that gave it waits. The
+    /// rest of its blocks may be for a paused reader, and must not delay resumed requests.
+    fn update_detached_priority(&mut self, task_id: TaskId) {
+        let task = &self.tasks[task_id];
+        let is_waiting = |other: &&Task| {
+            let shared =
+                (other.missing).intersect_range(find_shared_blocks(&task.chain, &other.chain));
+            !shared.intersect(&task.missing).is_empty()
+        };
+        let related = self.acquiring.find_related(&task.chain);
+        let others = related.into_iter().filter(|&id| id != task_id);
+        let waiters = others.map(|id| &self.tasks[id]).filter(is_waiting);
+        let priority = (waiters.map(|waiter| waiter.priority))
+            .chain(get_prefill_parts(task).1.detached_priority)
+            .min();
+        if let Some(priority) = priority.filter(|&priority| priority > task.priority) {
+            self.tasks[task_id].priority = priority;
+            self.prefill.reorder_task(task_id, priority);
         }
     }
 

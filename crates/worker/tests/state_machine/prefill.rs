@@ -279,3 +279,22 @@ fn run_mutually_waiting_tasks() -> [u32; 3] {
     cluster.expect_idle();
     computed_tokens
 }
+
+#[test]
+fn abandoned_task_keeps_an_inherited_priority_only_while_it_is_awaited_locally() {
+    let mut cluster = Cluster::new(Config::default(), 1, 2);
+    let upload = cluster.submit_request(Request::new(create_tokens(1, 160_000), 0, &[], 1));
+    cluster.run_for(milliseconds(50));
+    // The paused decode worker still awaits every block of the upload.
+    cluster.nodes[1].is_paused = true;
+    cluster.cancel_attempt(upload);
+    let submit_urgent = |cluster: &mut Cluster, document, token_count, due_milliseconds| {
+        let mut request = Request::new(create_tokens(document, token_count), 0, &[], 2);
+        request.plan.prefill[0].due_after = milliseconds(due_milliseconds);
+        cluster.submit_request(request)
+    };
+    let prefix = submit_urgent(&mut cluster, 1, 32 * 512, 20);
+    let question = submit_urgent(&mut cluster, 2, 500, 50);
+    assert_milliseconds(cluster.expect_answer(prefix).run_times[0], 50..120);
+    assert_milliseconds(cluster.expect_answer(question).run_times[0], 50..150);
+}
