@@ -39,10 +39,8 @@ the first change alone, since that gateway gets no plan. The "after" column was 
 `kvfleet-client` could resume elsewhere when a gateway reports that it is cut off. That would
 shorten these stalls to the detection time, but only for that client.
 
-## Open
+## A late refusal during a partition
 
-Of three ten-minute `chaos` runs at 31e61d5, seed 21 had one refusal after 59.2 ms, at 320.578 s.
-No history was kept, and the cause is unknown. A refusal for lack of a plan or reservation comes at
-the end of the 40 ms window, so a 10 ms delay on a shared host is enough. One candidate is the
-kernel growing the gateway's descriptor table, where a thread was once seen waiting; sizing the
-table at start gave no measurable change in three runs each way, and was left out.
+Seed 21 of the ten-minute `chaos` runs had one refusal after 59.2 ms, at a cut-off gateway. Sizing
+the descriptor table at start gave no measurable change in three runs each way, and was left out at
+first. [late-refusals.md](late-refusals.md) has the causes.

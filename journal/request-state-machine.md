@@ -20,3 +20,29 @@ lookup of its own, and events borrow the tokens that the request keeps for migra
 A prompt that is too long to tokenize within the admission window is planned and reserved as random
 keys of its estimated length, admitted, released, and planned again as a resumed request when its
 keys are known. The capacity is not held in between, which keeps the worker protocol unchanged.
+
+## Tight deadlines
+
+An idle cluster refused deadlines with up to 100 ms to spare: a 600-token prompt that takes 21 ms was
+refused at 72 ms, and one that takes 609 ms at 701 ms. Four allowances added up.
+
+| Allowance | Was | Is |
+| --- | --- | --- |
+| Delivering the final error | A tenth of the timeout, 25 to 100 ms | 1% of it, with the same bounds |
+| A decode step that is already running | 12 ms or more | None on an idle decode worker |
+| Queued messages | 10 ms | None on an idle decode worker |
+| Forwarding the last block | 12 ms | None on an idle decode worker |
+
+The planner compared its prediction with the lesser of the TTFT budget and the deadline, and called
+either miss `prefill_overload`. It now checks them apart. The 25 ms stay, because with less, errors
+reached clients after the deadline, and P2 comes first.
+
+## Drains
+
+The simulator drained a gateway through a mode of the state machine that refused new requests, while
+a real gateway serves through `gateway.drain_delay` and then closes its listener. The simulator now
+does the latter, and the mode is gone, with the client's handling of a refusal that no gateway sent.
+
+`chaos` ended a drain with SIGKILL after the fault's duration, so a hung drain passed. It now waits
+for the exit. A gateway's streams can take a minute, so the wait ends without a verdict before the
+node's next fault, which keeps each seed's schedule. On seed 21, 9 of 11 drains were judged.

@@ -1,0 +1,76 @@
+# Refusals later than 50 ms
+
+## Problem
+
+`chaos --duration 10m --seed 21` had one refusal after 59 ms, and saturated machines had many. The
+gateway's own histogram counted them as in time, and nothing said where the time went.
+
+## Instruments
+
+- Each refusal carries `x-refused-after-ms`, which the history keeps beside the client's figure.
+- A scratch program slept for 2 ms on each core and logged late wake-ups, with their run-queue wait.
+- `perf record -e sched:sched_switch -e sched:sched_waking` over 42 s of a `chaos` run.
+
+The distribution said more than the one event. On a quiet 8-core VM, all 203 `unavailable` refusals
+of seed 21 took 41 to 49 ms, because each waited for the 40 ms timer. In the same run, a thread that
+woke on some core waited over 4 ms for it 851 times, up to 29 ms. Ten milliseconds of slack could not
+be enough.
+
+## Causes and changes
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A cut-off gateway waited the whole window for every request | The 203 refusals above | A scheduler that has owed a reply for 50 ms gets one probe each 250 ms, and other requests are refused at once. The retry for excluded workers waits only for one that is connected and merely slow. |
+| The window ignored the network | Admissions take 6 ms at the median and 13 ms at p99 | The wait is twice the reply timeout plus 3 ms: 25 ms on an idle loopback, 40 ms from a round trip of 8 ms. Replies that arrive first still admit until 40 ms. |
+| Reading a large body did not count | Seed 21 was slowest at the same request in three runs (59, 51 and 49 ms). It has 1.2 MB, and the gateway's figure was 7 ms below the client's. Of the six largest such differences, five had bodies over 1 MB. | Arrival is the kernel's receive timestamp of the last read. Before, `TCP_INFO` was sampled once, at the start of the body and in ticks of 4 ms. |
+| The descriptor table doubled | The trace shows the accepting thread blocked for 35 ms and woken by `rcu_preempt` | The table is sized before the first thread starts, when growing it needs no grace period. |
+| The gateway waited for the CPU | Below | Niceness -10, where it is permitted |
+
+The first two changes and the descriptor table, with bodies parsed as they arrive, on seed 21:
+
+| | Before | After |
+| --- | --- | --- |
+| `unavailable`: median, maximum | 41.5, 48.9 ms | 1.5, 33.0 ms |
+| Refusals over 35 ms | 203 | 0 |
+| Completed | 97.8% | 98.7% |
+
+Timestamps replace a `peek` and a `getsockopt`. A request of 350 KB cost 0.59 and 0.62 ms of CPU
+before, and 0.63 ms in both runs after.
+
+## Saturated cores
+
+`bench` with 8+12 workers, the load generator and every node on 2 cores, at loads that alternate
+between 3 and 12 for 8 s. Each figure is the late refusals among about 2,900 in one run.
+
+| | Late |
+| --- | --- |
+| Before | 78, 145, 496 |
+| The changes above, and the new body parser | 4, 6, 76 |
+| That, with workers at niceness 10 and `SCHED_BATCH` | 16, 22, 32 |
+| That, with the gateway at niceness -10 instead (chosen) | 0, 0, 4 |
+
+The cost is on the gateway's neighbors: the generator's p99 lag rose from 5-13 ms to 39-298 ms.
+Admitted requests rose from about 660 to 780. Lowering the workers needs no privilege, but the
+gateway still competes with the generator and the schedulers.
+
+## A gateway that loses most of a large fleet
+
+200+300 workers with TLS on 8 cores, 250 requests/s, one of two gateways cut off from 480 workers for
+6 s by a packet filter, one run: 145 refusals, none late, the slowest after 45.4 ms. The other gateway
+refused 103 of them at the timer, just after the cut and in the second after healing; which node was
+slow to answer it was not traced.
+
+## What failed
+
+- A 300 µs EEVDF slice through `sched_setattr`: 41 late refusals against 92 in one pair of runs, and
+  85 against 15 in another. A short slice helps only a thread that uses less than its share.
+- The descriptor table looked like the cause of seed 21, since a count of connections repeats from
+  run to run. The history then showed no new peak at that time.
+- The first version never asked an overdue scheduler again, since a connection loses nothing. Seed 40
+  of the simulator found the exception: a request that is lost with its connection times out against
+  the next one, and the gateway refused forever. Hence the probes.
+
+## What remains
+
+A stall of the gateway's core for more than the slack still makes a refusal late. On the shared
+development VM, a thread outside the cluster held one core for 20 to 41 ms several times a minute.
