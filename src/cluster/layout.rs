@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use clap::value_parser;
-use kvfleet_config::Config;
+use kvfleet_config::{Config, ConfigArgs};
 use kvfleet_protocol::Role;
 
 use super::addresses::{AddressReservations, get_distinct_address};
@@ -12,6 +12,9 @@ use super::{ClusterManifest, ProcessEntry};
 
 pub const CONFIG_FILE_NAME: &str = "generated-config.toml";
 const MIN_LARGE_FLEET_WORKERS: u32 = 60;
+/// From this size, one machine's CPU limits the fleet before its SSDs do, and each stripe costs a
+/// connection (journal/thousand-processes.md).
+const MIN_LONG_STRIPE_WORKERS: u32 = 500;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Local cluster")]
@@ -39,7 +42,20 @@ pub struct ClusterArgs {
 impl ClusterArgs {
     /// Returns whether the workers are so many that they compete for this machine's cores.
     pub fn is_large_fleet(&self) -> bool {
-        self.get_count(Role::Prefill) + self.get_count(Role::Decode) >= MIN_LARGE_FLEET_WORKERS
+        self.get_worker_count() >= MIN_LARGE_FLEET_WORKERS
+    }
+
+    /// Returns the configuration, whose defaults depend on the size of the fleet.
+    pub fn load_config(&self, args: &ConfigArgs) -> anyhow::Result<Config> {
+        let mut defaults = Config::default();
+        if self.get_worker_count() >= MIN_LONG_STRIPE_WORKERS {
+            defaults.pool.stripe_blocks *= 2;
+        }
+        args.load_config_with_defaults(defaults)
+    }
+
+    fn get_worker_count(&self) -> u32 {
+        self.get_count(Role::Prefill) + self.get_count(Role::Decode)
     }
 
     pub fn get_count(&self, role: Role) -> u32 {

@@ -27,8 +27,8 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(mut args: Args) -> anyhow::Result<()> {
-    let config = args.config.load_config()?;
     args.cluster.prefill.get_or_insert(2);
+    let config = args.cluster.load_config(&args.config)?;
     args.cluster
         .state_dir
         .get_or_insert_with(|| DEFAULT_STATE_DIRECTORY.into());

@@ -15,6 +15,8 @@ use crate::{FleetObservations, FleetState, FleetUsage, LoadJob, ProcessUsage, Us
 
 /// Larger fleets are sampled less often than each second, so that sampling adds little load.
 const MAX_SCRAPES_PER_SECOND: usize = 200;
+/// Ends a round within 80% of its interval.
+const SCRAPE_SPACING: Duration = Duration::from_millis(800 / MAX_SCRAPES_PER_SECOND as u64);
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
 const SCRAPE_CONCURRENCY: usize = 8;
 /// Covers the expiry of abandoned reservations and bookings.
@@ -84,8 +86,14 @@ impl FleetMonitor {
         let mut round_time = Duration::ZERO;
         loop {
             let is_last_round = finished.is_cancelled();
+            // A large fleet's scrapes in one burst would take several cores from its requests.
+            let paced_from = (interval_seconds > 1 && !round_time.is_zero()).then_some(origin + round_time);
             let scrapes: Vec<_> = (workers.iter().enumerate())
                 .map(async |(index, node)| {
+                    if let Some(round_start) = paced_from {
+                        let start_time = round_start + SCRAPE_SPACING * index as u32;
+                        (finished.run_until_cancelled(sleep_until(start_time.into()))).await;
+                    }
                     let text = timeout(
                         SCRAPE_TIMEOUT,
                         self.admin_client.get_text(&node.admin_url, "/metrics"),

@@ -29,7 +29,7 @@ fn create_socket(address: SocketAddr) -> io::Result<Socket> {
 /// BBR, the default of some distributions, paces with a timer for each burst and so halves the
 /// throughput of a core (journal/bulk-transfer.md). It must be replaced before the socket connects.
 /// Reno is the fallback because every user may select it.
-fn select_congestion_control(socket: &Socket) {
+pub fn select_congestion_control(socket: &Socket) {
     if socket.set_tcp_congestion(b"cubic").is_err() {
         let _ = socket.set_tcp_congestion(b"reno");
     }

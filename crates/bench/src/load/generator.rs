@@ -1,7 +1,7 @@
 //! The open-loop load generator of one process.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kvfleet_client::{CompletionClient, CompletionEvent, CompletionRequest};
 use kvfleet_model::{ModelConfig, build_prompt, derive_digest, generate_answer};
@@ -15,6 +15,16 @@ use crate::{Arrival, Outcome, RequestRecord, Workload};
 
 /// From this size, deriving a block costs far more than remembering its digest.
 const MIN_MEMOIZED_BLOCK_BYTES: u64 = 64 << 10;
+
+/// Ended requests are verified together, because each hand-over costs two thread switches.
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(25);
+
+struct EndedRequest {
+    arrival: Arrival,
+    record: RequestRecord,
+    tokens: Vec<u32>,
+    finish_reason: Option<FinishReason>,
+}
 
 struct Generator<Sink> {
     client: CompletionClient,
@@ -52,25 +62,34 @@ pub async fn generate_load(
         digests_by_seed: Mutex::default(),
         handle_record,
     });
-    let mut requests = JoinSet::new();
+    let (mut requests, mut verifications) = (JoinSet::new(), JoinSet::new());
+    let mut verified_at = Instant::now();
     for arrival in workload.filter(|arrival| job.shard.contains_arrival(arrival)) {
         let scheduled_at = generator.origin + arrival.at;
         if scheduled_at > Instant::now() {
             tokio::time::sleep_until(scheduled_at.into()).await;
         }
         requests.spawn(generator.clone().run_request(arrival));
-        while let Some(result) = requests.try_join_next() {
-            result??;
+        if verified_at.elapsed() >= VERIFICATION_INTERVAL {
+            verified_at = Instant::now();
+            let ended = std::iter::from_fn(|| requests.try_join_next());
+            generator.spawn_verification(ended.collect::<Result<_, _>>()?, &mut verifications);
+            while let Some(result) = verifications.try_join_next() {
+                result?;
+            }
         }
     }
     while let Some(result) = requests.join_next().await {
-        result??;
+        generator.spawn_verification(vec![result?], &mut verifications);
+    }
+    while let Some(result) = verifications.join_next().await {
+        result?;
     }
     Ok(())
 }
 
 impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
-    async fn run_request(self: Arc<Self>, arrival: Arrival) -> anyhow::Result<()> {
+    async fn run_request(self: Arc<Self>, arrival: Arrival) -> EndedRequest {
         let (priority, api_key) = self.tenants[usize::from(arrival.tenant_index)].clone();
         let request = CompletionRequest {
             model: self.model.name.clone(),
@@ -127,13 +146,28 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
             }
             Err(error) => record.message = Some(error.to_string()),
         }
-        let verify = move || {
-            if !tokens.is_empty() || finish_reason.is_some() {
-                record.check_answer(&tokens, finish_reason, &self.compute_answer(&arrival));
-            }
-            (self.handle_record)(record);
-        };
-        Ok(tokio::task::spawn_blocking(verify).await?)
+        EndedRequest {
+            arrival,
+            record,
+            tokens,
+            finish_reason,
+        }
+    }
+
+    fn spawn_verification(self: &Arc<Self>, requests: Vec<EndedRequest>, tasks: &mut JoinSet<()>) {
+        if !requests.is_empty() {
+            let generator = self.clone();
+            let verify = move |request| generator.verify_request(request);
+            tasks.spawn_blocking(|| requests.into_iter().for_each(verify));
+        }
+    }
+
+    fn verify_request(&self, mut request: EndedRequest) {
+        if !request.tokens.is_empty() || request.finish_reason.is_some() {
+            let expected = self.compute_answer(&request.arrival);
+            (request.record).check_answer(&request.tokens, request.finish_reason, &expected);
+        }
+        (self.handle_record)(request.record);
     }
 
     /// Computes the answer from the prompt's tokens alone.
