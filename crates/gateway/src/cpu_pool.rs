@@ -8,10 +8,10 @@ use parking_lot::{Condvar, Mutex};
 
 /// New jobs are refused while the first one has waited this long. A wait starts at the arrival of the
 /// job's request.
-const CONGESTED_WAIT: Duration = Duration::from_millis(12);
+const CONGESTED_WAIT: Duration = Duration::from_millis(10);
 /// A job that has waited this long is dropped if others wait behind it, since they can still be
 /// admitted in time.
-const MAX_WAIT: Duration = Duration::from_millis(20);
+const MAX_WAIT: Duration = Duration::from_millis(15);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -53,7 +53,7 @@ impl CpuPool {
         !self.shared.queue.lock().jobs.is_empty()
     }
 
-    fn is_congested(&self) -> bool {
+    pub fn is_congested(&self) -> bool {
         let queue = self.shared.queue.lock();
         queue
             .jobs

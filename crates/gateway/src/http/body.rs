@@ -47,10 +47,12 @@ impl Drop for MemoryCharge {
     }
 }
 
+/// `check_text` receives the length of the long strings so far. An error from it ends the reading.
 pub(super) async fn read_body(
     incoming: &mut Incoming,
     config: &Config,
     charge: &mut MemoryCharge,
+    check_text: impl Fn(usize) -> Result<(), ApiError>,
 ) -> Result<ScannedBody, ApiError> {
     let (model, config) = (&config.model, &config.gateway);
     let max_bytes = config.max_body_size.as_u64();
@@ -101,6 +103,7 @@ pub(super) async fn read_body(
             ));
         }
         scanner.scan_frame(data)?;
+        check_text(scanner.get_text_bytes())?;
         if incoming.is_end_stream() {
             return Ok(scanner.finish());
         }

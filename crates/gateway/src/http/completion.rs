@@ -31,6 +31,8 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_PER_TOKEN: Duration = Duration::from_millis(50);
 /// A request that waited this long for its HTTP thread shows that the gateway is busy.
 const BUSY_WAIT: Duration = Duration::from_millis(2);
+/// While the CPU pool is congested, a longer text is refused without being decoded.
+const CONGESTED_TEXT_BYTES: usize = 1 << 10;
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
 
@@ -101,8 +103,19 @@ impl Service {
     ) -> Result<(OpenRequest, Option<AnswerWriter>), ApiError> {
         let config = &self.config;
         let mut charge = MemoryCharge::new(self.metrics.body_bytes.clone());
-        let received: Result<_, ApiError> =
-            async { Ok((head?, read_body(&mut incoming, config, &mut charge).await?)) }.await;
+        // Judged once, so that a slow upload is not exposed to every moment of congestion.
+        let is_pool_congested = self.cpu_pool.is_congested();
+        let check_text = |byte_count| match is_pool_congested && byte_count > CONGESTED_TEXT_BYTES {
+            true => Err(refuse_for_cpu()),
+            false => Ok(()),
+        };
+        let received: Result<_, ApiError> = async {
+            Ok((
+                head?,
+                read_body(&mut incoming, config, &mut charge, check_text).await?,
+            ))
+        }
+        .await;
         discard_body(incoming, config.gateway.client_timeout).await;
         record.arrived_at = Instant::now() - connection.get_wait();
         let (head, body) = received?;

@@ -144,6 +144,10 @@ impl BodyScanner {
         Ok(())
     }
 
+    pub fn get_text_bytes(&self) -> usize {
+        self.body.get_text_bytes()
+    }
+
     /// If the body ended inside its bulk, the structure is incomplete and `serde_json` reports it.
     pub fn finish(self) -> ScannedBody {
         self.body
