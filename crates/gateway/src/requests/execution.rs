@@ -9,8 +9,9 @@ use super::request::Phase;
 use super::retry::RetryCause;
 use super::{Failure, QueuedEvent, RequestManager};
 
-/// Consecutive started attempts that yield no token before the request fails.
-const MAX_STARTS_WITHOUT_TOKEN: u32 = 5;
+/// Consecutive started attempts that yield no token before the request fails. Their backoffs total
+/// 6.3 s, which must outlast the DRAM pins of the prefills that caused an `OutOfMemory` abort.
+const MAX_STARTS_WITHOUT_TOKEN: u32 = 8;
 /// Room for a typical answer, so that most requests allocate their output once.
 const INITIAL_OUTPUT_CAPACITY: u32 = 512;
 

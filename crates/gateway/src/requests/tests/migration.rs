@@ -157,7 +157,7 @@ fn fails_after_a_bounded_number_of_starts_without_a_token() {
             get_decode(0),
             Message::Aborted(attempt, AbortReason::BlocksUnavailable),
         );
-        if (2..5).contains(&attempt.number) {
+        if (2..8).contains(&attempt.number) {
             assert_eq!(get_attempt_number(&harness), attempt.number);
             harness.advance_milliseconds(25 << attempt.number);
         }
