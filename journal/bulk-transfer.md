@@ -78,8 +78,8 @@ runs, so the comparison is by busy cores, as put / get, two runs each:
 
 | Variant | Busy cores of 16 | Kept |
 | --- | --- | --- |
-| As it is | 11.3 / 9.6, 11.7 / 9.6 | |
-| Bulk threads that do not [yield](small-transfers.md) | 12.1 / 10.9, 11.7 / 10.7 | as a switch |
+| Bulk threads that yield every 250 µs | 11.3 / 9.6, 11.7 / 9.6 | |
+| Bulk threads that do not [yield](small-transfers.md) | 12.1 / 10.9, 11.7 / 10.7 | as a switch; the interval is now 800 µs |
 | One `spawn` for each thread, not recursive splitting | 11.4 / 9.2, 10.5 / 9.3 | no |
 | `broadcast` | 11.3 / 9.5, 10.3 / 9.1 | no |
 | Client threads pinned to cores | 11.3 / 11.1, 10.9 / 11.1 | no: nothing for puts, and a library cannot know which cores are free |

@@ -37,15 +37,30 @@ By itself this changed nothing (17 ms and 6.5 ms): a get has eight wake-ups, and
 | `SCHED_IDLE` | 4.6 | 4.3 | |
 | Yield every 500 µs | 5.5 | 3.3 | 3.1 / 3.7 |
 | Yield every 250 µs | 3.6 | | |
+| Yield every 500 µs, nice 5 | | | 1.8 / 1.8 |
 | Yield every 500 µs, nice 10 | 2.3 | 2.0 | |
 | Yield every 500 µs, `SCHED_IDLE` | 1.4 | 1.8 | |
 | Yield and slice of 250 µs | 14.4, 17.7 | | 5.5 / 7.8 |
 | Yield and slice of 500 µs, nice 5 | 7.0, 4.9 | | 4.0 / 3.8 |
-| **Yield every 250 µs, nice 2** | 2.2, 1.9 | | 2.0 / 2.1 |
+| Yield every 250 µs, nice 2 | 2.2, 1.9 | | 2.0 / 2.1 |
 
 A scheduler trace with nice 10 showed why priority is not enough. Woken threads, and threads that had
 just been preempted, stayed runnable for 4 to 8 ms behind bulk threads, often until a timer tick. A
 yield makes the kernel choose again.
+
+The shortest interval was chosen first, and cost one client a tenth of its throughput. The likely reason is
+that Linux does not move a thread that ran in the last 500 µs to an idle core. With a release build and
+`--one-worker`, medians of three runs for one client and two runs for four:
+
+| Yield interval, nice | One client: GB/s, put / get | Busy cores in gets | p99 beside four clients |
+| --- | --- | --- | --- |
+| 100 µs, 2 | 16.4 / 21.4 | 8.8 | 1.0, 1.3 |
+| 250 µs, 2 | 17.0 / 23.2 | 8.9 | 1.9, 1.9 |
+| 600 µs, 5 | 17.8 / 25.5 | 10.8 | 2.3, 2.3 |
+| 1 ms, 10 | 19.4 / 24.6 | 10.9 | 3.8, 3.2 |
+| None, 0 | 19.4 / 25.8 | 10.7 | 12.0, 15.1 |
+
+The choice is 800 µs and nice 5.
 
 `SCHED_IDLE` is the fastest, but a bulk thread takes the state machine's lock, and must not starve while it
 holds it. A yield gives up the rest of a slice, so beside programs that keep every core busy, bulk

@@ -12,9 +12,10 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 /// A request for at most this many bytes does not run on a bulk thread.
 pub const MAX_INTERACTIVE_BYTES: usize = 1 << 20;
 
-/// Two thirds of the CPU share of a normal thread.
-const BULK_NICE_INCREMENT: i32 = 2;
-const YIELD_INTERVAL: Duration = Duration::from_micros(250);
+/// A third of the CPU share of a normal thread.
+const BULK_NICE_INCREMENT: i32 = 5;
+/// Above 500 µs, because Linux does not move a thread that ran more recently to an idle core.
+const YIELD_INTERVAL: Duration = Duration::from_micros(800);
 
 thread_local! {
     /// `None` unless this is a bulk thread.
