@@ -13,12 +13,13 @@ queue and shard modules or the report's tables.
 | A huge `--duration`, `--warm-up` or `--burst` could overflow or exhaust memory | Limits of one year and one million |
 | A report file in a missing directory was lost at the end of the run | The directory is created |
 | A seed that panicked was reported as a timeout | Own message |
+| `--faults` with `--restarts-per-minute` usually had no healed phase, and failed with "0 of 0" | The restarts end with the random faults |
+| `--find capacity` scaled the initial load but not `--load-steps` | Both are scaled |
+| `--burst-tokens` was not checked against the context limit | Error |
+| Simulated clients resumed every stream of a lost gateway at once | They call the real client's `ResumePacer` |
 
 ## Left
 
 - `least-loaded` fails admitted requests under overload with no fault (`retries_exhausted`,
   `deadline_exceeded`). The errors are explicit, so P2 holds.
-- `--faults` with `--restarts-per-minute` usually has no healed phase, and then fails with "0 of 0".
-- `--find capacity` scales the initial load but not `--load-steps`.
-- `--burst-tokens` is not checked against the context limit before the run.
 - `bench` reads a worker counter that is absent from `/metrics` as 0.

@@ -37,6 +37,7 @@ With this rule, seeds 0..42, 400..1400 and the previously unused 10000..10600 pa
 | A request failed on a worker with a damaged disk | A damaged block was reported as missing although the worker was about to recompute it; each retry found the next one |
 | An idle fleet refused half its requests long after healing | The scheduler predicted 20 to 104 s to the first token: its link and SSD backlogs grew with each booking, and no report lowered them |
 | A worker looped forever, in more than 1 seed of 1,000 | Priority inheritance between tasks that share blocks, against the deferral of a prefill that would delay accepted work. The sweep itself hung without a word, so each seed now has a timeout |
+| A request failed with `retries_exhausted` 20 s after healing, in 1 seed of 3,000 (21478) | `mooncake` reserves no DRAM, and four workers aborted a 201,000-token prompt while other prefills pinned theirs. The five starts and their backoffs took 1.1 s. Eight starts span 6.3 s |
 
 ## Checking P4 from outside
 
