@@ -223,7 +223,7 @@ impl Target {
             "{name} ({seconds:.1} s)\n  \
              per second: {:.0} admitted, {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
              round trip: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
-             {}\n  {}\n  \
+             {}\n  {}\n  {}\n  \
              cores: {:.2} for decisions and the index, {:.2} for gateways, {:.2} for the relay, {:.2} for workers; {} suspensions",
             (latencies.len() - refusal_count) as f64 / seconds,
             refusal_count as f64 / seconds,
@@ -236,6 +236,7 @@ impl Target {
             get_latency(1.0),
             describe_histogram("decision"),
             describe_histogram("background"),
+            describe_histogram("report_wait"),
             (cpu_after[0] - cpu_before[0]) / seconds,
             (cpu_after[1] - cpu_before[1]) / seconds,
             (cpu_after[2] - cpu_before[2]) / seconds,

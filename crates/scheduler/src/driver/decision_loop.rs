@@ -13,18 +13,22 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::metrics::DecisionMetrics;
-use super::relay::Relay;
+use super::relay::{EventBatch, Relay};
 use crate::Scheduler;
 use crate::prefetch::prefetch_value;
 use crate::status::Overview;
 
-/// The time that one iteration gives to gateways. The limit keeps a flood of plan requests from
-/// starving the reports, without which every worker would be suspended.
-const GATEWAY_SLICE: Duration = Duration::from_micros(200);
+/// The time that one iteration gives to gateways. Reports can wait for a burst of plan requests.
+const GATEWAY_SLICE: Duration = Duration::from_millis(3);
+/// The same while reports lag, without which every worker would be suspended. Replies also leave
+/// at this interval, so that several wake the gateways' thread once.
+const SHORT_GATEWAY_SLICE: Duration = Duration::from_micros(150);
 /// The time that one iteration gives to reports, and again to timeouts.
-const BACKGROUND_SLICE: Duration = Duration::from_micros(100);
-/// The input is backlogged if its queue has not been empty for this time.
-const MAX_DRAIN_INTERVAL: Duration = Duration::from_millis(50);
+const BACKGROUND_SLICE: Duration = Duration::from_micros(75);
+/// While reports wait this long, their senders' silence is this process's fault.
+const BACKLOGGED_REPORT_WAIT: Duration = Duration::from_millis(50);
+/// Reports lag from this wait on. Bookings keep the load view accurate until then.
+const MAX_REPORT_WAIT: Duration = Duration::from_millis(250);
 /// Sent plans stay referenced here until the gateways' thread has encoded them. They are then
 /// freed on the thread that allocated them, which keeps its free lists in its cache.
 const RETAINED_PLAN_COUNT: usize = 128;
@@ -42,6 +46,8 @@ pub(super) struct DecisionLoop {
     inspections: mpsc::Receiver<Inspection>,
     overview: watch::Sender<Overview>,
     next_overview_at: Timestamp,
+    /// The wait of the last batch of workers' events, or zero if none is queued.
+    report_wait: Duration,
     metrics: DecisionMetrics,
     sent_plans: VecDeque<Arc<Plan>>,
 }
@@ -65,6 +71,7 @@ impl DecisionLoop {
             inspections,
             overview,
             next_overview_at: Timestamp::ZERO,
+            report_wait: Duration::ZERO,
             metrics,
             sent_plans: VecDeque::new(),
         }
@@ -73,17 +80,16 @@ impl DecisionLoop {
     pub async fn run(mut self, shutdown: CancellationToken) -> Endpoint {
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut cancellation = std::pin::pin!(shutdown.cancelled());
-        let mut drained_at = self.clock.now();
         loop {
             self.handle_gateway_events();
             let started_at = self.clock.now();
             let has_events = self.handle_queued_worker_events();
             self.send_outputs();
             if !has_events {
-                drained_at = started_at;
+                self.report_wait = Duration::ZERO;
             }
             self.scheduler
-                .set_input_backlogged(started_at - drained_at > MAX_DRAIN_INTERVAL);
+                .set_input_backlogged(self.report_wait > BACKLOGGED_REPORT_WAIT);
             let timeout = self.handle_timeouts();
             self.workers.send_batch();
             self.metrics
@@ -111,12 +117,17 @@ impl DecisionLoop {
         }
     }
 
-    /// Replies leave together, so that they wake the gateways' thread once.
     fn handle_gateway_events(&mut self) {
-        let slice_end = self.clock.now() + GATEWAY_SLICE;
+        let slice_start = self.clock.now();
+        let mut replied_at = slice_start;
         while let Some(event) = self.gateways.try_receive() {
-            if self.handle_gateway_event(event) >= slice_end {
-                break;
+            let started_at = self.handle_gateway_event(event);
+            if started_at >= replied_at + SHORT_GATEWAY_SLICE {
+                if self.report_wait > MAX_REPORT_WAIT || started_at >= slice_start + GATEWAY_SLICE {
+                    break;
+                }
+                self.send_outputs();
+                replied_at = started_at;
             }
         }
         self.send_outputs();
@@ -150,7 +161,7 @@ impl DecisionLoop {
         false
     }
 
-    fn handle_worker_events(&mut self, mut events: Vec<NetworkEvent>) {
+    fn handle_worker_events(&mut self, (received_at, mut events): EventBatch) {
         prefetch_value(events.as_slice());
         // An address can pass between a gateway and a worker, whose events have separate queues.
         // The state machine must see one connection at a time, and the newer one wins.
@@ -163,8 +174,10 @@ impl DecisionLoop {
             NetworkEvent::Disconnected(peer) => !self.gateways.is_connected(*peer),
             _ => true,
         });
-        self.scheduler
-            .handle_network_events(self.clock.now(), &mut events);
+        let now = self.clock.now();
+        self.report_wait = now - self.clock.to_timestamp(received_at);
+        self.metrics.record_report_wait(self.report_wait);
+        self.scheduler.handle_network_events(now, &mut events);
         self.workers.next_batch.handled_events.push(events);
     }
 

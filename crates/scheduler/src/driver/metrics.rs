@@ -19,6 +19,7 @@ const DURATION_BUCKETS: [f64; 16] = [
     5e-6, 1e-5, 1.5e-5, 2e-5, 3e-5, 4e-5, 5e-5, 6e-5, 8e-5, 1e-4, 2e-4, 5e-4, 1e-3, 2e-3, 5e-3,
     2e-2,
 ];
+const WAIT_BUCKETS: [f64; 8] = [1e-3, 5e-3, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0];
 
 /// What the decision thread updates for each plan request.
 pub(super) struct DecisionMetrics {
@@ -27,6 +28,7 @@ pub(super) struct DecisionMetrics {
     placements: Counter,
     durations: Histogram,
     background_durations: Histogram,
+    report_waits: Histogram,
 }
 
 impl DecisionMetrics {
@@ -38,6 +40,7 @@ impl DecisionMetrics {
             decisions,
             durations: Histogram::new(DURATION_BUCKETS),
             background_durations: Histogram::new(DURATION_BUCKETS),
+            report_waits: Histogram::new(WAIT_BUCKETS),
         };
         let registry = registry.sub_registry_with_prefix("kvfleet_scheduler");
         registry.register(
@@ -56,6 +59,11 @@ impl DecisionMetrics {
              requests",
             metrics.background_durations.clone(),
         );
+        registry.register(
+            "report_wait_duration_seconds",
+            "Time that a batch of workers' messages waited for the decision thread",
+            metrics.report_waits.clone(),
+        );
         registry.register_collector(Box::new(OverviewCollector(overview)));
         metrics
     }
@@ -66,6 +74,10 @@ impl DecisionMetrics {
 
     pub fn record_background_duration(&self, duration: Duration) {
         self.background_durations.observe(duration.as_secs_f64());
+    }
+
+    pub fn record_report_wait(&self, duration: Duration) {
+        self.report_waits.observe(duration.as_secs_f64());
     }
 
     pub fn record_reply(&self, reply: &PlanReply) {

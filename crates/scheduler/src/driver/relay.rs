@@ -4,6 +4,7 @@
 //! one is several cache misses. Here they do not delay decisions (journal/scheduler-budget.md).
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, NodeId, PoolOrder};
 use kvfleet_transport::Endpoint;
@@ -14,7 +15,11 @@ use tokio::task::JoinHandle;
 
 /// Reports whose cache misses overlap. A batch takes the decision thread about 30 us.
 const EVENT_BATCH_SIZE: usize = 24;
-const QUEUED_BATCH_COUNT: usize = 128;
+/// Holds the reports of 10,000 workers for longer than it takes the decision thread to notice a lag.
+const QUEUED_BATCH_COUNT: usize = 2048;
+
+/// Events, and when the relay received them.
+pub(super) type EventBatch = (Instant, Vec<NetworkEvent>);
 
 /// What the decision thread passes to the relay. It holds no memory that the decision thread
 /// allocated: mimalloc would later collect that with one serial cache miss for each block.
@@ -35,7 +40,7 @@ struct Exchange {
 }
 
 pub(super) struct Relay {
-    pub events: mpsc::Receiver<Vec<NetworkEvent>>,
+    pub events: mpsc::Receiver<EventBatch>,
     pub next_batch: RelayBatch,
     exchange: Arc<Exchange>,
 }
@@ -88,7 +93,7 @@ impl Relay {
 
 async fn exchange_batches(
     mut endpoint: Endpoint,
-    events: mpsc::Sender<Vec<NetworkEvent>>,
+    events: mpsc::Sender<EventBatch>,
     exchange: Arc<Exchange>,
 ) -> Endpoint {
     let mut outputs = RelayBatch::default();
@@ -105,7 +110,7 @@ async fn exchange_batches(
                 let mut batch = Vec::with_capacity(EVENT_BATCH_SIZE);
                 let further = std::iter::from_fn(|| endpoint.try_receive());
                 batch.extend([first].into_iter().chain(further).take(EVENT_BATCH_SIZE));
-                permit.send(batch);
+                permit.send((Instant::now(), batch));
             }
         }
     }
