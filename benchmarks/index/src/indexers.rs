@@ -35,7 +35,9 @@ pub struct Kvfleet {
 impl Kvfleet {
     pub fn new() -> Self {
         let mut index = BlockIndex::default();
-        (0..WORKER_COUNT).for_each(|worker| index.add_worker(worker));
+        for worker in 0..WORKER_COUNT {
+            index.add_worker(worker);
+        }
         Self {
             index,
             lookup: ChainLookup::default(),

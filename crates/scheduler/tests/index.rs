@@ -84,7 +84,9 @@ impl Scenario {
         }
         chains.remove(0);
         let mut index = BlockIndex::new(24);
-        (0..worker_count).for_each(|worker| index.add_worker(worker));
+        for worker in 0..worker_count {
+            index.add_worker(worker);
+        }
         Self {
             random,
             worker_count,

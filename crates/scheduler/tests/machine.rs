@@ -27,6 +27,11 @@ fn start_fleet() -> Harness {
     harness
 }
 
+fn start_snapshot(harness: &mut Harness, port: u16) {
+    harness.get_worker_mut(port).is_snapshot_complete = false;
+    harness.restart_stream(port);
+}
+
 fn store_chain(chain: &[BlockKey]) -> Vec<ExtentEvent> {
     vec![create_stored_event(
         chain,
@@ -198,10 +203,12 @@ fn its_own_pause_is_not_the_death_of_every_worker() {
 }
 
 #[test]
-fn a_large_report_is_applied_in_slices_and_in_order() {
+fn a_large_snapshot_is_applied_in_slices_and_in_order() {
     let chain = extend_chain(&[], 1, 100);
     let mut harness = start_fleet();
+    start_snapshot(&mut harness, 1);
     harness.send_report(1, [store_many_chains(5000), store_chain(&chain)].concat());
+    harness.get_worker_mut(1).is_snapshot_complete = true;
     let head = chain[0].to_head_fingerprint();
     harness.send_report(
         1,
@@ -308,7 +315,8 @@ fn a_snapshot_gets_credit_only_while_the_workers_backlog_is_empty() {
             .filter(|message| matches!(message, Message::SnapshotCredit(_)))
             .count()
     };
-    harness.get_worker_mut(1).is_snapshot_complete = false;
+    start_snapshot(&mut harness, 1);
+    harness.outputs.clear();
     for _ in 0..5 {
         harness.send_report(1, store_many_chains(500));
     }

@@ -224,7 +224,7 @@ impl Target {
              per second: {:.0} admitted, {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
              round trip: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
              {}\n  {}\n  {}\n  \
-             cores: {:.2} for decisions and the index, {:.2} for gateways, {:.2} for the relay, {:.2} for workers; {} suspensions",
+             cores: {:.2} for decisions, {:.2} for gateways, {:.2} for the relay and index updates, {:.2} for workers; {} suspensions",
             (latencies.len() - refusal_count) as f64 / seconds,
             refusal_count as f64 / seconds,
             get_increase("reports_total") / seconds,

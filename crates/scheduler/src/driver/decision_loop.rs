@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_config::Config;
 use kvfleet_protocol::{
     Clock, Message, NetworkCommand, NetworkEvent, Plan, PoolAnswer, PoolQuery, Timestamp,
 };
@@ -54,17 +53,17 @@ pub(super) struct DecisionLoop {
 
 impl DecisionLoop {
     pub fn new(
-        config: &Config,
+        clock: Clock,
+        scheduler: Scheduler,
         gateways: Endpoint,
         workers: Relay,
         metrics: DecisionMetrics,
         inspections: mpsc::Receiver<Inspection>,
         overview: watch::Sender<Overview>,
     ) -> Self {
-        let clock = Clock::start();
         Self {
             clock,
-            scheduler: Scheduler::new(config, rand::random(), clock.now()),
+            scheduler,
             pool_queries: gateways.accept_pool_queries(),
             gateways,
             workers,
@@ -178,7 +177,9 @@ impl DecisionLoop {
         self.report_wait = now - self.clock.to_timestamp(received_at);
         self.metrics.record_report_wait(self.report_wait);
         self.scheduler.handle_network_events(now, &mut events);
-        self.workers.next_batch.handled_events.push(events);
+        let batch = &mut self.workers.next_batch;
+        self.scheduler.take_live_events(&mut batch.live_events);
+        batch.handled_events.push(events);
     }
 
     /// Returns the next timeout, or `None` if one is still due.

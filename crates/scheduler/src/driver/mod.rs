@@ -13,12 +13,13 @@ mod socket_threads;
 use anyhow::Context;
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{Clock, Role};
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use crate::Scheduler;
 use crate::status::Overview;
 use decision_loop::DecisionLoop;
 use metrics::DecisionMetrics;
@@ -50,9 +51,13 @@ pub async fn run_scheduler(
     endpoint.register_metrics(&mut registry);
     let metrics = DecisionMetrics::register(&mut registry, overview.clone());
     let gateways = endpoint.split_off_gateways();
-    let (relay, relay_task) = Relay::spawn(socket_threads.get_relay_runtime(), endpoint);
+    let clock = Clock::start();
+    let scheduler = Scheduler::new(&config, rand::random(), clock.now());
+    let index = scheduler.get_index().clone();
+    let (relay, relay_task) = Relay::spawn(socket_threads.get_relay_runtime(), endpoint, index);
     let decision_loop = DecisionLoop::new(
-        &config,
+        clock,
+        scheduler,
         gateways,
         relay,
         metrics,

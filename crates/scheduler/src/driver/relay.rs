@@ -1,4 +1,5 @@
-//! Owns the workers' endpoint, and exchanges batches with the decision thread.
+//! Owns the workers' endpoint, exchanges batches with the decision thread, and applies live events
+//! to the index.
 //!
 //! A connection's queues, waker and messages were last written by a socket thread, so each use of
 //! one is several cache misses. Here they do not delay decisions (journal/scheduler-budget.md).
@@ -12,6 +13,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinHandle;
+
+use crate::index::{LiveEvents, SharedIndex};
 
 /// Reports whose cache misses overlap. A batch takes the decision thread about 30 us.
 const EVENT_BATCH_SIZE: usize = 24;
@@ -27,6 +30,7 @@ pub(super) type EventBatch = (Instant, Vec<NetworkEvent>);
 pub(super) struct RelayBatch {
     pub commands: Vec<NetworkCommand>,
     pub orders: Vec<(NodeId, PoolOrder)>,
+    pub live_events: Vec<LiveEvents>,
     /// To be freed.
     pub handled_events: Vec<Vec<NetworkEvent>>,
 }
@@ -46,31 +50,37 @@ pub(super) struct Relay {
 }
 
 impl RelayBatch {
+    /// Live events come only with handled events.
     fn is_empty(&self) -> bool {
         self.commands.is_empty() && self.orders.is_empty() && self.handled_events.is_empty()
     }
 
-    fn execute_commands(&mut self, endpoint: &mut Endpoint) {
+    fn execute_commands(&mut self, endpoint: &mut Endpoint, index: &SharedIndex) {
         let orders = (self.orders.drain(..)).map(|(worker, order)| {
             NetworkCommand::Send(worker, Message::PoolOrder(Box::new(order)))
         });
         for command in self.commands.drain(..).chain(orders) {
             endpoint.execute(command);
         }
+        index.apply_live_events(&mut self.live_events);
         self.handled_events.clear();
     }
 }
 
 impl Relay {
     /// The task returns `endpoint` when the relay is dropped.
-    pub fn spawn(runtime: &Handle, endpoint: Endpoint) -> (Self, JoinHandle<Endpoint>) {
+    pub fn spawn(
+        runtime: &Handle,
+        endpoint: Endpoint,
+        index: SharedIndex,
+    ) -> (Self, JoinHandle<Endpoint>) {
         let (event_sender, events) = mpsc::channel(QUEUED_BATCH_COUNT);
         let relay = Self {
             events,
             next_batch: RelayBatch::default(),
             exchange: Arc::default(),
         };
-        let task = exchange_batches(endpoint, event_sender, relay.exchange.clone());
+        let task = exchange_batches(endpoint, index, event_sender, relay.exchange.clone());
         (relay, runtime.spawn(task))
     }
 
@@ -86,6 +96,7 @@ impl Relay {
         } else {
             shared.commands.append(&mut next.commands);
             shared.orders.append(&mut next.orders);
+            shared.live_events.append(&mut next.live_events);
             shared.handled_events.append(&mut next.handled_events);
         }
     }
@@ -93,6 +104,7 @@ impl Relay {
 
 async fn exchange_batches(
     mut endpoint: Endpoint,
+    index: SharedIndex,
     events: mpsc::Sender<EventBatch>,
     exchange: Arc<Exchange>,
 ) -> Endpoint {
@@ -104,7 +116,7 @@ async fn exchange_batches(
             () = events.closed() => return endpoint,
             () = exchange.is_filled.notified() => {
                 std::mem::swap(&mut *exchange.batch.lock(), &mut outputs);
-                outputs.execute_commands(&mut endpoint);
+                outputs.execute_commands(&mut endpoint, &index);
             }
             (Ok(permit), first) = receive => {
                 let mut batch = Vec::with_capacity(EVENT_BATCH_SIZE);

@@ -9,6 +9,7 @@
 
 mod lookup;
 mod run;
+mod shared;
 mod slab;
 mod update;
 
@@ -18,11 +19,13 @@ use serde::{Deserialize, Serialize};
 use crate::WorkerIndex;
 pub use lookup::{ChainLookup, Holding, SAMPLED_HOLDERS_PER_CLASS};
 use run::{MAX_OWNERS, OwnerId, RunId, RunTable};
+pub(crate) use shared::{LiveEvents, SharedIndex};
 
 #[derive(Default)]
 struct Owner {
     digest: StoreDigest,
     holder_count: u64,
+    stream_number: u64,
 }
 
 /// What lookups and the garbage collector read of an owner.
@@ -65,6 +68,7 @@ pub struct BlockIndex {
     worker_owners: Vec<Option<OwnerId>>,
     garbage_count: u64,
     sweep_cursor: RunId,
+    stream_count: u64,
 }
 
 impl BlockIndex {
@@ -81,8 +85,9 @@ impl BlockIndex {
         }
     }
 
-    /// Starts `worker` with no extents, and discards any that it had.
-    pub fn add_worker(&mut self, worker: WorkerIndex) {
+    /// Starts `worker` with no extents, and discards any that it had. Returns a unique number for
+    /// the new stream of events.
+    pub fn add_worker(&mut self, worker: WorkerIndex) -> u64 {
         self.remove_worker(worker);
         // Holder entries have room for MAX_OWNERS owners, including the retired ones.
         if self.owners.len() == MAX_OWNERS && self.vacant_owners.is_empty() {
@@ -93,12 +98,17 @@ impl BlockIndex {
             self.owner_states.push(OwnerState::Retired);
             self.owners.len() as OwnerId - 1
         });
-        self.owners[owner as usize] = Owner::default();
+        self.stream_count += 1;
+        self.owners[owner as usize] = Owner {
+            stream_number: self.stream_count,
+            ..Owner::default()
+        };
         self.owner_states[owner as usize] = OwnerState::Active(worker);
         if self.worker_owners.len() <= worker as usize {
             self.worker_owners.resize(worker as usize + 1, None);
         }
         self.worker_owners[worker as usize] = Some(owner);
+        self.stream_count
     }
 
     /// Takes constant time.
@@ -179,6 +189,10 @@ impl BlockIndex {
             root_count: self.table.count_roots() as u64,
             garbage_count: self.garbage_count,
         }
+    }
+
+    fn get_stream_number(&self, worker: WorkerIndex) -> Option<u64> {
+        Some(self.owners[self.get_owner(worker)? as usize].stream_number)
     }
 
     #[inline]

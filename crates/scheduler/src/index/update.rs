@@ -47,7 +47,7 @@ impl BlockIndex {
 
     /// An event follows up to three dependent pointers: to a slot, a run and its fingerprints.
     #[inline]
-    pub(crate) fn prefetch_events(&self, stage: PrefetchStage, events: &[ExtentEvent]) {
+    pub(super) fn prefetch_events(&self, stage: PrefetchStage, events: &[ExtentEvent]) {
         for event in events {
             let (ExtentEvent::Stored { head, offset, .. }
             | ExtentEvent::Truncated {
@@ -80,7 +80,7 @@ impl BlockIndex {
 
     /// Starts loading what any event of `worker` reads.
     #[inline]
-    pub(crate) fn prefetch_worker(&self, stage: PrefetchStage, worker: WorkerIndex) {
+    pub(super) fn prefetch_worker(&self, stage: PrefetchStage, worker: WorkerIndex) {
         match stage {
             PrefetchStage::First => prefetch_element(&self.worker_owners, worker as usize),
             PrefetchStage::Second => {

@@ -1,16 +1,14 @@
-//! Extent events that wait to be applied to the index.
+//! The events of streams whose snapshots are not in the index yet.
 
 use std::collections::VecDeque;
 
 use kvfleet_protocol::ExtentEvent;
 
 use crate::WorkerIndex;
-use crate::index::BlockIndex;
+use crate::index::SharedIndex;
 
 /// The most events that one call applies, which takes about 50 us at full size.
 const SLICE_EVENTS: usize = 128;
-/// Enough for the live events of a report, and too few for a part of a snapshot.
-pub(super) const IMMEDIATE_EVENTS: usize = 16;
 
 #[derive(Default)]
 struct WorkerQueue {
@@ -19,8 +17,8 @@ struct WorkerQueue {
     is_scheduled: bool,
 }
 
-/// Keeps each worker's events in order, and serves workers round-robin, so that one worker's
-/// snapshot does not delay the live events of the others.
+/// Keeps each worker's events in order, and serves workers round-robin, so that one large
+/// snapshot does not delay the others.
 #[derive(Default)]
 pub(super) struct EventBacklog {
     queues: Vec<WorkerQueue>,
@@ -29,18 +27,9 @@ pub(super) struct EventBacklog {
 }
 
 impl EventBacklog {
-    /// Applies a few `events`, which the caller has prefetched, and takes a larger batch.
-    pub fn submit(
-        &mut self,
-        worker: WorkerIndex,
-        events: &mut Vec<ExtentEvent>,
-        index: &mut BlockIndex,
-    ) {
+    pub fn submit(&mut self, worker: WorkerIndex, events: Vec<ExtentEvent>) {
         if events.is_empty() {
             return;
-        }
-        if events.len() <= IMMEDIATE_EVENTS && self.get_worker_event_count(worker) == 0 {
-            return (events.iter()).for_each(|event| index.apply_event(worker, event));
         }
         if self.queues.len() <= worker as usize {
             self.queues
@@ -49,13 +38,13 @@ impl EventBacklog {
         let queue = &mut self.queues[worker as usize];
         queue.event_count += events.len();
         self.event_count += events.len();
-        queue.batches.push_back(std::mem::take(events).into_iter());
+        queue.batches.push_back(events.into_iter());
         if !std::mem::replace(&mut queue.is_scheduled, true) {
             self.scheduled_workers.push_back(worker);
         }
     }
 
-    pub fn apply_slice(&mut self, index: &mut BlockIndex) {
+    pub fn apply_slice(&mut self, index: &SharedIndex) {
         let Some(worker) = self.scheduled_workers.pop_front() else {
             return;
         };
@@ -65,7 +54,9 @@ impl EventBacklog {
             && let Some(batch) = queue.batches.front_mut()
         {
             let count = batch.len().min(SLICE_EVENTS - applied_count);
-            index.apply_events(worker, &batch.as_slice()[..count]);
+            index
+                .write()
+                .apply_events(worker, &batch.as_slice()[..count]);
             batch.by_ref().take(count).for_each(drop);
             applied_count += count;
             if batch.len() == 0 {

@@ -50,7 +50,7 @@ impl Scheduler {
             booking_count: self.planner.get_booking_count(),
             index: connected
                 .map(|(index, worker)| {
-                    let digest = self.index.get_digest(index as WorkerIndex);
+                    let digest = self.index.read().get_digest(index as WorkerIndex);
                     (worker.name.to_string(), digest)
                 })
                 .collect(),
@@ -64,7 +64,7 @@ impl Scheduler {
             gateway_count: self.gateway_names.len() as u32,
             booking_count: self.planner.get_booking_count(),
             queued_event_count: self.backlog.get_event_count() as u64,
-            index: self.index.get_size(),
+            index: self.index.read().get_size(),
             totals: self.totals,
             ..Overview::default()
         };
@@ -114,12 +114,12 @@ impl Scheduler {
                 ssd_replica_count: 0,
                 target_replica_count: self.planner.get_target_copy_count(now, prefix[last_index]),
             };
-            self.index.find_holdings(prefix, 0, &mut lookup);
-            self.index
-                .visit_block_holders(&lookup, last_index as u32, |_, tier, _| match tier {
-                    Tier::Dram => hot_prefix.dram_replica_count += 1,
-                    Tier::Ssd => hot_prefix.ssd_replica_count += 1,
-                });
+            let index = self.index.read();
+            index.find_holdings(prefix, 0, &mut lookup);
+            index.visit_block_holders(&lookup, last_index as u32, |_, tier, _| match tier {
+                Tier::Dram => hot_prefix.dram_replica_count += 1,
+                Tier::Ssd => hot_prefix.ssd_replica_count += 1,
+            });
             hot_prefixes.push(hot_prefix);
         }
         hot_prefixes

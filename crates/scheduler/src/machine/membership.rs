@@ -77,7 +77,8 @@ impl Scheduler {
             self.suspend_worker(now, index, "disconnected");
             // The next connection starts a new stream, which sends every extent again.
             self.backlog.discard(index);
-            self.index.remove_worker(index);
+            self.index.write().remove_worker(index);
+            self.has_garbage = true;
         }
     }
 
@@ -114,7 +115,7 @@ impl Scheduler {
 
     pub(super) fn activate_worker(&mut self, now: Timestamp, index: WorkerIndex) {
         self.workers[index as usize].is_active = true;
-        self.index.set_suspended(index, false);
+        self.index.write().set_suspended(index, false);
         self.planner.set_suspended(now, index, false);
     }
 
@@ -128,7 +129,7 @@ impl Scheduler {
         if std::mem::take(&mut worker.is_active) {
             tracing::info!(worker = ?worker.name, cause, "suspending a worker");
             self.totals.suspension_count += 1;
-            self.index.set_suspended(index, true);
+            self.index.write().set_suspended(index, true);
             self.planner.set_suspended(now, index, true);
         }
     }
@@ -171,7 +172,8 @@ impl Scheduler {
         self.worker_indices
             .remove(hash_identifier(worker.id), |&other| other == index);
         self.backlog.discard(index);
-        self.index.remove_worker(index);
+        self.index.write().remove_worker(index);
+        self.has_garbage = true;
         if worker.meter.is_some() {
             self.planner.remove_worker(index);
         }

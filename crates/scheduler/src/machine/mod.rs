@@ -19,7 +19,7 @@ use kvfleet_protocol::{
 use slab::Slab;
 
 use crate::WorkerIndex;
-use crate::index::{BlockIndex, ChainLookup};
+use crate::index::{BlockIndex, ChainLookup, LiveEvents, SharedIndex};
 use crate::monitor::{DecisionLog, PlanState, PrefixSampler, TrafficHistory};
 use crate::planner::Planner;
 use crate::status::Totals;
@@ -42,7 +42,9 @@ const GARBAGE_SLICE_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct Scheduler {
     config: Config,
-    index: BlockIndex,
+    index: SharedIndex,
+    /// Not applied to `index` yet.
+    live_events: Vec<LiveEvents>,
     lookup: ChainLookup,
     backlog: EventBacklog,
     planner: Planner,
@@ -59,6 +61,8 @@ pub struct Scheduler {
     last_planned_at: Timestamp,
     is_input_backlogged: bool,
     next_heartbeat_at: Timestamp,
+    /// Set whenever the index retires a stream, so that `poll_timeout` needs no lock.
+    has_garbage: bool,
     next_collection_at: Timestamp,
     started_at: Timestamp,
     totals: Totals,
@@ -72,7 +76,8 @@ impl Scheduler {
         Self {
             config: config.clone(),
             lookup: ChainLookup::default(),
-            index: BlockIndex::new(config.pool.stripe_blocks),
+            index: SharedIndex::new(BlockIndex::new(config.pool.stripe_blocks)),
+            live_events: Vec::new(),
             backlog: EventBacklog::default(),
             planner: Planner::new(config, seed),
             readiness: Readiness::default(),
@@ -85,6 +90,7 @@ impl Scheduler {
             last_planned_at: now,
             is_input_backlogged: false,
             next_heartbeat_at: now,
+            has_garbage: false,
             next_collection_at: now,
             started_at: now,
             totals: Totals::default(),
@@ -96,15 +102,24 @@ impl Scheduler {
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
         self.handle_network_events(now, &mut [event]);
+        self.index.apply_live_events(&mut self.live_events);
     }
 
     /// Handles `events` in order, and faster than one by one. They stay allocated, so that a driver
-    /// can free them on another thread.
+    /// can free them on another thread. The driver must also apply `take_live_events`.
     pub(crate) fn handle_network_events(&mut self, now: Timestamp, events: &mut [NetworkEvent]) {
         self.prefetch_reports(now, events);
         events
             .iter_mut()
             .for_each(|event| self.dispatch_event(now, event));
+    }
+
+    pub(crate) fn get_index(&self) -> &SharedIndex {
+        &self.index
+    }
+
+    pub(crate) fn take_live_events(&mut self, destination: &mut Vec<LiveEvents>) {
+        destination.append(&mut self.live_events);
     }
 
     fn dispatch_event(&mut self, now: Timestamp, event: &mut NetworkEvent) {
@@ -136,11 +151,13 @@ impl Scheduler {
             self.handle_tick(now);
         }
         if self.planner.poll_timeout().is_some_and(|due| due <= now) {
-            self.planner.handle_timeout(now, &self.index);
+            self.planner.handle_timeout(now, &self.index.read());
         }
-        self.backlog.apply_slice(&mut self.index);
-        if self.index.has_garbage() && now >= self.next_collection_at {
-            self.index.collect_garbage(GARBAGE_SLICE_WORK);
+        self.backlog.apply_slice(&self.index);
+        if self.has_garbage && now >= self.next_collection_at {
+            let mut index = self.index.write();
+            index.collect_garbage(GARBAGE_SLICE_WORK);
+            self.has_garbage = index.has_garbage();
             self.next_collection_at = now + GARBAGE_SLICE_INTERVAL;
         }
     }
@@ -156,7 +173,7 @@ impl Scheduler {
             Some(self.last_tick_at + TICK_INTERVAL),
             self.planner.poll_timeout(),
             (self.backlog.get_event_count() > 0).then_some(self.last_tick_at),
-            self.index.has_garbage().then_some(self.next_collection_at),
+            self.has_garbage.then_some(self.next_collection_at),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -187,7 +204,8 @@ impl Scheduler {
                     .record_plan_state(attempt, PlanState::Admitted);
             }
             Message::PlanShared(ref request, ref plan) => {
-                self.planner.handle_shared(now, request, plan, &self.index);
+                self.planner
+                    .handle_shared(now, request, plan, &self.index.read());
                 self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
                 self.prefix_sampler.record_chain(now, &request.chain);
             }
@@ -209,7 +227,7 @@ impl Scheduler {
         self.last_planned_at = now;
         self.decisions.prefetch_next_record();
         let (result, explanation) = if self.readiness.heartbeat.is_ready {
-            let decision = self.planner.plan(now, request, &self.index);
+            let decision = self.planner.plan(now, request, &self.index.read());
             (decision.result, Some(decision.explanation))
         } else {
             (Err(RefusalReason::Unavailable), None)

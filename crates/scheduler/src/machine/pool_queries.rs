@@ -40,7 +40,9 @@ impl Scheduler {
         let (PoolQuery::Locate { chain } | PoolQuery::Place { chain, .. }) = query;
         self.totals.pool_query_count += 1;
         let seed = self.totals.pool_query_count;
-        self.index.find_holdings(chain, seed, &mut self.lookup);
+        self.index
+            .read()
+            .find_holdings(chain, seed, &mut self.lookup);
         match query {
             PoolQuery::Locate { .. } => Some(self.locate_blocks(chain.len() as u32, seed)),
             PoolQuery::Place { blocks, .. } => self.place_blocks(chain, blocks.clone()),

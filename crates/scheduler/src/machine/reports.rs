@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    ExtentEvent, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkEvent, PingEcho, Role, Timestamp,
-    WorkerReport,
+    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkEvent, PingEcho, Role, Timestamp, WorkerReport,
 };
 use smallvec::SmallVec;
 
 use super::Scheduler;
-use super::backlog::IMMEDIATE_EVENTS;
 use crate::WorkerIndex;
+use crate::index::LiveEvents;
 use crate::monitor::{USAGE_WINDOW, UsageMeter};
 use crate::prefetch::{PrefetchStage, prefetch_value};
 use crate::table::hash_identifier;
@@ -43,6 +42,8 @@ pub(super) struct ReportStream {
     requested_interval: Duration,
     /// The age of the last report on arrival.
     pub report_age: Duration,
+    /// The index's number for this stream.
+    number: u64,
     is_snapshot_received: bool,
     /// The stream's snapshot has been received and applied.
     pub is_indexed: bool,
@@ -65,13 +66,6 @@ impl ReportStream {
     }
 }
 
-fn get_immediate_events(report: &WorkerReport) -> &[ExtentEvent] {
-    match report.events.len() <= IMMEDIATE_EVENTS {
-        true => &report.events,
-        false => &[],
-    }
-}
-
 impl Scheduler {
     /// Starts the loads that handling the reports among `events` needs. Each concerns another
     /// worker, so one by one nearly every load would be a serial miss.
@@ -88,7 +82,6 @@ impl Scheduler {
         for (peer, report) in reports {
             prefetch_value(report.load.prefill_queue.as_slice());
             prefetch_value(report.updates.as_slice());
-            prefetch_value(get_immediate_events(report));
             if let Some(&index) = self.worker_indices.find(hash_identifier(peer), |_| true) {
                 senders.push((index, report));
             }
@@ -102,11 +95,6 @@ impl Scheduler {
                 self.planner.prefetch_report(stage, index, report);
                 if stage == PrefetchStage::Second {
                     self.workers[index as usize].prefetch_meter(now);
-                }
-                if !report.events.is_empty() {
-                    self.index.prefetch_worker(stage, index);
-                    self.index
-                        .prefetch_events(stage, get_immediate_events(report));
                 }
             }
         }
@@ -137,7 +125,8 @@ impl Scheduler {
             worker.stream.is_indexed = false;
             worker.is_active = false;
             self.backlog.discard(index);
-            self.index.add_worker(index);
+            worker.stream.number = self.index.write().add_worker(index);
+            self.has_garbage = true;
             self.planner
                 .add_worker(now, index, worker.id, worker.role, profile);
         }
@@ -165,13 +154,20 @@ impl Scheduler {
         let is_backlog_empty = self.backlog.get_worker_event_count(index) == 0;
         let (id, stream) = (worker.id, &mut worker.stream);
         stream.next_sequence_number = Some(report.sequence_number + 1);
-        self.backlog
-            .submit(index, &mut report.events, &mut self.index);
-        // A busy worker's every report can be queued, so the snapshot also counts as applied if it
-        // ended in an earlier report.
-        stream.is_indexed |= stream.is_snapshot_received && is_backlog_empty
-            || report.is_snapshot_complete && self.backlog.get_worker_event_count(index) == 0;
+        // Live events bypass the backlog, so they start only once it holds nothing of this stream.
+        let events = std::mem::take(&mut report.events);
+        stream.is_indexed |= is_backlog_empty
+            && (stream.is_snapshot_received || report.is_snapshot_complete && events.is_empty());
         stream.is_snapshot_received = report.is_snapshot_complete;
+        if !stream.is_indexed {
+            self.backlog.submit(index, events);
+        } else if !events.is_empty() {
+            self.live_events.push(LiveEvents {
+                worker: index,
+                stream_number: stream.number,
+                events,
+            });
+        }
         if let Some(echo) = report.echo {
             stream.update_age(now, echo);
         }

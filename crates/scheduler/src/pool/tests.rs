@@ -378,7 +378,9 @@ fn standby_orders_no_replica_but_drops_cold_copies() {
         .collect();
     assert_eq!(fixture.advance_time(2000), expected);
 
-    (60..90).for_each(|worker| fixture.index.add_worker(worker));
+    for worker in 60..90 {
+        fixture.index.add_worker(worker);
+    }
     assert_eq!(fixture.advance_time(10_000), []);
     assert_eq!(fixture.pool.poll_timeout(), None);
 }
