@@ -21,3 +21,25 @@ busier host.
 
 A stalled reader holds at most hyper's write buffer, 32 KB unsent in the kernel
 (`TCP_NOTSENT_LOWAT`) and 4 bytes for each token, and `TCP_USER_TIMEOUT` disconnects it.
+
+## The gateway of a busy fleet
+
+The problem: 2.2 ms for each request in the 1,000-worker run. One gateway with two HTTP threads on
+40+60 (300 requests/s, HTTP/2, 100 ms chunks) shows the same cost. Cores are from single runs of 3 s.
+
+| Change | HTTP and CPU pool threads | Control thread |
+| --- | --- | --- |
+| Start | 0.43 | 0.20 |
+| [Parsing frame by frame](request-parsing.md) | 0.34 | 0.20 |
+| A token's text inside its table entry: one cache miss instead of two | 0.31 to 0.32 | 0.20 to 0.21 |
+| Huge pages for the heap (dropped) | 0.32 | 0.19 |
+| The envelope inline, one allocation for each chunk (1% in `perf`); shared plans in batches of 20 ms | 0.31 to 0.32 | 0.19 |
+
+The last run also had other changes to the control messages. Batching the plans spares 2 of a request's
+12 writes, and the two standbys went from 0.21 to 0.17 cores.
+
+What remains, as shares of the gateway's time: the kernel on the control thread 23% (about ten writes
+and as many reads for each request, each waking a process), SHA-256 14%, the kernel on the HTTP threads
+13%, `h2` 9%, Tokio 9%, the id parser 7%. A chunk costs about 6 us, nearly all of it cache misses on
+state that was last used 100 ms earlier. Not built: serving HTTP/2 through `h2` directly, with one task
+that writes a whole batch of chunks. It would save an estimated 12%, for a second server beside hyper.

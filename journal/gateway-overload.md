@@ -51,3 +51,28 @@ runs). A likely cause, not tested, is that the mean wait does not decay between 
 | That, and answering before discarding the body when the wait exceeds 15 ms | Worse: 83-84 ms for 400 requests, and 186-366 ms against 20-31 under steady saturation |
 
 Not measured: bursts over HTTP/2 or TLS, and bodies above 2 MiB, which still hide part of their wait.
+
+## Tokenizing on the HTTP threads
+
+A follow-up with up to 40 KiB of uncached text is tokenized on the thread that read it, which spares two
+wake-ups. Unconditionally, that broke the 50 ms. Gateway on 2 cores, 300 to 500 connections of 240 KB
+prose or random words, latest refusal in each run of 2 s; ordinary thread priorities unless noted.
+
+| Version | Latest refusal | Completed/s, random words |
+| --- | --- | --- |
+| Before: all text on the CPU pool, and any request refused at its headers while that is congested | 37 to 48 ms | 58 to 117 |
+| Short text always on the HTTP thread | 43 to 53 ms; 57 to 76 ms at raised priority, which starves the pool | 380 to 1,290 |
+| Only while no job waits and the request has waited under 2 ms | 49 to 76 ms; 24 to 44 ms at raised priority | 400 to 820 |
+| Pool waits counted from arrival, with limits of 12 and 20 ms instead of 10 and 15 | 41 to 78 ms | 300 to 560 |
+| Limits of 10 and 15 ms, and text over 1 KiB is refused undecoded while the pool is congested (chosen) | 26 to 54 ms; 22 to 43 ms at raised priority | 230 to 570 |
+
+The second row completes the most, but refusals in time come first. Token ids and short texts are now
+served while the pool is congested.
+
+Over HTTP/2 the same work hid a queue: one turn of the connection reads up to 2 MB of requests, and each
+was dated from its own turn. Sixty prompts of 30 KB were all "admitted in time", the last after 69 ms.
+With the time since the read added, the last response comes after 32 ms.
+
+That exposed the untested guess above: the mean wait did not decay between bursts, so a third burst had
+2 of 60 admitted. It now restarts after 100 ms without a queue. Repeated bursts of 150 id prompts have 71%
+admitted instead of 17%; in exchange the latest refusal of a burst of 400 moves from 19 to 41 ms.

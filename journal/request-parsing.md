@@ -35,3 +35,36 @@ A first pass bounds depth and value count, which `serde_json` does not do for ig
 finds the bulk. The bulk is cut out, `serde_json` validates the rest, and strings return by a random
 marker. The three parsers are fuzzed against `serde_json` (`KVFLEET_FUZZ_CASES=2000000 cargo test -p
 kvfleet-gateway --lib fuzzed`). The only difference found was in the test, which had mutated a key into `n`.
+
+## Parsing frame by frame
+
+The problem: the profile of a 240 KB prose request (1.93 ms) had 11% in string decoding and 12% in
+finding the string's end, twice, because prose is full of `\"`. Ids took 0.29 ms instead of the
+0.15 ms above, since the body was copied into a cold buffer and the ids into another, and bodies over
+512 KB moved to another core as well.
+
+The scanner is now resumable and runs on each frame as hyper delivers it. Ids are hashed after every
+8 KB of text and never stored, which works because prefix hashes do not depend on `cache_salt`, which
+may follow the prompt. Strings are decoded in the pass that finds their end. With AVX-512 (VBMI2) a
+window takes a fixed number of instructions: permute and multiply-add for 16 ids, compress for
+escapes. Other CPUs keep the loops above. The fuzz tests run both, with random frame boundaries, and
+found no difference from `serde_json` in a million cases each.
+
+Single runs on 4 cores, some minutes apart; shares are from `perf`. The streaming and the AVX-512 loops
+landed together, so only their sum was measured for each stage.
+
+| CPU-ms for each request | Before | After |
+| --- | --- | --- |
+| 60,000 ids: parsing and copying the body | 0.33 | 0.10 |
+| 60,000 ids: all | 0.87 | 0.68 |
+| Prose: finding the end, decoding and copying | 0.46 | 0.07 |
+| Prose: all, with short tokenizing on the HTTP thread too | 1.93 | 1.56 |
+
+It also removed the unbounded whitespace skip, and ids no longer need the CPU pool or an estimate: a
+million 10-digit ids are admitted 2 ms after their last byte.
+
+| Not built | Why |
+| --- | --- |
+| Caching the prefix hashes of id prompts | The salt may arrive last, and a follow-up seldom meets its gateway again. With six gateways an estimated 28% of requests would hit, for 5% of the gateway's time |
+| Multi-buffer SHA-256 | A block's message starts with its parent's hash, so only different requests can run side by side. At 500 requests/s they seldom overlap, and waiting costs admission time |
+| Interleaving the parser with SHA-256, which is bound by latency | At most 7%, and it mixes SSE and AVX-512 instructions in one loop |

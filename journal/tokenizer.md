@@ -31,3 +31,44 @@ next whole one and go through the library, so text does not depend on chunk boun
 For Hub names, `hf-hub` 1.0 would add about 300 crates, so three GET requests replace it, at the
 price of no local cache. Ids and text matched Python `tokenizers` 0.22 for SmolLM2 (with its chat
 template), T5 and BERT on 150 KB of text.
+
+## Merging words in batches
+
+The problem: words of random letters took 14 to 17 ms for 240 KB, 81% of it in the library's merge
+loop. Each merge waits for the previous table lookup, and the end of each word is a mispredicted
+branch. Real Chinese and Japanese took 10 ms and, worse, were never cached, since segments ended only
+at spaces.
+
+`byte_pair` keeps the library's normalizer, added tokens and word splitter. It looks up 256 words
+without branching, cuts the others into pieces of up to 15 bytes where no merge can cross, and merges
+all pieces in rounds. Words that cannot be cut go to the library, as do models that are not byte-level
+BPE. It is fuzzed against the library with GPT-2 and SmolLM2, each also with `ignore_merges`, a
+normalizer, missing bytes and no word splitting.
+
+Time relative to the library on the same text in the same process (GPT-2, one core, medians of 3). The
+host was busy, and absolute times varied twofold, so these are ratios. Each row includes those above.
+
+| | The Rust book | Rust code | JSON | Chinese, Japanese | Random words |
+| --- | --- | --- | --- | --- | --- |
+| Batches, no cache | 1.2 | 1.4 | 2.0 | 0.63 | 0.35 |
+| A cache of 2,048 pieces | 0.97 | 1.0 | 1.3 | 0.69 | 0.6 |
+| One multiplication for each hash, lookups in two passes, results written in place (chosen) | 1.05 | 1.05 | 1.2 | 0.63 | 0.45 |
+| 8,192 pieces, and one piece for each CJK character (dropped) | 1.1 | 1.05 | 1.25 | 0.61 | 0.46 |
+
+The guess of 50 ns for a random word was wrong: it is about 100. Branch-free code pays in instructions,
+and these shared cores retire few for each cycle. So the gain is twofold on the worst inputs (base64
+too), and the price is 5% on prose and code and 20% on JSON, where the library's larger word cache wins.
+It was kept because the slowest inputs decide when a gateway starts to refuse. One long word without
+any boundary, such as DNA, is unchanged at about 10 ms.
+
+A first version cached vectors with spare capacity, which the cache did not count: 50 to 100 MB more.
+
+Segments now also end before `,`, `"`, `，`, `。` and `、`, for each tokenizer whose word splitter
+splits there. Only ASCII, kana, Han and Hangul may precede these: `char::is_alphanumeric` accepts marks
+that GPT-2 joins to the punctuation after them.
+
+## A full cache
+
+Prefixes that were sent after other traffic had filled the cache were tokenized almost as slowly as
+unshared text (5.2 against 5.7 ms). `quick_cache` gives new entries 3% of its capacity, about 30 documents, so
+a document was gone before its first follow-up. They now get half.

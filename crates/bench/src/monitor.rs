@@ -87,7 +87,8 @@ impl FleetMonitor {
         loop {
             let is_last_round = finished.is_cancelled();
             // A large fleet's scrapes in one burst would take several cores from its requests.
-            let paced_from = (interval_seconds > 1 && !round_time.is_zero()).then_some(origin + round_time);
+            let paced_from =
+                (interval_seconds > 1 && !round_time.is_zero()).then_some(origin + round_time);
             let scrapes: Vec<_> = (workers.iter().enumerate())
                 .map(async |(index, node)| {
                     if let Some(round_start) = paced_from {

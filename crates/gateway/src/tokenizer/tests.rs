@@ -160,6 +160,19 @@ fn text_without_spaces_is_cached_too() {
 }
 
 #[test]
+fn full_cache_keeps_a_new_document_until_its_first_follow_up() {
+    let mut config = Config::default();
+    config.gateway.tokenizer_cache_size.0 = 4 << 20;
+    let tokenizer = Tokenizer::load(&config).unwrap();
+    let text = "word ".repeat(10_000);
+    for namespace in 0..200 {
+        encode_text(&tokenizer, &text, namespace);
+    }
+    let follow_up = (tokenizer.prompt_builder).start_prompt(text, true, Namespace([195; 32]));
+    assert!(follow_up.get_remaining_bytes() < 10_000);
+}
+
+#[test]
 fn cached_segments_are_shared_only_within_a_namespace() {
     let tokenizer = Tokenizer::load(&Config::default()).unwrap();
     let text = generate_text(0, 50_000);

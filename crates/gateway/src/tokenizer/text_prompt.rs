@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use kvfleet_model::{PrefixHasher, build_prompt};
 use kvfleet_protocol::{Namespace, Prompt};
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
 use twox_hash::XxHash3_128;
 
 use super::encoder::{Encoder, SEGMENT_BYTES};
 use crate::error::ApiError;
+
+/// The share of the cache for segments that were used again. The rest holds new ones until their first
+/// follow-up, which the library's default of 3% is too small for.
+const REUSED_SHARE: f64 = 0.5;
 
 /// The namespace keeps one tenant from observing, or colliding with, the text of another.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -112,7 +116,18 @@ pub(crate) struct TextPromptBuilder {
 impl TextPromptBuilder {
     pub(super) fn new(encoder: Encoder, block_tokens: u32, cache_bytes: u64) -> Self {
         let entry_count = (cache_bytes as usize / SEGMENT_BYTES).max(1);
-        let cache = Cache::with_weighter(entry_count, cache_bytes, SegmentWeighter);
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(entry_count)
+            .weight_capacity(cache_bytes)
+            .hot_allocation(REUSED_SHARE)
+            .build()
+            .expect("the capacities are set");
+        let cache = Cache::with_options(
+            options,
+            SegmentWeighter,
+            Default::default(),
+            Default::default(),
+        );
         Self {
             encoder,
             block_tokens,
