@@ -34,6 +34,10 @@ The first two changes and the descriptor table, with bodies parsed as they arriv
 | Refusals over 35 ms | 203 | 0 |
 | Completed | 97.8% | 98.7% |
 
+The shorter wait refuses no more on a slower network. In the simulator, with a pause of a scheduler and
+of a worker of each role, round trips of 5, 9, 13 and 18 ms gave 0, 3, 7 and 7 refusals of 4,730 before,
+and 0, 3, 5 and 3 after.
+
 Timestamps replace a `peek` and a `getsockopt`. A request of 350 KB cost 0.59 and 0.62 ms of CPU
 before, and 0.63 ms in both runs after.
 
@@ -48,6 +52,9 @@ between 3 and 12 for 8 s. Each figure is the late refusals among about 2,900 in 
 | The changes above, and the new body parser | 4, 6, 76 |
 | That, with workers at niceness 10 and `SCHED_BATCH` | 16, 22, 32 |
 | That, with the gateway at niceness -10 instead (chosen) | 0, 0, 4 |
+
+On three other seeds, with a faster gateway, the counts were 8, 43 and 48 before; 0, 7 and 21 at the
+default priority; and none at niceness -10.
 
 The cost is on the gateway's neighbors: the generator's p99 lag rose from 5-13 ms to 39-298 ms.
 Admitted requests rose from about 660 to 780. Lowering the workers needs no privilege, but the

@@ -62,3 +62,9 @@ recur in 51 runs before this change; a longer upload in this situation would giv
 Prefill pauses keep the 350 ms of detection. Their longest stall was 0.8 to 1.3 s in 11 of 12 seeds,
 with about 40 requests each. In the twelfth (2.0 s), an upload of 200,000 tokens was planned again
 with one segment of 155,000.
+
+On 30 further seeds with both changes, decode pauses gave a p99 of 0.75 to 0.97 s. Prefill pauses gave
+0.79 to 1.29 s on 12 seeds. Of three such stalls that were traced, two were split uploads whose last
+segment ended about 0.45 s after its plan said; in one, that worker recomputed 120 blocks that the plan
+had it fetch. Why is open. A guess is that the new attempt shares the claims of the abandoned one,
+whose fetch from the paused worker times out.
