@@ -51,7 +51,9 @@ others are the median of three alternating runs.
   lookup prefetches all slots, then all runs. Filling 60 million blocks over sockets fell from 6.4 s
   to 3.6 s, measured together with batched report reads.
 - A miss is 10 to 30 ns slower than Dynamo's. The likely cause is that its control bytes fit the L2
-  cache at this size, and our 16-byte root slots do not. We left it: a decision takes 20 us.
+  cache at this size, and our 16-byte root slots do not. Later, dropping a speculative prefetch from the
+  miss path gave 70 ns beside Dynamo's 50 to 71. A filter of one byte for each root slot, with the
+  miss path inlined, gave 40 to 50 ns beside 60 to 70, in three alternating runs.
 - The third of our three runs was disturbed (1.22 M stored/s, full match 651 ns, miss 230 ns).
 
 Whole-process memory at 246 million blocks, with `examples/load`:

@@ -29,11 +29,13 @@ At load 1.0 the two are identical. The code is the stronger baseline, so the com
   a resumed request is never checked (`deadline_too_short` applies).
 - Names and comments: stage for lane, unassigned for homeless, and others.
 
-## Left
+## Fixed later
 
-- A pool client's put is placed by `select_stripe_worker`, which ignores capacity, while requests'
-  homes use the capacity-weighted `Placement`. On mixed hardware, puts fill small workers first.
-- Of two duplicate homes, the one with the lower id stays even if its worker is draining, which
-  costs a recomputation.
-- The repair scan does not record the promoted home, so a second loss waits for the next request.
-- Decoded plan requests and reports are not validated: the scheduler trusts its peers.
+- A pool client's put ignored capacity, so on mixed hardware it filled small workers first. Puts now
+  use the capacity-weighted `Placement` of requests' homes, under every policy.
+- Of two duplicate homes, the one with the lower id stayed even if its worker was draining. Now the
+  draining one is dropped.
+- The repair scan did not record the promoted home, so a second loss waited for the next request.
+- Decoded messages were not validated. A plan request, shared plan or worker profile with a value
+  out of range now closes its connection, and sums of peers' counters saturate. `tests/malformed.rs`
+  sends seeded extreme values in the numeric fields that the scheduler computes with.

@@ -16,7 +16,7 @@ which worker is free now. Decisions must also not scan 1,000 or 10,000 workers.
   not subtracted here; the forecast counts them (decode-forecast.md).
 - **Links** have two figures. The backlog predicts latency. A calendar of 100 ms slots gives the
   load of the surrounding second, which is what the 80% link limit is about.
-- **Rankings** are two B-trees with quantized keys (4 ms, 1,024 tokens) and a random tie-breaker. A
+- **Rankings** are two B-trees of quantized keys (4 ms, 1,024 tokens), with ties in random order. A
   report that does not change the key does not touch the tree. An idle worker keeps its key.
 - **Everything is booked from the plan itself**, not from the policy's intermediate results. That
   costs a second look at the holdings, and lets a standby book a shared plan with the same code.

@@ -1,5 +1,7 @@
 # The scheduler's threads, and what a decision costs
 
+[scheduler-budget.md](scheduler-budget.md) continues this entry, and has the present design.
+
 ## Problem
 
 The targets are a decision p99 under 50 us with 246 million blocks indexed, 30,000 admissions a

@@ -55,6 +55,9 @@ struct Args {
     /// The time of the steady phase, and of the warm-up before it
     #[arg(long, default_value_t = 15)]
     seconds: u64,
+    /// Of the arrival times and documents
+    #[arg(long, default_value_t = 0)]
+    seed: u32,
     /// Store each follow-up's block as an extent of its own, the worst case for memory
     #[arg(long)]
     scatter_follow_ups: bool,
@@ -316,8 +319,8 @@ async fn main() -> Result<()> {
     println!("the index was complete after {:.1?}", started_at.elapsed());
 
     let inboxes = Arc::new(inboxes);
-    for seed in 0..GATEWAY_COUNT as u16 {
-        let (_, connection) = target.connect(Role::Gateway, u16::MAX - seed).await?;
+    for index in 0..GATEWAY_COUNT as u16 {
+        let (_, connection) = target.connect(Role::Gateway, u16::MAX - index).await?;
         let rate = args.rate / GATEWAY_COUNT as f64;
         let gateway = FakeGateway {
             rate,
@@ -325,7 +328,8 @@ async fn main() -> Result<()> {
             inboxes: inboxes.clone(),
             samples: target.samples.clone(),
         };
-        spawn_gateway(gateway, seed.into(), connection)?;
+        let seed = u64::from(args.seed) << 16 | u64::from(index);
+        spawn_gateway(gateway, seed, connection)?;
     }
     let sleep = async |seconds| {
         tokio::time::sleep(Duration::from_secs(seconds)).await;

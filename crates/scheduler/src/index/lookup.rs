@@ -84,6 +84,7 @@ impl BlockIndex {
 
     /// Finds the extents of active workers that hold blocks of `chain`, also after holes. Of many
     /// holders it lists the longest, and `sample_seed` selects among equals.
+    #[inline]
     pub fn find_holdings(&self, chain: &[BlockKey], sample_seed: u64, lookup: &mut ChainLookup) {
         lookup.runs.clear();
         lookup.holdings.clear();
@@ -92,9 +93,18 @@ impl BlockIndex {
             return;
         };
         let head_mask = self.table.get_head_mask(root.to_fingerprint());
-        if head_mask == 0 {
-            return;
+        if head_mask != 0 {
+            self.match_heads(chain, head_mask, sample_seed, lookup);
         }
+    }
+
+    fn match_heads(
+        &self,
+        chain: &[BlockKey],
+        head_mask: u64,
+        sample_seed: u64,
+        lookup: &mut ChainLookup,
+    ) {
         // Three passes, so that the cache misses of each overlap.
         lookup.heads.clear();
         for base in (0..chain.len()).step_by(self.head_period.0 as usize) {

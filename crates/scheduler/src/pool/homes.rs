@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::placement::Placement;
 use crate::WorkerIndex;
 use crate::index::ChainLookup;
+use crate::prefetch::prefetch_value;
 use crate::table::ShardedTable;
 
 /// After a request's first token, the time for its homes to fetch and report their stripes.
@@ -76,6 +77,13 @@ impl HomeDirectory {
         self.orders.remove(key, |_| true);
         self.orders
             .insert_expiring(key, order, |other| other.expires_at <= now);
+    }
+
+    /// Starts loading what `record_order` uses.
+    pub fn prefetch_order(&self, chain: &[BlockKey], stripe: &Stripe) {
+        let keys = &chain[stripe.blocks.start as usize..stripe.blocks.end as usize];
+        prefetch_value(keys);
+        self.orders.prefetch(keys[0].to_head_fingerprint());
     }
 
     /// Starts loading what `assign_stripes` uses for the last stored stripe and the blocks after it.

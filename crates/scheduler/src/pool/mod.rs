@@ -263,7 +263,13 @@ impl Pool {
         let Some(prepared) = self.take_prepared_plan(attempt) else {
             return;
         };
+        let new_stripes =
+            (prepared.stripes.iter()).filter(|stripe| stripe.state == StripeState::New);
+        for stripe in new_stripes.clone() {
+            self.homes.prefetch_order(&prepared.chain, stripe);
+        }
         for (worker, blocks, purpose) in &prepared.copies {
+            self.placement.prefetch_worker(*worker);
             let keep_for = prepared.backup_keep_for;
             let (source_count, retention) = match purpose {
                 CopyPurpose::NewHome => (prepared.sources.len(), Retention::Home),
@@ -277,11 +283,7 @@ impl Pool {
             self.orders
                 .push_copy(*worker, &prepared.chain, step, retention);
         }
-        for stripe in prepared
-            .stripes
-            .iter()
-            .filter(|stripe| stripe.state == StripeState::New)
-        {
+        for stripe in new_stripes {
             self.homes
                 .record_order(now, prepared.first_token_after, &prepared.chain, stripe);
         }
