@@ -50,7 +50,8 @@ window takes a fixed number of instructions: permute and multiply-add for 16 ids
 escapes. Other CPUs keep the loops above. The fuzz tests run both, with random frame boundaries, and
 found no difference from `serde_json` in a million cases each.
 
-Single runs on 4 cores, some minutes apart; shares are from `perf`. The streaming and the AVX-512 loops
+Single runs on 4 cores, some minutes apart; shares are from `perf`. The host's speed later proved to
+change twofold within a minute, so the shares are more reliable than the totals. The streaming and the AVX-512 loops
 landed together, so only their sum was measured for each stage.
 
 | CPU-ms for each request | Before | After |

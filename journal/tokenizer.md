@@ -57,8 +57,11 @@ host was busy, and absolute times varied twofold, so these are ratios. Each row 
 
 The guess of 50 ns for a random word was wrong: it is about 100. Branch-free code pays in instructions,
 and these shared cores retire few for each cycle. So the gain is twofold on the worst inputs (base64
-too), and the price is 5% on prose and code and 20% on JSON, where the library's larger word cache wins.
-It was kept because the slowest inputs decide when a gateway starts to refuse. One long word without
+too), and the price in this test is 5% on prose and code and 20% on JSON, where the library's larger word
+cache wins. In a gateway the price was higher: a million tokens of prose took 55 ms against 40, in
+processes that ran at the same time. So a segment takes the batch path only if the one before it had a
+token for every two bytes, which holds for random words, base64 and CJK under GPT-2 (then 39 ms, beside
+44 for the version before all this work). One long word without
 any boundary, such as DNA, is unchanged at about 10 ms.
 
 A first version cached vectors with spare capacity, which the cache did not count: 50 to 100 MB more.

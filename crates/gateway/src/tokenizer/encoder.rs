@@ -64,9 +64,9 @@ impl Encoder {
             text += &format!("{1}a{1}{0}{1}a{0}a", token.content, separator);
         }
         let segments: Result<Vec<_>, _> = split_segments(&text, 1, &[separator])
-            .map(|segment| self.encode_segment(segment))
+            .map(|segment| self.encode_segment(segment, false))
             .collect();
-        Ok(segments?.concat() == self.encode_segment(&text)?)
+        Ok(segments?.concat() == self.encode_segment(&text, false)?)
     }
 
     /// Returns the ids that the tokenizer puts before a text, and those after it.
@@ -80,7 +80,9 @@ impl Encoder {
         (split_segments(text, SEGMENT_BYTES, &self.separators).next()).unwrap_or_default()
     }
 
-    pub fn encode_segment(&self, segment: &str) -> Result<Vec<u32>, ApiError> {
+    /// `is_dense` only selects the faster method: it predicts a token for every two bytes or fewer.
+    /// Such text consists of unknown words, while other text is faster with the library's word cache.
+    pub fn encode_segment(&self, segment: &str, is_dense: bool) -> Result<Vec<u32>, ApiError> {
         if segment.len() > MAX_SEGMENT_BYTES {
             return Err(ApiError::reject_length(format!(
                 "the prompt has {} bytes of text without a word boundary, but the limit is \
@@ -89,8 +91,8 @@ impl Encoder {
             )));
         }
         let ids = match &self.byte_pair_encoder {
-            Some(encoder) => encoder.encode_text(segment),
-            None => self.encode_with_library(segment),
+            Some(encoder) if is_dense => encoder.encode_text(segment),
+            _ => self.encode_with_library(segment),
         };
         ids.map_err(|error| {
             ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
@@ -103,7 +105,8 @@ impl Encoder {
             .without_padding();
         let mut tokens = Vec::with_capacity(text.len() / 3);
         self.tokenizer.encode_into(text, &options, &mut tokens)?;
-        Ok(tokens.into_iter().map(Token::id).collect())
+        // A copy without spare capacity, since the ids are cached.
+        Ok(tokens.iter().copied().map(Token::id).collect())
     }
 }
 
