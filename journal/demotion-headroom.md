@@ -48,3 +48,27 @@ the constant is not losing blocks there.
 A short run at a quarter of the capacity has 12.8 GB of DRAM, 700 blocks. Two long prompts fill it, so
 home copies are evicted before they are written whatever the rule: with writing at once, the hit ratio
 was 86% of the reference and 8% of requests were refused.
+
+## A small SSD only duplicated DRAM
+
+Fault seed 21984 (3+4 workers, 1,390 blocks of DRAM and 555 of SSD each) completed 64% of its
+requests after healing. Prefill was fully busy, and home copies lived for only 3 to 7 s. With a
+headroom larger than the SSD, every block was written at once, so the SSD held the newest blocks,
+which DRAM had too. That wasted 29% of the pool. The headroom is now at most a share of the SSD.
+
+Token hit ratio of `simulate --prefill 3 --decode 4 --short-run --load 0.5 --warm-up 0s --duration
+600s`, one run each, by DRAM and SSD of each worker:
+
+| Most headroom | 25 and 10 GB (good) | 50 and 10 GB | 25 and 40 GB | Seed 21984, good after healing |
+| --- | --- | --- | --- | --- |
+| No bound | 24.2% (89.2%) | 47.6% | 45.9% | 59% |
+| The whole SSD | 24.3% (89.3%) | 47.9% | 45.9% | 77% |
+| Half | 26.9% (91.2%) | 50.2% | 45.9% | 85% |
+| A quarter (chosen) | 28.1% (92.2%) | 50.6% | 50.7% | 89% |
+| A tenth | 28.6% (92.3%) | 50.5% | 50.6% | 86% |
+
+The bound changes nothing for an SSD of 4,000 blocks or more that is also a fifth of DRAM or more.
+
+Not tried: a reservation evicts at admission, although most of its blocks are computed up to 2 s
+later. In that seed the queue's reservations took an estimated third of DRAM. Evicting on insertion
+would keep those blocks, but a later pin could then take the space that admission promised.

@@ -38,6 +38,7 @@ With this rule, seeds 0..42, 400..1400 and the previously unused 10000..10600 pa
 | An idle fleet refused half its requests long after healing | The scheduler predicted 20 to 104 s to the first token: its link and SSD backlogs grew with each booking, and no report lowered them |
 | A worker looped forever, in more than 1 seed of 1,000 | Priority inheritance between tasks that share blocks, against the deferral of a prefill that would delay accepted work. The sweep itself hung without a word, so each seed now has a timeout |
 | A request failed with `retries_exhausted` 20 s after healing, in 1 seed of 3,000 (21478) | `mooncake` reserves no DRAM, and four workers aborted a 201,000-token prompt while other prefills pinned theirs. The five starts and their backoffs took 1.1 s. Eight starts span 6.3 s |
+| A small fleet stayed overloaded after restarts had emptied its caches, in 1 seed of 4,000 (21984) | Its small SSDs only duplicated DRAM; see [demotion-headroom.md](demotion-headroom.md). The first verdict, plain overload that no fix could help, was wrong |
 
 ## Checking P4 from outside
 

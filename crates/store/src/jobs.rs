@@ -18,6 +18,8 @@ use crate::table::Piece;
 const HEADROOM_SHARE: f64 = 0.05;
 /// The headroom is at least a few long prompts, which arrive far faster than the SSD writes.
 const MIN_HEADROOM_BLOCKS: u64 = 1000;
+/// The headroom is also on the SSD, so without this bound a small SSD would only duplicate DRAM.
+const SSD_BYTES_PER_HEADROOM_BYTE: u64 = 4;
 /// While the SSD has free space, a home copy is written once it has been idle this long.
 const IDLE_DEMOTION_DELAY: Duration = Duration::from_millis(500);
 /// One slot in this many stays free, so that freed ranges merge and runs stay contiguous.
@@ -204,6 +206,8 @@ impl<P: Payload> Store<P> {
             accounting.dirty_bytes + accounting.pinned_bytes + accounting.reserved_bytes;
         let headroom_bytes = (self.options.dram_bytes as f64 * HEADROOM_SHARE) as u64;
         let headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
+        let headroom_bytes =
+            headroom_bytes.min(self.options.ssd_bytes / SSD_BYTES_PER_HEADROOM_BYTE);
         committed_bytes + headroom_bytes > self.options.dram_bytes
     }
 

@@ -177,7 +177,22 @@ fn full_tiers_hold_mostly_different_blocks_and_lose_the_oldest() {
 }
 
 #[test]
-fn demotion_stops_when_the_ssd_is_smaller_than_the_headroom() {
+fn a_small_ssd_adds_to_the_capacity() {
+    let mut store = Store::new(create_options(400, 200), Vec::new());
+    let mut disk = MemoryDisk::default();
+    let chains: Vec<_> = (0..100).map(|seed| extend_chain(&[], seed, 10)).collect();
+    for (seconds, chain) in (0..).zip(&chains) {
+        insert_chain(&mut store, convert_seconds(seconds), chain, Retention::Home);
+        demote_due_blocks(&mut store, &mut disk, convert_seconds(seconds));
+    }
+    let locations = chains.iter().flat_map(|chain| store.locate(chain, 0..10));
+    let block_count: usize = locations.map(|location| location.blocks.len()).sum();
+    // Both tiers, less the quarter of the SSD that duplicates DRAM.
+    assert_eq!(block_count, 550);
+}
+
+#[test]
+fn demotion_stops_when_the_ssd_is_smaller_than_dram() {
     let mut store = Store::new(create_options(100, 10), Vec::new());
     for seed in 0..10 {
         insert_chain(
