@@ -12,9 +12,7 @@ use super::{ClusterManifest, ProcessEntry};
 
 pub const CONFIG_FILE_NAME: &str = "generated-config.toml";
 const MIN_LARGE_FLEET_WORKERS: u32 = 60;
-/// From this size, one machine's CPU limits the fleet before its SSDs do, and each stripe costs a
-/// connection (journal/thousand-processes.md).
-const MIN_LONG_STRIPE_WORKERS: u32 = 500;
+const MIN_CPU_BOUND_WORKERS: u32 = 500;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Local cluster")]
@@ -45,10 +43,16 @@ impl ClusterArgs {
         self.get_worker_count() >= MIN_LARGE_FLEET_WORKERS
     }
 
+    /// Returns whether the workers are so many that this machine's CPU limits their throughput.
+    pub fn is_cpu_bound(&self) -> bool {
+        self.get_worker_count() >= MIN_CPU_BOUND_WORKERS
+    }
+
     /// Returns the configuration, whose defaults depend on the size of the fleet.
     pub fn load_config(&self, args: &ConfigArgs) -> anyhow::Result<Config> {
         let mut defaults = Config::default();
-        if self.get_worker_count() >= MIN_LONG_STRIPE_WORKERS {
+        if self.is_cpu_bound() {
+            // Each stripe costs a connection (journal/thousand-processes.md).
             defaults.pool.stripe_blocks *= 2;
         }
         args.load_config_with_defaults(defaults)

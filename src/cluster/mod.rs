@@ -36,12 +36,13 @@ const LARGE_FLEET_WORKER_NICENESS: i32 = 10;
 
 /// Prepares the calling process to share a machine with hundreds of workers
 /// (journal/thousand-processes.md). Each call is an optimization, so a failure is ignored.
-fn prepare_large_fleet_worker() -> std::io::Result<()> {
-    // With equal code addresses, the workers share the CPU's branch predictions.
+fn prepare_large_fleet_worker(is_cpu_bound: bool) -> std::io::Result<()> {
+    // With equal code addresses, the workers share the CPU's branch predictions. This gives up
+    // address randomization; a local cluster listens only on loopback.
     #[cfg(target_os = "linux")]
-    // SAFETY: the call takes no pointer.
-    unsafe {
-        nix::libc::personality(nix::libc::ADDR_NO_RANDOMIZE as _);
+    if is_cpu_bound {
+        // SAFETY: the call takes no pointer.
+        unsafe { nix::libc::personality(nix::libc::ADDR_NO_RANDOMIZE as _) };
     }
     // Wake-ups must not preempt gateways and schedulers, whose delay counts against admission.
     let _ = rustix::process::nice(LARGE_FLEET_WORKER_NICENESS);
@@ -62,7 +63,7 @@ pub struct LocalCluster {
     /// Parallel to the manifest's processes. `None` once an exit has been collected.
     children: Vec<Option<Child>>,
     layout: Layout,
-    is_large_fleet: bool,
+    args: ClusterArgs,
     state_directory: StateDirectory,
     pub admin_client: AdminClient,
 }
@@ -91,7 +92,7 @@ impl LocalCluster {
         Ok(Self {
             children: layout.manifest.processes.iter().map(|_| None).collect(),
             layout,
-            is_large_fleet: args.is_large_fleet(),
+            args: args.clone(),
             state_directory,
             admin_client: AdminClient::new(config.security.admin_token.clone()),
         })
@@ -181,9 +182,10 @@ impl LocalCluster {
         command.process_group(0).kill_on_drop(true);
         // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
         unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
-        if self.is_large_fleet && entry.role.is_worker() {
+        if self.args.is_large_fleet() && entry.role.is_worker() {
+            let is_cpu_bound = self.args.is_cpu_bound();
             // SAFETY: the function makes only system calls and does not allocate.
-            unsafe { command.pre_exec(prepare_large_fleet_worker) };
+            unsafe { command.pre_exec(move || prepare_large_fleet_worker(is_cpu_bound)) };
         }
         let child = command
             .spawn()
