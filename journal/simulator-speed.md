@@ -121,3 +121,7 @@ The scheduler and the gateway are one state machine each, so they allow at most 
 The worker shards take 88 to 156 ms each. Which ones are slow changes during a run, so the cause is
 probably the speed of their virtual cores, and a static division cannot balance it. The remainder is
 waiting: requests arrive at random, and one latency of slack averages only a few of them.
+
+Alternating runs on unseen seeds, from empty caches on 16 cores: 3.05, 3.24 and 3.40 before these
+changes with `--threads 7`, and 5.86, 6.98 and 6.46 after them with the default. That includes a
+cheaper scheduler and 22% fewer events from the workers. With full caches: 5.01, 3.93 and 4.89.
