@@ -63,3 +63,33 @@ fn streams_share_a_connection_within_the_limit_and_survive_a_drain() {
     let chunks: Vec<_> = events.map(parse_data_line).collect();
     assert_eq!(collect_token_ids(&chunks), compute_answer(&prompt, 100));
 }
+
+#[test]
+fn stream_with_an_exhausted_window_is_reset_while_its_neighbor_completes() {
+    let (cluster, _) = start_cluster(&["gateway.client_timeout=1s"]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = Client::builder(TokioExecutor::new())
+        .http2_only(true)
+        .http2_initial_stream_window_size(1000)
+        .build_http();
+    // Either stream lasts longer than `gateway.client_timeout`.
+    let [stalled_body, read_body] = [100_000, 200].map(|max_tokens| {
+        let body =
+            json!({"prompt": [1], "max_tokens": max_tokens, "ignore_eos": true, "stream": true});
+        let reply = wait_until("the request is not refused", || {
+            let request = Request::post(format!("{}{COMPLETIONS}", cluster.get_gateway_url(0)));
+            let reply = runtime.block_on(client.request(request.body(body.to_string()).unwrap()));
+            Some(reply.unwrap()).filter(|reply| reply.status() == 200)
+        });
+        reply.into_body().collect()
+    });
+    let events = runtime.block_on(read_body).unwrap().to_bytes();
+    assert!(events.ends_with(b"data: [DONE]\n\n"));
+    wait_for_metric(
+        &cluster,
+        r#"requests_total{outcome="cancelled",reason="disconnect"} 1"#,
+    );
+    wait_for_metric(&cluster, "open_requests 0");
+    wait_for_metric(&cluster, "connections 1");
+    runtime.block_on(stalled_body).unwrap_err();
+}

@@ -14,7 +14,7 @@ use crate::error::ApiError;
 use crate::parsing::{BodyScanner, ScannedBody};
 
 /// Each byte received extends the time for the whole body by its duration at this rate.
-const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
+pub(super) const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
 /// A body above this size cannot take the last quarter of the memory, so a few stalled uploads do
 /// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
 const LARGE_BODY_BYTES: usize = 1 << 20;

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use http::{Request, Version};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Service;
 use super::backlog::{MeasuredStream, SocketActivity};
+use super::stall::{OutputState, StreamExecutor, report_output_state};
 use crate::metrics::GaugeGuard;
 
 /// Longer than the idle timeouts of common clients, so that the client closes first and never
@@ -239,7 +240,10 @@ impl Connection {
             state.is_http2.store(is_http2, Ordering::Relaxed);
             async move {
                 let _counted = GaugeGuard::new(&state.unanswered_requests);
-                Ok::<_, Infallible>(service.handle_request(request, &state).await)
+                let response = service.handle_request(request, &state).await;
+                let timeout = service.config.gateway.client_timeout;
+                report_output_state(OutputState::Sending { timeout });
+                Ok::<_, Infallible>(response)
             }
         });
         let mut connection = pin!(HTTP_SETTINGS.serve_connection(TokioIo::new(stream), handler));
@@ -255,8 +259,8 @@ impl Connection {
     }
 }
 
-static HTTP_SETTINGS: LazyLock<auto::Builder<TokioExecutor>> = LazyLock::new(|| {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+static HTTP_SETTINGS: LazyLock<auto::Builder<StreamExecutor>> = LazyLock::new(|| {
+    let mut builder = auto::Builder::new(StreamExecutor);
     builder
         .http1()
         .timer(TokioTimer::new())

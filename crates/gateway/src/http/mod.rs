@@ -7,6 +7,7 @@ mod connections;
 mod record;
 mod response;
 mod routes;
+mod stall;
 mod stream;
 mod threads;
 

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderValue, header};
@@ -11,8 +12,10 @@ use http_body_util::Either;
 use hyper::body::{Body, Frame};
 
 use super::Service;
+use super::body::MIN_BYTES_PER_SECOND;
 use super::record::RequestRecord;
 use super::response::{AnswerWriter, Response, format_error_event};
+use super::stall::{OutputState, report_output_state};
 use crate::driver::OpenRequest;
 
 /// Ends only after `[DONE]` or the error event. hyper drops it when the client disconnects, which
@@ -24,6 +27,7 @@ pub(super) struct EventStream {
     record: RequestRecord,
     /// Swapped with the driver's buffer, so that neither side allocates for each chunk.
     tokens: Vec<u32>,
+    max_chunk_bytes: usize,
     is_finished: bool,
 }
 
@@ -39,6 +43,7 @@ pub(super) fn build_stream_response(
         writer,
         record,
         tokens: Vec::new(),
+        max_chunk_bytes: 0,
         is_finished: false,
     };
     let mut response = Response::new(Either::Right(stream));
@@ -63,6 +68,7 @@ impl Body for EventStream {
         if stream.is_finished {
             return Poll::Ready(None);
         }
+        report_output_state(OutputState::Waiting);
         stream.tokens.clear();
         let outcome = ready!(stream.request.poll_progress(context, |progress| {
             std::mem::swap(&mut stream.tokens, &mut progress.tokens);
@@ -90,6 +96,12 @@ impl Body for EventStream {
                 format_error_event(&error).into()
             }
         };
+        // hyper shows no progress within a chunk, so the client gets time to read an earlier one.
+        let reading_time =
+            Duration::from_secs_f64(stream.max_chunk_bytes as f64 / MIN_BYTES_PER_SECOND);
+        let timeout = stream.service.config.gateway.client_timeout + reading_time;
+        report_output_state(OutputState::Sending { timeout });
+        stream.max_chunk_bytes = stream.max_chunk_bytes.max(data.len());
         Poll::Ready(Some(Ok(Frame::data(data))))
     }
 
