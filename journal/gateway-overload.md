@@ -76,3 +76,10 @@ With the time since the read added, the last response comes after 32 ms.
 That exposed the untested guess above: the mean wait did not decay between bursts, so a third burst had
 2 of 60 admitted. It now restarts after 100 ms without a queue. Repeated bursts of 150 id prompts have 71%
 admitted instead of 17%; in exchange the latest refusal of a burst of 400 moves from 19 to 41 ms.
+
+## Stalled HTTP/2 streams
+
+A black-box check found that a stream with an exhausted flow-control window kept decoding past
+`gateway.client_timeout`: its socket is healthy, and hyper stops polling the body, so a timer inside
+the body cannot fire. The timer is now around the stream's task, which hyper spawns through an executor
+of ours, and exists only while the stream is blocked. Dropping the task resets the stream.

@@ -62,7 +62,7 @@ landed together, so only their sum was measured for each stage.
 | Prose: all, with short tokenizing on the HTTP thread too | 1.93 | 1.56 |
 
 It also removed the unbounded whitespace skip, and ids no longer need the CPU pool or an estimate: a
-million 10-digit ids are admitted 2 ms after their last byte.
+million 10-digit ids are admitted 17 ms after their last byte.
 
 | Not built | Why |
 | --- | --- |
