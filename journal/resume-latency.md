@@ -68,3 +68,22 @@ On 30 further seeds with both changes, decode pauses gave a p99 of 0.75 to 0.97 
 segment ended about 0.45 s after its plan said; in one, that worker recomputed 120 blocks that the plan
 had it fetch. Why is open. A guess is that the new attempt shares the claims of the abandoned one,
 whose fetch from the paused worker times out.
+
+## The due time of a resumed request
+
+One real run in six still had a p99 stall of 1.11 s. In the simulator, most slow streams computed
+almost nothing, yet were due after 0.5 to 0.8 s. A job is never due before the one ahead of it in the
+prefill queue. A stream that waits for its SSD reads saves no compute time by overtaking, so it went
+to the end of the queue, and its reads got that late due time too.
+
+| 12 decode pauses, seeds 201 to 215 | Mean of the p99 stalls | Worst |
+| --- | --- | --- |
+| Before | 0.86 s | 1.12 s |
+| The due time ignores the queue, so worker and scheduler disagree on the order | 0.80 s | 1.05 s |
+| The inherited delay costs 0.5 s of latency for each second (chosen) | 0.79 s | 0.90 s |
+| It costs 1.5 | 0.80 s | 1.01 s |
+| 0.5, and it may push other jobs 0.5 s past their target | 0.80 s | 0.89 s |
+| 0.5, and due at 15% of its predicted time instead of 30% | 0.78 s | 0.91 s |
+
+On 18 unseen seeds the gain was smaller: a mean of 0.80 to 0.79 s, and a worst of 0.94 to 0.89 s. The
+p99 TTFT of all requests stayed at 0.88 s.

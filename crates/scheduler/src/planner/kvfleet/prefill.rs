@@ -24,6 +24,9 @@ const LATENESS_WEIGHT: f64 = 20.0;
 const RESUMED_LATENESS_WEIGHT: f64 = 0.1;
 /// It is due at this share of its predicted time, so that it also overtakes on links and SSDs.
 const RESUMED_DUE_SHARE: f64 = 0.3;
+/// A job is never due before the one ahead of it, and a later due time delays its transfers. This
+/// is what a second of that costs a resumed request, in seconds of latency.
+const RESUMED_DUE_DELAY_WEIGHT: f64 = 0.5;
 /// Due times that are closer than this may be swapped by message delays.
 const DUE_TIME_RESOLUTION: f64 = 0.002;
 
@@ -179,7 +182,16 @@ fn evaluate_worker(
         } else {
             0.0
         };
-        finish_time - now + lateness * lateness_weight + miss_cost
+        let due_delay = match jobs[..position].last() {
+            Some(previous) if context.request.is_resumed => {
+                (previous.due_time - now - (finish_time - now) * RESUMED_DUE_SHARE).max(0.0)
+            }
+            _ => 0.0,
+        };
+        finish_time - now
+            + lateness * lateness_weight
+            + due_delay * RESUMED_DUE_DELAY_WEIGHT
+            + miss_cost
     };
     let (mut best_position, mut best_cost) = (jobs.len(), compute_cost(jobs.len(), 0.0));
     let mut lateness = 0.0;

@@ -110,6 +110,21 @@ fn segments_of_a_resumed_request_overtake_uploads() {
 }
 
 #[test]
+fn resumed_request_that_waits_for_an_ssd_is_due_before_queued_work() {
+    let mut harness = create_harness(1, 2);
+    let upload = harness.plan_document(1, 40_000).unwrap();
+    let request = PlanRequest {
+        is_resumed: true,
+        ..harness.create_request(2, 128 * 512 + 100)
+    };
+    // The read outlasts the upload, so overtaking it saves no compute time.
+    harness.store_blocks(2, &request, 0..128, Tier::Ssd);
+    let plan = harness.plan(&request).unwrap();
+    assert_eq!(plan.cached_blocks, 128);
+    assert!(plan.prefill[0].due_after < upload.prefill[0].due_after / 2);
+}
+
+#[test]
 fn simultaneous_first_readers_share_one_computation_through_a_tree() {
     let mut harness = create_harness(40, 60);
     let mut readers = vec![BTreeSet::new(); 100];
