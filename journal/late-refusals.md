@@ -67,6 +67,27 @@ gateway still competes with the generator and the schedulers.
 refused 103 of them at the timer, just after the cut and in the second after healing; which node was
 slow to answer it was not traced.
 
+## Admitting on a plan
+
+On 57 machines, 27 of 4,475 refusals were still late. Admission took 12 ms at the median and 32 ms at
+p99 there, so the wait was the whole 40 ms, and noisy hosts added 5 to 30 ms. Also, 0.18% of arrivals
+were refused without a fault, only because two round trips did not fit.
+
+The wait now ends at 25 to 30 ms. A request that holds a plan by then is admitted on the scheduler's
+booking, and goes on like any admitted one: it starts when its workers accept, and moves after a
+rejection or 100 ms of silence. It is still refused if a worker has rejected it or the gateway is not
+ready, so that an overload or a partition does not become a failure after admission. The reply timeout
+is at most 25 ms instead of 35, or a silent scheduler would never be hedged.
+
+| Simulator, 8+12, 18 ms round trip, one seed | Before | After |
+| --- | --- | --- |
+| A scheduler and two workers pause: refused of 3,300; slowest | 7; 40 ms | 3; 30 ms |
+| A gateway is cut off from all workers for 15 s: refused, failed | 6, 89 | 2, 92 |
+| Load 1.5: good of admitted; failed | 99.50%; 0 | 99.59%; 0 |
+| Load 3: good of admitted; failed | 99.52%; 0 | 99.54%; 0 |
+
+With a 1 ms round trip, all four runs gave the same counts as before.
+
 ## What failed
 
 - A 300 µs EEVDF slice through `sched_setattr`: 41 late refusals against 92 in one pair of runs, and

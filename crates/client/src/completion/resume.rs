@@ -21,13 +21,13 @@ pub fn get_default_timeout(max_tokens: u32) -> Duration {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CompletionError {
     /// No work was done.
-    #[error("request refused: {message}")]
+    #[error("{message}")]
     Refused {
         message: String,
         retry_after: Option<Duration>,
     },
     /// A gateway reported a failure, or refused to resume.
-    #[error("request failed: {message}")]
+    #[error("{message}")]
     Failed { message: String },
     #[error("no gateway is reachable: {message}")]
     Unreachable { message: String },

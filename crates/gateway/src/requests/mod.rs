@@ -317,7 +317,8 @@ impl<C> RequestManager<C> {
 
     fn open_request(&mut self, now: Timestamp, mut request: Request<C>) {
         let waited = now - request.submission.arrived_at;
-        request.placement_ends_at = now + self.round_trip.get_placement_timeout();
+        request.placement_ends_at =
+            (self.round_trip).get_placement_end(now, request.submission.arrived_at);
         let earliest_admission = now + MIN_PLACEMENT_TIME;
         let refusal = if earliest_admission > request.get_failure_time() {
             Some(Refusal::Scheduler(RefusalReason::DeadlineTooShort))
@@ -371,7 +372,10 @@ impl<C> RequestManager<C> {
         let request = &mut self.requests[slot];
         request.timer_at = Timestamp::MAX;
         if now >= request.get_expiry_time() {
-            return self.expire_request(now, slot);
+            return match self.can_admit_on_plan(now, slot) {
+                true => self.admit_on_plan(now, slot),
+                false => self.expire_request(now, slot),
+            };
         }
         let (phase, mut ends_at) = (request.phase, request.phase_ends_at);
         if matches!(phase, Phase::Prefilling | Phase::Streaming) && self.resumed_at.0 > 0 {

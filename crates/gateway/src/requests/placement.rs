@@ -253,17 +253,44 @@ impl<C> RequestManager<C> {
     fn handle_reservations_accepted(&mut self, now: Timestamp, slot: usize) {
         let request = &mut self.requests[slot];
         self.round_trip.add_sample(now - request.asked_at);
+        if self.admit_request(now, slot) {
+            self.start_attempt(now, slot);
+        }
+    }
+
+    /// Returns whether a new request whose wait has ended lacks only the workers' replies, with no
+    /// sign of an overload or of this gateway being cut off from the workers.
+    pub(super) fn can_admit_on_plan(&self, now: Timestamp, slot: usize) -> bool {
+        let request = &self.requests[slot];
+        request.phase == Phase::Reserving
+            && now < request.get_start_limit()
+            && request.busy_workers.is_empty()
+            && self.is_ready()
+    }
+
+    /// Admits on the scheduler's booking. The attempt still starts only once every worker accepts.
+    pub(super) fn admit_on_plan(&mut self, now: Timestamp, slot: usize) {
+        if self.admit_request(now, slot) {
+            let timeout_at = self.requests[slot].asked_at + RESUMED_REPLY_TIMEOUT;
+            self.enter_phase(now, slot, Phase::Reserving, timeout_at);
+        }
+    }
+
+    /// Admits the request unless it is admitted. Returns whether its attempt goes on, which one
+    /// for an estimate does not.
+    fn admit_request(&mut self, now: Timestamp, slot: usize) -> bool {
+        let request = &mut self.requests[slot];
         request.unplaced_attempt_count = 0;
         let is_estimate = request.placement.as_ref().is_some_and(|p| p.is_estimate);
         if !std::mem::replace(&mut request.is_admitted, true) {
             let after = now - request.submission.arrived_at;
             self.push_event(slot, QueuedEvent::Admitted(after));
         }
-        if !is_estimate {
-            return self.start_attempt(now, slot);
+        if is_estimate {
+            self.abandon_attempt(now, slot);
+            self.resume_with_prompt(now, slot);
         }
-        self.abandon_attempt(now, slot);
-        self.resume_with_prompt(now, slot);
+        !is_estimate
     }
 
     /// Plans a request that was admitted on an estimate, or waits for its prompt.

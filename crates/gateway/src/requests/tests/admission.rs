@@ -119,7 +119,7 @@ fn refuses_in_time_when_every_scheduler_is_silent() {
 #[test]
 fn refuses_at_once_while_every_scheduler_owes_an_old_reply() {
     let mut harness = Harness::new();
-    for request in (1..=3).map(RequestId) {
+    for request in (1..=4).map(RequestId) {
         harness.submit(request);
         harness.advance_milliseconds(50);
     }
@@ -169,6 +169,84 @@ fn waits_for_a_slow_worker_but_not_for_a_disconnected_one() {
         let expected = is_disconnected.then_some(Observed::Refused(Refusal::Unavailable));
         assert_eq!(harness.events, expected.as_slice());
     }
+}
+
+/// Returns a gateway whose request got its plan after 20 ms, and no reply from a worker by 30 ms.
+fn wait_with_plan(prepare: impl FnOnce(&mut Harness)) -> Harness {
+    let mut harness = Harness::new();
+    prepare(&mut harness);
+    harness.advance_milliseconds(20);
+    let (scheduler, request) = harness.get_last_plan_request();
+    harness.receive_plan(scheduler.to_address().port() - 1, request.attempt, 0);
+    harness.advance_milliseconds(10);
+    harness
+}
+
+#[test]
+fn admits_on_a_plan_but_starts_only_after_the_workers_accept() {
+    let mut harness = wait_with_plan(|harness| harness.submit(REQUEST));
+    assert_eq!(harness.events, [Observed::Admitted]);
+    harness.advance_milliseconds(50);
+    assert_eq!(harness.find_recipients(is_start), []);
+    for worker in [get_prefill(0), get_decode(0)] {
+        harness.receive(worker, Message::ReserveReply(get_attempt(1), Ok(())));
+    }
+    assert_eq!(harness.find_recipients(is_start).len(), 2);
+    assert_eq!(harness.events, [Observed::Admitted]);
+}
+
+#[test]
+fn a_request_admitted_on_a_plan_moves_after_silence_or_a_rejection() {
+    for is_rejected in [false, true] {
+        let mut harness = wait_with_plan(|harness| harness.submit(REQUEST));
+        let rejection = Message::ReserveReply(get_attempt(1), Err(RejectionReason::WouldBeLate));
+        match is_rejected {
+            true => harness.receive(get_prefill(0), rejection),
+            false => harness.advance_milliseconds(90),
+        }
+        let (scheduler, request) = harness.get_last_plan_request();
+        assert_eq!(
+            (request.attempt, request.is_resumed),
+            (get_attempt(2), true)
+        );
+        harness.receive_plan(scheduler.to_address().port() - 1, request.attempt, 1);
+        for worker in [get_prefill(1), get_decode(1)] {
+            harness.receive(worker, Message::ReserveReply(request.attempt, Ok(())));
+        }
+        assert_eq!(
+            harness.find_recipients(is_start),
+            [get_decode(1), get_prefill(1)]
+        );
+        assert_eq!(harness.events, [Observed::Admitted]);
+    }
+}
+
+#[test]
+fn a_plan_does_not_admit_after_a_rejection_or_while_workers_are_unreachable() {
+    let rejected = wait_with_plan(|harness| {
+        harness.submit(REQUEST);
+        harness.receive_plan(0, get_attempt(1), 1);
+        let rejection = Message::ReserveReply(get_attempt(1), Err(RejectionReason::WouldBeLate));
+        harness.receive(get_prefill(1), rejection);
+    });
+    assert_eq!(rejected.events, [Observed::Refused(Refusal::WorkersBusy)]);
+    let cut_off = wait_with_plan(|harness| {
+        harness.handle_event(NetworkEvent::Disconnected(get_decode(1)));
+        harness.submit(REQUEST);
+    });
+    assert_eq!(cut_off.events, [Observed::Refused(Refusal::Unavailable)]);
+}
+
+#[test]
+fn an_estimate_that_is_admitted_on_a_plan_releases_its_workers() {
+    let harness = wait_with_plan(|harness| {
+        let submission = harness.create_submission(REQUEST);
+        (harness.manager).submit_estimate(harness.now, submission, 9000, ());
+        harness.collect_outputs();
+    });
+    assert_eq!(harness.events, [Observed::Admitted]);
+    let released = harness.find_recipients(|message| matches!(message, Message::Release(_)));
+    assert_eq!(released, [get_prefill(0), get_decode(0)]);
 }
 
 /// Returns a gateway whose round trips took no time.
