@@ -89,3 +89,11 @@ In a put with four clients, the receiver's copy takes 20% of all CPU time, the s
 
 Latency beside these transfers is in [small transfers](small-transfers.md), and page faults are in
 [first touch](first-touch.md).
+
+## Comparison with one store
+
+The first comparison used two workers against one store, and all twelve
+cases met the target. `--one-worker` gives every chain the same first key and makes a stripe as long as a chain,
+so one worker holds everything; a scheduler is not ready without both roles. That costs the 16 MiB cases 2 to 8%.
+One client with 16 MiB values then reaches 1.89 and 1.98 times the peer, which misses the target. Splitting a
+value over several streams would shorten the tail of a call, but changes the protocol and was not built.

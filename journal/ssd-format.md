@@ -36,5 +36,23 @@ virtual disk (ext4), alternately. `fio` itself varies between 2.5 and 5.5 GB/s f
 
 Two wrong turns. The first comparison showed twice the speed of `fio`, only because our buffers are huge
 pages; `fio` now runs with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. And 18 MB reads, at 70 to 85% of
-`fio`, looked like the cost of mapping fresh buffers, but retaining every buffer changed nothing. They
-remain the weakest case; unlike `fio`, each read is followed by a checksum of cold memory.
+`fio`, looked like the cost of mapping fresh buffers, but retaining every buffer changed nothing.
+
+## 18 MB blocks again
+
+Three pairs of runs had put reads at 79% of `fio` and first writes at 78%. Sampling `/sys/block/vda/stat`
+showed a queue of about 60 requests throughout our reads, as under `fio`, so the checksums do not starve
+the disk. During first writes the queue fell to 2 to 8 at each `fallocate`. Other threads saw the new length
+before the call had finished, overtook it and extended the file one at a time. They now wait for it.
+
+Five runs each in rotating order, on 8 cores. GB/s, median and range; `fio`'s read is its better pass:
+
+| | First write | Overwrite | Read |
+| --- | --- | --- | --- |
+| `fio` | 4.61 (2.81 to 5.10) | 4.54 (3.63 to 7.04) | 5.72 (4.15 to 6.18) |
+| Before | 3.80 (3.43 to 5.18) | 5.27 (4.89 to 8.09) | 5.70 (4.19 to 7.11) |
+| After | 4.27 (3.55 to 4.33) | 5.48 (4.26 to 7.61) | 5.83 (4.48 to 7.07) |
+
+The read path did not change, so its earlier miss was the disk's variance. The gain in first writes is
+within that variance too: the means are equal. A series in fixed order had shown 2.4 against 4.5 GB/s,
+which this one does not support.
