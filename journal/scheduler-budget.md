@@ -63,6 +63,30 @@ Changes in one row were not measured alone.
 A bug appeared on the way: a stream counted as indexed only if a report's events were applied at
 once, so with more than 16 events in every report the index never became complete.
 
+## Old against new
+
+Alternating runs with the other cores busy. The old version's workers report every 100 ms too.
+
+| 10,000 workers, 30,000 requests/s offered | Old, 3 s | New, 10 s |
+| --- | --- | --- |
+| Admitted/s | 26,919, 24,792, 23,618 | 29,979, 30,021, 30,065 |
+| Reports read, of 100,000/s | 43,561, 35,133, 28,816 | all |
+| Round trip p99, ms | 604, 930, 1,080 | 1.10, 6.99, 1.43 |
+| Mean decision, us | 20.6, 23.0, 24.5 | 13.2, 16.3, 14.8 |
+
+In the second new run even the median doubled, to 1.17 ms; we did not find why.
+
+With 1,000 workers on 8 cores, the longest round trip during a resync was 9.9, 28.6 and 6.0 ms,
+against 6.3 and 4.5 ms in two old runs. **That may be a regression.** Two runs during development
+gave 4.7 ms on 8 cores and 2.1 ms on 16. The histograms of decisions and background steps do not
+show the stall. Not yet excluded: the huge page thread's faults and `madvise` calls while the heap
+grows, a batch handled directly after a wake-up, which no histogram covers, and the load generator
+competing for 8 cores.
+
+Scheduling quality is unchanged. `rated` at 400+600, seed 7301: 100% good with a p99 TTFT of 0.487 s
+at load 1.0; 99.33% at load 1.125, where the old version has 99.28%; 97.75% of the ceiling at load
+1.5. `hot-prefix`, seed 7302: 100% good, busiest link 74.8%.
+
 ## The decision's p99
 
 The target is 50 us. With 1,000 workers and 3,000 requests a second, the thread sleeps between
