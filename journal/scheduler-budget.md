@@ -77,7 +77,7 @@ Alternating runs with the other cores busy. The old version's workers report eve
 In the second new run even the median doubled, to 1.17 ms; we did not find why.
 
 With 1,000 workers on 8 cores, the longest round trip during a resync was 9.9, 28.6 and 6.0 ms,
-against 6.3 and 4.5 ms in two old runs. **That may be a regression.** Two runs during development
+against 6.3, 4.5 and 15.2 ms in the old runs. **That is no gain, and may be a regression.** Two runs during development
 gave 4.7 ms on 8 cores and 2.1 ms on 16. The histograms of decisions and background steps do not
 show the stall. Not yet excluded: the huge page thread's faults and `madvise` calls while the heap
 grows, a batch handled directly after a wake-up, which no histogram covers, and the load generator
