@@ -88,6 +88,27 @@ is at most 25 ms instead of 35, or a silent scheduler would never be hedged.
 
 With a 1 ms round trip, all four runs gave the same counts as before.
 
+## A body that took its thread
+
+With six prompts of a million tokens at once on 2 cores, refusals took up to 62 ms, even for a prompt
+of 513 ids. One body had ids of 9 and 10 digits, which take the scalar parser: 52 to 70 ms on one HTTP
+thread. Its task did yield after each megabyte, but hyper wakes it at once, and Tokio looks at sockets
+and timers only when no task is runnable or after 61 polls.
+
+| One run each, on shared cores | Slowest refusal in the worst batch |
+| --- | --- |
+| Before | 74 ms |
+| The task waits for the I/O driver after each turn | 45 ms |
+| That, and a turn ends after 1 ms | 34 ms |
+
+## A 20 ms wait for a core
+
+Seed 23 of the ten-minute runs had a refusal after 52 ms: the timer at 31 ms, and a 20 ms run-queue wait
+while four nodes restarted. A profile of such restarts on the development VM shows no long work at the
+raised priority; the tokenizer loads before it is raised. It does show the kernel's `kdamond` running
+for 13 to 26 ms twice a second, and 13 to 15 ms of address-space teardown for each `exec`, on a kernel
+without preemption. Which of them it was is unknown. The wait on a short round trip is now 25 ms.
+
 ## What failed
 
 - A 300 µs EEVDF slice through `sched_setattr`: 41 late refusals against 92 in one pair of runs, and

@@ -19,7 +19,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -36,6 +36,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// connection keeps its read buffer for life. See `journal/gateway-cpu-and-memory.md`.
 const BUFFER_BYTES: usize = 32 << 10;
 const MAX_READS_PER_TURN: usize = 32;
+/// Enough for a typical body. A new connection waits for a turn of each upload at several steps.
+const MAX_TURN_TIME: Duration = Duration::from_millis(1);
 const HTTP2_STREAM_COUNT: u32 = 4096;
 const HTTP2_FRAME_BYTES: u32 = 64 << 10;
 /// Bodies are read as they arrive, so the windows bound bytes in flight, not memory.
@@ -211,23 +213,6 @@ impl Connection {
         }
     }
 
-    /// hyper yields after each buffer of a body. All uploads would then advance together and end
-    /// late together, with their wait hidden from `MeasuredStream`. This serves them in order.
-    fn poll_while_reading<F: Future>(
-        &self,
-        mut connection: Pin<&mut F>,
-    ) -> impl Future<Output = F::Output> {
-        poll_fn(move |context| {
-            for _ in 0..MAX_READS_PER_TURN {
-                let result = connection.as_mut().poll(context);
-                if result.is_ready() || !self.state.socket.take_has_read() {
-                    return result;
-                }
-            }
-            Poll::Pending
-        })
-    }
-
     async fn serve_http(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
@@ -246,16 +231,47 @@ impl Connection {
                 Ok::<_, Infallible>(response)
             }
         });
+        let take_has_read = || self.state.socket.take_has_read();
         let mut connection = pin!(HTTP_SETTINGS.serve_connection(TokioIo::new(stream), handler));
         tokio::select! {
             biased;
-            result = self.poll_while_reading(connection.as_mut()) => return result.map_err(io::Error::other),
+            result = poll_while_reading(connection.as_mut(), take_has_read) => return result.map_err(io::Error::other),
             () = self.wait_for_timeout(header_deadline) => return Err(io::ErrorKind::TimedOut.into()),
             () = self.wait_for_close() => connection.as_mut().graceful_shutdown(),
         }
-        self.poll_while_reading(connection)
+        poll_while_reading(connection, take_has_read)
             .await
             .map_err(io::Error::other)
+    }
+}
+
+/// hyper yields after each buffer of a body. All uploads would then advance together and end late
+/// together. This serves them in order, and only a large one takes several turns.
+async fn poll_while_reading<F: Future>(
+    mut connection: Pin<&mut F>,
+    take_has_read: impl Fn() -> bool,
+) -> F::Output {
+    loop {
+        let turn = poll_fn(|context| {
+            let mut first_read_at = None;
+            for _ in 0..MAX_READS_PER_TURN {
+                let result = connection.as_mut().poll(context);
+                if result.is_ready() || !take_has_read() {
+                    return result.map(Some);
+                }
+                if first_read_at.get_or_insert_with(Instant::now).elapsed() > MAX_TURN_TIME {
+                    break;
+                }
+            }
+            Poll::Ready(None)
+        });
+        if let Some(output) = turn.await {
+            return output;
+        }
+        // The runtime checks sockets and timers only when no task is runnable, or after 61 polls.
+        // hyper has woken this task, which ends the first yield at once.
+        yield_now().await;
+        yield_now().await;
     }
 }
 
@@ -287,4 +303,36 @@ fn configure_socket(stream: &TcpStream, client_timeout: Duration) -> io::Result<
         socket.set_tcp_user_timeout(Some(client_timeout))?;
     }
     stream.set_nodelay(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::sync::atomic::AtomicUsize;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_upload_lets_other_sockets_be_served_between_its_turns() {
+        let (mut client, server) = std::os::unix::net::UnixStream::pair().unwrap();
+        server.set_nonblocking(true).unwrap();
+        let server = tokio::net::UnixStream::from_std(server).unwrap();
+        let read_count = Arc::new(AtomicUsize::new(0));
+        let counter = read_count.clone();
+        tokio::spawn(async move {
+            let upload = poll_fn(|context| {
+                if counter.fetch_add(1, Ordering::Relaxed) == 0 {
+                    client.write_all(b"a").unwrap();
+                }
+                context.waker().wake_by_ref();
+                Poll::<()>::Pending
+            });
+            poll_while_reading(pin!(upload), || true).await
+        });
+        let reader = tokio::spawn(async move {
+            server.readable().await.unwrap();
+            read_count.load(Ordering::Relaxed)
+        });
+        assert!(reader.await.unwrap() <= 2 * MAX_READS_PER_TURN);
+    }
 }
