@@ -55,9 +55,68 @@ Small clusters keep the default priority, because other programs would starve th
 At 4,500 requests/s for 25 s, goodput held at 97.4% of the ceiling, but 4,643 of about 39,000 refusals
 were late (p99 176 ms).
 
-**What remains.** The late refusals at 3,000 requests/s come in a few bursts, and most refusals there
+**What remained.** The late refusals at 3,000 requests/s come in a few bursts, and most refusals there
 are `unavailable`: no scheduler or worker answered in time. The run with more of them also had 61 s
 of virtual CPU wait against 4 s, which suggests host stalls; that is not confirmed. The 50 ms slices
 exceed the hardware model's 5 ms burst. With 5 ms slices the machine was clean at 1,800 requests/s and
 refused about 5% at 3,000. The hit ratio's gap to the LRU was not investigated; the 96-block stripes
 are the first suspect.
+
+## Second round: 5 ms slices and no overrides
+
+**Problem.** The result above needed five overrides, and one broke the model's burst rule.
+
+**Counting.** I traced the workers' system calls and grouped them by what one wake-up did (80+120
+workers, 600 requests/s, defaults). A request cost the workers 7.7 ms: 65 wake-ups, 75 sends, 63 reads,
+40 timer changes and 7 new connections. No pattern exceeded 5%, and half of the time was user code
+that ran from cold caches. The ticks at 50 ms made 20 report sends for each request. The trace also
+showed waste that the profile hid:
+
+- The welcome of each new fetch connection left in its own packet, although it was meant to share one
+  with the first reply: reading a request began with a flush.
+- Copies to home workers wait for the whole prefill, and got a `Pending` every 70 to 120 ms.
+- The earlier probes were too short to read the SSD. With reads, the blocking threads took 0.7 ms of
+  each request.
+
+**Changes.** The measurement machines were shared and each full-size run took minutes, so changes
+landed in three groups. Only the figures that name one change are that change's own.
+
+| Group | Changes | Workers' CPU |
+| --- | --- | --- |
+| 1 | Reports every 100 ms, and 200 ms to standbys; the welcome with the first reply; small SSD reads inline with `RWF_NOWAIT`; timers on one 1 ms grid for all processes; block keys as byte strings; no address randomization | 7.3 to 6.3 ms for each offered request at 100+150 on 8 cores, while good requests rose from 86% to 96%. The inline reads took the blocking threads from 0.71 to 0.23 ms. |
+| 2 | Deferred reads (`SO_RCVLOWAT`) for handoffs and copies, stored as one extent; `Pending` every 500 ms for copies; no tick for background streams alone | 400+600, three runs each: decode 10.8 to 9.6-10.0 cores, prefill unchanged at 8.8. Deferred reads alone showed no gain in one overloaded run at 100+150. |
+| 3 | 48-block stripes from 500 workers; verification in batches; paced scrapes; no BBR on loopback clients | 18.4 to 17.0 cores. Longer stripes cost 0.3 points of hit ratio in 30 s and probably most of the 1.0 points in five minutes. |
+
+A deferred read keeps the burst rule: the holder still paces 5 ms slices onto the socket, and only the
+reader's wake-up moves. It is limited to streams whose throughput is not measured and that no other
+request waits for, and it ends at the first tick without a new block, so that failure detection holds.
+
+**Making a wake-up cheaper.**
+
+| Change | Workers' CPU | Kept |
+| --- | --- | --- |
+| No address randomization, four pairs at 80+120 | -6%, -13%, -12%, +4% (the gateways of that run were 18% slower too) | From 500 local workers. Branch predictors are indexed by virtual address, which is my explanation; the machine has no performance counters to confirm it. |
+| Code on huge pages (2 MiB segments, `MADV_COLLAPSE`) | -2.5% | No: within the noise, and needs a linker flag |
+| Heap on huge pages | -4.5% | No: 8 GB more memory |
+| Each worker pinned to one core | -6.5% | No: a worker cannot leave a core that a gateway occupies |
+| Fat LTO, one codegen unit, three pairs at 400+600 | -4% | No: the build takes three times as long |
+
+The middle three were measured in one run, each on a fifth of the workers. Giving workers 21 cores of
+their own did not lower their CPU time and left the other 11 too full: 8% were refused. Niceness 2
+instead of 10, with schedulers at -10, starved the generators (p99 lag over 120 ms). Four other
+full-size variants ran while the host withheld 150 to 530 s of CPU time and showed nothing.
+
+**Not built.**
+
+- Kernel pacing (`SO_MAX_PACING_RATE`) would remove the holder's timer for each slice. As I know the
+  kernel, TCP sends its first ten segments unpaced and sizes bursts up to 64 KiB at loopback round
+  trips, which is 47 ms of this link. Keeping the 5 ms rule would have depended on those internals.
+- A connection for every pair of workers is about a million connections and 8 GB of sockets.
+- Unix sockets would speed up only the benchmark, and would evade packet filters.
+
+**Gateway count.** Each gateway adds 6,000 token messages a second. At 4,500 requests/s, one run each,
+goodput was 99.7% of the ceiling with 4 gateways, 79% with 6, and 37% with 8 (with 158 s of host wait).
+
+**What bounds it.** CPU. The model's rules leave about 55 sends and 50 wake-ups for each request, at
+about 110 us of worker time for each wake-up. At 3,000 requests/s 5 cores are idle. At 4,500 under 2
+are, so bursts queue for longer than 50 ms in gateways and in the generators that time the refusals.

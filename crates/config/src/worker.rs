@@ -12,7 +12,7 @@ pub struct WorkerConfig {
     /// Coalesces the tokens after the first; zero sends each decode step.
     #[serde(with = "kvfleet_model::duration")]
     pub stream_interval: Duration,
-    /// The time between reports to a scheduler.
+    /// The time between reports to a scheduler, which may ask for a longer one in a large fleet.
     #[serde(with = "kvfleet_model::duration")]
     pub report_interval: Duration,
     /// The longest silence towards a gateway that has attempts on the worker.

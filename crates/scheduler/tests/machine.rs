@@ -354,3 +354,26 @@ fn the_index_becomes_complete_although_every_report_has_many_events() {
     }
     assert!(harness.get_last_heartbeat().is_index_complete);
 }
+
+#[test]
+fn a_large_fleet_reports_less_often_and_least_to_a_standby() {
+    let get_interval = |harness: &Harness| {
+        let messages = harness.get_messages_to(PREFILL[0]);
+        let intervals = messages.filter_map(|message| match message {
+            Message::ReportInterval(interval) => Some(interval.as_millis()),
+            _ => None,
+        });
+        intervals.last()
+    };
+    let mut harness = start_fleet();
+    harness.advance_time(Duration::from_secs(3));
+    assert_eq!(get_interval(&harness), None);
+    (2000..2124).for_each(|port| harness.start_worker(port, Role::Decode));
+    harness.advance_time(Duration::from_secs(2));
+    assert_eq!(get_interval(&harness), Some(200));
+    for _ in 0..4 {
+        harness.plan(&[]).unwrap();
+        harness.advance_time(Duration::from_millis(400));
+    }
+    assert_eq!(get_interval(&harness), Some(100));
+}

@@ -70,6 +70,9 @@ impl Tiers {
             for (payload, &key) in payloads.iter().zip(slice_chain(chain, &job.get_blocks())) {
                 assert!(*payload == create_block(key, self.block_bytes));
             }
+            if let Some(cached) = self.disk.read_cached(&job) {
+                assert!(cached == payloads && cached.len() == job.get_blocks().len());
+            }
             start = job.get_blocks().end;
             read_count += payloads.len();
             self.store.finish_ssd_read(job, payloads.len() as u32);

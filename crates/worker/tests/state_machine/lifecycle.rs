@@ -104,3 +104,23 @@ fn drain_finishes_short_requests_and_hands_over_long_ones() {
         100
     );
 }
+
+#[test]
+fn a_longer_report_interval_loses_no_update() {
+    let collect_reports = |interval| {
+        let mut cluster = Cluster::new(Config::default(), 1, 1);
+        cluster.send_message(SCHEDULER, 1, Message::ReportInterval(interval));
+        cluster.submit_request(create_reader(0, &[], 1));
+        cluster.run_for(milliseconds(4000));
+        std::mem::take(&mut cluster.nodes[1].reports)
+    };
+    let [frequent, rare] = [0, 200].map(|interval| collect_reports(milliseconds(interval)));
+    assert!(frequent.len() >= 80 && rare.len() <= frequent.len() / 4 + 2);
+    assert!((rare.iter().zip(0..)).all(|(report, number)| report.sequence_number == number));
+    let list_updates = |reports: &[WorkerReport]| {
+        let updates = reports.iter().flat_map(|report| report.updates.clone());
+        updates.collect::<Vec<_>>()
+    };
+    assert_eq!(list_updates(&rare), list_updates(&frequent));
+    assert_eq!(list_updates(&rare).len(), 3);
+}
