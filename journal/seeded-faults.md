@@ -24,8 +24,8 @@ of the last 68 arrivals with the faults and 46 to 51 without, so the faults cost
 control run is too noisy for that ratio. It is 50% for that policy. The independent reviewer
 confirmed that the light-load run alone is a sufficient replacement there.
 
-With this rule, seeds 0..42, 400..1400 and the previously unused 10000..10600 pass. The full sweep of
-0..10000 was last run under the weaker rule.
+With this rule, the unused seeds 20000..24000 found the last two bugs below. After their fixes,
+24000..28000, 100000..110000 and 200000..210000 passed, each on its first run.
 
 ## Bugs found
 

@@ -124,4 +124,5 @@ waiting: requests arrive at random, and one latency of slack averages only a few
 
 Alternating runs on unseen seeds, from empty caches on 16 cores: 3.05, 3.24 and 3.40 before these
 changes with `--threads 7`, and 5.86, 6.98 and 6.46 after them with the default. That includes a
-cheaper scheduler and 22% fewer events from the workers. With full caches: 5.01, 3.93 and 4.89.
+cheaper scheduler and 22% fewer events from the workers. With full caches: 5.01, 3.93 and 4.89, and
+4.24, 4.14 and 5.04 for the same histories an hour later. So the aim is missed with full caches.
