@@ -109,6 +109,12 @@ raised priority; the tokenizer loads before it is raised. It does show the kerne
 for 13 to 26 ms twice a second, and 13 to 15 ms of address-space teardown for each `exec`, on a kernel
 without preemption. Which of them it was is unknown. The wait on a short round trip is now 25 ms.
 
+With that, seeds 21 to 24 pass, one run each; the slowest refusal is 33 ms, and 29 ms on seed 23.
+
+A gateway on 2 cores at ordinary priority, saturated with random words, had refused after up to 42, 52
+and 132 ms on a busy machine. After the last two changes, on an idle machine, it took up to 42, 41 and
+35 ms. The code and the machine both differ, so the cause of the 132 ms is not established.
+
 ## What failed
 
 - A 300 µs EEVDF slice through `sched_setattr`: 41 late refusals against 92 in one pair of runs, and

@@ -40,4 +40,22 @@ change does not explain.
 **The rest came at healing,** going by the earliest examples, when that gateway opened 950 TLS
 connections at once on the thread that also decides admissions.
 
-Neither the first fix nor any later one was run again on these machines.
+## With those fixes
+
+Two more runs had the same eight faults, 5 ms slices and 48-block stripes. Both include dial pacing,
+the random decode candidates, fewer wake-ups and the changes of [late-refusals.md](late-refusals.md),
+so those have no separate figures here. The second adds admission on a plan and the shorter wait.
+
+| | Before | Refuse at 40 ms | Admit on a plan, refuse at 30 ms |
+| --- | --- | --- | --- |
+| Completed | 98.7% | 99.42% | 99.75% |
+| Good in the 10 s after 25 workers return | 93 to 95% | 99.0 to 99.5% | 99.6 to 99.99% |
+| Good from 10 s after healing | 99.94% | 99.82% | 99.99% |
+| Late refusals; slowest | 210; 279 ms | 27 of 4,475; 76 ms | 0 of 1,945; 48.7 ms |
+| At 4,500 requests/s: late refusals; slowest | 0; 47 ms | 14; 62 ms | 0; 33 ms |
+
+In the middle run, the gateway that was split off had no late refusal. Of the 27, 25 were on two
+machines, at times unrelated to a fault, and 26 were the timer's: 41 to 52 ms by the gateway's clock,
+and up to 33 ms more at the client. They were requests that had no reason to be refused but a slow
+round trip, which suggested admitting them. The last run is one sample with 1.3 ms to spare, so a
+noisier host can still make a refusal late.
