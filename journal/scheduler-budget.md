@@ -53,7 +53,8 @@ Changes in one row were not measured alone.
   frees it, and no other range is eligible. About three quarters of the heap end up in huge pages.
   The first attempt asked for exactly 32 MiB, which does not fit a chunk with metadata. The spare
   chunks and the end of purging cost 0.7 bytes a block, and a scheduler keeps its peak memory.
-  Background steps over 5 ms during a resync have not recurred; we take them for purges.
+  Background steps over 5 ms during a resync have not recurred; we took them for purges, but
+  they may have been heap collections.
 - **Live events on the relay** removed the tail. The relay takes an event's misses under the read
   lock and applies 16 in about 5 us under the write lock. Both sides spin first, because a wake-up
   takes ten times as long. Waiting for the lock is 3% of the decision thread and counts in the
@@ -74,14 +75,14 @@ Alternating runs with the other cores busy. The old version's workers report eve
 | Round trip p99, ms | 604, 930, 1,080 | 1.10, 6.99, 1.43 |
 | Mean decision, us | 20.6, 23.0, 24.5 | 13.2, 16.3, 14.8 |
 
-In the second new run even the median doubled, to 1.17 ms; we did not find why.
+In the second new run even the median doubled, to 1.17 ms; we did not find why. Repeated
+alternately on a quieter machine, the new version had a p99 of 1.18, 1.12 and 1.31 ms. The old one
+had 344, 88 and 1,030 ms, and admitted 27,687, 30,734 and 26,578 a second.
 
 With 1,000 workers on 8 cores, the longest round trip during a resync was 9.9, 28.6 and 6.0 ms,
-against 6.3, 4.5 and 15.2 ms in the old runs. **That is no gain, and may be a regression.** Two runs during development
-gave 4.7 ms on 8 cores and 2.1 ms on 16. The histograms of decisions and background steps do not
-show the stall. Not yet excluded: the huge page thread's faults and `madvise` calls while the heap
-grows, a batch handled directly after a wake-up, which no histogram covers, and the load generator
-competing for 8 cores.
+against 6.3, 4.5 and 15.2 ms in the old runs. That is no gain. Two runs during
+development gave 4.7 ms on 8 cores and 2.1 ms on 16.
+[scheduler-resync-pauses.md](scheduler-resync-pauses.md) has the traces and a second comparison.
 
 Scheduling quality is unchanged. `rated` at 400+600, seed 7301: 100% good with a p99 TTFT of 0.487 s
 at load 1.0; 99.33% at load 1.125, where the old version has 99.28%; 97.75% of the ceiling at load
