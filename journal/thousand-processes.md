@@ -120,3 +120,14 @@ goodput was 99.7% of the ceiling with 4 gateways, 79% with 6, and 37% with 8 (wi
 **What bounds it.** CPU. The model's rules leave about 55 sends and 50 wake-ups for each request, at
 about 110 us of worker time for each wake-up. At 3,000 requests/s 5 cores are idle. At 4,500 under 2
 are, so bursts queue for longer than 50 ms in gateways and in the generators that time the refusals.
+
+**Result.** Four of five five-minute runs at 3,000 requests/s were 99.97% good or better, with a p99 TTFT
+near 0.6 s. The fifth, the only `rated` run of the last commit, was 98.64% good with 341 s of host wait
+against 10 to 88 s. Three quarters of its refusals came from gateways without CPU time to parse, and its
+generators lagged 93 ms at p99, so the host is the likely cause; a regression in the four later commits
+is not excluded. I did not repeat it. No run was free of late refusals. The fleet now takes the 27 cores
+that it took with the overrides, so the round bought the model's rules and a lower p99, not headroom.
+
+**Next.** Each of a gateway's two HTTP threads is more than half busy with 4 gateways, and most refusals
+at 3,000 requests/s start there; three threads were not tried. The generator could remember the prefix
+hashes of documents (SHA-256 is 17% of it) if sessions stayed in one process.
