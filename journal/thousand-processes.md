@@ -125,8 +125,9 @@ are, so bursts queue for longer than 50 ms in gateways and in the generators tha
 near 0.6 s. The fifth, the only `rated` run of the last commit, was 98.64% good with 341 s of host wait
 against 10 to 88 s. Three quarters of its refusals came from gateways without CPU time to parse, and its
 generators lagged 93 ms at p99, so the host is the likely cause; a regression in the four later commits
-is not excluded. I did not repeat it. No run was free of late refusals. The fleet now takes the 27 cores
-that it took with the overrides, so the round bought the model's rules and a lower p99, not headroom.
+is not excluded. A repeat on another machine was worse: 79% good in 28.6 cores, with 44 s of host wait,
+mostly through gaps between chunks. No run was free of late refusals. The fleet now takes the 27 cores
+that it took with the overrides, so these changes bought the model's rules and a lower p99, not headroom.
 
 **Next.** Each of a gateway's two HTTP threads is more than half busy with 4 gateways, and most refusals
 at 3,000 requests/s start there; three threads were not tried. The generator could remember the prefix
