@@ -132,3 +132,13 @@ that it took with the overrides, so these changes bought the model's rules and a
 **Next.** Each of a gateway's two HTTP threads is more than half busy with 4 gateways, and most refusals
 at 3,000 requests/s start there; three threads were not tried. The generator could remember the prefix
 hashes of documents (SHA-256 is 17% of it) if sessions stayed in one process.
+
+**A check for that regression.** `65f9648` and `7ef1d63` alternately, 25 s after 15 s of warm-up, seed 61:
+
+| | Good | Cores | Host wait |
+| --- | --- | --- | --- |
+| `65f9648` | 97.31, 99.99, 97.27% | 26.7, 26.5, 26.6 | 88, 10, 81 s |
+| `7ef1d63` | 97.75, 99.99, 93.70% | 26.6, 27.0, 26.4 | 25, 21, 126 s |
+
+Both take the same CPU time, and both miss when the host withholds it. These short runs show no
+regression, but vary too much to exclude a small one.
