@@ -53,10 +53,19 @@ impl Corpus {
     }
 
     pub fn create_tokens(&self, content: &PromptContent) -> Vec<u32> {
-        let mut tokens = Vec::with_capacity(content.get_token_count() as usize);
-        visit_pieces(content, |piece| match piece {
-            Piece::Id(id_tokens) => tokens.extend_from_slice(id_tokens),
-            Piece::Corpus(range) => tokens.extend_from_slice(&self.tokens[range]),
+        self.create_suffix(content, 0)
+    }
+
+    /// Returns the tokens of `content` from index `start`.
+    pub(super) fn create_suffix(&self, content: &PromptContent, mut start: usize) -> Vec<u32> {
+        let mut tokens = Vec::with_capacity(content.get_token_count() as usize - start);
+        visit_pieces(content, |piece| {
+            let piece = match piece {
+                Piece::Id(id_tokens) => id_tokens,
+                Piece::Corpus(range) => &self.tokens[range],
+            };
+            tokens.extend_from_slice(piece.get(start..).unwrap_or_default());
+            start = start.saturating_sub(piece.len());
         });
         tokens
     }

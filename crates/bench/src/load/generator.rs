@@ -4,17 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kvfleet_client::{CompletionClient, CompletionEvent, CompletionRequest};
-use kvfleet_model::{ModelConfig, build_prompt, derive_digest, generate_answer};
-use kvfleet_protocol::{FinishReason, Namespace};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use kvfleet_protocol::FinishReason;
 use tokio::task::JoinSet;
 
+use super::verifier::Verifier;
 use super::{Corpus, LoadJob};
 use crate::{Arrival, Outcome, RequestRecord, Workload};
-
-/// From this size, deriving a block costs far more than remembering its digest.
-const MIN_MEMOIZED_BLOCK_BYTES: u64 = 64 << 10;
 
 /// Ended requests are verified together, because each hand-over costs two thread switches.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(25);
@@ -29,11 +24,11 @@ struct EndedRequest {
 struct Generator<Sink> {
     client: CompletionClient,
     corpus: Corpus,
-    model: ModelConfig,
+    model_name: String,
     /// The priority and the API key of each tenant entry.
     tenants: Vec<(i32, Option<String>)>,
     origin: Instant,
-    digests_by_seed: Mutex<FxHashMap<u64, u64>>,
+    verifier: Verifier,
     handle_record: Sink,
 }
 
@@ -56,10 +51,10 @@ pub async fn generate_load(
     let generator = Arc::new(Generator {
         client: CompletionClient::new(&job.client)?,
         corpus: Corpus::new(job.config.model.vocab_size),
-        model: job.config.model.clone(),
+        model_name: job.config.model.name.clone(),
         tenants: tenants.collect(),
         origin: job.get_origin()?,
-        digests_by_seed: Mutex::default(),
+        verifier: Verifier::new(&job.config.model),
         handle_record,
     });
     let (mut requests, mut verifications) = (JoinSet::new(), JoinSet::new());
@@ -92,7 +87,7 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
     async fn run_request(self: Arc<Self>, arrival: Arrival) -> EndedRequest {
         let (priority, api_key) = self.tenants[usize::from(arrival.tenant_index)].clone();
         let request = CompletionRequest {
-            model: self.model.name.clone(),
+            model: self.model_name.clone(),
             prompt: self.corpus.encode_prompt(&arrival.prompt),
             limits: arrival.limits,
             timeout: arrival.timeout,
@@ -164,25 +159,10 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
 
     fn verify_request(&self, mut request: EndedRequest) {
         if !request.tokens.is_empty() || request.finish_reason.is_some() {
-            let expected = self.compute_answer(&request.arrival);
+            let Arrival { prompt, limits, .. } = &request.arrival;
+            let expected = self.verifier.compute_answer(&self.corpus, prompt, *limits);
             (request.record).check_answer(&request.tokens, request.finish_reason, &expected);
         }
         (self.handle_record)(request.record);
-    }
-
-    /// Computes the answer from the prompt's tokens alone.
-    fn compute_answer(&self, arrival: &Arrival) -> (Vec<u32>, FinishReason) {
-        let tokens = self.corpus.create_tokens(&arrival.prompt);
-        let prompt = build_prompt(Namespace::default(), &tokens, self.model.block_tokens);
-        let block_bytes = self.model.get_block_bytes();
-        generate_answer(&prompt, arrival.limits, &self.model, |seed| {
-            if block_bytes < MIN_MEMOIZED_BLOCK_BYTES {
-                return derive_digest(seed, block_bytes);
-            }
-            let known_digest = self.digests_by_seed.lock().get(&seed).copied();
-            let digest = known_digest.unwrap_or_else(|| derive_digest(seed, block_bytes));
-            self.digests_by_seed.lock().insert(seed, digest);
-            digest
-        })
     }
 }

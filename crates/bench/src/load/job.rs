@@ -18,7 +18,8 @@ const COALESCED_PROCESS_RATE: u64 = 500;
 const UNCOALESCED_PROCESS_RATE: u64 = 150;
 const RATE_WINDOW_SECONDS: u64 = 5;
 
-/// Every `count`-th arrival from `index`, written `INDEX/COUNT`.
+/// One of `count` parts of the arrivals, written `INDEX/COUNT`. A session stays in one part, so that
+/// one verifier hashes its document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
     pub index: u64,
@@ -29,7 +30,8 @@ impl Shard {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
     pub fn contains_arrival(self, arrival: &Arrival) -> bool {
-        arrival.index % self.count == self.index
+        let last_segment = arrival.prompt.segments.last();
+        last_segment.map_or(0, |segment| segment.content_id) % self.count == self.index
     }
 
     /// Returns `part_count` shards that together have this one's arrivals.

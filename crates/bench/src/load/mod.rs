@@ -7,6 +7,7 @@
 mod corpus;
 mod generator;
 mod job;
+mod verifier;
 
 use std::io::{BufRead, Write};
 use std::process::Stdio;

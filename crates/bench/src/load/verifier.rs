@@ -1,0 +1,119 @@
+//! Computes expected answers from the prompts' tokens alone.
+
+use kvfleet_model::{ModelConfig, PrefixState, Sequence, derive_digest, mix};
+use kvfleet_protocol::{FinishReason, OutputLimits};
+use quick_cache::sync::Cache;
+
+use super::Corpus;
+use crate::PromptContent;
+
+/// About 100 bytes each.
+const MAX_CHECKPOINT_COUNT: usize = 1 << 17;
+
+/// The state after the first `token_count` tokens of a prompt, which are whole blocks.
+#[derive(Clone, Copy, Default)]
+struct Checkpoint {
+    token_count: u32,
+    state: PrefixState,
+}
+
+/// Resumes from its own results for earlier prompts, since hashing a document again for each
+/// follow-up would be most of its work. See `journal/load-generator.md`.
+pub(super) struct Verifier {
+    model: ModelConfig,
+    /// The latest checkpoint at the end of a segment, by a hash of its content id and of all
+    /// earlier segments.
+    checkpoints: Cache<u64, Checkpoint>,
+}
+
+impl Verifier {
+    pub fn new(model: &ModelConfig) -> Self {
+        Self {
+            model: model.clone(),
+            checkpoints: Cache::new(MAX_CHECKPOINT_COUNT),
+        }
+    }
+
+    pub fn compute_answer(
+        &self,
+        corpus: &Corpus,
+        prompt: &PromptContent,
+        limits: OutputLimits,
+    ) -> (Vec<u32>, FinishReason) {
+        let (block_tokens, block_bytes) = (self.model.block_tokens, self.model.get_block_bytes());
+        let digest_block = |seed| derive_digest(seed, block_bytes);
+        let segment_ends = list_segment_ends(prompt);
+        let mut checkpoint = (segment_ends.iter().rev())
+            .find_map(|(key, end)| {
+                (self.checkpoints.get(key)).filter(|found| found.token_count <= *end)
+            })
+            .unwrap_or_default();
+        let tokens = corpus.create_suffix(prompt, checkpoint.token_count as usize);
+        let mut remaining_tokens = tokens.as_slice();
+        for (key, end) in segment_ends {
+            let start = checkpoint.token_count;
+            while checkpoint.token_count + block_tokens <= end {
+                let block;
+                (block, remaining_tokens) = remaining_tokens.split_at(block_tokens as usize);
+                checkpoint.state.append_block(block, digest_block);
+                checkpoint.token_count += block_tokens;
+            }
+            if checkpoint.token_count > start {
+                self.checkpoints.insert(key, checkpoint);
+            }
+        }
+        Sequence::from_prefix(checkpoint.state, remaining_tokens, limits)
+            .generate_to_end(&self.model, digest_block)
+    }
+}
+
+/// Returns the checkpoint key of each segment, and the number of tokens up to its end.
+fn list_segment_ends(prompt: &PromptContent) -> Vec<(u64, u32)> {
+    let (mut hash, mut end) = (0, 0);
+    let ends = prompt.segments.iter().map(|segment| {
+        let key = mix(hash ^ segment.content_id);
+        end += segment.token_count;
+        hash = mix(key ^ u64::from(end));
+        (key, end)
+    });
+    ends.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_model::generate_reference;
+    use rand::{Rng, SeedableRng};
+    use rand_xoshiro::Xoshiro256PlusPlus;
+
+    use super::*;
+    use crate::Segment;
+
+    #[test]
+    fn resumed_answers_equal_those_from_scratch_as_segments_grow_and_shrink() {
+        let model = ModelConfig {
+            block_tokens: 16,
+            ..ModelConfig::default()
+        };
+        let (corpus, verifier) = (Corpus::new(model.vocab_size), Verifier::new(&model));
+        let limits = OutputLimits {
+            max_tokens: 40,
+            min_tokens: 0,
+            ignore_eos: false,
+        };
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+        for _ in 0..3000 {
+            let prompt: PromptContent = (0..random.random_range(1..4))
+                .map(|_| Segment {
+                    content_id: mix(random.random_range(0..3)),
+                    token_count: [2, 14, 16, 17, 50, 100][random.random_range(0..6)],
+                })
+                .collect();
+            assert_eq!(
+                verifier.compute_answer(&corpus, &prompt, limits),
+                generate_reference(&corpus.create_tokens(&prompt), limits, &model),
+                "{prompt:?}"
+            );
+        }
+        assert!(!verifier.checkpoints.is_empty());
+    }
+}
