@@ -5,13 +5,13 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::jsonl::read_jsonl;
 use crate::{Fault, FleetObservations, LoadJob, Recorder, Report, RequestRecord, RunPlan, Shard};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct HistoryHeader {
     /// Time 0 of the records, in seconds since the Unix epoch.
     started_at: f64,
@@ -86,6 +86,99 @@ pub fn read_faults(path: &Path) -> anyhow::Result<Vec<Fault>> {
     Ok(faults)
 }
 
+/// The run that the history files read so far describe.
+struct MergedRun {
+    first_header: HistoryHeader,
+    recorder: Recorder,
+    shards: Vec<Shard>,
+    gateway_urls: Vec<String>,
+}
+
+/// What one file's header says about its records.
+struct HistoryFile {
+    /// Maps the file's gateway indices to indices in [`MergedRun::gateway_urls`].
+    gateway_indices: Vec<u16>,
+    expected_count: u64,
+    record_count: u64,
+}
+
+impl MergedRun {
+    fn new(first_header: HistoryHeader, mut faults: Vec<Fault>, is_audited: bool) -> Self {
+        for fault in &mut faults {
+            fault.start -= first_header.started_at;
+            fault.end -= first_header.started_at;
+        }
+        Self {
+            recorder: Recorder::new(first_header.plan.clone(), faults, is_audited),
+            first_header,
+            shards: Vec::new(),
+            gateway_urls: Vec::new(),
+        }
+    }
+
+    fn add_header(&mut self, header: &HistoryHeader) -> anyhow::Result<HistoryFile> {
+        let first = &self.first_header;
+        ensure!(
+            (&header.plan, header.started_at, header.shard.count)
+                == (&first.plan, first.started_at, first.shard.count),
+            "the workload, start time or shard count differ from the first file's"
+        );
+        self.shards.push(header.shard);
+        let mut gateway_indices = Vec::new();
+        for url in &header.gateway_urls {
+            let index = (self.gateway_urls.iter()).position(|known_url| known_url == url);
+            gateway_indices.push(index.unwrap_or(self.gateway_urls.len()).try_into()?);
+            if index.is_none() {
+                self.gateway_urls.push(url.clone());
+            }
+        }
+        Ok(HistoryFile {
+            gateway_indices,
+            expected_count: header.request_count,
+            record_count: 0,
+        })
+    }
+
+    fn add_record(
+        &mut self,
+        file: &mut HistoryFile,
+        mut record: RequestRecord,
+    ) -> anyhow::Result<()> {
+        let (time, end) = (
+            record.scheduled_at,
+            self.first_header.plan.scored_time.end.as_secs_f64(),
+        );
+        ensure!(
+            (0.0..=end).contains(&time),
+            "scheduled_at is {time}, but the run ends at {end}"
+        );
+        for attempt in &mut record.attempts {
+            let (index, count) = (attempt.gateway_index, file.gateway_indices.len());
+            attempt.gateway_index =
+                *(file.gateway_indices.get(usize::from(index))).with_context(|| {
+                    format!("gateway_index is {index}, but the header has {count} URLs")
+                })?;
+        }
+        self.recorder.add_record(&record);
+        file.record_count += 1;
+        Ok(())
+    }
+
+    fn check_shards(&self) -> anyhow::Result<()> {
+        let count = self.first_header.shard.count;
+        for index in 0..count {
+            let file_count = (self.shards.iter())
+                .filter(|shard| shard.index == index)
+                .count();
+            ensure!(
+                file_count == 1,
+                "{file_count} files hold shard {index}/{count}, but exactly one must"
+            );
+        }
+        Ok(())
+    }
+}
+
 /// Returns the report of one run from the histories of its shards. `faults` are in Unix time,
 /// and number the gateways in the order in which `paths` first name them.
 pub fn check_histories(
@@ -94,81 +187,29 @@ pub fn check_histories(
     observations: FleetObservations,
     is_audited: bool,
 ) -> anyhow::Result<Report> {
-    let mut run: Option<(HistoryHeader, Recorder)> = None;
-    let mut shards = Vec::new();
-    let mut gateway_urls = Vec::new();
+    let mut run: Option<MergedRun> = None;
     for path in paths {
-        // Maps this file's gateway indices to positions in `gateway_urls`.
-        let mut gateway_indices: Vec<u16> = Vec::new();
-        let mut expected_count = None;
-        let mut record_count = 0;
+        let mut file = None;
         read_jsonl(path, |line: Box<serde_json::value::RawValue>| {
-            if let (Some(_), Some((first, recorder))) = (expected_count, &mut run) {
-                let mut record: RequestRecord = serde_json::from_str(line.get())?;
-                let (time, end) = (
-                    record.scheduled_at,
-                    first.plan.scored_time.end.as_secs_f64(),
-                );
-                ensure!(
-                    (0.0..=end).contains(&time),
-                    "scheduled_at is {time}, but the run ends at {end}"
-                );
-                for attempt in &mut record.attempts {
-                    let (index, count) = (attempt.gateway_index, gateway_indices.len());
-                    attempt.gateway_index =
-                        *gateway_indices.get(usize::from(index)).with_context(|| {
-                            format!("gateway_index is {index}, but the header has {count} URLs")
-                        })?;
-                }
-                recorder.add_record(&record);
-                record_count += 1;
-                return Ok(());
+            if let (Some(run), Some(file)) = (&mut run, &mut file) {
+                return run.add_record(file, serde_json::from_str(line.get())?);
             }
             let header: HistoryHeader = serde_json::from_str(line.get())?;
-            expected_count = Some(header.request_count);
-            shards.push(header.shard);
-            for url in &header.gateway_urls {
-                let position = gateway_urls.iter().position(|known_url| known_url == url);
-                gateway_indices.push(position.unwrap_or(gateway_urls.len()).try_into()?);
-                if position.is_none() {
-                    gateway_urls.push(url.clone());
-                }
-            }
-            if let Some((first, _)) = &run {
-                ensure!(
-                    (&header.plan, header.started_at, header.shard.count)
-                        == (&first.plan, first.started_at, first.shard.count),
-                    "the workload, start time or shard count differ from the first file's"
-                );
-                return Ok(());
-            }
-            for fault in &mut faults {
-                fault.start -= header.started_at;
-                fault.end -= header.started_at;
-            }
-            let recorder =
-                Recorder::new(header.plan.clone(), std::mem::take(&mut faults), is_audited);
-            run = Some((header, recorder));
+            let start_run =
+                || MergedRun::new(header.clone(), std::mem::take(&mut faults), is_audited);
+            file = Some(run.get_or_insert_with(start_run).add_header(&header)?);
             Ok(())
         })?;
-        let expected_count =
-            expected_count.with_context(|| format!("{} is empty", path.display()))?;
+        let file = file.with_context(|| format!("{} is empty", path.display()))?;
         ensure!(
-            record_count == expected_count,
-            "{} has {record_count} of {expected_count} requests",
-            path.display()
+            file.record_count == file.expected_count,
+            "{} has {} of {} requests",
+            path.display(),
+            file.record_count,
+            file.expected_count
         );
     }
-    let Some((first, recorder)) = run else {
-        bail!("no history file")
-    };
-    for index in 0..first.shard.count {
-        let file_count = shards.iter().filter(|shard| shard.index == index).count();
-        ensure!(
-            file_count == 1,
-            "{file_count} files hold shard {index}/{}, but exactly one must",
-            first.shard.count
-        );
-    }
-    Ok(recorder.create_report(observations))
+    let run = run.context("no history file")?;
+    run.check_shards()?;
+    Ok(run.recorder.create_report(observations))
 }
