@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use kvfleet_config::Config;
 use kvfleet_protocol::{Clock, FinishReason, OutputLimits, Prompt, RequestId, Timestamp};
 use kvfleet_transport::Endpoint;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
 use crate::error::ApiError;
+use crate::mailbox::MailboxAddress;
 use crate::metrics::Metrics;
 use crate::requests::{Output, RequestEvent, RequestManager, Submission};
 
@@ -23,6 +24,8 @@ pub(crate) struct Completion {
     pub cached_tokens: u32,
 }
 
+pub(crate) type Outcome = Result<Completion, ApiError>;
+
 /// What the state machine has said about one request since its HTTP task last looked. Tokens
 /// accumulate while a client does not read, which costs at most 4 bytes for each of `max_tokens`.
 #[derive(Default)]
@@ -30,13 +33,21 @@ pub(crate) struct Progress {
     pub admitted_after: Option<Duration>,
     pub first_token_at: Option<Timestamp>,
     pub tokens: Vec<u32>,
-    pub outcome: Option<Result<Completion, ApiError>>,
+    pub outcome: Option<Outcome>,
     is_streaming: bool,
     is_finished: bool,
     waker: Option<Waker>,
+    /// Set by the HTTP task, and taken by the driver before its next update.
+    address: Option<MailboxAddress>,
 }
 
 type SharedProgress = Arc<Mutex<Progress>>;
+
+/// Where the driver puts the events of one request.
+enum Destination {
+    Progress(SharedProgress),
+    Mailbox(MailboxAddress),
+}
 
 enum Command {
     /// With a token count, the prompt is a placeholder until `ProvidePrompt`.
@@ -79,7 +90,7 @@ impl Submitter {
 
 /// A submitted request. Dropping it before its outcome cancels the work.
 pub(crate) struct OpenRequest {
-    id: RequestId,
+    pub id: RequestId,
     commands: mpsc::UnboundedSender<Command>,
     progress: SharedProgress,
 }
@@ -92,6 +103,16 @@ impl OpenRequest {
 
     pub fn provide_prompt(&self, prompt: Arc<Prompt>, limits: OutputLimits) {
         self.send(Command::ProvidePrompt(self.id, prompt, limits));
+    }
+
+    /// Sends later tokens and the outcome to `address`. Its reader passes what it does not write
+    /// itself to [`Self::append_update`].
+    pub fn redirect_updates(&self, address: MailboxAddress) {
+        self.progress.lock().address = Some(address);
+    }
+
+    pub fn append_update(&self, tokens: &[u32], outcome: Option<Outcome>) {
+        append_update(self.progress.lock(), tokens, outcome);
     }
 
     pub fn take_tokens(&self) -> Vec<u32> {
@@ -125,37 +146,63 @@ impl Progress {
     fn is_readable(&self) -> bool {
         self.outcome.is_some() || (self.is_streaming && !self.tokens.is_empty())
     }
+}
 
-    fn apply_event(&mut self, now: Timestamp, event: RequestEvent<'_>) {
-        match event {
-            RequestEvent::Admitted { after } => self.admitted_after = Some(after),
-            RequestEvent::Tokens(tokens) => self.append_tokens(now, tokens),
+fn append_update(mut progress: MutexGuard<'_, Progress>, tokens: &[u32], outcome: Option<Outcome>) {
+    progress.tokens.extend_from_slice(tokens);
+    progress.is_finished = outcome.is_some();
+    progress.outcome = outcome;
+    let waker = progress.is_readable().then(|| progress.waker.take());
+    drop(progress);
+    if let Some(waker) = waker.flatten() {
+        waker.wake();
+    }
+}
+
+impl Destination {
+    fn deliver_event(&mut self, now: Timestamp, id: RequestId, event: RequestEvent<'_>) {
+        let (tokens, outcome) = match event {
+            RequestEvent::Admitted { after } => {
+                if let Self::Progress(progress) = self {
+                    progress.lock().admitted_after = Some(after);
+                }
+                return;
+            }
+            RequestEvent::Tokens(tokens) => (tokens, None),
             RequestEvent::Completed {
                 tokens,
                 finish_reason,
                 cached_tokens,
                 ..
             } => {
-                self.append_tokens(now, tokens);
-                self.outcome = Some(Ok(Completion {
+                let completion = Completion {
                     finish_reason,
                     cached_tokens,
-                }));
+                };
+                (tokens, Some(Ok(completion)))
             }
-            RequestEvent::Refused(refusal) => self.outcome = Some(Err(refusal.into())),
-            RequestEvent::Failed(failure) => self.outcome = Some(Err(failure.into())),
+            RequestEvent::Refused(refusal) => (&[][..], Some(Err(refusal.into()))),
+            RequestEvent::Failed(failure) => (&[][..], Some(Err(failure.into()))),
+        };
+        let mut progress = match self {
+            Self::Mailbox(address) => return address.send_update(id, tokens, outcome),
+            Self::Progress(progress) => progress.lock(),
+        };
+        if let Some(address) = progress.address.take() {
+            drop(progress);
+            address.send_update(id, tokens, outcome);
+            *self = Self::Mailbox(address);
+            return;
         }
-        self.is_finished = event.is_terminal();
-    }
-
-    fn append_tokens(&mut self, now: Timestamp, tokens: &[u32]) {
-        self.first_token_at.get_or_insert(now);
-        self.tokens.extend_from_slice(tokens);
+        if !tokens.is_empty() {
+            progress.first_token_at.get_or_insert(now);
+        }
+        append_update(progress, tokens, outcome);
     }
 }
 
 pub(crate) struct Driver {
-    manager: RequestManager<SharedProgress>,
+    manager: RequestManager<Destination>,
     endpoint: Endpoint,
     commands: mpsc::UnboundedReceiver<Command>,
     clock: Clock,
@@ -231,11 +278,16 @@ impl Driver {
         let now = self.clock.now();
         match command {
             Command::Submit(submission, None, progress) => {
-                self.manager.submit(now, submission, progress)
+                self.manager
+                    .submit(now, submission, Destination::Progress(progress))
             }
             Command::Submit(submission, Some(token_count), progress) => {
-                self.manager
-                    .submit_estimate(now, submission, token_count, progress);
+                self.manager.submit_estimate(
+                    now,
+                    submission,
+                    token_count,
+                    Destination::Progress(progress),
+                );
             }
             Command::ProvidePrompt(id, prompt, limits) => {
                 self.manager.provide_prompt(now, id, prompt, limits)
@@ -248,15 +300,7 @@ impl Driver {
         while let Some(output) = self.manager.poll_output() {
             match output {
                 Output::Network(command) => self.endpoint.execute(command),
-                Output::Request { context, event, .. } => {
-                    let mut progress = context.lock();
-                    progress.apply_event(now, event);
-                    let waker = progress.is_readable().then(|| progress.waker.take());
-                    drop(progress);
-                    if let Some(waker) = waker.flatten() {
-                        waker.wake();
-                    }
-                }
+                Output::Request { id, context, event } => context.deliver_event(now, id, event),
             }
         }
     }

@@ -7,6 +7,7 @@ mod cpu_pool;
 mod driver;
 mod error;
 mod http;
+mod mailbox;
 mod metrics;
 mod node;
 mod parsing;

@@ -4,12 +4,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use http::StatusCode;
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Either};
 use hyper::body::{Body, Incoming};
 use kvfleet_config::Config;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::http2::Http2Body;
 use crate::error::ApiError;
 use crate::parsing::{BodyScanner, ScannedBody};
 
@@ -19,6 +20,8 @@ pub(super) const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
 /// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
 const LARGE_BODY_BYTES: usize = 1 << 20;
 const INLINE_DISCARD_TIME: Duration = Duration::from_millis(2);
+
+pub(super) type RequestBody = Either<Incoming, Http2Body>;
 
 /// Bytes counted against `gateway.body_memory_limit` until this is dropped.
 pub(super) struct MemoryCharge {
@@ -49,7 +52,7 @@ impl Drop for MemoryCharge {
 
 /// `check_text` receives the length of the long strings so far. An error from it ends the reading.
 pub(super) async fn read_body(
-    incoming: &mut Incoming,
+    incoming: &mut RequestBody,
     config: &Config,
     charge: &mut MemoryCharge,
     check_text: impl Fn(usize) -> Result<(), ApiError>,
@@ -123,7 +126,7 @@ fn reject_slow_body(client_timeout: Duration) -> ApiError {
 /// Reads and drops the rest of a body. Most clients read the response only after their upload, and
 /// would otherwise get a connection reset in place of the error. What has already arrived is read
 /// here, which costs less than from another task, and the rest in the background.
-pub(super) async fn discard_body(mut incoming: Incoming, client_timeout: Duration) {
+pub(super) async fn discard_body(mut incoming: RequestBody, client_timeout: Duration) {
     if incoming.is_end_stream() {
         return;
     }

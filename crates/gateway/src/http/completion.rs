@@ -7,14 +7,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue};
-use hyper::body::Incoming;
 use kvfleet_model::build_prompt;
 use kvfleet_protocol::{Namespace, Prompt, RequestId, TenantId};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 
 use super::Service;
-use super::body::{MemoryCharge, discard_body, read_body};
+use super::body::{MemoryCharge, RequestBody, discard_body, read_body};
 use super::connections::ConnectionState;
 use super::record::RequestRecord;
 use super::response::{AnswerWriter, Response, build_error_response, build_json_response};
@@ -52,7 +51,7 @@ impl Service {
         id: RequestId,
         api: Api,
         headers: HeaderMap,
-        incoming: Incoming,
+        incoming: RequestBody,
         connection: &ConnectionState,
     ) -> Response {
         let mut record = RequestRecord::new(id, self.metrics.clone());
@@ -97,7 +96,7 @@ impl Service {
     async fn submit_request(
         self: &Arc<Self>,
         head: Result<RequestHead, ApiError>,
-        mut incoming: Incoming,
+        mut incoming: RequestBody,
         connection: &ConnectionState,
         record: &mut RequestRecord,
     ) -> Result<(OpenRequest, Option<AnswerWriter>), ApiError> {

@@ -4,17 +4,18 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
-use http::{Request, Version};
+use http::Request;
+use http_body_util::Either;
 use hyper::body::Incoming;
+use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::conn::auto;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -26,23 +27,21 @@ use tokio_util::sync::CancellationToken;
 
 use super::Service;
 use super::backlog::{MeasuredStream, SocketActivity};
-use super::stall::{OutputState, StreamExecutor, report_output_state};
+use super::http2::serve_http2;
 use crate::metrics::GaugeGuard;
 
 /// Longer than the idle timeouts of common clients, so that the client closes first and never
 /// sends a request into a closing connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// The most that hyper buffers in each direction, and so the limit on a request's headers. A
+/// The most that is buffered in each direction, and so the limit on a request's headers. A
 /// connection keeps its read buffer for life. See `journal/gateway-cpu-and-memory.md`.
-const BUFFER_BYTES: usize = 32 << 10;
+pub(super) const BUFFER_BYTES: usize = 32 << 10;
 const MAX_READS_PER_TURN: usize = 32;
 /// Enough for a typical body. A new connection waits for a turn of each upload at several steps.
 const MAX_TURN_TIME: Duration = Duration::from_millis(1);
-const HTTP2_STREAM_COUNT: u32 = 4096;
-const HTTP2_FRAME_BYTES: u32 = 64 << 10;
-/// Bodies are read as they arrive, so the windows bound bytes in flight, not memory.
-const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
-const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// The start of the HTTP/2 preface, which no HTTP/1.1 request has.
+const HTTP2_PREFIX: &[u8] = b"PRI ";
+const PEEK_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The time that a connection beyond `gateway.max_connections` has to collect its refusal.
 const EXCESS_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -138,6 +137,12 @@ pub(super) struct ConnectionState {
 }
 
 impl ConnectionState {
+    /// The request counts as unanswered until the result is dropped.
+    pub fn count_request(&self) -> GaugeGuard {
+        self.has_request.store(true, Ordering::Relaxed);
+        GaugeGuard::new(&self.unanswered_requests)
+    }
+
     /// Returns how long ago the bytes that a request's task has just taken arrived.
     pub fn get_wait(&self) -> Duration {
         // One turn of an HTTP/2 connection reads many requests, whose tasks then run one by one. A
@@ -181,14 +186,20 @@ impl Connection {
             () = self.wait_for_close() => return Ok(()),
         }
         let header_deadline = Instant::now() + client_timeout;
-        let stream = MeasuredStream::new(stream, self.state.socket.clone());
+        let measure = |stream| MeasuredStream::new(stream, self.state.socket.clone());
         match tls_acceptor {
-            None => self.serve_http(stream, header_deadline).await,
+            None => {
+                let is_http2 = timeout_at(header_deadline, detect_http2(&stream)).await??;
+                self.serve_http(measure(stream), is_http2, header_deadline)
+                    .await
+            }
             // Boxed, or the TLS state would enlarge the task of every plain connection.
             Some(acceptor) => {
                 Box::pin(async {
-                    let stream = timeout_at(header_deadline, acceptor.accept(stream)).await??;
-                    self.serve_http(stream, header_deadline).await
+                    let stream =
+                        timeout_at(header_deadline, acceptor.accept(measure(stream))).await??;
+                    let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+                    self.serve_http(stream, is_http2, header_deadline).await
                 })
                 .await
             }
@@ -216,32 +227,63 @@ impl Connection {
     async fn serve_http(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        is_http2: bool,
         header_deadline: Instant,
     ) -> io::Result<()> {
-        let handler = service_fn(|request: Request<Incoming>| {
-            let (service, state) = (self.service.clone(), self.state.clone());
-            state.has_request.store(true, Ordering::Relaxed);
-            let is_http2 = request.version() == Version::HTTP_2;
-            state.is_http2.store(is_http2, Ordering::Relaxed);
-            async move {
-                let _counted = GaugeGuard::new(&state.unanswered_requests);
-                let response = service.handle_request(request, &state).await;
-                let timeout = service.config.gateway.client_timeout;
-                report_output_state(OutputState::Sending { timeout });
-                Ok::<_, Infallible>(response)
+        self.state.is_http2.store(is_http2, Ordering::Relaxed);
+        let serve = async {
+            if !is_http2 {
+                return self.serve_http1(stream).await.map_err(io::Error::other);
             }
-        });
-        let take_has_read = || self.state.socket.take_has_read();
-        let mut connection = pin!(HTTP_SETTINGS.serve_connection(TokioIo::new(stream), handler));
+            let serve = serve_http2(stream, &self.service, &self.state, self.wait_for_close());
+            Box::pin(serve).await.map_err(io::Error::other)
+        };
         tokio::select! {
             biased;
-            result = poll_while_reading(connection.as_mut(), take_has_read) => return result.map_err(io::Error::other),
-            () = self.wait_for_timeout(header_deadline) => return Err(io::ErrorKind::TimedOut.into()),
+            result = serve => result,
+            () = self.wait_for_timeout(header_deadline) => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+
+    async fn serve_http1(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    ) -> hyper::Result<()> {
+        let handler = service_fn(|request: Request<Incoming>| async {
+            let response = self
+                .service
+                .handle_request(request.map(Either::Left), &self.state);
+            Ok::<_, Infallible>(response.await)
+        });
+        let mut connection = pin!(
+            http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(IDLE_TIMEOUT)
+                .writev(true)
+                .max_buf_size(BUFFER_BYTES)
+                .serve_connection(TokioIo::new(stream), handler)
+        );
+        let take_has_read = || self.state.socket.take_has_read();
+        tokio::select! {
+            biased;
+            result = poll_while_reading(connection.as_mut(), take_has_read) => return result,
             () = self.wait_for_close() => connection.as_mut().graceful_shutdown(),
         }
-        poll_while_reading(connection, take_has_read)
-            .await
-            .map_err(io::Error::other)
+        poll_while_reading(connection, take_has_read).await
+    }
+}
+
+/// Returns whether the client starts with the HTTP/2 preface, without consuming a byte.
+async fn detect_http2(stream: &TcpStream) -> io::Result<bool> {
+    let mut buffer = [0; HTTP2_PREFIX.len()];
+    loop {
+        let byte_count = stream.peek(&mut buffer).await?;
+        let prefix = &buffer[..byte_count];
+        if prefix.is_empty() || prefix == HTTP2_PREFIX || !HTTP2_PREFIX.starts_with(prefix) {
+            return Ok(prefix == HTTP2_PREFIX);
+        }
+        // The socket stays readable, so nothing signals the next byte.
+        sleep(PEEK_RETRY_DELAY).await;
     }
 }
 
@@ -274,25 +316,6 @@ async fn poll_while_reading<F: Future>(
         yield_now().await;
     }
 }
-
-static HTTP_SETTINGS: LazyLock<auto::Builder<StreamExecutor>> = LazyLock::new(|| {
-    let mut builder = auto::Builder::new(StreamExecutor);
-    builder
-        .http1()
-        .timer(TokioTimer::new())
-        .header_read_timeout(IDLE_TIMEOUT)
-        .writev(true)
-        .max_buf_size(BUFFER_BYTES);
-    builder
-        .http2()
-        .max_concurrent_streams(HTTP2_STREAM_COUNT)
-        .max_frame_size(HTTP2_FRAME_BYTES)
-        .initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES)
-        .max_header_list_size(BUFFER_BYTES as u32)
-        .max_send_buf_size(BUFFER_BYTES);
-    builder
-});
 
 fn configure_socket(stream: &TcpStream, client_timeout: Duration) -> io::Result<()> {
     // The kernel then queues little for a client that stops reading, and disconnects it.

@@ -4,10 +4,11 @@ mod backlog;
 mod body;
 mod completion;
 mod connections;
+mod http2;
+mod http2_streams;
 mod record;
 mod response;
 mod routes;
-mod stall;
 mod stream;
 mod threads;
 

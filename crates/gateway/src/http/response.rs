@@ -168,12 +168,7 @@ impl AnswerWriter {
         completion: Option<Completion>,
     ) -> Bytes {
         let mut output = self.allocate_output(tokens);
-        output.extend_from_slice(b"data: ");
-        let charge = self.write_choices(decoder, tokens, completion, &mut output);
-        if self.options.has_continuous_usage {
-            self.write_usage(completion, &mut output);
-        }
-        output.extend_from_slice(b"}\n\n");
+        let charge = self.write_chunk(decoder, tokens, completion, &mut output);
         if completion.is_some() {
             if self.options.includes_usage {
                 output.extend_from_slice(b"data: ");
@@ -185,6 +180,23 @@ impl AnswerWriter {
             output.extend_from_slice(b"data: [DONE]\n\n");
         }
         convert_to_bytes(output, charge)
+    }
+
+    /// Returns the charge for the prompt's ids if it wrote them.
+    pub fn write_chunk(
+        &mut self,
+        decoder: &Decoder,
+        tokens: &[u32],
+        completion: Option<Completion>,
+        output: &mut Vec<u8>,
+    ) -> Option<MemoryCharge> {
+        output.extend_from_slice(b"data: ");
+        let charge = self.write_choices(decoder, tokens, completion, output);
+        if self.options.has_continuous_usage {
+            self.write_usage(completion, output);
+        }
+        output.extend_from_slice(b"}\n\n");
+        charge
     }
 
     fn allocate_output(&self, tokens: &[u32]) -> Vec<u8> {

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
-use hyper::body::Incoming;
 use kvfleet_config::Config;
 use kvfleet_protocol::RequestId;
 use prometheus_client::metrics::gauge::Gauge;
@@ -12,7 +11,7 @@ use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
 use super::backlog::BacklogMonitor;
-use super::body::discard_body;
+use super::body::{RequestBody, discard_body};
 use super::connections::ConnectionState;
 use super::response::{Response, build_error_response, build_json_response, get_unix_time};
 use crate::cpu_pool::CpuPool;
@@ -82,9 +81,10 @@ impl Service {
 
     pub(super) async fn handle_request(
         self: &Arc<Self>,
-        request: Request<Incoming>,
+        request: Request<RequestBody>,
         connection: &ConnectionState,
     ) -> Response {
+        let _counted = connection.count_request();
         let id = RequestId(self.next_request_id.fetch_add(1, Ordering::Relaxed));
         let (head, incoming) = request.into_parts();
         let mut response = match find_route(&head.method, head.uri.path()) {

@@ -15,20 +15,19 @@ use super::Service;
 use super::body::MIN_BYTES_PER_SECOND;
 use super::record::RequestRecord;
 use super::response::{AnswerWriter, Response, format_error_event};
-use super::stall::{OutputState, report_output_state};
 use crate::driver::OpenRequest;
 
-/// Ends only after `[DONE]` or the error event. hyper drops it when the client disconnects, which
-/// cancels the request, and does not poll it while the client is not reading.
+/// Ends only after `[DONE]` or the error event. It is dropped when the client disconnects, which
+/// cancels the request, and is not polled while the client is not reading.
 pub(super) struct EventStream {
     service: Arc<Service>,
-    request: OpenRequest,
+    pub request: OpenRequest,
     writer: AnswerWriter,
     record: RequestRecord,
     /// Swapped with the driver's buffer, so that neither side allocates for each chunk.
     tokens: Vec<u32>,
     max_chunk_bytes: usize,
-    is_finished: bool,
+    pub is_finished: bool,
 }
 
 pub(super) fn build_stream_response(
@@ -56,53 +55,61 @@ pub(super) fn build_stream_response(
     response
 }
 
+impl EventStream {
+    /// Appends the chunk of `tokens` that bypass the request's buffer. It must not be the first.
+    pub fn write_chunk(&mut self, tokens: &[u32], output: &mut Vec<u8>) {
+        (self.writer).write_chunk(&self.service.tokenizer.decoder, tokens, None, output);
+    }
+
+    /// Returns the time that the client has to make room for the next chunk. Progress within an
+    /// earlier chunk is not visible, so it includes the time to read one.
+    pub fn get_read_timeout(&self) -> Duration {
+        let reading_seconds = self.max_chunk_bytes as f64 / MIN_BYTES_PER_SECOND;
+        self.service.config.gateway.client_timeout + Duration::from_secs_f64(reading_seconds)
+    }
+
+    /// Must not be called once `is_finished`.
+    pub fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
+        self.tokens.clear();
+        let outcome = ready!(self.request.poll_progress(context, |progress| {
+            std::mem::swap(&mut self.tokens, &mut progress.tokens);
+            // Tokens that precede a failure are delivered first, for a client that resumes.
+            progress
+                .outcome
+                .take_if(|outcome| outcome.is_ok() || self.tokens.is_empty())
+        }));
+        self.is_finished = outcome.is_some();
+        let data = match outcome.transpose() {
+            Ok(completion) => {
+                let decoder = &self.service.tokenizer.decoder;
+                let events = self.writer.write_events(decoder, &self.tokens, completion);
+                if let Some(completion) = completion {
+                    self.record.record_completion(completion, self.writer.usage);
+                }
+                events
+            }
+            Err(error) => {
+                self.record.record_error(&error);
+                format_error_event(&error).into()
+            }
+        };
+        self.max_chunk_bytes = self.max_chunk_bytes.max(data.len());
+        Poll::Ready(data)
+    }
+}
+
 impl Body for EventStream {
     type Data = Bytes;
     type Error = Infallible;
 
     fn poll_frame(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let stream = self.get_mut();
-        if stream.is_finished {
+        if self.is_finished {
             return Poll::Ready(None);
         }
-        report_output_state(OutputState::Waiting);
-        stream.tokens.clear();
-        let outcome = ready!(stream.request.poll_progress(context, |progress| {
-            std::mem::swap(&mut stream.tokens, &mut progress.tokens);
-            // Tokens that precede a failure are delivered first, for a client that resumes.
-            progress
-                .outcome
-                .take_if(|outcome| outcome.is_ok() || stream.tokens.is_empty())
-        }));
-        stream.is_finished = outcome.is_some();
-        let data = match outcome.transpose() {
-            Ok(completion) => {
-                let decoder = &stream.service.tokenizer.decoder;
-                let events = stream
-                    .writer
-                    .write_events(decoder, &stream.tokens, completion);
-                if let Some(completion) = completion {
-                    stream
-                        .record
-                        .record_completion(completion, stream.writer.usage);
-                }
-                events
-            }
-            Err(error) => {
-                stream.record.record_error(&error);
-                format_error_event(&error).into()
-            }
-        };
-        // hyper shows no progress within a chunk, so the client gets time to read an earlier one.
-        let reading_time =
-            Duration::from_secs_f64(stream.max_chunk_bytes as f64 / MIN_BYTES_PER_SECOND);
-        let timeout = stream.service.config.gateway.client_timeout + reading_time;
-        report_output_state(OutputState::Sending { timeout });
-        stream.max_chunk_bytes = stream.max_chunk_bytes.max(data.len());
-        Poll::Ready(Some(Ok(Frame::data(data))))
+        (self.poll_chunk(context)).map(|data| Some(Ok(Frame::data(data))))
     }
 
     fn is_end_stream(&self) -> bool {

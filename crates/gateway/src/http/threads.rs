@@ -21,12 +21,7 @@ impl HttpThreads {
             _stop_guard: stop.clone().drop_guard(),
         };
         for _ in 0..thread_count {
-            // Streams that the driver woke run before their HTTP/2 connection, which then sends
-            // their chunks in one write.
-            let runtime = Builder::new_current_thread()
-                .global_queue_interval(1)
-                .enable_all()
-                .build()?;
+            let runtime = Builder::new_current_thread().enable_all().build()?;
             threads.handles.push(runtime.handle().clone());
             let stopped = stop.clone().cancelled_owned();
             std::thread::Builder::new()
