@@ -312,6 +312,22 @@ fn readers_of_a_hot_prefix_do_not_all_see_the_first_replicas() {
 }
 
 #[test]
+fn a_new_snapshot_replaces_the_retired_entries_without_a_sweep() {
+    let chain = extend_chain(&[], 1, 24);
+    let mut index = BlockIndex::default();
+    for block_count in [24, 10] {
+        index.add_worker(0);
+        let event = create_stored_event(&chain, 0, 0..block_count, Tier::Ssd, true);
+        index.apply_event(0, &event);
+    }
+    assert!(!index.has_garbage());
+    let mut lookup = ChainLookup::default();
+    index.find_holdings(&chain, 0, &mut lookup);
+    let ranges = lookup.get_holdings().iter().map(|holding| &holding.blocks);
+    assert!(ranges.eq([&(0..10)]));
+}
+
+#[test]
 fn index_entries_do_not_outlive_their_blocks() {
     let mut scenario = Scenario::new(7, 5, 20);
     for step in 0..300 {

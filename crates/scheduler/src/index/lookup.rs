@@ -64,6 +64,8 @@ pub struct ChainLookup {
     is_sampled: bool,
     /// Scratch space: the blocks at which an extent may start.
     heads: Vec<(usize, u64)>,
+    /// Scratch space: the blocks at which one does.
+    first_runs: Vec<(usize, RunId)>,
 }
 
 impl ChainLookup {
@@ -105,7 +107,7 @@ impl BlockIndex {
         sample_seed: u64,
         lookup: &mut ChainLookup,
     ) {
-        // Three passes, so that the cache misses of each overlap.
+        // Several passes, so that the cache misses of each overlap.
         lookup.heads.clear();
         for base in (0..chain.len()).step_by(self.head_period.0 as usize) {
             let mut mask = head_mask;
@@ -123,18 +125,22 @@ impl BlockIndex {
             .retain(|&(_, head)| self.table.prefetch_run(head).is_some());
         for &(start, head) in &lookup.heads {
             if let Some(run) = self.table.find_run(head) {
-                self.match_path(chain, start, run, &mut lookup.runs);
+                self.table.runs[run].body.prefetch();
+                lookup.first_runs.push((start, run));
             }
         }
+        for (start, run) in lookup.first_runs.drain(..) {
+            self.match_path(chain, start, run, &mut lookup.runs);
+        }
         for matched in &lookup.runs {
-            let holders = self.table.runs[matched.run].holders.iter();
+            let holders = self.table.runs[matched.run].get_holders().iter();
             for holder in holders.take(SAMPLED_HOLDERS_PER_CLASS) {
                 prefetch_element(&self.owner_states, holder.get_owner() as usize);
             }
         }
         for matched in &lookup.runs {
             lookup.is_sampled |=
-                self.table.runs[matched.run].holders.len() > SAMPLED_HOLDERS_PER_CLASS;
+                self.table.runs[matched.run].get_holders().len() > SAMPLED_HOLDERS_PER_CLASS;
             self.sample_holders(matched, sample_seed, &mut lookup.holdings);
         }
     }
@@ -161,9 +167,9 @@ impl BlockIndex {
             let run = &self.table.runs[matched.run];
             for tier in [Tier::Dram, Tier::Ssd] {
                 if let Some(position) = run.find_holder(tier, owner)
-                    && matched.is_last_run_of(run.holders[position])
+                    && matched.is_last_run_of(run.get_holders()[position])
                 {
-                    visit(matched.create_holding(worker, run.holders[position]));
+                    visit(matched.create_holding(worker, run.get_holders()[position]));
                 }
             }
         }
@@ -181,7 +187,7 @@ impl BlockIndex {
             if !blocks.contains(&block_index) {
                 continue;
             }
-            for &holder in &self.table.runs[matched.run].holders {
+            for &holder in self.table.runs[matched.run].get_holders() {
                 if block_index < matched.get_end(holder)
                     && let Some(worker) = self.get_active_worker(holder.get_owner())
                 {
@@ -226,13 +232,13 @@ impl BlockIndex {
             let worker = self.get_active_worker(holder.get_owner())?;
             (matched.is_last_run_of(holder)).then(|| matched.create_holding(worker, holder))
         };
-        if run.holders.len() <= SAMPLED_HOLDERS_PER_CLASS {
-            holdings.extend(run.holders.iter().filter_map(create_holding));
+        if run.get_holders().len() <= SAMPLED_HOLDERS_PER_CLASS {
+            holdings.extend(run.get_holders().iter().filter_map(create_holding));
             return;
         }
         let matched_end = matched.run_start + matched.block_count;
         for class in CopyClass::ALL {
-            let holders = &run.holders[run.get_class_range(class)];
+            let holders = &run.get_holders()[run.get_class_range(class)];
             let rotation = mix_bits(seed) as usize % holders.len().max(1);
             let first = holdings.len();
             // Once the sample is full: the position and the end of its shortest holding.

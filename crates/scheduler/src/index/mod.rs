@@ -9,6 +9,7 @@
 
 mod lookup;
 mod run;
+mod run_body;
 mod shared;
 mod slab;
 mod update;
@@ -149,27 +150,35 @@ impl BlockIndex {
             }
             let id = self.sweep_cursor;
             self.sweep_cursor += 1;
-            let holders = &mut self.table.runs[id].holders;
-            work += holders.len().max(1);
-            let is_retired = |owner| self.owner_states[owner as usize] == OwnerState::Retired;
-            if !holders.iter().any(|holder| is_retired(holder.get_owner())) {
-                continue;
+            work += self.table.runs[id].get_holders().len().max(1);
+            if self.remove_retired_holders(id) {
+                self.table.trim_run(id);
+                work += REMOVAL_WORK;
             }
-            holders.retain(|holder| {
-                let owner = holder.get_owner();
-                if !is_retired(owner) {
-                    return true;
-                }
-                self.garbage_count -= 1;
-                self.owners[owner as usize].holder_count -= 1;
-                if self.owners[owner as usize].holder_count == 0 {
-                    self.vacant_owners.push(owner);
-                }
-                false
-            });
-            self.table.trim_run(id);
-            work += REMOVAL_WORK;
         }
+    }
+
+    /// Returns whether there were any, in which case the caller must trim the run.
+    #[inline]
+    fn remove_retired_holders(&mut self, id: RunId) -> bool {
+        let run = &mut self.table.runs[id];
+        let is_retired = |owner| self.owner_states[owner as usize] == OwnerState::Retired;
+        if !(run.get_holders().iter()).any(|holder| is_retired(holder.get_owner())) {
+            return false;
+        }
+        run.body.retain_holders(|holder| {
+            let owner = holder.get_owner();
+            if !is_retired(owner) {
+                return true;
+            }
+            self.garbage_count -= 1;
+            self.owners[owner as usize].holder_count -= 1;
+            if self.owners[owner as usize].holder_count == 0 {
+                self.vacant_owners.push(owner);
+            }
+            false
+        });
+        true
     }
 
     pub fn get_digest(&self, worker: WorkerIndex) -> StoreDigest {

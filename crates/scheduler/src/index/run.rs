@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use kvfleet_protocol::{BlockKey, Tier};
-use smallvec::SmallVec;
 
+use super::run_body::RunBody;
 use super::slab::ChunkedSlab;
-use crate::prefetch::{prefetch_line, prefetch_value};
+use crate::prefetch::prefetch_value;
 use crate::table::{ShardedTable, mix_bits};
 
 pub(super) type RunId = u32;
@@ -21,6 +21,8 @@ const LENGTH_BITS: u32 = 10;
 const CLASS_SHIFT: u32 = 30;
 /// A longer extent continues in a branch.
 pub(super) const MAX_RUN_BLOCKS: usize = (1 << LENGTH_BITS) - 1;
+/// Optional checks of all holders are skipped for a run with more.
+pub(super) const MAX_SCANNED_HOLDERS: usize = 3;
 pub(super) const MAX_OWNERS: usize = 1 << (CLASS_SHIFT - LENGTH_BITS);
 
 /// Loads as many as a long document has, and leaves the rest to the hardware prefetcher.
@@ -61,7 +63,7 @@ impl CopyClass {
 }
 
 /// One extent's part of one run.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Holder {
     /// From the high bits down: class, owner, and the number of the run's blocks that are held.
     bits: u32,
@@ -70,6 +72,12 @@ pub(super) struct Holder {
 }
 
 impl Holder {
+    /// Differs from every real holder, which has at least one block.
+    pub const VACANT: Self = Self {
+        bits: 0,
+        next_run: NO_RUN,
+    };
+
     #[inline]
     pub fn new(class: CopyClass, owner: OwnerId, block_count: usize, next_run: RunId) -> Self {
         Self {
@@ -103,11 +111,10 @@ impl Holder {
     }
 }
 
-/// Consecutive blocks of one chain, in one cache line while it is short and has few holders.
+/// Consecutive blocks of one chain.
 ///
 /// Invariant: between events, a run has a holder and is as long as its longest holder.
 #[derive(Default)]
-#[repr(align(64))]
 pub(super) struct Run {
     /// The head fingerprint of the extents that start here, or a branch key.
     pub key: u64,
@@ -115,13 +122,21 @@ pub(super) struct Run {
     pub root: u32,
     /// Saves reading `fingerprints` when a chain matches the whole run.
     last_fingerprint: u32,
-    fingerprints: SmallVec<[u32; 4]>,
-    pub holders: SmallVec<[Holder; 2]>,
+    pub body: RunBody,
 }
 
+// With 22 blocks in a run, 8 bytes here are 0.36 of the 10 that a block may take.
+const _: () = assert!(size_of::<Run>() <= 40);
+
 impl Run {
+    #[inline]
     pub fn get_fingerprints(&self) -> &[u32] {
-        &self.fingerprints
+        self.body.get_fingerprints()
+    }
+
+    #[inline]
+    pub fn get_holders(&self) -> &[Holder] {
+        self.body.get_holders()
     }
 
     /// Returns the key of the branch that leaves this run after `offset` blocks.
@@ -133,19 +148,21 @@ impl Run {
     /// A false result is exact, and saves probing the table for a branch.
     #[inline]
     pub fn may_have_branch(&self) -> bool {
-        self.holders.spilled() || self.holders.iter().any(|holder| holder.next_run != NO_RUN)
+        let holders = self.get_holders();
+        holders.len() > MAX_SCANNED_HOLDERS
+            || holders.iter().any(|holder| holder.next_run != NO_RUN)
     }
 
     /// Returns how many leading `keys` match. A key commits to its predecessors, so the matching
     /// keys form a prefix and a binary search finds its end.
     #[inline]
     pub fn count_matching_blocks(&self, keys: &[BlockKey]) -> usize {
-        let length = self.fingerprints.len();
+        let fingerprints = self.get_fingerprints();
+        let length = fingerprints.len();
         if keys.get(length - 1).map(|key| key.to_fingerprint()) == Some(self.last_fingerprint) {
             return length;
         }
-        prefetch_fingerprints(&self.fingerprints);
-        let fingerprints = self.get_fingerprints();
+        prefetch_fingerprints(fingerprints);
         let (mut low, mut high) = (0, length.min(keys.len()));
         // The usual difference is in the last block, so the first probe goes there.
         let mut middle = high.saturating_sub(1);
@@ -161,16 +178,19 @@ impl Run {
     }
 
     pub fn append_fingerprints(&mut self, fingerprints: &[u32]) {
-        self.fingerprints.reserve_exact(fingerprints.len());
-        self.fingerprints.extend_from_slice(fingerprints);
-        self.last_fingerprint = self.fingerprints.last().copied().unwrap_or_default();
+        self.replace_fingerprints(self.get_fingerprints().len(), fingerprints);
+    }
+
+    fn replace_fingerprints(&mut self, kept_count: usize, appended: &[u32]) {
+        self.body.replace_fingerprints(kept_count, appended);
+        self.last_fingerprint = self.get_fingerprints().last().copied().unwrap_or_default();
     }
 
     /// Returns the holder's position, or the position at which it belongs.
     #[inline]
     pub fn search_holder(&self, class: CopyClass, owner: OwnerId) -> Result<usize, usize> {
         let sort_key = Holder::new(class, owner, 0, NO_RUN).get_sort_key();
-        self.holders
+        self.get_holders()
             .binary_search_by_key(&sort_key, |holder| holder.get_sort_key())
     }
 
@@ -189,15 +209,15 @@ impl Run {
     pub fn set_holder(&mut self, holder: Holder) -> bool {
         let position = self.search_holder(holder.get_class(), holder.get_owner());
         match position {
-            Ok(position) => self.holders[position] = holder,
-            Err(position) => self.holders.insert(position, holder),
+            Ok(position) => self.body.replace_holder(position, holder),
+            Err(position) => self.body.insert_holder(position, holder),
         }
         position.is_err()
     }
 
     pub fn get_class_range(&self, class: CopyClass) -> Range<usize> {
         let count_below = |limit: u32| {
-            self.holders
+            self.get_holders()
                 .partition_point(|holder| (holder.get_class() as u32) < limit)
         };
         count_below(class as u32)..count_below(class as u32 + 1)
@@ -205,21 +225,15 @@ impl Run {
 
     /// Drops the fingerprints that no holder covers, and returns unused memory.
     fn trim(&mut self) {
-        if self.holders.spilled() && self.holders.len() * 2 <= self.holders.capacity() / 2 + 2 {
-            self.holders.shrink_to_fit();
-        }
+        self.body.shrink_holders();
         let mut longest = 0;
-        for holder in &self.holders {
+        for holder in self.get_holders() {
             longest = longest.max(holder.get_block_count());
-            if longest == self.fingerprints.len() {
+            if longest == self.get_fingerprints().len() {
                 return;
             }
         }
-        self.fingerprints.truncate(longest);
-        self.last_fingerprint = self.fingerprints[longest - 1];
-        if self.fingerprints.capacity() > longest + longest / 4 {
-            self.fingerprints.shrink_to_fit();
-        }
+        self.replace_fingerprints(longest, &[]);
     }
 }
 
@@ -260,7 +274,7 @@ impl RunTable {
     #[inline]
     pub fn prefetch_run(&self, key: u64) -> Option<&Run> {
         let run = &self.runs[*self.run_ids.find(key, |_| true)?];
-        prefetch_line(run);
+        prefetch_value(run);
         Some(run)
     }
 
@@ -300,7 +314,7 @@ impl RunTable {
 
     /// Restores the run's invariant after a holder was shortened or removed.
     pub fn trim_run(&mut self, id: RunId) {
-        if !self.runs[id].holders.is_empty() {
+        if !self.runs[id].get_holders().is_empty() {
             return self.runs[id].trim();
         }
         let run = self.runs.remove(id);

@@ -2,12 +2,14 @@
 
 use std::ops::{Index, IndexMut};
 
-const CHUNK_BITS: u32 = 10;
+/// The list of chunks stays in the cache, and a chunk of runs is a whole number of allocator slices.
+const CHUNK_BITS: u32 = 14;
+const VACANT_CHUNK_SLOTS: usize = 1024;
 
 /// A slab in fixed-size chunks: growing it moves no element. A vacant slot holds `T::default()`.
 #[derive(Default)]
 pub(super) struct ChunkedSlab<T> {
-    chunks: Vec<Box<[T; 1 << CHUNK_BITS]>>,
+    chunks: Vec<Vec<T>>,
     slot_count: u32,
     occupied_count: usize,
     /// A stack in non-empty chunks: one `Vec` would copy megabytes after the loss of many workers.
@@ -21,9 +23,9 @@ impl<T: Default> ChunkedSlab<T> {
         self.vacant_slots.pop_if(|chunk| chunk.is_empty());
         let slot = vacant_slot.unwrap_or_else(|| {
             if self.slot_count as usize == self.chunks.len() << CHUNK_BITS {
-                let chunk = Box::new(std::array::from_fn(|_| T::default()));
-                self.chunks.push(chunk);
+                self.chunks.push(Vec::with_capacity(1 << CHUNK_BITS));
             }
+            self.chunks[(self.slot_count >> CHUNK_BITS) as usize].push(T::default());
             self.slot_count += 1;
             self.slot_count - 1
         });
@@ -34,7 +36,7 @@ impl<T: Default> ChunkedSlab<T> {
     pub fn remove(&mut self, slot: u32) -> T {
         self.occupied_count -= 1;
         match self.vacant_slots.last_mut() {
-            Some(chunk) if chunk.len() < 1 << CHUNK_BITS => chunk.push(slot),
+            Some(chunk) if chunk.len() < VACANT_CHUNK_SLOTS => chunk.push(slot),
             _ => self.vacant_slots.push(vec![slot]),
         }
         std::mem::take(&mut self[slot])

@@ -3,7 +3,8 @@
 use kvfleet_protocol::{ExtentEvent, Tier, TierDigest};
 
 use super::run::{
-    CopyClass, Holder, MAX_RUN_BLOCKS, NO_RUN, OwnerId, RunId, prefetch_fingerprints,
+    CopyClass, Holder, MAX_RUN_BLOCKS, MAX_SCANNED_HOLDERS, NO_RUN, OwnerId, RunId,
+    prefetch_fingerprints,
 };
 use super::{BlockIndex, Owner};
 use crate::WorkerIndex;
@@ -150,7 +151,7 @@ impl BlockIndex {
         while id != NO_RUN {
             let run = &mut self.table.runs[id];
             let position = run.find_holder(tier, owner)?;
-            let holder = run.holders[position];
+            let holder = run.get_holders()[position];
             let kept_count = holder.get_block_count().min(remaining_count);
             remaining_count -= kept_count;
 
@@ -162,7 +163,7 @@ impl BlockIndex {
 
             let class = new_class.unwrap_or(holder.get_class());
             if kept_count == 0 || class != holder.get_class() {
-                run.holders.remove(position);
+                run.body.remove_holder(position);
             }
             if kept_count == 0 {
                 self.owners[owner as usize].holder_count -= 1;
@@ -235,8 +236,15 @@ impl BlockIndex {
             }
 
             let holder = Holder::new(class, owner, end.offset, next_run);
+            // A resync would otherwise give each run a second holder until the sweep reaches it.
+            let needs_trim = self.has_garbage()
+                && self.table.runs[end.run].get_holders().len() <= MAX_SCANNED_HOLDERS
+                && self.remove_retired_holders(end.run);
             let is_new = self.table.runs[end.run].set_holder(holder);
             self.owners[owner as usize].holder_count += u64::from(is_new);
+            if needs_trim {
+                self.table.trim_run(end.run);
+            }
             if next_run == NO_RUN {
                 break;
             }
