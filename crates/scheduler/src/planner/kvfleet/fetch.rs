@@ -137,8 +137,9 @@ impl Sender {
 #[derive(Debug, Default)]
 pub struct Router {
     senders: Vec<Sender>,
-    /// Between two consecutive ones, the set of senders is constant.
-    boundaries: Vec<u32>,
+    /// Each sender's first block in the high half and its position in the low half, descending.
+    /// A sender leaves this list when it joins `covering`.
+    upcoming: Vec<u64>,
     /// The positions of the senders that hold the range that is being routed.
     covering: Vec<usize>,
 }
@@ -206,30 +207,19 @@ impl Router {
 
     /// `reader`, if it is known, takes its own blocks first.
     fn select_routes(&mut self, reader: Option<WorkerIndex>) -> Routes {
-        self.boundaries.clear();
-        self.boundaries.extend(
-            self.senders
-                .iter()
-                .flat_map(|sender| [sender.blocks.start, sender.blocks.end]),
+        let positions = self.senders.iter().enumerate().rev();
+        self.upcoming.clear();
+        self.upcoming.extend(
+            positions
+                .map(|(position, sender)| u64::from(sender.blocks.start) << 32 | position as u64),
         );
-        self.boundaries.sort_unstable();
-        self.boundaries.dedup();
-        self.senders.sort_by_key(|sender| sender.blocks.start);
+        self.upcoming
+            .sort_unstable_by(|first, second| second.cmp(first));
         self.covering.clear();
-        let mut next_sender = 0;
         let mut routes = Routes::new();
-        for position in 1..self.boundaries.len() {
-            let blocks = self.boundaries[position - 1]..self.boundaries[position];
-            while self
-                .senders
-                .get(next_sender)
-                .is_some_and(|sender| sender.blocks.start <= blocks.start)
-            {
-                self.covering.push(next_sender);
-                next_sender += 1;
-            }
-            self.covering
-                .retain(|&sender| self.senders[sender].blocks.end > blocks.start);
+        let mut start = 0;
+        while let Some(end) = self.advance_to_block(start) {
+            let blocks = std::mem::replace(&mut start, end)..end;
             let previous = routes
                 .last()
                 .filter(|route| route.blocks.end == blocks.start)
@@ -252,6 +242,18 @@ impl Router {
             }
         }
         routes
+    }
+
+    /// Updates `covering` for block `start`. Returns the next block at which it changes.
+    fn advance_to_block(&mut self, start: u32) -> Option<u32> {
+        let get_start = |entry: &u64| (entry >> 32) as u32;
+        while let Some(entry) = self.upcoming.pop_if(|entry| get_start(entry) <= start) {
+            self.covering.push(entry as u32 as usize);
+        }
+        let get_end = |&sender: &usize| self.senders[sender].blocks.end;
+        self.covering.retain(|sender| get_end(sender) > start);
+        let ends = self.covering.iter().map(get_end);
+        ends.chain(self.upcoming.last().map(get_start)).min()
     }
 
     fn select_route(
