@@ -4,17 +4,21 @@
 //! locks (journal/scheduler-driver.md). Its heap uses small pages by default, so that an idle
 //! worker takes a few megabytes.
 
-mod huge_pages;
+mod prefault;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-pub use huge_pages::spawn_huge_page_thread;
+pub use prefault::spawn_prefault_thread;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const HUGE_PAGE_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
+/// A thread takes back at most this many of its full pages of one size when it frees a block in
+/// them. mimalloc periodically visits all pages that a thread has, which takes milliseconds after
+/// frees throughout a large heap (journal/scheduler-resync-pauses.md).
+const MAX_RECLAIMED_PAGES: &str = "16";
 
 /// mimalloc disables transparent huge pages for the whole process when its own heap has none,
 /// but block buffers ask for them.
@@ -25,7 +29,7 @@ pub fn allow_requested_huge_pages() {
     }
 }
 
-/// Moves the heap to huge pages that stay resident, for a command that reads gigabytes at random.
+/// Moves the heap to huge pages that stay resident, for a command that reads much of it at random.
 /// mimalloc reads the options before `main`, so this executes the command line again. Call it
 /// before any side effect.
 pub fn restart_with_huge_pages() {
@@ -39,23 +43,8 @@ pub fn restart_with_huge_pages() {
             .args(arguments)
             .env(HUGE_PAGE_VARIABLE, "2")
             .env("MIMALLOC_PURGE_DELAY", "-1")
+            .env("MIMALLOC_PAGE_MAX_RECLAIM", MAX_RECLAIMED_PAGES)
             .exec();
         tracing::debug!(%error, "cannot restart with huge pages");
     }
-}
-
-/// Keeps some free heap memory resident, from a thread of its own. A virtual machine can take 10 ms
-/// to fault in a huge page, and threads that run in lockstep all wait for the one that faults.
-pub fn spawn_prefault_thread() {
-    const RESIDENT_FREE_BYTES: usize = 128 << 20;
-    std::thread::spawn(|| {
-        loop {
-            let mut buffer = Vec::<u8>::with_capacity(RESIDENT_FREE_BYTES);
-            for byte in buffer.spare_capacity_mut().iter_mut().step_by(2 << 20) {
-                byte.write(0);
-            }
-            drop(std::hint::black_box(buffer));
-            std::thread::sleep(std::time::Duration::from_millis(10));
-        }
-    });
 }

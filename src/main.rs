@@ -10,11 +10,6 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-/// The descriptors that a process can open without growing its table.
-const DESCRIPTOR_COUNT: u32 = 1 << 17;
-/// Fewer, since one machine may run a thousand workers.
-const WORKER_DESCRIPTOR_COUNT: u32 = 1 << 12;
-
 #[derive(Parser)]
 #[command(version, about)]
 struct Cli {
@@ -57,18 +52,42 @@ enum Command {
     Certs(commands::certs::Args),
 }
 
+impl Command {
+    /// For a command whose heap is in huge pages, returns the resident size from which they are
+    /// prefaulted. That adds up to 192 MiB, which would be most of a smaller process.
+    fn get_prefault_threshold_bytes(&self) -> Option<i64> {
+        match self {
+            Self::Scheduler(_) | Self::Simulate(_) => Some(128 << 20),
+            _ => None,
+        }
+    }
+
+    /// Returns how many descriptors the command must be able to open without growing its table.
+    fn get_descriptor_count(&self) -> Option<u32> {
+        match self {
+            Self::Simulate(_) | Self::Status(_) | Self::Certs(_) => None,
+            // One machine may run a thousand workers.
+            Self::Worker(_) => Some(1 << 12),
+            _ => Some(1 << 17),
+        }
+    }
+}
+
 fn main() -> ExitCode {
     let cli = Cli::parse();
     process::initialize_logging(cli.log_format);
     allocator::allow_requested_huge_pages();
-    if matches!(cli.command, Command::Simulate(_)) {
+    let prefault_threshold_bytes = cli.command.get_prefault_threshold_bytes();
+    if prefault_threshold_bytes.is_some() {
         allocator::restart_with_huge_pages();
     }
     process::raise_descriptor_limit();
-    process::reserve_descriptor_table(match cli.command {
-        Command::Worker(_) => WORKER_DESCRIPTOR_COUNT,
-        _ => DESCRIPTOR_COUNT,
-    });
+    if let Some(descriptor_count) = cli.command.get_descriptor_count() {
+        process::reserve_descriptor_table(descriptor_count);
+    }
+    if let Some(threshold_bytes) = prefault_threshold_bytes {
+        allocator::spawn_prefault_thread(threshold_bytes);
+    }
     process::ignore_file_size_signal();
     let result = match cli.command {
         Command::Demo(args) => commands::demo::run(args),

@@ -2,7 +2,6 @@
 
 use kvfleet_config::{ConfigArgs, NodeOptions};
 
-use crate::allocator::spawn_huge_page_thread;
 use crate::process::watch_shutdown_signals;
 
 #[derive(clap::Args)]
@@ -16,6 +15,5 @@ pub struct Args {
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
-    spawn_huge_page_thread();
     kvfleet_scheduler::run_scheduler(config, args.node, watch_shutdown_signals()?).await
 }

@@ -178,9 +178,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn run_scenarios(args: &Args) -> anyhow::Result<()> {
     let scenarios = create_scenarios(args)?;
-    if scenarios[0].thread_count > 1 {
-        crate::allocator::spawn_prefault_thread();
-    }
     let progress = ProgressBar::new_spinner().with_style(ProgressStyle::with_template(
         "{spinner} {pos} s simulated in {elapsed}",
     )?);
