@@ -14,7 +14,8 @@ pub use prefault::spawn_prefault_thread;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const HUGE_PAGE_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
+/// The name and value of the environment variable that gives a new process a heap in huge pages.
+pub const HUGE_PAGE_HEAP_VARIABLE: (&str, &str) = ("MIMALLOC_ALLOW_THP", "2");
 /// A thread takes back at most this many of its full pages of one size when it frees a block in
 /// them. mimalloc periodically visits all pages that a thread has, which takes milliseconds after
 /// frees throughout a large heap (journal/scheduler-resync-pauses.md).
@@ -36,12 +37,12 @@ pub fn restart_with_huge_pages() {
     let Ok(executable) = std::env::current_exe() else {
         return;
     };
-    if cfg!(target_os = "linux") && std::env::var_os(HUGE_PAGE_VARIABLE).is_none() {
+    if cfg!(target_os = "linux") && std::env::var_os(HUGE_PAGE_HEAP_VARIABLE.0).is_none() {
         let mut arguments = std::env::args_os();
         let error = Command::new(executable)
             .arg0(arguments.next().unwrap_or_default())
             .args(arguments)
-            .env(HUGE_PAGE_VARIABLE, "2")
+            .envs([HUGE_PAGE_HEAP_VARIABLE])
             .env("MIMALLOC_PURGE_DELAY", "-1")
             .env("MIMALLOC_PAGE_MAX_RECLAIM", MAX_RECLAIMED_PAGES)
             .exec();

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use clap::value_parser;
-use kvfleet_config::{Config, ConfigArgs};
+use kvfleet_config::{Config, ConfigArgs, WorkerConfig};
 use kvfleet_protocol::Role;
 
 use super::addresses::{AddressReservations, get_distinct_address};
@@ -54,11 +54,12 @@ impl ClusterArgs {
         if self.is_cpu_bound() {
             // Each stripe costs a connection (journal/thousand-processes.md).
             defaults.pool.stripe_blocks *= 2;
+            defaults.worker.wake_interval = WorkerConfig::MAX_WAKE_INTERVAL;
         }
         args.load_config_with_defaults(defaults)
     }
 
-    fn get_worker_count(&self) -> u32 {
+    pub(super) fn get_worker_count(&self) -> u32 {
         self.get_count(Role::Prefill) + self.get_count(Role::Decode)
     }
 

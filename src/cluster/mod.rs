@@ -1,6 +1,7 @@
 //! A cluster of child processes on this machine.
 
 mod addresses;
+mod large_fleet;
 mod layout;
 mod manifest;
 mod state_directory;
@@ -32,31 +33,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The automatic value assumes that a gateway has the machine to itself.
 const LARGE_FLEET_HTTP_THREADS: usize = 2;
-const LARGE_FLEET_WORKER_NICENESS: i32 = 10;
-
-/// Prepares the calling process to share a machine with hundreds of workers
-/// (journal/thousand-processes.md). Each call is an optimization, so a failure is ignored.
-fn prepare_large_fleet_worker(is_cpu_bound: bool) -> std::io::Result<()> {
-    // With equal code addresses, the workers share the CPU's branch predictions. This gives up
-    // address randomization; a local cluster listens only on loopback.
-    #[cfg(target_os = "linux")]
-    if is_cpu_bound {
-        // SAFETY: the call takes no pointer.
-        unsafe { nix::libc::personality(nix::libc::ADDR_NO_RANDOMIZE as _) };
-    }
-    // Wake-ups must not preempt gateways and schedulers, whose delay counts against admission.
-    let _ = rustix::process::nice(LARGE_FLEET_WORKER_NICENESS);
-    #[cfg(target_os = "linux")]
-    // SAFETY: the parameter points to a valid structure for the duration of the call.
-    unsafe {
-        nix::libc::sched_setscheduler(
-            0,
-            nix::libc::SCHED_BATCH,
-            &nix::libc::sched_param { sched_priority: 0 },
-        );
-    }
-    Ok(())
-}
 
 /// Children are killed when this is dropped, and when the thread that spawned them exits.
 pub struct LocalCluster {
@@ -182,10 +158,8 @@ impl LocalCluster {
         command.process_group(0).kill_on_drop(true);
         // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
         unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
-        if self.args.is_large_fleet() && entry.role.is_worker() {
-            let is_cpu_bound = self.args.is_cpu_bound();
-            // SAFETY: the function makes only system calls and does not allocate.
-            unsafe { command.pre_exec(move || prepare_large_fleet_worker(is_cpu_bound)) };
+        if entry.role.is_worker() {
+            large_fleet::configure_worker(&mut command, &self.args);
         }
         let child = command
             .spawn()

@@ -24,6 +24,11 @@ pub struct WorkerConfig {
     /// nearly the same transfer times, but on real sockets they are bursts above the link rate.
     #[serde(with = "kvfleet_model::duration")]
     pub transfer_quantum: Duration,
+    /// A worker rounds its timers up to this interval, and leaves messages unread while a timer is
+    /// that near. At 4ms it saves a fifth of the wake-ups. It delays each message by up to the
+    /// interval, so set it only where workers are short of CPU (journal/thousand-processes.md).
+    #[serde(with = "kvfleet_model::duration")]
+    pub wake_interval: Duration,
     /// On SIGTERM, how long a worker finishes requests and writes home copies to SSD before it
     /// hands the remaining requests over to other workers.
     #[serde(with = "kvfleet_model::duration")]
@@ -40,6 +45,7 @@ impl Default for WorkerConfig {
             heartbeat_interval: Duration::from_millis(175),
             prefill_chunk_tokens: 2048,
             transfer_quantum: Duration::from_millis(5),
+            wake_interval: Duration::ZERO,
             drain_timeout: Duration::from_secs(5),
             jitter: 0.0,
         }
@@ -47,6 +53,9 @@ impl Default for WorkerConfig {
 }
 
 impl WorkerConfig {
+    /// With a longer interval, two slices of a transfer would leave together and exceed the burst.
+    pub const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(4);
+
     pub(crate) fn validate(&self) -> Result<(), String> {
         require(
             !self.report_interval.is_zero(),
@@ -65,6 +74,12 @@ impl WorkerConfig {
             "worker.transfer_quantum",
             self.transfer_quantum,
             "at most 100ms",
+        )?;
+        require(
+            self.wake_interval <= Self::MAX_WAKE_INTERVAL,
+            "worker.wake_interval",
+            self.wake_interval,
+            "at most 4ms",
         )?;
         require(
             self.prefill_chunk_tokens > 0,

@@ -29,6 +29,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use node::Node;
+pub use timer::NextWake;
 
 /// The settings of one worker process.
 #[derive(Clone, Debug, clap::Args)]
@@ -47,6 +48,9 @@ pub struct DriverOptions {
     /// or, on a decode worker, is admitted
     #[arg(long, value_name = "FILE")]
     pub audit_log: Option<PathBuf>,
+    /// The runtime's thread applies `worker.wake_interval` to messages through this.
+    #[arg(skip)]
+    pub next_wake: NextWake,
     /// Accepts fetched blocks that fail their checksums, which gives wrong answers. Only the test
     /// of the answer checker sets it: no flag or config key does.
     #[doc(hidden)]
@@ -61,6 +65,7 @@ impl DriverOptions {
             data_dir: None,
             speed_factor: 1.0,
             audit_log: None,
+            next_wake: NextWake::default(),
             ignores_checksums: false,
         }
     }

@@ -94,13 +94,19 @@ impl Node {
         audit_log: Option<File>,
     ) -> std::io::Result<Arc<Self>> {
         let clock = Clock::start();
-        let mut timer = Timer::new(clock)?;
+        let seed = endpoint.info().incarnation;
+        let mut timer = Timer::new(
+            clock,
+            config.worker.wake_interval,
+            seed,
+            options.next_wake.clone(),
+        )?;
         timer.set_deadline(Timestamp::ZERO);
         let worker_options = WorkerOptions {
             id: endpoint.info().id,
             role: options.role,
             speed_factor: options.speed_factor,
-            seed: endpoint.info().incarnation,
+            seed,
         };
         let block_bytes = config.model.get_block_bytes();
         let create_fetch_client = || {
