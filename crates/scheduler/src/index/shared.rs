@@ -11,8 +11,10 @@ use super::BlockIndex;
 use crate::WorkerIndex;
 use crate::prefetch::{PrefetchStage, prefetch_value};
 
-/// Holds the write lock for about 5 us.
+/// Holds the write lock for 5 to 20 us, unless a reader waits.
 const EVENTS_PER_LOCK: usize = 16;
+/// The progress that the writer makes between two decisions of a burst.
+const MIN_EVENTS_PER_LOCK: usize = 4;
 /// About 100 us. A longer wait means that the holder is not running.
 const MAX_SPIN_COUNT: u32 = 4000;
 
@@ -34,11 +36,13 @@ struct IndexLock {
     index: RwLock<BlockIndex>,
     /// Readers yield to these, because a burst of decisions leaves no gap.
     spinning_writer_count: AtomicU32,
+    /// `apply_live_events` interrupts a batch for these.
+    spinning_reader_count: AtomicU32,
 }
 
-fn spin_for_guard<G>(try_lock: impl Fn() -> Option<G>) -> Option<G> {
+fn spin_until_some<T>(poll: impl Fn() -> Option<T>) -> Option<T> {
     (0..MAX_SPIN_COUNT).find_map(|_| {
-        try_lock().or_else(|| {
+        poll().or_else(|| {
             std::hint::spin_loop();
             None
         })
@@ -50,6 +54,7 @@ impl SharedIndex {
         Self(Arc::new(IndexLock {
             index: RwLock::new(index),
             spinning_writer_count: AtomicU32::new(0),
+            spinning_reader_count: AtomicU32::new(0),
         }))
     }
 
@@ -59,12 +64,17 @@ impl SharedIndex {
             0 => self.0.index.try_read(),
             _ => None,
         };
-        spin_for_guard(try_read).unwrap_or_else(|| self.0.index.read())
+        try_read().unwrap_or_else(|| {
+            self.0.spinning_reader_count.fetch_add(1, Ordering::Relaxed);
+            let guard = spin_until_some(try_read);
+            self.0.spinning_reader_count.fetch_sub(1, Ordering::Relaxed);
+            guard.unwrap_or_else(|| self.0.index.read())
+        })
     }
 
     pub fn write(&self) -> RwLockWriteGuard<'_, BlockIndex> {
         self.0.spinning_writer_count.fetch_add(1, Ordering::Relaxed);
-        let guard = spin_for_guard(|| self.0.index.try_write());
+        let guard = spin_until_some(|| self.0.index.try_write());
         self.0.spinning_writer_count.fetch_sub(1, Ordering::Relaxed);
         guard.unwrap_or_else(|| self.0.index.write())
     }
@@ -91,8 +101,14 @@ impl SharedIndex {
                 }
             }
             drop(index);
+            let has_no_reader = || self.0.spinning_reader_count.load(Ordering::Relaxed) == 0;
             let mut index = self.write();
-            for (report, event) in batch.drain(..) {
+            for (position, (report, event)) in batch.drain(..).enumerate() {
+                if position > 0 && position % MIN_EVENTS_PER_LOCK == 0 && !has_no_reader() {
+                    drop(index);
+                    spin_until_some(|| has_no_reader().then_some(()));
+                    index = self.write();
+                }
                 if index.get_stream_number(report.worker) == Some(report.stream_number) {
                     index.apply_event(report.worker, event);
                 }
