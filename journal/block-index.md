@@ -15,7 +15,7 @@ miss costs about 260 ns there, so the number of serial misses decides nearly eve
 
 Extents with the same head share a run of fingerprints, which has a sorted list of 8-byte holder
 entries. Where an extent's blocks differ, it continues in a branch run. Runs never split, because
-each holder has its own length. A run with up to four blocks and two holders is one cache line.
+each holder has its own length. A run with one holder is 40 bytes plus its fingerprints.
 
 | Option | Why not, or what it gave |
 | --- | --- |
@@ -69,3 +69,21 @@ snapshot events, which the allocator kept. No block of this data is in both tier
 their fingerprints, so real fleets are cheaper.
 
 In a 400+600 simulation the index is 2.6% of the CPU time, and the rest of the state machine 1.5%.
+
+## Runs of 40 bytes
+
+A process keeps its peak memory, so after the loss of a tenth of the blocks it took 10.1 to 10.4
+bytes for each. A run was one cache line, with room for two holders and four fingerprints, but nearly
+all have one holder and more blocks. Now only a run with several holders has a list, behind a pointer.
+That costs its lookup one more miss, which overlaps with those of the other runs.
+
+| Bytes for each block, one run each | Full | After the loss and a resync |
+| --- | --- | --- |
+| 64-byte runs, whole heap in huge pages | 9.40 | 10.46 |
+| 40-byte runs, in chunks of 16,384 instead of 1,024 | 8.19 | 11.06 |
+| A new holder replaces a retired one at once | 8.06 | 9.11 |
+
+The second row surprised us. A snapshot arrives faster than the sweep removes the old stream, so
+most runs briefly had two holders, and the allocator kept the memory of their lists.
+
+A run of 32 bytes would save 0.36 more. It needs a pointer without a length, and so unsafe code.

@@ -57,13 +57,20 @@ step over 5 ms.
 
 A shorter interval does not shorten the pause, so its length follows mostly from the page count.
 
-## Decision
+A longer interval only moves the collection past the end of the benchmark, so we did not change it.
+We planned to move the index out of the decision thread's heap instead, which proved unnecessary.
 
-The default stays. A longer interval moves the collection past the end of the benchmark, but a
-scheduler still runs it later. It may then take longer, because it also walks the blocks that the
-relay has freed since, with a cache miss for each. We have not measured that, and the load example
-understates it: its workers never remove a snapshot's extents, which the decision thread allocated.
+## The cause and the fix
 
-The fix is to keep the index's memory out of the decision thread's heap, in an arena of its own or by
-applying snapshots on another thread. That thread must not collect while it holds the write lock.
-Neither has been tried.
+mimalloc abandons a thread's full pages, and a collection does not visit those. But when the thread
+frees a block in one, it takes the page back, by default without a limit. The sweep after the loss of
+workers frees blocks all over the index, so the decision thread came to own much of it.
+
+`MIMALLOC_PAGE_MAX_RECLAIM=16` bounds those pages for each size. Other pages stay abandoned, and
+whichever thread frees a block in one collects it at once. That also covers the relay's frees. The
+longest background step of a resync fell from between 2 and 5 ms to under 1 ms in three of the next
+four runs. The fourth, under `perf` in its first phase and on a busy guest, had one under 2 ms. The
+huge pages of [huge-page-heap.md](huge-page-heap.md) came in the same build.
+
+On the idle guest, the longest round trip of a resync was then 1.3 ms. On 8 cores of a busy one it
+was 4.4 and 4.9 ms, with no decision over 1 ms, so the rest is probably the wake-ups above.
