@@ -49,6 +49,8 @@ pub(super) struct DecisionLoop {
     report_wait: Duration,
     metrics: DecisionMetrics,
     sent_plans: VecDeque<Arc<Plan>>,
+    /// The thread polls its queues instead of sleeping until this time.
+    busy_poll_end: Timestamp,
 }
 
 impl DecisionLoop {
@@ -73,6 +75,7 @@ impl DecisionLoop {
             report_wait: Duration::ZERO,
             metrics,
             sent_plans: VecDeque::new(),
+            busy_poll_end: Timestamp::ZERO,
         }
     }
 
@@ -93,7 +96,7 @@ impl DecisionLoop {
             self.workers.send_batch();
             self.metrics
                 .record_background_duration(self.clock.now() - started_at);
-            let is_busy = timeout.is_none() || has_events;
+            let is_busy = timeout.is_none() || has_events || started_at < self.busy_poll_end;
             if let Some(deadline) = timeout.map(|at| self.clock.to_instant(at).into())
                 && deadline != timer.deadline()
             {
@@ -144,6 +147,7 @@ impl DecisionLoop {
         self.scheduler.handle_network_event(started_at, event);
         if is_decision {
             self.metrics.record_duration(self.clock.now() - started_at);
+            self.busy_poll_end = started_at + self.scheduler.get_config().scheduler.busy_poll;
         }
         started_at
     }
