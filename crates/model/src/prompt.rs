@@ -28,12 +28,10 @@ pub fn derive_namespace(model: &ModelConfig, tenant: &str, cache_salt: Option<&s
 pub(crate) fn hash_prefix(parent_hash: &[u8; 32], tokens: &[u32]) -> [u8; 32] {
     let mut hasher = Sha256::new();
     hasher.update(parent_hash);
-    let mut buffer = [[0; 4]; 512];
-    for chunk in tokens.chunks(buffer.len()) {
-        for (bytes, token) in buffer.iter_mut().zip(chunk) {
-            *bytes = token.to_le_bytes();
-        }
-        hasher.update(buffer[..chunk.len()].as_flattened());
+    if cfg!(target_endian = "little") {
+        hasher.update(bytemuck::cast_slice::<u32, u8>(tokens));
+    } else {
+        (tokens.iter()).for_each(|token| hasher.update(token.to_le_bytes()));
     }
     hasher.finalize().into()
 }
@@ -49,6 +47,26 @@ fn derive_key(namespace: &Namespace, prefix_hash: &[u8; 32]) -> BlockKey {
         .finalize()
         .into();
     BlockKey(hash.as_chunks::<16>().0[0])
+}
+
+/// Passes each full block of `tail` followed by `tokens` to `visit`, and leaves the rest in `tail`.
+pub fn split_blocks(
+    tail: &mut Vec<u32>,
+    mut tokens: &[u32],
+    block_tokens: usize,
+    mut visit: impl FnMut(&[u32]),
+) {
+    while tail.len() + tokens.len() >= block_tokens {
+        let mut block;
+        (block, tokens) = tokens.split_at(block_tokens - tail.len());
+        if !tail.is_empty() {
+            tail.extend_from_slice(block);
+            block = tail;
+        }
+        visit(block);
+        tail.clear();
+    }
+    tail.extend_from_slice(tokens);
 }
 
 /// Hashes tokens as they arrive. Prefix hashes do not depend on the namespace, so it can be given last.
@@ -84,19 +102,11 @@ impl PrefixHasher {
         self.prefix_hashes.len() * self.block_tokens + self.tail.len()
     }
 
-    pub fn append_tokens(&mut self, mut tokens: &[u32]) {
-        while self.tail.len() + tokens.len() >= self.block_tokens {
-            let mut block;
-            (block, tokens) = tokens.split_at(self.block_tokens - self.tail.len());
-            if !self.tail.is_empty() {
-                self.tail.extend_from_slice(block);
-                block = &self.tail;
-            }
+    pub fn append_tokens(&mut self, tokens: &[u32]) {
+        split_blocks(&mut self.tail, tokens, self.block_tokens, |block| {
             let parent_hash = self.prefix_hashes.last().unwrap_or(&self.parent_hash);
             self.prefix_hashes.push(hash_prefix(parent_hash, block));
-            self.tail.clear();
-        }
-        self.tail.extend_from_slice(tokens);
+        });
     }
 
     pub fn into_prompt(self, namespace: Namespace) -> Prompt {

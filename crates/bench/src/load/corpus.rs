@@ -53,21 +53,26 @@ impl Corpus {
     }
 
     pub fn create_tokens(&self, content: &PromptContent) -> Vec<u32> {
-        self.create_suffix(content, 0)
+        let mut tokens = Vec::with_capacity(content.get_token_count() as usize);
+        self.visit_tokens(content, 0, |piece| tokens.extend_from_slice(piece));
+        tokens
     }
 
-    /// Returns the tokens of `content` from index `start`.
-    pub(super) fn create_suffix(&self, content: &PromptContent, mut start: usize) -> Vec<u32> {
-        let mut tokens = Vec::with_capacity(content.get_token_count() as usize - start);
+    /// Passes the tokens of `content` from index `start` to `visit`, in pieces.
+    pub(super) fn visit_tokens(
+        &self,
+        content: &PromptContent,
+        mut start: usize,
+        mut visit: impl FnMut(&[u32]),
+    ) {
         visit_pieces(content, |piece| {
             let piece = match piece {
                 Piece::Id(id_tokens) => id_tokens,
                 Piece::Corpus(range) => &self.tokens[range],
             };
-            tokens.extend_from_slice(piece.get(start..).unwrap_or_default());
+            visit(piece.get(start..).unwrap_or_default());
             start = start.saturating_sub(piece.len());
         });
-        tokens
     }
 
     pub fn encode_prompt(&self, content: &PromptContent) -> Vec<EncodedTokens> {

@@ -1,6 +1,6 @@
 //! Computes expected answers from the prompts' tokens alone.
 
-use kvfleet_model::{ModelConfig, PrefixState, Sequence, derive_digest, mix};
+use kvfleet_model::{ModelConfig, PrefixState, Sequence, derive_digest, mix, split_blocks};
 use kvfleet_protocol::{FinishReason, OutputLimits};
 use quick_cache::sync::Cache;
 
@@ -48,21 +48,22 @@ impl Verifier {
                 (self.checkpoints.get(key)).filter(|found| found.token_count <= *end)
             })
             .unwrap_or_default();
-        let tokens = corpus.create_suffix(prompt, checkpoint.token_count as usize);
-        let mut remaining_tokens = tokens.as_slice();
-        for (key, end) in segment_ends {
-            let start = checkpoint.token_count;
-            while checkpoint.token_count + block_tokens <= end {
-                let block;
-                (block, remaining_tokens) = remaining_tokens.split_at(block_tokens as usize);
+        let mut tail = Vec::with_capacity(block_tokens as usize);
+        let mut segment_ends = segment_ends.into_iter().peekable();
+        corpus.visit_tokens(prompt, checkpoint.token_count as usize, |tokens| {
+            split_blocks(&mut tail, tokens, block_tokens as usize, |block| {
                 checkpoint.state.append_block(block, digest_block);
                 checkpoint.token_count += block_tokens;
-            }
-            if checkpoint.token_count > start {
-                self.checkpoints.insert(key, checkpoint);
-            }
-        }
-        Sequence::from_prefix(checkpoint.state, remaining_tokens, limits)
+                let next_block_end = checkpoint.token_count + block_tokens;
+                while let Some((key, end)) = segment_ends.next_if(|&(_, end)| end < next_block_end)
+                {
+                    if checkpoint.token_count <= end {
+                        self.checkpoints.insert(key, checkpoint);
+                    }
+                }
+            });
+        });
+        Sequence::from_prefix(checkpoint.state, &tail, limits)
             .generate_to_end(&self.model, digest_block)
     }
 }
