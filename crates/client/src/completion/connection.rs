@@ -9,7 +9,7 @@ use std::task::{self, Poll};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use http::{HeaderValue, Method, Request, Response, Uri, header};
 use hyper::body::{Frame, Incoming};
 use hyper::client::conn::{http1, http2};
@@ -40,22 +40,44 @@ const HTTP2_BUFFER_BYTES: usize = 64 << 10;
 
 struct Body {
     pieces: std::vec::IntoIter<Bytes>,
-    /// HTTP/2 requests share a socket, so their bytes are counted as they leave the body.
+    /// HTTP/2 requests share a socket, so each counts its own bytes.
     timer: Option<ExchangeTimer>,
 }
 
+/// Counts its bytes as sent when the connection consumes them. A body's last piece is short, so that
+/// happens just before its write. Until then, it can wait behind other uploads.
+struct Piece {
+    bytes: Bytes,
+    timer: Option<ExchangeTimer>,
+}
+
+impl Buf for Piece {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, byte_count: usize) {
+        self.bytes.advance(byte_count);
+        if let Some(timer) = self.timer.as_ref().filter(|_| byte_count > 0) {
+            timer.add_sent_bytes(Instant::now(), byte_count);
+        }
+    }
+}
+
 impl hyper::body::Body for Body {
-    type Data = Bytes;
+    type Data = Piece;
     type Error = Infallible;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         _: &mut task::Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let piece = self.pieces.next();
-        if let (Some(piece), Some(timer)) = (&piece, &self.timer) {
-            timer.add_sent_bytes(Instant::now(), piece.len());
-        }
+    ) -> Poll<Option<Result<Frame<Piece>, Infallible>>> {
+        let timer = self.timer.clone();
+        let piece = self.pieces.next().map(|bytes| Piece { bytes, timer });
         Poll::Ready(piece.map(|piece| Ok(Frame::data(piece))))
     }
 
