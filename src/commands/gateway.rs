@@ -26,6 +26,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
+    keep_freed_memory();
     let next_wake_at = Mutex::new(Instant::now());
     let runtime = tokio::runtime::Builder::new_current_thread()
         .on_thread_park(move || limit_wake_rate(&mut next_wake_at.lock().unwrap()))
@@ -43,6 +44,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A hung resolver must not delay the exit.
     runtime.shutdown_background();
     result
+}
+
+/// Stops the allocator from returning memory to the kernel. On a virtual machine, faulting it in
+/// again can stall a thread for tens of milliseconds. See `journal/late-refusals.md`.
+pub fn keep_freed_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
 }
 
 /// A token bucket. Hundreds of workers send tokens at unrelated times, and a wake-up for each

@@ -5,7 +5,7 @@ use std::io::{self, IoSlice};
 use std::net::TcpListener;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,10 @@ const MEAN_RESET_TIME: Duration = Duration::from_millis(100);
 /// A request that has waited longer is refused at once, since admission would most likely be late.
 const MAX_WAIT: Duration = Duration::from_millis(28);
 
+/// What an HTTP/2 connection reads before its requests' tasks run. Reading a whole backlog first would
+/// take fresh memory, whose page faults lengthen the backlog. See `journal/late-refusals.md`.
+const HTTP2_TURN_BYTES: usize = 256 << 10;
+
 /// What the tasks of one connection can learn from its socket.
 #[derive(Default)]
 pub(super) struct SocketActivity {
@@ -32,16 +36,34 @@ pub(super) struct SocketActivity {
     read_at: Mutex<Option<Instant>>,
     has_read: AtomicBool,
     has_written: AtomicBool,
+    is_http2: AtomicBool,
+    /// The bytes read since `start_http2_turn`.
+    turn_bytes: AtomicUsize,
 }
 
 impl SocketActivity {
     /// Returns how far the last read was behind the client.
-    pub fn get_wait(&self) -> Duration {
+    fn get_read_wait(&self) -> Duration {
         Duration::from_micros(self.wait_microseconds.load(Ordering::Relaxed))
     }
 
-    pub fn get_time_since_read(&self) -> Duration {
-        (self.read_at.lock()).map_or(Duration::ZERO, |read_at| read_at.elapsed())
+    /// Returns how long before `now` the bytes that a request's task has just taken arrived.
+    pub fn get_wait(&self, now: Instant) -> Duration {
+        // One turn of an HTTP/2 connection reads many requests, whose tasks then run one by one. A
+        // pipelined HTTP/1.1 request waits for the previous response instead, which is no overload.
+        let read_at = (*self.read_at.lock()).filter(|_| self.is_http2.load(Ordering::Relaxed));
+        self.get_read_wait() + read_at.map_or(Duration::ZERO, |read_at| now - read_at)
+    }
+
+    /// Call it at each poll of an HTTP/2 connection's task.
+    pub fn start_http2_turn(&self) {
+        self.is_http2.store(true, Ordering::Relaxed);
+        self.turn_bytes.store(0, Ordering::Relaxed);
+    }
+
+    fn is_turn_over(&self) -> bool {
+        self.is_http2.load(Ordering::Relaxed)
+            && self.turn_bytes.load(Ordering::Relaxed) >= HTTP2_TURN_BYTES
     }
 
     /// Returns whether a read has completed since the last call.
@@ -115,7 +137,7 @@ impl MeasuredStream {
             .sampled_at
             .replace(now)
             .map_or(Duration::MAX, |at| now - at);
-        let wait = combine_waits(sample, self.activity.get_wait(), since_earlier);
+        let wait = combine_waits(sample, self.activity.get_read_wait(), since_earlier);
         *self.activity.read_at.lock() = Some(now);
         self.activity
             .wait_microseconds
@@ -135,7 +157,14 @@ impl AsyncRead for MeasuredStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.activity.is_turn_over() {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let earlier_bytes = buffer.filled().len();
         let age = ready!(poll_read_with_age(&self.stream, context, buffer))?;
+        let byte_count = buffer.filled().len() - earlier_bytes;
+        (self.activity.turn_bytes).fetch_add(byte_count, Ordering::Relaxed);
         self.record_wait(age);
         self.activity.has_read.store(true, Ordering::Relaxed);
         Poll::Ready(Ok(()))
@@ -207,6 +236,9 @@ pub(crate) fn grow_receive_buffer(_listener: &TcpListener) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     use super::*;
 
     #[test]
@@ -237,6 +269,41 @@ mod tests {
         let started_at = Instant::now();
         assert_eq!(server.read(&mut [0; 8]).unwrap(), 1);
         assert!(started_at.elapsed() < timeout / 2);
+    }
+
+    async fn connect_stream() -> (TcpStream, MeasuredStream, Arc<SocketActivity>) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let (server, activity) = (listener.accept().await.unwrap().0, Arc::default());
+        let stream = MeasuredStream::new(server, Arc::clone(&activity));
+        (client.unwrap(), stream, activity)
+    }
+
+    #[tokio::test]
+    async fn only_an_http2_request_counts_the_time_since_its_read_as_waiting() {
+        let (_client, mut stream, activity) = connect_stream().await;
+        let [socket_wait, task_wait] = [9, 20].map(Duration::from_millis);
+        stream.record_wait(socket_wait);
+        let now = activity.read_at.lock().unwrap() + task_wait;
+        let monitor = BacklogMonitor::default();
+        assert_eq!(activity.get_wait(now), socket_wait);
+        assert!(!monitor.record_and_check(now, activity.get_wait(now)));
+        activity.start_http2_turn();
+        assert_eq!(activity.get_wait(now), socket_wait + task_wait);
+        assert!(monitor.record_and_check(now, activity.get_wait(now)));
+    }
+
+    #[tokio::test]
+    async fn an_http2_connection_stops_reading_until_its_next_turn() {
+        let (mut client, mut stream, activity) = connect_stream().await;
+        tokio::spawn(async move { client.write_all(&vec![0; 2 * HTTP2_TURN_BYTES]).await });
+        let mut buffer = vec![0; HTTP2_TURN_BYTES];
+        for _ in 0..2 {
+            activity.start_http2_turn();
+            stream.read_exact(&mut buffer).await.unwrap();
+            stream.stream.readable().await.unwrap();
+            assert!(stream.read(&mut buffer).now_or_never().is_none());
+        }
     }
 
     #[test]

@@ -80,9 +80,10 @@ impl Service {
                 "gateway.max_connections is reached",
             ));
         }
+        let now = Instant::now();
         if self
             .backlog
-            .record_and_check(Instant::now(), connection.get_wait())
+            .record_and_check(now, connection.socket.get_wait(now))
         {
             return Err(refuse_for_cpu());
         }
@@ -116,7 +117,8 @@ impl Service {
         }
         .await;
         discard_body(incoming, config.gateway.client_timeout).await;
-        record.arrived_at = Instant::now() - connection.get_wait();
+        let now = Instant::now();
+        record.arrived_at = now - connection.socket.get_wait(now);
         let (head, body) = received?;
 
         let (id, arrived_at) = (record.id, record.arrived_at);

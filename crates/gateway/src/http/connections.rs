@@ -131,7 +131,6 @@ pub(super) struct ConnectionState {
     pub is_excess: bool,
     pub socket: Arc<SocketActivity>,
     has_request: AtomicBool,
-    is_http2: AtomicBool,
     /// Requests that wait for their status line.
     unanswered_requests: Gauge,
 }
@@ -141,16 +140,6 @@ impl ConnectionState {
     pub fn count_request(&self) -> GaugeGuard {
         self.has_request.store(true, Ordering::Relaxed);
         GaugeGuard::new(&self.unanswered_requests)
-    }
-
-    /// Returns how long ago the bytes that a request's task has just taken arrived.
-    pub fn get_wait(&self) -> Duration {
-        // One turn of an HTTP/2 connection reads many requests, whose tasks then run one by one. A
-        // pipelined HTTP/1.1 request waits for the previous response instead, which is no overload.
-        match self.is_http2.load(Ordering::Relaxed) {
-            true => self.socket.get_wait() + self.socket.get_time_since_read(),
-            false => self.socket.get_wait(),
-        }
     }
 }
 
@@ -230,13 +219,17 @@ impl Connection {
         is_http2: bool,
         header_deadline: Instant,
     ) -> io::Result<()> {
-        self.state.is_http2.store(is_http2, Ordering::Relaxed);
         let serve = async {
             if !is_http2 {
                 return self.serve_http1(stream).await.map_err(io::Error::other);
             }
             let serve = serve_http2(stream, &self.service, &self.state, self.wait_for_close());
-            Box::pin(serve).await.map_err(io::Error::other)
+            let mut serve = Box::pin(serve);
+            let turns = poll_fn(|context| {
+                self.state.socket.start_http2_turn();
+                serve.as_mut().poll(context)
+            });
+            turns.await.map_err(io::Error::other)
         };
         tokio::select! {
             biased;
@@ -310,7 +303,7 @@ async fn poll_while_reading<F: Future>(
         if let Some(output) = turn.await {
             return output;
         }
-        // The runtime checks sockets and timers only when no task is runnable, or after 61 polls.
+        // The runtime checks sockets and timers only when no task is runnable, or after several polls.
         // hyper has woken this task, which ends the first yield at once.
         yield_now().await;
         yield_now().await;
@@ -334,6 +327,21 @@ mod tests {
     use std::sync::atomic::AtomicUsize;
 
     use super::*;
+
+    #[tokio::test]
+    async fn the_protocol_is_detected_when_the_first_byte_arrives_alone() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (rest, expected) in [("RI * HTTP/2.0", true), ("OST /", false)] {
+            let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (server, _) = listener.accept().await.unwrap();
+            client.write_all(b"P").unwrap();
+            server.readable().await.unwrap();
+            let mut detection = pin!(detect_http2(&server));
+            assert!(detection.as_mut().now_or_never().is_none());
+            client.write_all(rest.as_bytes()).unwrap();
+            assert_eq!(detection.await.unwrap(), expected);
+        }
+    }
 
     #[tokio::test]
     async fn a_long_upload_lets_other_sockets_be_served_between_its_turns() {

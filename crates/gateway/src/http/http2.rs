@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Service;
 use super::connections::{BUFFER_BYTES, ConnectionState};
-use super::http2_streams::{StreamTable, poll_capacity};
+use super::http2_streams::{Payload, StreamTable, poll_capacity};
 
 const MAX_STREAM_COUNT: u32 = 4096;
 const MAX_FRAME_BYTES: u32 = 64 << 10;
@@ -102,7 +102,7 @@ pub(super) async fn serve_http2(
 
 async fn serve_stream(
     request: Request<RecvStream>,
-    mut responder: SendResponse<Bytes>,
+    mut responder: SendResponse<Payload>,
     service: &Arc<Service>,
     state: &ConnectionState,
     streams: &StreamTable,
@@ -135,7 +135,7 @@ async fn serve_stream(
             let data = body.collect().await?.to_bytes();
             let capacity = poll_fn(|context| poll_capacity(&mut sender, context));
             timeout(service.config.gateway.client_timeout, capacity).await??;
-            Ok(sender.send_data(data, true)?)
+            Ok(sender.send_data(Payload::Shared(data), true)?)
         }
         Either::Right(events) => streams.send_events(sender, events).await,
     }

@@ -8,12 +8,14 @@
 
 use std::future::poll_fn;
 use std::hint::black_box;
+use std::io::Cursor;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::Context as _;
-use bytes::Bytes;
+use arrayvec::ArrayVec;
+use bytes::{Buf, Bytes};
 use h2::SendStream;
 use kvfleet_protocol::prefetch_value;
 use parking_lot::Mutex;
@@ -34,10 +36,48 @@ const BATCH_INTERVAL_DIVISOR: u32 = 20;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(5);
 /// The streams whose state is loaded together. It fits in the L1 cache.
 const PREFETCH_COUNT: usize = 16;
+const INLINE_BYTES: usize = 272;
+
+/// The data of a frame. A typical chunk is inline, where it fits in the space that `h2` has for any
+/// frame, and so costs no allocation.
+#[expect(clippy::large_enum_variant)]
+pub(super) enum Payload {
+    Inline(Cursor<ArrayVec<u8, INLINE_BYTES>>),
+    Shared(Bytes),
+}
+
+impl Payload {
+    fn copy_from_slice(bytes: &[u8]) -> Self {
+        match bytes.try_into() {
+            Ok(inline) => Self::Inline(Cursor::new(inline)),
+            Err(_) => Self::Shared(Bytes::copy_from_slice(bytes)),
+        }
+    }
+}
+
+impl Buf for Payload {
+    fn remaining(&self) -> usize {
+        self.chunk().len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        match self {
+            Self::Inline(bytes) => bytes.chunk(),
+            Self::Shared(bytes) => bytes,
+        }
+    }
+
+    fn advance(&mut self, byte_count: usize) {
+        match self {
+            Self::Inline(bytes) => bytes.advance(byte_count),
+            Self::Shared(bytes) => bytes.advance(byte_count),
+        }
+    }
+}
 
 struct Stream {
     credit_bytes: usize,
-    sender: SendStream<Bytes>,
+    sender: SendStream<Payload>,
     events: EventStream,
 }
 
@@ -68,7 +108,7 @@ impl Drop for StreamGuard<'_> {
 
 /// Completes once the client has made room for all earlier output and one more byte.
 pub(super) fn poll_capacity(
-    sender: &mut SendStream<Bytes>,
+    sender: &mut SendStream<Payload>,
     context: &mut Context<'_>,
 ) -> Poll<anyhow::Result<()>> {
     sender.reserve_capacity(1);
@@ -96,7 +136,7 @@ impl StreamTable {
     /// Sends `events` to their end. Fails if the client resets the stream or stops reading it.
     pub async fn send_events(
         &self,
-        sender: SendStream<Bytes>,
+        sender: SendStream<Payload>,
         events: EventStream,
     ) -> anyhow::Result<()> {
         let slot = self.streams.lock().insert(Stream {
@@ -115,7 +155,7 @@ impl StreamTable {
                 stream.events.get_read_timeout()
             });
             let chunk = poll_fn(|context| guard.access_stream(|stream| stream.poll_chunk(context)));
-            let chunk = chunk.await?;
+            let chunk = Payload::Shared(chunk.await?);
             let capacity = poll_fn(|context| {
                 guard.access_stream(|stream| poll_capacity(&mut stream.sender, context))
             });
@@ -144,7 +184,7 @@ impl StreamTable {
 
     fn write_batch(&self, batch: &mut UpdateBatch, decoder: &Decoder) {
         let mut streams = self.streams.lock();
-        let mut chunk = Vec::new();
+        let mut chunk = Vec::with_capacity(2 * INLINE_BYTES);
         let mut remaining_tokens = batch.tokens.as_slice();
         for updates in batch.updates.chunks_mut(PREFETCH_COUNT) {
             let find_streams = || updates.iter().filter_map(|update| streams.get(update.slot));
@@ -172,7 +212,7 @@ impl StreamTable {
                     // After a reset, the stream's task removes it.
                     let _ = stream
                         .sender
-                        .send_data(Bytes::copy_from_slice(&chunk), false);
+                        .send_data(Payload::copy_from_slice(&chunk), false);
                 }
             }
         }

@@ -10,6 +10,8 @@ mod record;
 mod response;
 mod routes;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod threads;
 
 pub(crate) use backlog::grow_receive_buffer;

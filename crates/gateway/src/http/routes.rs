@@ -108,10 +108,10 @@ impl Service {
                 StatusCode::REQUEST_TIMEOUT | StatusCode::PAYLOAD_TOO_LARGE
             );
         let headers = response.headers_mut();
-        headers.insert(
-            "x-request-id",
-            id.to_string().try_into().expect("the id is hexadecimal"),
-        );
+        let mut id = HeaderValue::try_from(id.to_string()).expect("the id is hexadecimal");
+        // This keeps it out of the HPACK table, where it would only lengthen every search.
+        id.set_sensitive(true);
+        headers.insert("x-request-id", id);
         if is_last {
             headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
         }

@@ -7,6 +7,10 @@ use std::io;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+/// The polls between two checks of sockets and timers on a busy thread. One poll can parse a whole
+/// prompt, so with the default of 61 a connection would wait for milliseconds.
+const EVENT_INTERVAL: u32 = 16;
+
 /// The threads exit when this is dropped.
 pub(crate) struct HttpThreads {
     pub handles: Vec<Handle>,
@@ -21,7 +25,10 @@ impl HttpThreads {
             _stop_guard: stop.clone().drop_guard(),
         };
         for _ in 0..thread_count {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
+            let runtime = Builder::new_current_thread()
+                .event_interval(EVENT_INTERVAL)
+                .enable_all()
+                .build()?;
             threads.handles.push(runtime.handle().clone());
             let stopped = stop.clone().cancelled_owned();
             std::thread::Builder::new()
