@@ -1,5 +1,5 @@
 //! The threads that serve connections. Each has its own runtime: without work stealing a batch of
-//! tokens wakes no extra thread, and the chunks of one HTTP/2 connection leave in one write.
+//! tokens wakes no extra thread, and the tasks of one HTTP/2 connection never contend for a lock.
 //! See `journal/gateway-cpu-and-memory.md`.
 
 use std::io;
@@ -25,7 +25,9 @@ impl HttpThreads {
             _stop_guard: stop.clone().drop_guard(),
         };
         for _ in 0..thread_count {
+            // Tasks that the driver woke hold a refusal or a token, and run before new uploads.
             let runtime = Builder::new_current_thread()
+                .global_queue_interval(1)
                 .event_interval(EVENT_INTERVAL)
                 .enable_all()
                 .build()?;
