@@ -64,12 +64,23 @@ pub(crate) struct DecisionLog {
 
 impl DecisionLog {
     pub fn new(capacity: usize, now: Timestamp) -> Self {
+        // Written once, or this ring would fault in new pages long after `records` is full.
+        let attempt = AttemptId {
+            request: RequestId(0),
+            number: 0,
+        };
+        let mut state_changes = VecDeque::new();
+        state_changes.resize(
+            capacity * STATE_CHANGES_PER_DECISION,
+            (attempt, PlanState::Proposed),
+        );
+        state_changes.clear();
         Self {
             capacity,
             started_at: now,
             request_ids: VecDeque::with_capacity(capacity),
             records: VecDeque::with_capacity(capacity),
-            state_changes: VecDeque::with_capacity(capacity * STATE_CHANGES_PER_DECISION),
+            state_changes,
         }
     }
 
