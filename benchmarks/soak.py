@@ -27,14 +27,15 @@ from typing import Any
 Process = dict[str, Any]
 Sample = dict[str, Any]
 
-# The capacities of a short run, which fill within five minutes.
+# The capacities of a short run, which fill within six minutes.
 CLUSTER_FLAGS = (
     "--prefill 40 --gateways 2 --bytes-per-token 1 --stream-interval 100ms "
     "--dram-capacity 51.2GB --ssd-capacity 400GB --restart"
 )
-WARM_UP_SECONDS = 300
+WARM_UP_SECONDS = 420
 CRASH_INTERVAL_SECONDS = 20
 WINDOW_SECONDS = 600
+MEMORY_FIELD = re.compile(r"^(Rss|Anonymous): +(\d+) kB$", re.MULTILINE)
 INDEX_METRIC = re.compile(
     r"^kvfleet_scheduler_(index_(?:blocks|runs)) (\S+)$", re.MULTILINE
 )
@@ -53,9 +54,13 @@ def is_crash_target(process: Process) -> bool:
 def sample_process(process: Process) -> dict[str, float]:
     """Raises OSError if the process has exited."""
     directory = Path(f"/proc/{process['pid']}")
-    resident_pages = int((directory / "statm").read_text().split()[1])
+    fields = MEMORY_FIELD.findall((directory / "smaps_rollup").read_text())
+    megabytes = {name: int(kibibytes) * 1024 / 1e6 for name, kibibytes in fields}
     values = {
-        "resident_mb": resident_pages * os.sysconf("SC_PAGE_SIZE") / 1e6,
+        "resident_mb": megabytes["Rss"],
+        "resident_anonymous_mb": megabytes["Anonymous"],
+        # Pages of the executable and its libraries, which all processes share.
+        "resident_file_mb": megabytes["Rss"] - megabytes["Anonymous"],
         "descriptors": len(os.listdir(directory / "fd")),
     }
     if process["role"] == "scheduler":
@@ -112,9 +117,9 @@ def print_table(samples: list[Sample]) -> None:
     print(f"metric role: means of {WINDOW_SECONDS} s windows; largest growth")
     for (metric, role), processes in sorted(series.items()):
         rows = [list(map(mean, windows.values())) for windows in processes.values()]
-        means = " ".join(f"{mean(column):.1f}" for column in zip(*rows, strict=True))
+        means = " ".join(f"{mean(column):.2f}" for column in zip(*rows, strict=True))
         growth = max(row[-1] - row[0] for row in rows)
-        print(f"{metric} {role}: {means}; {growth:+.1f}")
+        print(f"{metric} {role}: {means}; {growth:+.2f}")
 
 
 def main() -> None:
