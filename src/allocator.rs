@@ -8,6 +8,7 @@ mod prefault;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::time::Duration;
 
 pub use prefault::spawn_prefault_thread;
 
@@ -20,6 +21,7 @@ pub const HUGE_PAGE_HEAP_VARIABLE: (&str, &str) = ("MIMALLOC_ALLOW_THP", "2");
 /// them. mimalloc periodically visits all pages that a thread has, which takes milliseconds after
 /// frees throughout a large heap (journal/scheduler-resync-pauses.md).
 const MAX_RECLAIMED_PAGES: &str = "16";
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 
 /// mimalloc disables transparent huge pages for the whole process when its own heap has none,
 /// but block buffers ask for them.
@@ -27,6 +29,16 @@ pub fn allow_requested_huge_pages() {
     #[cfg(target_os = "linux")]
     if let Err(error) = nix::sys::prctl::set_thp_disable(false) {
         tracing::debug!(%error, "cannot enable transparent huge pages");
+    }
+}
+
+/// Returns the current thread's empty pages to the kernel at intervals. mimalloc's own schedule
+/// counts allocations, so on a thread with few it keeps each size class near its peak
+/// (journal/soak.md). A heap in huge pages is left alone, because faulting them in again is slow.
+pub async fn collect_heap_periodically() {
+    while std::env::var_os(HUGE_PAGE_HEAP_VARIABLE.0).is_none() {
+        tokio::time::sleep(COLLECTION_INTERVAL).await;
+        mimalloc::collect(true);
     }
 }
 

@@ -3,6 +3,7 @@
 use kvfleet_config::{ConfigArgs, NodeOptions};
 use kvfleet_worker::driver::{DriverOptions, run_worker};
 
+use crate::allocator::collect_heap_periodically;
 use crate::process::watch_shutdown_signals;
 
 /// Bounds the concurrent SSD jobs. A thread starts only when the others are busy.
@@ -26,6 +27,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .enable_all()
         .build()?;
+    runtime.spawn(collect_heap_periodically());
     let result = runtime.block_on(async {
         run_worker(config, args.node, args.worker, watch_shutdown_signals()?).await
     });

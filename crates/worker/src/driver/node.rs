@@ -287,7 +287,7 @@ impl Node {
                     if let Err(error) = &result {
                         tracing::warn!(%error, "cannot write to the SSD tier");
                     }
-                    node.apply_input(|worker, now| {
+                    node.complete_ssd_job(move |worker, now| {
                         worker.handle_ssd_write(now, job, result.is_ok())
                     });
                 }),
@@ -318,7 +318,7 @@ impl Node {
         }
         self.spawn_ssd_job(move |node, disk| {
             let blocks = disk.read(&job.read, |length| node.buffers.allocate_resident(length));
-            node.apply_input(|worker, now| worker.handle_ssd_read(now, job, blocks));
+            node.complete_ssd_job(move |worker, now| worker.handle_ssd_read(now, job, blocks));
         });
     }
 
@@ -334,6 +334,19 @@ impl Node {
                 .expect("a store without a disk has no SSD capacity");
             run_job(&node, disk);
         });
+    }
+
+    /// With small blocks, `input` runs on the control thread. What the state machine allocates
+    /// outlives the job, and would pin pages in the heap of each SSD thread (journal/soak.md).
+    fn complete_ssd_job(
+        self: &Arc<Self>,
+        input: impl FnOnce(&mut BlockWorker, Timestamp) + Send + 'static,
+    ) {
+        if self.executors.has_large_blocks {
+            return self.apply_input(input);
+        }
+        let node = self.clone();
+        (self.executors.control).spawn(async move { node.apply_input(input) });
     }
 
     fn append_audit_line(&self, request: RequestId) {
