@@ -6,7 +6,9 @@ The simulator and the scheduler each had a thread that kept heap memory resident
 heap was all huge pages, and its thread touched 128 MB of free memory. The scheduler's thread made
 only the chunks that it had allocated itself eligible, from 128 MB on. So the first 128 MB had small
 pages, and they hold what every decision reads: the workers' views, the bookings and the decision
-log. With `MIMALLOC_ALLOW_THP=2` the mean decision fell from 17.4 to 12.4 us, in one run each.
+log. With `MIMALLOC_ALLOW_THP=2` the mean decision fell from 17.4 to 12.4 us, in one run each. Much of
+that was the host's variation: alternating runs later showed about a tenth, for all changes together
+([scheduler-cold-decisions.md](scheduler-cold-decisions.md)).
 
 ## Decision
 

@@ -104,4 +104,5 @@ The tail has two causes: cold caches after a sleep, and about 1.7 us for each st
 prompt is not one. Polling instead of sleeping cut the mean from 23.6 to 16.9 us and the p99 to the
 80 us bucket, for 0.7 more cores. It does not reach the target, so it was not kept. One record for
 each root ([block-index.md](block-index.md)) would remove two page walks for each stripe, and is
-the next thing to try.
+the next thing to try. [scheduler-cold-decisions.md](scheduler-cold-decisions.md) continues this,
+and [huge-page-heap.md](huge-page-heap.md) replaces the huge page thread above.

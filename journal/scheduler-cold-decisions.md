@@ -41,7 +41,8 @@ There were four causes:
 
 The 35 us of the first row did not recur in the next run on the idle guest, half an hour later: it
 had a p99 of 60 to 80 us. The median round trip had risen from 222 to 395 us too, so we attribute
-that to the host's other guests.
+that to the host's other guests. The first row therefore overstates the gain of huge pages; see
+"Old against new".
 
 Polling takes the decision thread from 0.2 to 0.99 cores. A machine that also runs 1,000 workers
 cannot spare that, and the gain is tens of microseconds in a first token of hundreds of milliseconds,
@@ -52,3 +53,21 @@ What remains is flat. In a profile of the four largest functions of a decision, 
 lock had 3% of the samples. The largest phases of a long prompt are the lookup (6 to 7 us), the decode routes
 and the booking (5 to 6 us each). One record for each root ([block-index.md](block-index.md)) could
 shorten the first, and has not been tried.
+
+## Old against new
+
+Old is 0663662 and new is a94a175. They ran alternately on the idle guest, without the time stamps:
+`examples/load --seconds 4`, seeds 931 to 933.
+
+| | Old | New | New with `busy_poll=2ms` |
+| --- | --- | --- | --- |
+| Mean decision, us | 19.3, 19.1, 18.8 | 18.5, 14.5, 17.3 | 14.4, 14.1, 21.2 |
+| p99 bucket, us | 80, 80, 80 | 80, 50, 60 | 50, 40, 80 |
+| Median round trip, us | 340, 365, 317 | 345, 305, 334 | 270, 257, 307 |
+
+One shorter comparison before it gave a p99 of 60, 80 and 40 us, with means of 19.1, 18.6 and 11.2.
+So the default gains about a tenth in the mean and still misses the target in most runs. Polling met
+it in three of four. The fourth was slow throughout, although the thread never slept; we did not find why.
+
+Polling by default whenever the machine has idle cores would be the next step. It needs a reliable
+sign of CPU shortage, also under a container's quota, and was not built.

@@ -74,3 +74,9 @@ huge pages of [huge-page-heap.md](huge-page-heap.md) came in the same build.
 
 On the idle guest, the longest round trip of a resync was then 1.3 ms. On 8 cores of a busy one it
 was 4.4 and 4.9 ms, with no decision over 1 ms, so the rest is probably the wake-ups above.
+
+Of six later resyncs on the idle guest, three had longest round trips of 1.3 to 2.0 ms. The other
+three ran in succession a few minutes earlier and had 12.0, 14.5 and 6.4 ms, with no decision over 1 ms
+and no background step over 2 ms. Their phases without a fault had a round trip p99 of 1.8 to 2.4 ms
+instead of 0.6 to 0.8, and maxima of 4.9 to 9.8 ms. We suspect the host, but had neither a trace nor
+the steal time of those runs.
