@@ -68,6 +68,9 @@ pub(super) async fn serve_http2(
 ) -> Result<(), h2::Error> {
     let mut connection = Builder::new()
         .max_concurrent_streams(MAX_STREAM_COUNT)
+        // With the default of 20, a proxy's burst of cancellations closes the connection under its
+        // other streams. Such a stream ends before any work, and each turn accepts all of them.
+        .max_pending_accept_reset_streams(MAX_STREAM_COUNT as usize)
         .max_frame_size(MAX_FRAME_BYTES)
         .initial_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
