@@ -41,5 +41,42 @@ The last run also had other changes to the control messages. Batching the plans 
 What remains, as shares of the gateway's time: the kernel on the control thread 23% (about ten writes
 and as many reads for each request, each waking a process), SHA-256 14%, the kernel on the HTTP threads
 13%, `h2` 9%, Tokio 9%, the id parser 7%. A chunk costs about 6 us, nearly all of it cache misses on
-state that was last used 100 ms earlier. Not built: serving HTTP/2 through `h2` directly, with one task
-that writes a whole batch of chunks. It would save an estimated 12%, for a second server beside hyper.
+state that was last used 100 ms earlier.
+
+## One task for the chunks of an HTTP/2 connection
+
+The problem: at 3,000 requests/s, four gateways took 5.1 cores, and about 2 of them went to 340,000
+chunks/s. The profile showed single loads of 400 to 500 ns: the task's header (0.14 cores in
+`next_task`, 0.10 in the driver's wake-up), the stream in `h2` (0.17), the shared token buffer (0.16 on
+both sides) and the token texts (0.15). Under hyper they are serial, since each chunk is a turn of its
+own task.
+
+HTTP/2 is now served through `h2` itself. The driver appends tokens to two flat buffers for each
+connection. One task takes them every 5 ms at most, prefetches 16 streams at a time and writes their
+chunks. A stream's own task still sends the first and last chunk, and checks flow control after each 4 KiB.
+That also replaced the executor that timed out stalled streams.
+
+One gateway, 100+150 workers, 750 requests/s on 8 cores, one run each. The host's speed varies, so the
+last column divides by the workers' cores in the same run.
+
+| Change | Gateway cores | Ratio to the workers |
+| --- | --- | --- |
+| Start | 1.00 | 0.199 |
+| Start, every heap in huge pages (dropped) | 0.87 | 0.190 |
+| Batches through `h2` | 0.86 | 0.157 |
+| That, huge pages for gateway and generators alone (dropped), and chunks written in a reused buffer | 0.89 | 0.159 |
+| That, frames of 256 KiB instead of 64 (dropped) | 0.92 | 0.163 |
+
+Three smaller changes landed together. Each figure is the cost of its symbols in a profile before the
+change, scaled to the whole fleet: chunks inline in `h2`'s frame slab (0.10 cores of allocation), no copy
+before SHA-256 (0.04), and the request id kept out of the HPACK table (0.03). With them the full-size run
+has 4.36 cores of gateways, against 5.12 and 5.35 before.
+
+| What failed | Result |
+| --- | --- |
+| Removing `global_queue_interval(1)`, which batching seemed to make unnecessary | With HTTP/1.1 on 2 saturated cores, first tokens took 115 ms instead of 17, and one run refused after 227 ms. Tasks that the driver wakes were taken once in 31 polls. Restored |
+| Finding each id window's start independently, to break the parser's dependency chain | 87 us for 60,000 ids against 68. The loop is bound by throughput, not latency |
+
+What remains, in cores at full size: the control threads 1.55 (0.88 in the kernel, for about ten writes a
+request and 24,000 token messages a second), SHA-256 0.63, the HTTP threads' kernel time 0.66, the id parser
+0.31. The aim of 5 cores for gateways and generators together was missed: they take 7.4.

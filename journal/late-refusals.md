@@ -129,3 +129,48 @@ and 132 ms on a busy machine. After the last two changes, on an idle machine, it
 
 A stall of the gateway's core for more than the slack still makes a refusal late. On the shared
 development VM, a thread outside the cluster held one core for 20 to 41 ms several times a minute.
+
+## HTTP threads that fell behind on 1,000 workers
+
+At 3,000 requests/s nearly all refusals, and all late ones, were for lack of CPU time to parse, although
+the HTTP threads were 40 to 52% busy. I recorded 21 s of `cpu-clock` samples on all cores, with
+`sched_switch` and `sched_waking` for those threads, and joined each period without a sleep to the history.
+
+| Period | Length | Waiting for a core | Samples in `post_alloc_hook` | Refusals |
+| --- | --- | --- | --- | --- |
+| 23.9 s | 75 ms | 2 ms | 40 of 74 | 19 |
+| 26.8 s | 75 ms | 13 ms | 21 of 62 | 39 |
+| Others of 60 and 65 ms | | 6 and 9 ms | Not among the top two symbols | 0 |
+
+No sample was missing in those periods, so the host had not taken the core. The threads were clearing new
+pages, which is slow where the host has [taken them back](first-touch.md). My reading: `h2` reads a whole
+backlog before any request's task runs, so a burst needs memory that mimalloc has purged, and the faults
+lengthen the backlog.
+
+Two changes, measured only together and with [batched chunks](gateway-cpu-and-memory.md): a connection reads
+256 KiB and then lets its requests run, and gateways and generators never purge. In the same trace, periods
+over 15 ms fell from 141 to 31, and none of the worst twelve exceeded 26 ms. Refusals fell from 78 to 2, neither for CPU time
+nor late. The cost is that a gateway's memory stays at its peak.
+
+The limits of 28 ms and of the mean wait stayed. They refused nothing in two runs at 3,000 requests/s or in
+the run at 4,500 with default priorities. A request that is older than 28 ms has at most 12 ms for its plan, and a refusal at 40 ms
+leaves too little for delivery.
+
+### At 4,500 requests/s
+
+The machine is out of CPU, and priorities only choose who waits. One run each; workers have niceness 10.
+The rows after the second also have a change that coalesces the workers' wake-ups.
+
+| Gateways, schedulers, generators | Goodput, of the ceiling | Late refusals | Slowest by the gateway's clock |
+| --- | --- | --- | --- |
+| -10, 0, 0 (kept) | 100.3% | 161 of 31,523 | 44 ms |
+| -10, 0, -10, with 4 HTTP threads | 48.5% | 486 of 44,723 | 183 ms |
+| -10, -10, -10 | 76.7% | 0 of 46,667 | 45 ms |
+| -10, -5, -5 | 82.0% | 2 of 34,318 | 58 ms |
+| -2, -2, -2 | 100.5% | 374 of 32,194 | 122 ms |
+| `SCHED_RR` for all three | 85.8% | 8 of 39,822 | 99 ms |
+
+In the first row the delay is the generator's: its lag and upload times rose to 170 and 885 ms in the same
+seconds. A trace of a smaller such stall showed one generator on one core for 600 ms, with a third of its time.
+Raising the generators ends that, but starves workers, and chunk gaps then cost the goodput. In the second row gaps
+passed the 1 s at which requests move, and goodput had not recovered when the run ended.

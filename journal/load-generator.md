@@ -42,3 +42,22 @@ of the gateway.
 
 **Resume bursts.** After a gateway kill, about 140 simultaneous resumes were refused by the survivor.
 They now start 3 ms apart.
+
+## Less CPU at 3,000 requests/s
+
+The generators took 3.5 cores: 2.6 in their main threads and 0.93 in verification.
+
+| Change | Result |
+| --- | --- |
+| The verifier resumes from its own state at the end of a segment, and a session stays in one process | Verification 0.93 to 0.50 cores at full size |
+| No copy of the prompt's tokens; a prefetch of the answer's end before a chunk is parsed | Not measured alone. Their symbols had about 0.1 cores each |
+| Huge pages for the heap (dropped) | 0.65 cores before and after, at 750 requests/s |
+| Prefetching a request's 2.3 KB future at each poll (dropped) | 0.64 against 0.65. The wait moved into the prefetch |
+
+The total is now 3.06 cores. Each chunk still misses the cache in `h2`'s stream map, its stream and the
+task's header, one after another, and `h2` offers no way to look ahead. Two lanes of SHA-256 would save
+about 0.1 cores, and were not built.
+
+The last byte of an HTTP/2 request was dated when its body was queued, so the time that an upload waited in
+the generator counted towards a refusal's 50 ms. It is now dated when `h2` copies it into the write buffer,
+which is still before the write.
