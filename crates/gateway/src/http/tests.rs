@@ -12,6 +12,7 @@ use kvfleet_protocol::Role;
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
 use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::Service;
 use super::http2::serve_http2;
@@ -20,7 +21,7 @@ use crate::driver::Driver;
 use crate::metrics::Metrics;
 use crate::tokenizer::Tokenizer;
 
-async fn start_service() -> (Arc<Service>, SendRequest<Bytes>) {
+async fn create_service() -> Arc<Service> {
     let config = Config::default();
     let options = NodeOptions {
         name: None,
@@ -37,14 +38,18 @@ async fn start_service() -> (Arc<Service>, SendRequest<Bytes>) {
         Tokenizer::load(&config).unwrap(),
         CpuPool::start(1).unwrap(),
     );
-    let service = Arc::new(Service::new(
+    Arc::new(Service::new(
         config,
         tokenizer,
         cpu_pool,
         submitter,
         metrics,
         Default::default(),
-    ));
+    ))
+}
+
+async fn start_service() -> (Arc<Service>, SendRequest<Bytes>) {
+    let service = create_service().await;
     let (client_socket, server_socket) = tokio::io::duplex(1 << 16);
     let server = service.clone();
     tokio::spawn(
@@ -120,4 +125,43 @@ async fn an_http2_head_response_has_the_headers_of_get_and_no_body() {
         head.headers()[header::CONTENT_LENGTH],
         get.body().len().to_string()
     );
+}
+
+#[tokio::test]
+async fn many_cancellations_in_one_read_leave_the_connection_open() {
+    const HEADERS: u8 = 1;
+    const RST_STREAM: u8 = 3;
+    const SETTINGS: u8 = 4;
+    const GOAWAY: u8 = 7;
+    const END_STREAM_AND_HEADERS: u8 = 5;
+    const CANCEL: u32 = 8;
+    const LAST_STREAM_ID: u32 = 201;
+    // `GET http://g/` in HPACK.
+    const REQUEST: &[u8] = b"\x82\x86\x84\x01\x01g";
+    let mut input = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let mut append_frame = |kind, flags, stream_id: u32, payload: &[u8]| {
+        input.extend([0, 0, payload.len() as u8, kind, flags]);
+        input.extend(stream_id.to_be_bytes().iter().chain(payload));
+    };
+    append_frame(SETTINGS, 0, 0, &[]);
+    for stream_id in (1..LAST_STREAM_ID).step_by(2) {
+        append_frame(HEADERS, END_STREAM_AND_HEADERS, stream_id, REQUEST);
+        append_frame(RST_STREAM, 0, stream_id, &CANCEL.to_be_bytes());
+    }
+    append_frame(HEADERS, END_STREAM_AND_HEADERS, LAST_STREAM_ID, REQUEST);
+    let (mut client, server) = tokio::io::duplex(1 << 16);
+    client.write_all(&input).await.unwrap();
+    let service = create_service().await;
+    tokio::spawn(async move { serve_http2(server, &service, &Arc::default(), pending()).await });
+    loop {
+        let [length @ .., kind] = client.read_u32().await.unwrap().to_be_bytes();
+        let _flags = client.read_u8().await.unwrap();
+        let stream_id = client.read_u32().await.unwrap();
+        assert_ne!(kind, GOAWAY);
+        if (kind, stream_id) == (HEADERS, LAST_STREAM_ID) {
+            break;
+        }
+        let mut payload = vec![0; u16::from_be_bytes([length[1], length[2]]).into()];
+        client.read_exact(&mut payload).await.unwrap();
+    }
 }
