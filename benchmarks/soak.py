@@ -70,8 +70,8 @@ def sample_process(process: Process) -> dict[str, float]:
     return values
 
 
-def run_load(args: argparse.Namespace, state_directory: Path) -> list[Sample]:
-    """Returns samples of the processes that are never killed, timed from the warm-up's end."""
+def run_load(args: argparse.Namespace, state_directory: Path) -> None:
+    """Samples the processes that are never killed, and prints the table even if a check fails."""
     survivors = [p for p in read_processes(state_directory) if not is_crash_target(p)]
     generator = random.Random(args.seed)
     command = [args.binary, "bench", "--attach", state_directory, "--short-run"]
@@ -99,9 +99,9 @@ def run_load(args: argparse.Namespace, state_directory: Path) -> list[Sample]:
         except BaseException:
             bench.terminate()
             raise
+    print_table(samples)
     if bench.returncode != 0:
         raise SystemExit(f"kvfleet bench exited with status {bench.returncode}")
-    return samples
 
 
 def print_table(samples: list[Sample]) -> None:
@@ -142,7 +142,7 @@ def main() -> None:
                     if cluster.poll() is not None:
                         raise SystemExit("kvfleet up exited before it was ready")
                     time.sleep(0.1)
-                print_table(run_load(args, state_directory))
+                run_load(args, state_directory)
             finally:
                 cluster.terminate()
 
