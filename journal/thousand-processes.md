@@ -142,3 +142,56 @@ hashes of documents (SHA-256 is 17% of it) if sessions stayed in one process.
 
 Both take the same CPU time, and both miss when the host withholds it. These short runs show no
 regression, but vary too much to exclude a small one.
+
+## Third round: headroom
+
+**Counting.** At 200+300 and 1,500 requests/s, a request caused 55 worker wake-ups, and 35 of them came
+within 5 ms of the same worker's previous one. A wake-up that only set the timer cost 46 us under the trace.
+I expected merging them to save a quarter of the workers' CPU time.
+
+**Method.** Whole runs differ by more than these effects, so variants ran side by side in one fleet, chosen
+by the worker's index, and I compared `schedstat`. Each figure is from one such run, with 100 to 250
+workers for each variant.
+
+| Variant | Wake-ups/s | CPU |
+| --- | --- | --- |
+| Timers on a 1 ms grid | 154 | |
+| Sockets are not polled while the timer is within 5 ms | 139 | -2.5% |
+| Timers on a 5 ms grid | 136 | -3.5% |
+| Both | 123 | -7.7% |
+| Both, and a sleep to the next grid point after every wake-up | 157 | -3.7% |
+
+The guess was wrong: a merged wake-up still runs each event's own code and data from cold caches. The last
+variant mostly woke up to nothing. `worker.wake_interval` is the fourth, limited to 4 ms: a slice takes
+4.8 ms of the link, so on a 5 ms grid two would at times leave together. It delays admission, so it is on
+only in a local fleet of 500 or more.
+
+A second run varied four factors independently:
+
+| Factor | CPU | Kept |
+| --- | --- | --- |
+| The grid and the unpolled sockets | -6.9% | Yes |
+| Heap in huge pages | -5.5% | Yes, where the machine has the memory: a worker takes 14 MB instead of 6 |
+| A LIFO cache of small blocks in front of mimalloc | -3.0% | No: an allocator of our own |
+| Each worker pinned to one core | -3.0% | No: 20% more time in run queues |
+
+One codegen unit, and `opt-level = "s"` with fat LTO (45% less code), were each within 1% of the default build.
+So the size of the code is not the cost. The gateway's and the generator's changes are in
+`gateway-cpu-and-memory.md`, `load-generator.md` and `late-refusals.md`.
+
+**Without enough cores.** On 24 cores, 52% of requests were good. Workers wait for a core for longer than
+`requests.worker_timeout`, gateways take them for failed, and the moved requests add load. No answer
+was wrong and none was lost. Priorities do not help. At 200+300, with workers at niceness 10 unless noted:
+
+| Load | Variant | Result |
+| --- | --- | --- |
+| 1,500/s on 12 cores | Default | 60% good |
+| | Workers under `SCHED_IDLE` | 15% |
+| | Schedulers and generators at -10 | 37% |
+| 2,250/s on 15 cores, two runs each | Default | 0 and 13 late refusals |
+| | Workers at 5; schedulers and generators at -5 | 0 and 283 |
+| | Workers at 0; schedulers and generators at -10 | 136 and 329 |
+
+**Not built.** New fetch connections, five for each request, are about an eighth of the workers' time in system
+calls alone. Placing a chain's homes and readers within groups of 64 workers would let pooled
+connections serve them, but would narrow the scheduler's choice to gain only on a shared machine.
