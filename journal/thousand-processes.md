@@ -195,3 +195,14 @@ was wrong and none was lost. Priorities do not help. At 200+300, with workers at
 **Not built.** New fetch connections, five for each request, are about an eighth of the workers' time in system
 calls alone. Placing a chain's homes and readers within groups of 64 workers would let pooled
 connections serve them, but would narrow the scheduler's choice to gain only on a shared machine.
+
+**Result.** `0663662` and `dd58f6c` alternately at full size, 20 s after 20 s of warm-up, seeds 91 to 93:
+
+| | Cores | Good | Late refusals | Host wait |
+| --- | --- | --- | --- | --- |
+| Before | 26.5, 27.6, 27.2 | 99.59, 99.52, 99.93% | 103, 85, 15 | 27, 52, 32 s |
+| After | 25.3, 24.5, 24.9 | 99.81, 100.00, 99.99% | 0, 0, 0 | 42, 4, 57 s |
+
+That is 8% less CPU time. The workers' part fell by 6%, half of what the side-by-side runs predicted; with more
+idle cores, I suppose, fewer events share a wake-up. Six of eight five-minute runs met 99.9%. Both misses were
+`hot-prefix` with over 200 s of host wait, and mostly refusals; I did not trace them.
