@@ -1,24 +1,101 @@
-# Telling a leak from allocator growth
+# What grows in a soak
 
-**Problem.** In an hour on 40+60 with a worker crash every 20 s, descriptors and the index were
-flat, and so was the memory of gateways and schedulers. A surviving decode worker's resident memory
-rose: 21.8, 22.1, 22.3, 22.4, 22.5 and 22.6 MB in windows of 10 minutes. That fits a leak of about
-50 bytes a request or 3 KB a crash, and it also fits free pages that the allocator keeps.
+## Problem
 
-**Experiment.** A temporary build counted live heap bytes by size class. It ran the same soak with
-ten times the crash rate. Means of the surviving processes, in KB, in windows of 2 minutes from
-minute 6, when the caches are full:
+In an hour on 40+60 with a worker crash every 20 s, descriptors and the index were flat, but resident
+memory rose by 0.9 MB in a decode worker and 1.6 MB in a scheduler. A build that counted live heap
+bytes found them flat, apart from 1 KB a minute in a worker's classes of 128 to 511 bytes. We first
+left it at "free pages that the allocator keeps", which was one of five causes.
 
-| | Live heap | Resident, the same run |
+## Method
+
+A temporary allocator wrapper counted live bytes by exact size and live objects on each 4 KiB page,
+and compared those with `mincore` and with mimalloc's own list of pages. Workers of one fleet ran
+different variants, chosen by their index. To speed things up, a worker crashed every 5 s, two fleets
+shared the 8 cores, and most runs had a quarter of the SSD. Each figure is from one run, as the mean of
+5 to 12 workers.
+
+## Causes
+
+| Cause | Evidence | Change |
 | --- | --- | --- |
-| Prefill | 3,441, 3,449, 3,456, 3,456, 3,448 | +0.2 MB |
-| Decode | 3,572, 3,573, 3,574, 3,570, 3,582 | +0.3 MB |
-| Gateway | 54,073, 54,014, 54,264, 52,776, 52,938 | -1.0 MB |
-| Scheduler | 41,372, 41,592, 41,598, 41,618, 41,624 | +1.1 MB |
+| The warm-up was too short | A worker's live heap rose from 3.3 to 3.6 MB in the sixth minute, and 0.1 MB of code was first mapped then, probably for SSD eviction. | A warm-up of 7 minutes |
+| The scheduler's ring of plan states | It has two entries for each decision and normally gets one, so its 3 MB became resident at 0.3 MB a minute until minute 11. The live heap cannot show that. | Written once at start |
+| A heap for each SSD thread | Workers went from 1 to 3 such threads, and none idled long enough to exit. Each ran the state machine, whose allocations outlive the job, so it kept pages in many size classes. | Small jobs complete on the control thread |
+| Peaks of each size class | Resident pages without a live object rose from 2.3 to 2.9 MB in five minutes, beside a live heap of 3.6 MB. mimalloc collects after 10,000 slow-path allocations, not after a time. | A forced collection every 10 s |
+| Fragmented SSD slots | See below. | None |
 
-A leak of 3 KB a crash would have added 720 KB to a worker, and one of 50 bytes a request 84 KB.
-The live heap moved by 10 KB, so the resident growth is free memory inside the allocator. Two
-classes of a worker, 128 to 511 bytes, gained 1 KB a minute, which was not traced.
+Pages of the executable are two thirds of a worker's resident memory, but do not grow after the warm-up.
+The script reports file pages apart from anonymous ones.
 
-**Decision.** No change. The counter costs an atomic operation on each allocation, so it was not
-kept.
+## Options for a worker
+
+A decode worker's anonymous memory in MiB, and CPU time relative to the unchanged workers of the same
+fleet. Differences of 1% are noise. "Collect" is a forced collection every 10 s and a purge delay of 0.
+
+| Variant | Minute 5 | Minute 11 | CPU, decode | CPU, prefill |
+| --- | --- | --- | --- | --- |
+| Unchanged | 7.01 | 7.34 | | |
+| One SSD thread | 6.21 | 6.40 | +1% | -1% |
+| One SSD thread, collect | 5.80 | 5.95 | +1% | 0% |
+| **Completion on the control thread, collect** | 5.95 | 5.97 | +1% | 0% |
+| That, with glibc and `malloc_trim` above 1 KiB | 4.57 | 4.60 | +3% | +2% |
+| glibc above 1 KiB alone | 5.00 | 5.17 | +1% | 0% |
+| glibc for everything, `malloc_trim` | 4.80 | 4.99 | +7% | +7% |
+
+- Alone, the collection saved 0.5 MiB and a purge delay of 0 saved 0.4 MiB. Adding the second to the first
+  gained under 0.1 MiB, and would put a system call behind each large `free`, so only the collection is kept.
+- With the collection alone and completion on the control thread, the heap went from 5.49 to 5.65 MiB between
+  the same minutes, and was 5.76 MiB in minutes 16 to 20.
+- mimalloc's `page_max_candidates` and `page_full_retain` changed nothing that we could tell from noise.
+- jemalloc was 1.5 MiB smaller, grew as fast as mimalloc and took 4 to 5% more CPU.
+- One SSD thread would put reads and name resolution behind a hung write.
+- Two allocators lower the level, but not the slope, and cost CPU.
+
+## SSD slots
+
+An extent has a span for each range of slots, and from the third span on they take an allocation of 128 or
+256 bytes. Those are the two sizes whose live bytes kept rising, by 1.3 KB a minute, so we take this for the
+growth that we had not traced. The record files confirm the fragmentation. In two runs with 5,449 slots, the same amount of
+data lay in 375 ranges when the tier was first full, 805 four minutes later, 1,142 after 13 and 1,222
+after 19. A job covers one range, so jobs multiply too. From minute 3 to minute 15 of that run a worker's CPU
+time rose by 11%, while that of the schedulers and gateways fell.
+
+A model of the allocator (21,800 slots, extents of up to 24 blocks, one reuse for two writes) gives these
+ranges for each extent. An hour of the soak overwrites the tier about 10 times.
+
+| Policy | Overwritten 8 times | 32 times | 64 times | Idle slots |
+| --- | --- | --- | --- | --- |
+| **Best fit, 1 slot in 512 spare** | 1.84 | 3.16 | 3.51 | 0.2% |
+| 1 in 128 spare | 1.41 | 1.86 | 1.94 | 0.8% |
+| 1 in 64 spare | 1.15 | 1.34 | 1.36 | 1.6% |
+| Evict until a range fits, up to 1 in 32 | 1.02 | 1.05 | 1.05 | 2.8% |
+| Next fit | 4.12 | 10.08 | 12.80 | 0.2% |
+| The longest range that is used whole | 2.98 | 6.08 | 8.48 | 0.2% |
+| Ranges whose lengths add up exactly | 1.57 | 1.91 | 1.97 | 0.2% |
+| That, after evicting for an exact fit, up to 1 in 256 | 1.49 | 1.78 | 1.77 | 0.3% |
+
+The growth levels off, at an estimated 0.2 MB for a worker of the soak. Only 2.8% of the tier would stop it, which
+costs hits, and a block of full size is a large transfer by itself. So the policy is unchanged. Exact sums
+halve the plateau at no cost in capacity, but split more writes at first (1.12 ranges against 1.06 after
+two overwrites). They were tried only in the model, and are the next thing to build.
+
+## Result
+
+The target is still missed. Growth in MB between the first and the last 10 minutes of an hour, one run each,
+on different machines and seeds:
+
+| | Scheduler | Gateway | Prefill | Decode |
+| --- | --- | --- | --- | --- |
+| Before | 1.6 | 0.3 | 0.7 | 0.9 |
+| `241131f` | 2.9 | 3.9 | 0.5 | 0.6 |
+
+- A decode worker's anonymous memory was 7.33, 7.49, 7.64, 7.77, 7.85 and 7.89 MB. The 11-minute experiments
+  had looked flat, but were too short to show 15 KB a minute. Part of the gain is only the longer warm-up.
+- Its SSD ranges went from 1,533 in minute 4 to 2,720 in minute 60. At 256 bytes for each extent that
+  is less than half of the growth. The rest was not traced in this run. We suspect partly used pages, which a
+  collection cannot return.
+- Meanwhile gateways stopped returning freed memory ([late-refusals.md](late-refusals.md)), and the scheduler's
+  heap moved to huge pages ([huge-page-heap.md](huge-page-heap.md)). Both now show their peak. A gateway that
+  returned memory had moved up and down by 3 to 6 MB without a trend, and a scheduler's live heap was
+  51 MiB from minute 7 to minute 24. The live heaps were not counted again in the hour's run.
