@@ -32,6 +32,12 @@ pub fn allow_requested_huge_pages() {
     }
 }
 
+/// Stops the allocator from returning memory to the kernel. On a virtual machine, faulting it in
+/// again can stall a thread for tens of milliseconds. See `journal/late-refusals.md`.
+pub fn keep_freed_memory() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+}
+
 /// Returns the current thread's empty pages to the kernel at intervals. mimalloc's own schedule
 /// counts allocations, so on a thread with few it keeps each size class near its peak
 /// (journal/soak.md). A heap in huge pages is left alone, because faulting them in again is slow.

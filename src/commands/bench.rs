@@ -104,7 +104,7 @@ struct SavedRunArgs {
 pub fn run(args: Args) -> anyhow::Result<()> {
     if args.generator_process {
         // A generator's own delay would count against the gateways that it times.
-        super::gateway::keep_freed_memory();
+        crate::allocator::keep_freed_memory();
         return run_generator_process();
     }
     if !args.saved.plot.is_empty() {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use kvfleet_config::{ConfigArgs, NodeOptions};
 
+use crate::allocator::keep_freed_memory;
 use crate::process::watch_shutdown_signals;
 
 /// The mean time between wake-ups of the control thread, once it is busy.
@@ -44,12 +45,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // A hung resolver must not delay the exit.
     runtime.shutdown_background();
     result
-}
-
-/// Stops the allocator from returning memory to the kernel. On a virtual machine, faulting it in
-/// again can stall a thread for tens of milliseconds. See `journal/late-refusals.md`.
-pub fn keep_freed_memory() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
 }
 
 /// A token bucket. Hundreds of workers send tokens at unrelated times, and a wake-up for each
