@@ -3,16 +3,16 @@
 mod chain;
 mod driver;
 pub mod index;
-mod machine;
-pub mod monitor;
 mod planner;
-mod pool;
 mod prefetch;
+mod replication;
+mod state_machine;
 pub mod status;
 mod table;
+pub mod telemetry;
 
 pub use driver::run_scheduler;
-pub use machine::Scheduler;
+pub use state_machine::Scheduler;
 
 /// A worker's position in the scheduler's tables. Indices are dense, and reused after removal.
 pub type WorkerIndex = u32;

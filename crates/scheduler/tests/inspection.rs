@@ -9,7 +9,7 @@ use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::{
     BlockRange, FetchStep, Message, PoolQuery, RefusalReason, RequestId, Role, Tier, TrafficSummary,
 };
-use kvfleet_scheduler::monitor::{DecisionResult, PlanState};
+use kvfleet_scheduler::telemetry::{DecisionResult, PlanState};
 
 fn start_fleet(worker_count: u16) -> Harness {
     let mut harness = Harness::new();

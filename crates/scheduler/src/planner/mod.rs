@@ -3,12 +3,11 @@
 //! The [`Planner`] keeps the load view and the bookings, which all policies share. A policy only
 //! reads them, and compares short lists of candidates.
 
-mod baseline;
 mod book;
 mod bookings;
 mod context;
-mod kvfleet;
 mod load;
+mod policies;
 #[cfg(test)]
 mod tests;
 
@@ -26,13 +25,12 @@ use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
-use crate::pool::Pool;
 use crate::prefetch::{PrefetchStage, prefetch_value};
-use baseline::{CacheAwarePolicy, LeastLoadedPolicy};
+use crate::replication::Pool;
 use bookings::Bookings;
 use context::{ChainSources, PlanContext};
-use kvfleet::KvfleetPolicy;
 use load::Fleet;
+use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
 
 type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
 

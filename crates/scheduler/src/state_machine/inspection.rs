@@ -6,8 +6,8 @@ use super::Scheduler;
 use super::membership::Worker;
 use crate::WorkerIndex;
 use crate::index::ChainLookup;
-use crate::monitor::DecisionRecord;
 use crate::status::{HotPrefix, Overview, SchedulerStatus, WorkerCondition, WorkerStatus};
+use crate::telemetry::DecisionRecord;
 
 impl Worker {
     fn get_condition(&self) -> WorkerCondition {

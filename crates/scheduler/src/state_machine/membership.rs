@@ -13,9 +13,9 @@ use super::Scheduler;
 use super::readiness::FleetCounts;
 use super::reports::ReportStream;
 use crate::WorkerIndex;
-use crate::monitor::{USAGE_WINDOW, UsageMeter};
 use crate::prefetch::prefetch_value;
 use crate::table::hash_identifier;
+use crate::telemetry::{USAGE_WINDOW, UsageMeter};
 
 pub(super) struct Worker {
     pub id: NodeId,

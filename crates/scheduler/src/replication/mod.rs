@@ -4,11 +4,11 @@
 //! their copies, and orders copies and removals outside any request. Orders are hints: a lost or
 //! repeated one costs a recomputation or a transfer.
 
+mod copies;
 mod demand;
 mod homes;
 mod placement;
 mod repair;
-mod replication;
 #[cfg(test)]
 mod tests;
 
@@ -25,11 +25,11 @@ use smallvec::SmallVec;
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup};
 use crate::table::{ShardedTable, hash_identifier};
+use copies::Replicator;
 use demand::DemandTracker;
 use homes::{HomeDirectory, Stripe, StripeState, Stripes};
 use placement::Placement;
 use repair::RepairScan;
-use replication::Replicator;
 
 /// Participants keep their copies until the homes have theirs and the index lists them.
 const SURPLUS_KEEP_FOR: Duration = Duration::from_secs(2);

@@ -13,10 +13,10 @@ use kvfleet_protocol::{Assignment, FetchStep, Plan, RefusalReason, Retention, Ro
 use rand::Rng;
 use smallvec::smallvec;
 
-use super::context::{MESSAGE_DELAY_SECONDS, PlanContext};
-use super::load::predict_final_tokens;
-use super::{Explanation, PlannerRng, Policy, convert_to_duration};
 use crate::WorkerIndex;
+use crate::planner::context::{MESSAGE_DELAY_SECONDS, PlanContext};
+use crate::planner::load::predict_final_tokens;
+use crate::planner::{Explanation, PlannerRng, Policy, convert_to_duration};
 use budget::Budget;
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::{Class, DECODE_POOL, PREFILL_POOL};

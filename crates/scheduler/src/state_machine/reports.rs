@@ -10,9 +10,9 @@ use smallvec::SmallVec;
 use super::Scheduler;
 use crate::WorkerIndex;
 use crate::index::LiveEvents;
-use crate::monitor::{USAGE_WINDOW, UsageMeter};
 use crate::prefetch::{PrefetchStage, prefetch_value};
 use crate::table::hash_identifier;
+use crate::telemetry::{USAGE_WINDOW, UsageMeter};
 
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A report older than this may only look old because the ping was delayed, so it is measured

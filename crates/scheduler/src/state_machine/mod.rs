@@ -20,10 +20,10 @@ use slab::Slab;
 
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup, LiveEvents, SharedIndex};
-use crate::monitor::{DecisionLog, PlanState, PrefixSampler, TrafficHistory};
 use crate::planner::Planner;
 use crate::status::Totals;
 use crate::table::ShardedTable;
+use crate::telemetry::{DecisionLog, PlanState, PrefixSampler, TrafficHistory};
 use backlog::EventBacklog;
 use membership::Worker;
 use readiness::Readiness;

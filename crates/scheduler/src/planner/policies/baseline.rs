@@ -11,9 +11,9 @@ use kvfleet_protocol::{
 use rand::Rng;
 use smallvec::{SmallVec, smallvec};
 
-use super::context::{MESSAGE_DELAY_SECONDS, PlanContext, Source};
-use super::{Explanation, PlannerRng, Policy, convert_to_duration};
 use crate::WorkerIndex;
+use crate::planner::context::{MESSAGE_DELAY_SECONDS, PlanContext, Source};
+use crate::planner::{Explanation, PlannerRng, Policy, convert_to_duration};
 
 /// The first entries of the ranking that are compared, because their speeds may differ.
 const LEAST_LOADED_CANDIDATES: usize = 4;
