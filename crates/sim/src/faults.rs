@@ -11,8 +11,8 @@ use rand::Rng;
 
 use crate::clients::GatewayStatus;
 use crate::event::Input;
-use crate::fidelity::Fidelity;
 use crate::network::Partition;
+use crate::payload_mode::PayloadMode;
 use crate::simulation::{GlobalEvent, Simulation};
 use crate::topology::{NodeIndex, to_node_id};
 use crate::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};
@@ -46,7 +46,7 @@ pub(crate) struct FaultState<P> {
     old_disks: Vec<MemoryDisk<P>>,
 }
 
-impl<E: Fidelity> Simulation<E> {
+impl<E: PayloadMode> Simulation<E> {
     pub(crate) fn schedule_faults(&mut self) -> anyhow::Result<()> {
         let topology = self.setup.scenario.topology;
         let find_nodes = |names: &[String]| -> anyhow::Result<Vec<_>> {

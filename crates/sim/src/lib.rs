@@ -6,11 +6,11 @@
 mod clients;
 mod event;
 mod faults;
-mod fidelity;
 mod monitor;
 mod network;
 mod node;
 mod parallel;
+mod payload_mode;
 mod pipeline;
 mod queue;
 mod recovery;

@@ -4,13 +4,13 @@ use kvfleet_bench::{FleetObservations, FleetState, Recorder, Report, ViolationKi
 use kvfleet_gateway::requests::RequestCounters;
 use kvfleet_protocol::Role;
 
-use crate::fidelity::Fidelity;
 use crate::node::{Node, Process};
+use crate::payload_mode::PayloadMode;
 use crate::pipeline::RecordSink;
 use crate::simulation::Simulation;
 use crate::topology::NodeIndex;
 
-impl<E: Fidelity> Simulation<E> {
+impl<E: PayloadMode> Simulation<E> {
     pub(crate) fn sample_workers(&mut self) {
         let (elapsed, topology) = (self.now - self.setup.origin, self.setup.scenario.topology);
         for (worker_index, node) in topology.get_workers().enumerate() {

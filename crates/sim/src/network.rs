@@ -8,8 +8,8 @@ use kvfleet_protocol::{NetworkCommand, NetworkEvent, NodeInfo, Role};
 use rand::Rng;
 
 use crate::event::{ConnectionId, Event, Input, Packet};
-use crate::fidelity::Fidelity;
 use crate::node::Process;
+use crate::payload_mode::PayloadMode;
 use crate::shard::Shard;
 use crate::topology::{NodeIndex, Topology, to_node_id, to_node_index};
 
@@ -80,7 +80,7 @@ pub(crate) struct PeerLink {
     failed_dial_count: u8,
 }
 
-impl<E: Fidelity> Shard<E> {
+impl<E: PayloadMode> Shard<E> {
     #[inline]
     pub(crate) fn execute_command(&mut self, node: NodeIndex, command: NetworkCommand) {
         match command {

@@ -14,15 +14,15 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::clients::GatewayStatus;
 use crate::event::{ClientInput, Event, Input, Packet};
-use crate::fidelity::Fidelity;
 use crate::network::PeerLink;
+use crate::payload_mode::PayloadMode;
 use crate::queue::KeySource;
 use crate::shard::Shard;
 use crate::topology::{NodeIndex, to_node_id};
 use crate::worker::WorkerProcess;
 use crate::{PlantedBug, Scenario};
 
-pub(crate) enum Process<E: Fidelity> {
+pub(crate) enum Process<E: PayloadMode> {
     Scheduler(Box<Scheduler>),
     Gateway(Box<RequestManager<()>>),
     Worker(Box<WorkerProcess<E>>),
@@ -40,7 +40,7 @@ enum DrainPhase {
 
 /// A machine, which outlives its processes. `repr(C)` keeps what every event reads at the start.
 #[repr(C)]
-pub(crate) struct Node<E: Fidelity> {
+pub(crate) struct Node<E: PayloadMode> {
     pub process: Option<Process<E>>,
     pub incarnation: u32,
     pub dial_count: u32,
@@ -63,7 +63,7 @@ pub(crate) struct Node<E: Fidelity> {
     deferred_inputs: Vec<Input<E::Payload>>,
 }
 
-impl<E: Fidelity> Node<E> {
+impl<E: PayloadMode> Node<E> {
     pub fn new(scenario: &Scenario, node: NodeIndex) -> Self {
         let topology = scenario.topology;
         // Stragglers are spread evenly over the workers of each role.
@@ -109,7 +109,7 @@ fn is_frame(message: &Message) -> bool {
     )
 }
 
-impl<E: Fidelity> Shard<E> {
+impl<E: PayloadMode> Shard<E> {
     pub(crate) fn restart_node(&mut self, node: NodeIndex) {
         self.stop_node(node);
         let host = self.get_node_mut(node);

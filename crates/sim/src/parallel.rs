@@ -12,7 +12,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use kvfleet_protocol::Timestamp;
 
-use crate::fidelity::Fidelity;
+use crate::payload_mode::PayloadMode;
 use crate::shard::{Mailbox, Shard};
 use crate::topology::NodeIndex;
 use crate::{Scenario, Topology};
@@ -102,7 +102,11 @@ impl<P: Send> ShardRunner<P> {
     }
 
     /// Handles every event before `limit`. A single shard stops earlier at its `frame_limit`.
-    pub fn run_shards<E: Fidelity<Payload = P>>(&self, shards: &mut [Shard<E>], limit: Timestamp) {
+    pub fn run_shards<E: PayloadMode<Payload = P>>(
+        &self,
+        shards: &mut [Shard<E>],
+        limit: Timestamp,
+    ) {
         let Some(threads) = &self.threads else {
             return shards[0].run_events(limit);
         };
@@ -121,7 +125,7 @@ impl<P: Send> ShardRunner<P> {
         std::thread::scope(|scope| _ = scope.spawn(|| threads.broadcast(run_shard)));
     }
 
-    fn run_shard<E: Fidelity<Payload = P>>(&self, shard: &mut Shard<E>, limit: Timestamp) {
+    fn run_shard<E: PayloadMode<Payload = P>>(&self, shard: &mut Shard<E>, limit: Timestamp) {
         let index = shard.index;
         let mut clock = Timestamp(self.clocks[index].load(Ordering::Relaxed));
         // The shard's queue has every packet that arrives before this time.
@@ -140,7 +144,7 @@ impl<P: Send> ShardRunner<P> {
         }
     }
 
-    fn deliver_outboxes<E: Fidelity<Payload = P>>(&self, shard: &mut Shard<E>) {
+    fn deliver_outboxes<E: PayloadMode<Payload = P>>(&self, shard: &mut Shard<E>) {
         for (outbox, inbox) in shard.outboxes.iter_mut().zip(&self.inboxes) {
             if !outbox.is_empty() {
                 self.lock_spinning(inbox).append(outbox);

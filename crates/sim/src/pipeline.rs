@@ -12,7 +12,7 @@ use kvfleet_bench::{Arrival, Outcome, Recorder, RequestRecord, Workload};
 use kvfleet_model::{derive_namespace, generate_answer, mix};
 use kvfleet_protocol::{FinishReason, OutputLimits, Prompt};
 
-use crate::fidelity::Fidelity;
+use crate::payload_mode::PayloadMode;
 
 const ARRIVALS_PER_BATCH: usize = 256;
 const OBSERVATIONS_PER_BATCH: usize = 8192;
@@ -20,7 +20,7 @@ const MAX_QUEUED_BATCHES: usize = 8;
 
 pub(crate) type Arrivals = Box<dyn Iterator<Item = (Arrival, Arc<Prompt>)> + Send>;
 
-pub(crate) fn spawn_arrival_thread<E: Fidelity>(workload: Workload) -> Arrivals {
+pub(crate) fn spawn_arrival_thread<E: PayloadMode>(workload: Workload) -> Arrivals {
     let (sender, receiver) = sync_channel::<Vec<_>>(MAX_QUEUED_BATCHES);
     thread::spawn(move || {
         let plan = workload.get_plan().clone();
@@ -94,7 +94,7 @@ pub(crate) struct AnswerChecker {
 }
 
 impl AnswerChecker {
-    pub fn spawn<E: Fidelity>(engine: E, sink: RecordSink) -> Self {
+    pub fn spawn<E: PayloadMode>(engine: E, sink: RecordSink) -> Self {
         let (sender, receiver) = sync_channel::<Batch>(MAX_QUEUED_BATCHES);
         let thread = thread::spawn(move || {
             let mut history = CheckedHistory { sink, digest: 0 };
@@ -150,7 +150,7 @@ impl AnswerChecker {
 }
 
 impl CheckedHistory {
-    fn add_batch<E: Fidelity>(&mut self, engine: &E, clients: &mut Vec<Received>, batch: Batch) {
+    fn add_batch<E: PayloadMode>(&mut self, engine: &E, clients: &mut Vec<Received>, batch: Batch) {
         let mut tokens = batch.tokens.into_iter();
         for (slot, observation) in batch.observations {
             clients.resize_with(clients.len().max(slot as usize + 1), Received::default);
@@ -173,7 +173,12 @@ impl CheckedHistory {
         }
     }
 
-    fn add_request<E: Fidelity>(&mut self, engine: &E, request: EndedRequest, received: &Received) {
+    fn add_request<E: PayloadMode>(
+        &mut self,
+        engine: &E,
+        request: EndedRequest,
+        received: &Received,
+    ) {
         let EndedRequest {
             mut record,
             prompt,

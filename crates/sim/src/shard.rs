@@ -12,9 +12,9 @@ use kvfleet_protocol::{RequestId, Timestamp};
 use crate::Scenario;
 use crate::clients::{ClientAction, Clients};
 use crate::event::{Event, Input};
-use crate::fidelity::Fidelity;
 use crate::network::NetworkFaults;
 use crate::node::Node;
+use crate::payload_mode::PayloadMode;
 use crate::queue::{Entry, EventKey, EventQueue, KeySource, NodeTimers};
 use crate::topology::NodeIndex;
 
@@ -38,7 +38,7 @@ pub(crate) type Mailbox<P> = Vec<Entry<Event<P>>>;
 
 /// Aligned so that no two threads write to one cache line.
 #[repr(align(128))]
-pub(crate) struct Shard<E: Fidelity> {
+pub(crate) struct Shard<E: PayloadMode> {
     pub setup: Arc<Setup<E>>,
     pub index: usize,
     pub now: Timestamp,
@@ -64,7 +64,7 @@ pub(crate) struct Shard<E: Fidelity> {
     client_keys: KeySource,
 }
 
-impl<E: Fidelity> Shard<E> {
+impl<E: PayloadMode> Shard<E> {
     pub fn new(setup: Arc<Setup<E>>, nodes: Range<NodeIndex>, shard_count: usize) -> Self {
         Self {
             index: setup.shard_indices[nodes.start].into(),

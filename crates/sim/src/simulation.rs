@@ -16,10 +16,10 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::clients::Clients;
 use crate::faults::{FaultStage, FaultState};
-use crate::fidelity::Fidelity;
 use crate::network::NetworkFaults;
 use crate::node::Node;
 use crate::parallel::{ShardRunner, divide_nodes};
+use crate::payload_mode::PayloadMode;
 use crate::pipeline::{AnswerChecker, RecordSink, spawn_arrival_thread};
 use crate::queue::END_OF_TIME;
 use crate::shard::{Setup, Shard};
@@ -48,7 +48,7 @@ pub(crate) enum GlobalEvent {
     Fault(usize, FaultStage),
 }
 
-pub(crate) struct Simulation<E: Fidelity> {
+pub(crate) struct Simulation<E: PayloadMode> {
     pub setup: Arc<Setup<E>>,
     pub now: Timestamp,
     pub shards: Vec<Shard<E>>,
@@ -67,7 +67,7 @@ pub(crate) struct Simulation<E: Fidelity> {
     runner: ShardRunner<E::Payload>,
 }
 
-impl<E: Fidelity> Simulation<E> {
+impl<E: PayloadMode> Simulation<E> {
     fn new(scenario: &Scenario) -> anyhow::Result<Self> {
         let (config, workload) = scenario.create_workload()?;
         let (plan, network) = (workload.get_plan().clone(), scenario.network);

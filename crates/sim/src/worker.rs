@@ -11,8 +11,8 @@ use slotmap::SecondaryMap;
 
 use crate::PlantedBug;
 use crate::event::{Event, Input, Packet, StreamId};
-use crate::fidelity::Fidelity;
 use crate::node::Process;
+use crate::payload_mode::PayloadMode;
 use crate::shard::Shard;
 use crate::topology::{NodeIndex, to_node_id, to_node_index};
 
@@ -35,7 +35,7 @@ struct ServeEnd {
     chain: Chain,
 }
 
-pub(crate) struct WorkerProcess<E: Fidelity> {
+pub(crate) struct WorkerProcess<E: PayloadMode> {
     pub worker: Worker<E>,
     fetches: SecondaryMap<FetchId, FetchEnd>,
     serves: SecondaryMap<ServeId, ServeEnd>,
@@ -43,7 +43,7 @@ pub(crate) struct WorkerProcess<E: Fidelity> {
     blocked_replies: Vec<(ServeId, ServeEnd, FetchReply<E::Payload>)>,
 }
 
-impl<E: Fidelity> WorkerProcess<E> {
+impl<E: PayloadMode> WorkerProcess<E> {
     pub fn find_serve(&self, reader: NodeIndex, stream: StreamId) -> Option<ServeId> {
         let mut serves = self.serves.iter();
         serves
@@ -58,7 +58,7 @@ impl<E: Fidelity> WorkerProcess<E> {
     }
 }
 
-impl<E: Fidelity> Shard<E> {
+impl<E: PayloadMode> Shard<E> {
     pub(crate) fn create_worker(&self, node: NodeIndex, role: Role, seed: u64) -> WorkerProcess<E> {
         let (config, host) = (&self.setup.config, self.get_node(node));
         let store_options = StoreOptions::new(
@@ -401,7 +401,11 @@ impl<E: Fidelity> Shard<E> {
     }
 }
 
-fn verify_blocks<E: Fidelity>(chain: &[BlockKey], first_index: u32, blocks: &[E::Payload]) -> bool {
+fn verify_blocks<E: PayloadMode>(
+    chain: &[BlockKey],
+    first_index: u32,
+    blocks: &[E::Payload],
+) -> bool {
     let keys = &chain[first_index as usize..][..blocks.len()];
     blocks
         .iter()

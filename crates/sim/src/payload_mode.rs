@@ -10,7 +10,7 @@ use kvfleet_worker::{Engine, PlaceholderEngine, SimulatedEngine};
 /// Any token is valid in a prompt, so one corpus serves every vocabulary size.
 static CORPUS: LazyLock<Corpus> = LazyLock::new(|| Corpus::new(ModelConfig::default().vocab_size));
 
-pub(crate) trait Fidelity: Engine<Payload: Sync> + Clone {
+pub(crate) trait PayloadMode: Engine<Payload: Sync> + Clone {
     const HAS_BYTES: bool;
 
     fn create_engine(model: &ModelConfig) -> Self;
@@ -22,7 +22,7 @@ pub(crate) trait Fidelity: Engine<Payload: Sync> + Clone {
     fn verify_block(block: &Self::Payload, key: BlockKey) -> bool;
 }
 
-impl Fidelity for SimulatedEngine {
+impl PayloadMode for SimulatedEngine {
     const HAS_BYTES: bool = true;
 
     fn create_engine(model: &ModelConfig) -> Self {
@@ -48,7 +48,7 @@ impl Fidelity for SimulatedEngine {
     }
 }
 
-impl Fidelity for PlaceholderEngine {
+impl PayloadMode for PlaceholderEngine {
     const HAS_BYTES: bool = false;
 
     fn create_engine(model: &ModelConfig) -> Self {
