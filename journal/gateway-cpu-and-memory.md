@@ -80,3 +80,16 @@ has 4.36 cores of gateways, against 5.12 and 5.35 before.
 What remains, in cores at full size: the control threads 1.55 (0.88 in the kernel, for about ten writes a
 request and 24,000 token messages a second), SHA-256 0.63, the HTTP threads' kernel time 0.66, the id parser
 0.31. The aim of 5 cores for gateways and generators together was missed: they take 7.4.
+
+## Removed again
+
+The 0.57 ms of gateway CPU for each request stopped being a target, since no user notices it. Commit
+17eee01 is the last release with these paths.
+
+| Removed | Its gain above | Why |
+| --- | --- | --- |
+| The token bucket of 500 wake-ups/s, which made the control thread sleep | None measurable on dedicated cores | It added up to 2 ms to each of an admission's round trips |
+| Prefetching 16 streams and their token texts | Not measured alone | It made the batch writer three nested loops |
+| Chunks inline in `h2`'s frame slab, and the inline envelope | 0.10 of 5.1 cores, and 1% | A `Buf` implementation and a dependency |
+
+Batches through `h2` stay.

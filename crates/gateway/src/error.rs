@@ -71,6 +71,10 @@ impl ApiError {
         }
     }
 
+    pub fn refuse_for_cpu() -> Self {
+        Self::refuse_locally("the gateway has no CPU time to parse it")
+    }
+
     pub fn to_json(&self) -> String {
         let error_type = match self.kind {
             ErrorKind::Invalid => "invalid_request_error",

@@ -6,7 +6,9 @@
 mod cpu_pool;
 mod driver;
 mod error;
+mod health;
 mod http;
+mod json;
 mod mailbox;
 mod metrics;
 mod node;

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use axum::Json;
 use axum::routing::get;
-use axum::{Json, Router};
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions, SecurityConfig};
 use kvfleet_protocol::{GatewayState, Role};
@@ -16,7 +16,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cpu_pool::CpuPool;
 use crate::driver::Driver;
-use crate::http::{HttpThreads, Service, grow_receive_buffer, serve_connections};
+use crate::health::Health;
+use crate::http::{CompletionHandler, HttpThreads, Router, grow_receive_buffer, serve_connections};
 use crate::metrics::Metrics;
 use crate::priority::raise_thread_priority;
 use crate::tokenizer::Tokenizer;
@@ -77,32 +78,36 @@ pub async fn run_gateway(
         0 => core_count.min(MAX_THREAD_COUNT),
         thread_count => thread_count,
     })?;
-    let service = Service::new(
-        config,
+    let config = Arc::new(config);
+    let health = Arc::new(Health::new(metrics.ready.clone(), shutdown.clone()));
+    let completions = CompletionHandler::new(
+        config.clone(),
         tokenizer,
         cpu_pool,
         submitter,
         metrics.clone(),
-        shutdown,
     );
+    let router = Router::new(config.clone(), health.clone(), completions, metrics.clone());
+    // The accept loop runs on the first HTTP thread.
+    let server = http_threads.handles[0].spawn(serve_connections(
+        listener,
+        tls_acceptor,
+        Arc::new(router),
+        config,
+        metrics.clone(),
+        shutdown,
+        http_threads.handles.clone(),
+    ));
 
-    let health = service.health.clone();
     let get_state = async move || {
         Json(GatewayState {
             open_request_count: metrics.open_requests.get() as u64,
             connected_worker_count: metrics.connected_workers.get() as u64,
         })
     };
-    let routes = Router::new().route("/state", get(get_state));
-    // The accept loop runs on the first HTTP thread.
-    let server = http_threads.handles[0].spawn(serve_connections(
-        listener,
-        tls_acceptor,
-        Arc::new(service),
-        http_threads.handles.clone(),
-    ));
+    let routes = axum::Router::new().route("/state", get(get_state));
     tokio::select! {
-        () = admin_server.serve(move || health.is_healthy(), registry, routes) => {}
+        () = admin_server.serve(move || health.check_health().is_ok(), registry, routes) => {}
         result = server => result??,
     }
     drop(http_threads);

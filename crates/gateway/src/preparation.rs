@@ -149,7 +149,7 @@ impl Preparer<'_> {
         self.check_length(options, token_count, "")?;
         let prompt_token_ids = options.returns_token_ids.then(|| {
             let mut json = Vec::with_capacity(token_count * 6);
-            crate::http::write_token_ids(text.get_token_ids(), &mut json);
+            crate::json::write_token_ids(text.get_token_ids(), &mut json);
             json
         });
         Ok(PreparedRequest {

@@ -1,126 +1,62 @@
-//! Receives request bodies within limits on size, time and total memory.
+//! The body of a request, from either HTTP version.
 
-use std::pin::pin;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use http::StatusCode;
+use bytes::Bytes;
+use h2::RecvStream;
+use http::{HeaderMap, header};
 use http_body_util::{BodyExt, Either};
-use hyper::body::{Body, Incoming};
-use kvfleet_config::Config;
-use prometheus_client::metrics::gauge::Gauge;
-use tokio::time::{Instant, sleep_until, timeout};
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use tokio::time::timeout;
 
-use super::http2::Http2Body;
-use crate::error::ApiError;
-use crate::parsing::{BodyScanner, ScannedBody};
-
-/// Each byte received extends the time for the whole body by its duration at this rate.
-pub(super) const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
-/// A body above this size cannot take the last quarter of the memory, so a few stalled uploads do
-/// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
-const LARGE_BODY_BYTES: usize = 1 << 20;
+/// How long a request's own task discards its body before a background task takes over.
 const INLINE_DISCARD_TIME: Duration = Duration::from_millis(2);
 
 pub(super) type RequestBody = Either<Incoming, Http2Body>;
 
-/// Bytes counted against `gateway.body_memory_limit` until this is dropped.
-pub(super) struct MemoryCharge {
-    total: Gauge,
-    byte_count: usize,
+pub(super) struct Http2Body {
+    stream: RecvStream,
+    declared_bytes: u64,
 }
 
-impl MemoryCharge {
-    pub fn new(total: Gauge) -> Self {
+impl Http2Body {
+    pub fn new(stream: RecvStream, headers: &HeaderMap) -> Self {
+        let declared_bytes = (headers.get(header::CONTENT_LENGTH))
+            .and_then(|value| value.to_str().ok()?.parse().ok());
         Self {
-            total,
-            byte_count: 0,
+            stream,
+            declared_bytes: declared_bytes.unwrap_or(0),
         }
-    }
-
-    /// Returns the total of all charges.
-    pub fn resize(&mut self, byte_count: usize) -> u64 {
-        let change = byte_count as i64 - std::mem::replace(&mut self.byte_count, byte_count) as i64;
-        (self.total.inc_by(change) + change) as u64
     }
 }
 
-impl Drop for MemoryCharge {
-    fn drop(&mut self) {
-        self.resize(0);
-    }
-}
+impl Body for Http2Body {
+    type Data = Bytes;
+    type Error = h2::Error;
 
-/// `check_text` receives the length of the long strings so far. An error from it ends the reading.
-pub(super) async fn read_body(
-    incoming: &mut RequestBody,
-    config: &Config,
-    charge: &mut MemoryCharge,
-    check_text: impl Fn(usize) -> Result<(), ApiError>,
-) -> Result<ScannedBody, ApiError> {
-    let (model, config) = (&config.model, &config.gateway);
-    let max_bytes = config.max_body_size.as_u64();
-    let check_size = |byte_count: u64| match byte_count > max_bytes {
-        true => Err(ApiError::reject(
-            StatusCode::PAYLOAD_TOO_LARGE,
-            "body_too_large",
-            format!(
-                "the body is larger than the limit of {max_bytes} bytes (gateway.max_body_size)"
-            ),
-        )),
-        false => Ok(()),
-    };
-    let declared_bytes = incoming.size_hint().lower();
-    check_size(declared_bytes)?;
-    let mut scanner = BodyScanner::new(model, (declared_bytes as usize).min(LARGE_BODY_BYTES));
-    let mut byte_count = 0;
-    let mut deadline = Instant::now() + config.client_timeout;
-    let mut timer = pin!(sleep_until(deadline));
-    loop {
-        let frame = tokio::select! {
-            biased;
-            frame = incoming.frame() => frame,
-            () = &mut timer => match deadline > Instant::now() {
-                true => {
-                    timer.as_mut().reset(deadline);
-                    continue;
-                }
-                false => return Err(reject_slow_body(config.client_timeout)),
-            },
-        };
-        let Some(frame) = frame else {
-            return Ok(scanner.finish());
-        };
-        let frame = frame.map_err(|error| {
-            let message = format!("the body is incomplete: {error}");
-            ApiError::reject(StatusCode::BAD_REQUEST, "incomplete_body", message)
-        })?;
-        let Some(data) = frame.data_ref() else {
-            continue;
-        };
-        byte_count += data.len();
-        check_size(byte_count as u64)?;
-        let quarter_count = if byte_count > LARGE_BODY_BYTES { 3 } else { 4 };
-        if charge.resize(byte_count) > config.body_memory_limit.as_u64() / 4 * quarter_count {
-            return Err(ApiError::refuse_locally(
-                "gateway.body_memory_limit is reached",
-            ));
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        let data = ready!(self.stream.poll_data(context));
+        if let Some(Ok(data)) = &data {
+            self.declared_bytes = self.declared_bytes.saturating_sub(data.len() as u64);
+            self.stream.flow_control().release_capacity(data.len())?;
         }
-        scanner.scan_frame(data)?;
-        check_text(scanner.get_text_bytes())?;
-        if incoming.is_end_stream() {
-            return Ok(scanner.finish());
-        }
-        deadline += Duration::from_secs_f64(data.len() as f64 / MIN_BYTES_PER_SECOND);
-        deadline = deadline.min(Instant::now() + config.client_timeout);
+        Poll::Ready(data.map(|result| result.map(Frame::data)))
     }
-}
 
-fn reject_slow_body(client_timeout: Duration) -> ApiError {
-    let message = format!(
-        "the body fell {client_timeout:?} (gateway.client_timeout) behind the minimum rate of \
-         {MIN_BYTES_PER_SECOND} bytes/s"
-    );
-    ApiError::reject(StatusCode::REQUEST_TIMEOUT, "body_too_slow", message)
+    fn is_end_stream(&self) -> bool {
+        self.stream.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let mut hint = SizeHint::new();
+        hint.set_lower(self.declared_bytes);
+        hint
+    }
 }
 
 /// Reads and drops the rest of a body. Most clients read the response only after their upload, and

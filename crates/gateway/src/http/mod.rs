@@ -1,21 +1,19 @@
 //! The OpenAI-compatible HTTP API.
+//!
+//! Imports go one way: `server` (connections and HTTP versions), `routes` (headers),
+//! `completion` (bodies and answers), and then the other modules, which those three share.
 
 mod backlog;
 mod body;
 mod completion;
-mod connections;
-mod http2;
-mod http2_streams;
+mod connection_state;
 mod record;
 mod response;
 mod routes;
-mod stream;
-#[cfg(test)]
-mod tests;
-mod threads;
+mod server;
+mod socket;
 
-pub(crate) use backlog::grow_receive_buffer;
-pub(crate) use connections::serve_connections;
-pub(crate) use response::write_token_ids;
-pub(crate) use routes::Service;
-pub(crate) use threads::HttpThreads;
+pub(crate) use completion::CompletionHandler;
+pub(crate) use routes::Router;
+pub(crate) use server::{HttpThreads, serve_connections};
+pub(crate) use socket::grow_receive_buffer;

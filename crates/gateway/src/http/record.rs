@@ -3,12 +3,25 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfleet_protocol::RequestId;
+use kvfleet_protocol::{FinishReason, RequestId};
 
-use super::response::{Usage, get_finish_reason_name};
+use super::response::{JsonResponse, build_error_response, insert_duration_header};
 use crate::driver::Completion;
 use crate::error::{ApiError, ErrorKind};
 use crate::metrics::{GaugeGuard, Metrics};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Usage {
+    pub prompt_tokens: u32,
+    pub completion_tokens: u32,
+}
+
+pub(super) fn get_finish_reason_name(finish_reason: FinishReason) -> &'static str {
+    match finish_reason {
+        FinishReason::Stop => "stop",
+        FinishReason::Length => "length",
+    }
+}
 
 /// A request that is dropped without another outcome counts as cancelled.
 pub(super) struct RequestRecord {
@@ -49,6 +62,16 @@ impl RequestRecord {
         self.metrics
             .output_tokens
             .inc_by(usage.completion_tokens.into());
+    }
+
+    pub fn respond_with_error(&mut self, error: &ApiError) -> JsonResponse {
+        self.record_error(error);
+        let mut response = build_error_response(error);
+        if error.kind == ErrorKind::Refused {
+            let refused_after = self.arrived_at.elapsed();
+            insert_duration_header(response.headers_mut(), "x-refused-after-ms", refused_after);
+        }
+        response
     }
 
     pub fn record_error(&mut self, error: &ApiError) {

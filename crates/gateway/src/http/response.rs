@@ -1,31 +1,20 @@
-//! The JSON of answers, stream chunks and errors. Chunks are the hottest output of a gateway, so
-//! they are joined from prepared pieces instead of being serialized.
+//! Responses with one JSON body, errors included.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use http::{HeaderValue, StatusCode, header};
-use http_body_util::{Either, Full};
-use kvfleet_model::ModelConfig;
-use kvfleet_protocol::{FinishReason, RequestId};
-use serde_json::Value;
-use smallvec::SmallVec;
+use http::{HeaderMap, HeaderValue, Response, StatusCode, header};
+use http_body_util::Full;
 
-use super::body::MemoryCharge;
-use super::stream::EventStream;
-use crate::driver::Completion;
 use crate::error::{ApiError, ErrorKind};
-use crate::parsing::{Api, RequestOptions};
-use crate::preparation::PreparedRequest;
-use crate::tokenizer::{Decoder, DecoderState};
 
 /// The range of `retry-after-ms`. Stock clients add no jitter to it.
 const RETRY_AFTER_MS: std::ops::RangeInclusive<u32> = 250..=1000;
 
-pub(super) type Response = http::Response<Either<Full<Bytes>, EventStream>>;
+pub(super) type JsonResponse = Response<Full<Bytes>>;
 
-pub(super) fn build_json_response(body: Bytes) -> Response {
-    let mut response = Response::new(Either::Left(Full::new(body)));
+pub(super) fn build_json_response(body: Bytes) -> JsonResponse {
+    let mut response = Response::new(Full::new(body));
     response.headers_mut().insert(
         header::CONTENT_TYPE,
         HeaderValue::from_static("application/json"),
@@ -33,7 +22,7 @@ pub(super) fn build_json_response(body: Bytes) -> Response {
     response
 }
 
-pub(super) fn build_error_response(error: &ApiError) -> Response {
+pub(super) fn build_error_response(error: &ApiError) -> JsonResponse {
     let mut response = build_json_response(error.to_json().into());
     *response.status_mut() = error.status;
     let headers = response.headers_mut();
@@ -47,13 +36,13 @@ pub(super) fn build_error_response(error: &ApiError) -> Response {
     response
 }
 
-/// Some clients read the message from the comment line, others from the data.
-pub(super) fn format_error_event(error: &ApiError) -> String {
-    format!(
-        "event: error\n: {}\ndata: {}\n\n",
-        error.message,
-        error.to_json()
-    )
+/// The value is in milliseconds, rounded up.
+pub(super) fn insert_duration_header(
+    headers: &mut HeaderMap,
+    name: &'static str,
+    duration: Duration,
+) {
+    headers.insert(name, (duration.as_micros().div_ceil(1000) as u64).into());
 }
 
 pub(super) fn get_unix_time() -> u64 {
@@ -61,240 +50,4 @@ pub(super) fn get_unix_time() -> u64 {
         .duration_since(UNIX_EPOCH)
         .unwrap_or_default()
         .as_secs()
-}
-
-pub(super) fn get_finish_reason_name(finish_reason: FinishReason) -> &'static str {
-    match finish_reason {
-        FinishReason::Stop => "stop",
-        FinishReason::Length => "length",
-    }
-}
-
-fn write_integer(value: u32, output: &mut Vec<u8>) {
-    output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
-}
-
-pub(crate) fn write_token_ids(ids: impl Iterator<Item = u32>, output: &mut Vec<u8>) {
-    output.push(b'[');
-    for (index, id) in ids.enumerate() {
-        if index > 0 {
-            output.push(b',');
-        }
-        write_integer(id, output);
-    }
-    output.push(b']');
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Usage {
-    pub prompt_tokens: u32,
-    pub completion_tokens: u32,
-}
-
-/// Output that stays charged until the client has read it.
-struct ChargedOutput {
-    output: Vec<u8>,
-    _charge: MemoryCharge,
-}
-
-impl AsRef<[u8]> for ChargedOutput {
-    fn as_ref(&self) -> &[u8] {
-        &self.output
-    }
-}
-
-/// Writes one answer, whole or as chunks.
-pub(super) struct AnswerWriter {
-    api: Api,
-    pub options: RequestOptions,
-    pub usage: Usage,
-    /// The fields that start every object, up to the opening of `choices`.
-    /// Inline, since a pointer would cost each chunk another cache miss.
-    envelope: SmallVec<[u8; 128]>,
-    /// Goes into the first object.
-    prompt_token_ids: Option<(Vec<u8>, MemoryCharge)>,
-    decoder_state: DecoderState,
-}
-
-impl AnswerWriter {
-    pub fn new(
-        id: RequestId,
-        api: Api,
-        model: &ModelConfig,
-        request: PreparedRequest,
-        charge: MemoryCharge,
-    ) -> Self {
-        let (id_prefix, object) = match (api, request.options.is_streaming) {
-            (Api::Completions, _) => ("cmpl", "text_completion"),
-            (Api::Chat, false) => ("chatcmpl", "chat.completion"),
-            (Api::Chat, true) => ("chatcmpl", "chat.completion.chunk"),
-        };
-        Self {
-            api,
-            options: request.options,
-            usage: Usage {
-                prompt_tokens: request.prompt.get_token_count(model.block_tokens),
-                completion_tokens: 0,
-            },
-            envelope: format!(
-                r#"{{"id":"{id_prefix}-{id}","object":"{object}","created":{},"model":{},"choices":["#,
-                get_unix_time(),
-                Value::from(model.name.as_str()),
-            ).as_bytes().into(),
-            prompt_token_ids: request.prompt_token_ids.map(|json| (json, charge)),
-            decoder_state: DecoderState::default(),
-        }
-    }
-
-    /// Returns the body of a response that is not streamed.
-    pub fn write_answer(
-        &mut self,
-        decoder: &Decoder,
-        tokens: &[u32],
-        completion: Completion,
-    ) -> Bytes {
-        let mut output = self.allocate_output(tokens);
-        let charge = self.write_choices(decoder, tokens, Some(completion), &mut output);
-        self.write_usage(Some(completion), &mut output);
-        output.push(b'}');
-        convert_to_bytes(output, charge)
-    }
-
-    /// Returns the chunk of `tokens` and, with `completion`, the events that end the stream.
-    pub fn write_events(
-        &mut self,
-        decoder: &Decoder,
-        tokens: &[u32],
-        completion: Option<Completion>,
-    ) -> Bytes {
-        let mut output = self.allocate_output(tokens);
-        let charge = self.write_chunk(decoder, tokens, completion, &mut output);
-        if completion.is_some() {
-            if self.options.includes_usage {
-                output.extend_from_slice(b"data: ");
-                output.extend_from_slice(&self.envelope);
-                output.push(b']');
-                self.write_usage(completion, &mut output);
-                output.extend_from_slice(b"}\n\n");
-            }
-            output.extend_from_slice(b"data: [DONE]\n\n");
-        }
-        convert_to_bytes(output, charge)
-    }
-
-    /// Returns the charge for the prompt's ids if it wrote them.
-    pub fn write_chunk(
-        &mut self,
-        decoder: &Decoder,
-        tokens: &[u32],
-        completion: Option<Completion>,
-        output: &mut Vec<u8>,
-    ) -> Option<MemoryCharge> {
-        output.extend_from_slice(b"data: ");
-        let charge = self.write_choices(decoder, tokens, completion, output);
-        if self.options.has_continuous_usage {
-            self.write_usage(completion, output);
-        }
-        output.extend_from_slice(b"}\n\n");
-        charge
-    }
-
-    fn allocate_output(&self, tokens: &[u32]) -> Vec<u8> {
-        let prompt_bytes = self
-            .prompt_token_ids
-            .as_ref()
-            .map_or(0, |(json, _)| json.len() + 1024);
-        Vec::with_capacity(self.envelope.len() + 128 + 16 * tokens.len() + prompt_bytes)
-    }
-
-    /// Leaves the object open. Returns the charge for the prompt's ids if it wrote them.
-    fn write_choices(
-        &mut self,
-        decoder: &Decoder,
-        tokens: &[u32],
-        completion: Option<Completion>,
-        output: &mut Vec<u8>,
-    ) -> Option<MemoryCharge> {
-        let is_first = self.usage.completion_tokens == 0;
-        self.usage.completion_tokens += tokens.len() as u32;
-        let (text_start, text_end) = match (self.api, self.options.is_streaming) {
-            (Api::Completions, _) => (r#"{"index":0,"text":""#, r#"""#),
-            (Api::Chat, false) => (
-                r#"{"index":0,"message":{"role":"assistant","content":""#,
-                r#""}"#,
-            ),
-            (Api::Chat, true) if is_first => (
-                r#"{"index":0,"delta":{"role":"assistant","content":""#,
-                r#""}"#,
-            ),
-            (Api::Chat, true) => (r#"{"index":0,"delta":{"content":""#, r#""}"#),
-        };
-        output.extend_from_slice(&self.envelope);
-        output.extend_from_slice(text_start.as_bytes());
-        decoder.write_text(
-            &mut self.decoder_state,
-            tokens,
-            completion.is_some(),
-            output,
-        );
-        output.extend_from_slice(text_end.as_bytes());
-        if self.options.returns_token_ids {
-            output.extend_from_slice(br#","token_ids":"#);
-            write_token_ids(tokens.iter().copied(), output);
-        }
-        output.extend_from_slice(br#","logprobs":null,"finish_reason":"#);
-        match completion {
-            Some(Completion { finish_reason, .. }) => {
-                output.extend_from_slice(
-                    format!("\"{}\"", get_finish_reason_name(finish_reason)).as_bytes(),
-                );
-            }
-            None => output.extend_from_slice(b"null"),
-        }
-        // vLLM puts the prompt's ids inside the choice for completions, and after it for chat.
-        let (before_prompt, after_prompt) = match self.api {
-            Api::Completions => ("", "}]"),
-            Api::Chat => ("}]", ""),
-        };
-        output.extend_from_slice(before_prompt.as_bytes());
-        let charge = self.prompt_token_ids.take().map(|(json, charge)| {
-            output.extend_from_slice(br#","prompt_token_ids":"#);
-            output.extend_from_slice(&json);
-            charge
-        });
-        output.extend_from_slice(after_prompt.as_bytes());
-        charge
-    }
-
-    fn write_usage(&self, completion: Option<Completion>, output: &mut Vec<u8>) {
-        let Usage {
-            prompt_tokens,
-            completion_tokens,
-        } = self.usage;
-        for (key, value) in [
-            (r#","usage":{"prompt_tokens":"#, prompt_tokens),
-            (r#","completion_tokens":"#, completion_tokens),
-            (r#","total_tokens":"#, prompt_tokens + completion_tokens),
-        ] {
-            output.extend_from_slice(key.as_bytes());
-            write_integer(value, output);
-        }
-        if let Some(completion) = completion {
-            output.extend_from_slice(br#","prompt_tokens_details":{"cached_tokens":"#);
-            write_integer(completion.cached_tokens, output);
-            output.push(b'}');
-        }
-        output.push(b'}');
-    }
-}
-
-fn convert_to_bytes(output: Vec<u8>, charge: Option<MemoryCharge>) -> Bytes {
-    match charge {
-        Some(charge) => Bytes::from_owner(ChargedOutput {
-            output,
-            _charge: charge,
-        }),
-        // With spare capacity, `Bytes` would allocate a second time. mimalloc shrinks in place.
-        None => output.into_boxed_slice().into(),
-    }
 }

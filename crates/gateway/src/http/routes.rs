@@ -1,48 +1,35 @@
-//! Routing, authentication and the headers that every response has.
+//! Routing, the checks of a request's headers, and the headers that every response has.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
+use http_body_util::Either;
 use kvfleet_config::Config;
 use kvfleet_protocol::RequestId;
-use prometheus_client::metrics::gauge::Gauge;
 use serde_json::{Value, json};
-use tokio_util::sync::CancellationToken;
 
 use super::backlog::BacklogMonitor;
 use super::body::{RequestBody, discard_body};
-use super::connections::ConnectionState;
-use super::response::{Response, build_error_response, build_json_response, get_unix_time};
-use crate::cpu_pool::CpuPool;
-use crate::driver::Submitter;
+use super::completion::{CompletionHandler, RequestHead, Response};
+use super::connection_state::ConnectionState;
+use super::record::RequestRecord;
+use super::response::{JsonResponse, build_error_response, build_json_response, get_unix_time};
 use crate::error::ApiError;
+use crate::health::Health;
 use crate::metrics::Metrics;
 use crate::parsing::Api;
-use crate::requests::Refusal;
-use crate::tokenizer::Tokenizer;
 
-#[derive(Clone)]
-pub(crate) struct Health {
-    ready: Gauge,
-    pub shutdown: CancellationToken,
-}
+const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
+const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
 
-impl Health {
-    pub fn is_healthy(&self) -> bool {
-        self.ready.get() == 1 && !self.shutdown.is_cancelled()
-    }
-}
-
-/// What all connections share.
-pub(crate) struct Service {
-    pub config: Config,
-    pub health: Health,
-    pub(super) tokenizer: Tokenizer,
-    pub(super) cpu_pool: CpuPool,
-    pub(super) submitter: Submitter,
-    pub(super) metrics: Arc<Metrics>,
-    pub(super) backlog: BacklogMonitor,
+pub(crate) struct Router {
+    config: Arc<Config>,
+    health: Arc<Health>,
+    completions: Arc<CompletionHandler>,
+    metrics: Arc<Metrics>,
+    backlog: BacklogMonitor,
     next_request_id: AtomicU64,
     started_at: u64,
 }
@@ -54,24 +41,17 @@ enum Route<'a> {
     Model(&'a str),
 }
 
-impl Service {
+impl Router {
     pub fn new(
-        config: Config,
-        tokenizer: Tokenizer,
-        cpu_pool: CpuPool,
-        submitter: Submitter,
+        config: Arc<Config>,
+        health: Arc<Health>,
+        completions: Arc<CompletionHandler>,
         metrics: Arc<Metrics>,
-        shutdown: CancellationToken,
     ) -> Self {
         Self {
             config,
-            health: Health {
-                ready: metrics.ready.clone(),
-                shutdown,
-            },
-            tokenizer,
-            cpu_pool,
-            submitter,
+            health,
+            completions,
             metrics,
             backlog: BacklogMonitor::default(),
             next_request_id: AtomicU64::new(rand::random()),
@@ -80,7 +60,7 @@ impl Service {
     }
 
     pub(super) async fn handle_request(
-        self: &Arc<Self>,
+        &self,
         request: Request<RequestBody>,
         connection: &ConnectionState,
     ) -> Response {
@@ -99,10 +79,11 @@ impl Service {
                     Ok(Err(error)) => build_error_response(&error),
                     Err(error) => error.build_response(&head.method, head.uri.path()),
                 }
+                .map(Either::Left)
             }
         };
         let is_last = connection.is_excess
-            || self.health.shutdown.is_cancelled()
+            || self.health.is_draining()
             || matches!(
                 response.status(),
                 StatusCode::REQUEST_TIMEOUT | StatusCode::PAYLOAD_TOO_LARGE
@@ -118,16 +99,67 @@ impl Service {
         response
     }
 
+    async fn serve_completion(
+        &self,
+        id: RequestId,
+        api: Api,
+        headers: HeaderMap,
+        incoming: RequestBody,
+        connection: &ConnectionState,
+    ) -> Response {
+        let mut record = RequestRecord::new(id, self.metrics.clone());
+        let socket = &connection.socket;
+        match self.check_head(api, headers, connection, &record) {
+            Ok(head) => {
+                (self
+                    .completions
+                    .serve_request(head, incoming, socket, record))
+                .await
+            }
+            Err(error) => {
+                discard_body(incoming, self.config.gateway.client_timeout).await;
+                let now = Instant::now();
+                record.arrived_at = now - socket.get_wait(now);
+                record.respond_with_error(&error).map(Either::Left)
+            }
+        }
+    }
+
+    /// Takes `headers` by value, since they refer to the connection's read buffer.
+    fn check_head(
+        &self,
+        api: Api,
+        headers: HeaderMap,
+        connection: &ConnectionState,
+        record: &RequestRecord,
+    ) -> Result<RequestHead, ApiError> {
+        let tenant = self.authenticate_tenant(&headers)?.to_owned();
+        let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
+        if connection.is_excess
+            || record.active_requests.count > self.config.gateway.max_connections
+        {
+            return Err(ApiError::refuse_locally(
+                "gateway.max_connections is reached",
+            ));
+        }
+        let now = Instant::now();
+        if self
+            .backlog
+            .record_and_check(now, connection.socket.get_wait(now))
+        {
+            return Err(ApiError::refuse_for_cpu());
+        }
+        Ok(RequestHead {
+            api,
+            tenant,
+            timeout,
+        })
+    }
+
     fn answer_query(&self, route: Route<'_>, headers: &HeaderMap) -> Result<Value, ApiError> {
         if let Route::Health = route {
-            return match (
-                self.health.is_healthy(),
-                self.health.shutdown.is_cancelled(),
-            ) {
-                (true, _) => Ok(json!({"status": "ok"})),
-                (false, true) => Err(Refusal::Draining.into()),
-                (false, false) => Err(Refusal::Unavailable.into()),
-            };
+            self.health.check_health()?;
+            return Ok(json!({"status": "ok"}));
         }
         self.authenticate_tenant(headers)?;
         let model = &self.config.model;
@@ -146,7 +178,7 @@ impl Service {
         }
     }
 
-    pub(super) fn authenticate_tenant(&self, headers: &HeaderMap) -> Result<&str, ApiError> {
+    fn authenticate_tenant(&self, headers: &HeaderMap) -> Result<&str, ApiError> {
         let key = headers
             .get(header::AUTHORIZATION)
             .and_then(|value| value.to_str().ok()?.split_once(' '))
@@ -165,7 +197,7 @@ enum RouteError {
 }
 
 impl RouteError {
-    fn build_response(self, method: &Method, path: &str) -> Response {
+    fn build_response(self, method: &Method, path: &str) -> JsonResponse {
         match self {
             Self::UnknownPath => build_error_response(&ApiError::reject(
                 StatusCode::NOT_FOUND,
@@ -199,4 +231,14 @@ fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteErro
         _ => (method == Method::GET || method == Method::HEAD, "GET, HEAD"),
     };
     (is_allowed.then_some(route)).ok_or(RouteError::WrongMethod { allowed_methods })
+}
+
+fn parse_timeout(value: &HeaderValue) -> Result<Duration, ApiError> {
+    let milliseconds = value.to_str().ok().and_then(|text| text.parse().ok());
+    match milliseconds {
+        Some(milliseconds @ 1..=MAX_TIMEOUT_MS) => Ok(Duration::from_millis(milliseconds)),
+        _ => Err(ApiError::reject_value(format!(
+            "`{TIMEOUT_HEADER}` is {value:?}, but must be an integer from 1 to {MAX_TIMEOUT_MS}"
+        ))),
+    }
 }

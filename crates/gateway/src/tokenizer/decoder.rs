@@ -1,7 +1,6 @@
 //! Turns generated ids into JSON string content, with one table lookup for most tokens.
 
 use anyhow::Context;
-use kvfleet_protocol::prefetch_value;
 use tokenizers::DecodeOptions;
 
 /// With its length and tag, a short text fills 16 bytes.
@@ -82,11 +81,6 @@ impl Decoder {
             .decode(&[&[*anchor_id], ids].concat(), &DecodeOptions::default());
         let text = text.unwrap_or_else(|_| char::REPLACEMENT_CHARACTER.into());
         text.strip_prefix(anchor_text).unwrap_or(&text).to_owned()
-    }
-
-    /// Starts loading what [`Self::write_text`] reads for `ids`.
-    pub fn prefetch_texts(&self, ids: &[u32]) {
-        (ids.iter().filter_map(|&id| self.texts.get(id as usize))).for_each(prefetch_value);
     }
 
     /// Appends the text of `ids` to `output`. The text of an answer does not depend on how its

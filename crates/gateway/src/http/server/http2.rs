@@ -2,24 +2,26 @@
 //! chunk, and cannot time out a stream that flow control blocks.
 
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
 use http::{HeaderValue, Method, Request, header};
 use http_body_util::{BodyExt, Either};
-use hyper::body::{Body, Frame, SizeHint};
+use hyper::body::Body;
+use kvfleet_config::Config;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Service;
-use super::connections::{BUFFER_BYTES, ConnectionState};
-use super::http2_streams::{Payload, StreamTable, poll_capacity};
+use super::http2_streams::{StreamTable, poll_capacity};
+use crate::http::body::Http2Body;
+use crate::http::connection_state::ConnectionState;
+use crate::http::routes::Router;
+use crate::http::socket::BUFFER_BYTES;
 
 const MAX_STREAM_COUNT: u32 = 4096;
 const MAX_FRAME_BYTES: u32 = 64 << 10;
@@ -27,42 +29,11 @@ const MAX_FRAME_BYTES: u32 = 64 << 10;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
-pub(super) struct Http2Body {
-    stream: RecvStream,
-    declared_bytes: u64,
-}
-
-impl Body for Http2Body {
-    type Data = Bytes;
-    type Error = h2::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let data = ready!(self.stream.poll_data(context));
-        if let Some(Ok(data)) = &data {
-            self.declared_bytes = self.declared_bytes.saturating_sub(data.len() as u64);
-            self.stream.flow_control().release_capacity(data.len())?;
-        }
-        Poll::Ready(data.map(|result| result.map(Frame::data)))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.stream.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        let mut hint = SizeHint::new();
-        hint.set_lower(self.declared_bytes);
-        hint
-    }
-}
-
 /// Serves `socket` until it closes. After `close_signal`, it takes no new request.
 pub(super) async fn serve_http2(
     socket: impl AsyncRead + AsyncWrite + Unpin,
-    service: &Arc<Service>,
+    router: &Arc<Router>,
+    config: &Config,
     state: &Arc<ConnectionState>,
     close_signal: impl Future<Output = ()>,
 ) -> Result<(), h2::Error> {
@@ -79,7 +50,8 @@ pub(super) async fn serve_http2(
         .handshake(socket)
         .await?;
     let streams = Arc::new(StreamTable::default());
-    let writer = streams.clone().write_batches(service.clone());
+    let writer = streams.clone().write_batches(config.worker.stream_interval);
+    let client_timeout = config.gateway.client_timeout;
     let _writer = AbortOnDropHandle::new(tokio::spawn(writer));
     let (mut close_signal, mut is_closing) = (pin!(close_signal), false);
     loop {
@@ -95,34 +67,38 @@ pub(super) async fn serve_http2(
                 continue;
             }
         };
-        let (service, state, streams) = (service.clone(), state.clone(), streams.clone());
+        let (router, state, streams) = (router.clone(), state.clone(), streams.clone());
         tokio::spawn(async move {
             // An early end drops `responder`, which resets the stream.
-            let _ = serve_stream(request, responder, &service, &state, &streams).await;
+            let _ = serve_stream(
+                request,
+                responder,
+                &router,
+                &state,
+                &streams,
+                client_timeout,
+            )
+            .await;
         });
     }
 }
 
 async fn serve_stream(
     request: Request<RecvStream>,
-    mut responder: SendResponse<Payload>,
-    service: &Arc<Service>,
+    mut responder: SendResponse<Bytes>,
+    router: &Router,
     state: &ConnectionState,
     streams: &StreamTable,
+    client_timeout: Duration,
 ) -> anyhow::Result<()> {
     let is_head = request.method() == Method::HEAD;
-    let declared_bytes = (request.headers().get(header::CONTENT_LENGTH))
-        .and_then(|value| value.to_str().ok()?.parse().ok());
-    let request = request.map(|stream| {
-        Either::Right(Http2Body {
-            stream,
-            declared_bytes: declared_bytes.unwrap_or(0),
-        })
-    });
+    let (head, stream) = request.into_parts();
+    let body = Either::Right(Http2Body::new(stream, &head.headers));
+    let request = Request::from_parts(head, body);
     let response = tokio::select! {
         biased;
         _ = poll_fn(|context| responder.poll_reset(context)) => return Ok(()),
-        response = service.handle_request(request, state) => response,
+        response = router.handle_request(request, state) => response,
     };
     let (mut head, body) = response.into_parts();
     head.headers.remove(header::CONNECTION);
@@ -137,8 +113,8 @@ async fn serve_stream(
         Either::Left(body) => {
             let data = body.collect().await?.to_bytes();
             let capacity = poll_fn(|context| poll_capacity(&mut sender, context));
-            timeout(service.config.gateway.client_timeout, capacity).await??;
-            Ok(sender.send_data(Payload::Shared(data), true)?)
+            timeout(client_timeout, capacity).await??;
+            Ok(sender.send_data(data, true)?)
         }
         Either::Right(events) => streams.send_events(sender, events).await,
     }

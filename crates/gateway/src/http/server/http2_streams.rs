@@ -7,26 +7,20 @@
 //! in order.
 
 use std::future::poll_fn;
-use std::hint::black_box;
-use std::io::Cursor;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::Context as _;
-use arrayvec::ArrayVec;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use h2::SendStream;
-use kvfleet_protocol::prefetch_value;
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::task::consume_budget;
 use tokio::time::{sleep, timeout};
 
-use super::Service;
-use super::stream::EventStream;
+use crate::http::completion::EventStream;
 use crate::mailbox::{Mailbox, MailboxAddress, UpdateBatch};
-use crate::tokenizer::Decoder;
 
 /// The output of a stream between two checks of flow control. `h2` buffers it for a stalled reader.
 const CREDIT_BYTES: usize = 4 << 10;
@@ -34,50 +28,10 @@ const CREDIT_BYTES: usize = 4 << 10;
 /// more, so that they share a write.
 const BATCH_INTERVAL_DIVISOR: u32 = 20;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(5);
-/// The streams whose state is loaded together. It fits in the L1 cache.
-const PREFETCH_COUNT: usize = 16;
-const INLINE_BYTES: usize = 272;
-
-/// The data of a frame. A typical chunk is inline, where it fits in the space that `h2` has for any
-/// frame, and so costs no allocation.
-#[expect(clippy::large_enum_variant)]
-pub(super) enum Payload {
-    Inline(Cursor<ArrayVec<u8, INLINE_BYTES>>),
-    Shared(Bytes),
-}
-
-impl Payload {
-    fn copy_from_slice(bytes: &[u8]) -> Self {
-        match bytes.try_into() {
-            Ok(inline) => Self::Inline(Cursor::new(inline)),
-            Err(_) => Self::Shared(Bytes::copy_from_slice(bytes)),
-        }
-    }
-}
-
-impl Buf for Payload {
-    fn remaining(&self) -> usize {
-        self.chunk().len()
-    }
-
-    fn chunk(&self) -> &[u8] {
-        match self {
-            Self::Inline(bytes) => bytes.chunk(),
-            Self::Shared(bytes) => bytes,
-        }
-    }
-
-    fn advance(&mut self, byte_count: usize) {
-        match self {
-            Self::Inline(bytes) => bytes.advance(byte_count),
-            Self::Shared(bytes) => bytes.advance(byte_count),
-        }
-    }
-}
 
 struct Stream {
     credit_bytes: usize,
-    sender: SendStream<Payload>,
+    sender: SendStream<Bytes>,
     events: EventStream,
 }
 
@@ -108,7 +62,7 @@ impl Drop for StreamGuard<'_> {
 
 /// Completes once the client has made room for all earlier output and one more byte.
 pub(super) fn poll_capacity(
-    sender: &mut SendStream<Payload>,
+    sender: &mut SendStream<Bytes>,
     context: &mut Context<'_>,
 ) -> Poll<anyhow::Result<()>> {
     sender.reserve_capacity(1);
@@ -136,7 +90,7 @@ impl StreamTable {
     /// Sends `events` to their end. Fails if the client resets the stream or stops reading it.
     pub async fn send_events(
         &self,
-        sender: SendStream<Payload>,
+        sender: SendStream<Bytes>,
         events: EventStream,
     ) -> anyhow::Result<()> {
         let slot = self.streams.lock().insert(Stream {
@@ -147,7 +101,7 @@ impl StreamTable {
         let guard = StreamGuard { table: self, slot };
         let mailbox = self.mailbox.clone();
         let address = MailboxAddress { mailbox, slot };
-        guard.access_stream(|stream| stream.events.request.redirect_updates(address));
+        guard.access_stream(|stream| stream.events.get_request().redirect_updates(address));
         loop {
             let read_timeout = guard.access_stream(|stream| {
                 // The poll below revokes it at once if tokens are waiting.
@@ -155,12 +109,12 @@ impl StreamTable {
                 stream.events.get_read_timeout()
             });
             let chunk = poll_fn(|context| guard.access_stream(|stream| stream.poll_chunk(context)));
-            let chunk = Payload::Shared(chunk.await?);
+            let chunk = chunk.await?;
             let capacity = poll_fn(|context| {
                 guard.access_stream(|stream| poll_capacity(&mut stream.sender, context))
             });
             timeout(read_timeout, capacity).await??;
-            let is_finished = guard.access_stream(|stream| stream.events.is_finished);
+            let is_finished = guard.access_stream(|stream| stream.events.is_finished());
             guard.access_stream(|stream| stream.sender.send_data(chunk, is_finished))?;
             if is_finished {
                 return Ok(());
@@ -169,12 +123,12 @@ impl StreamTable {
     }
 
     /// Runs until it is aborted.
-    pub async fn write_batches(self: Arc<Self>, service: Arc<Service>) {
-        let interval = service.config.worker.stream_interval / BATCH_INTERVAL_DIVISOR;
+    pub async fn write_batches(self: Arc<Self>, stream_interval: Duration) {
+        let interval = stream_interval / BATCH_INTERVAL_DIVISOR;
         let mut batch = UpdateBatch::default();
         loop {
             poll_fn(|context| self.mailbox.poll_batch(context, &mut batch)).await;
-            self.write_batch(&mut batch, &service.tokenizer.decoder);
+            self.write_batch(&mut batch);
             match interval.is_zero() {
                 true => consume_budget().await,
                 false => sleep(interval.min(MAX_BATCH_INTERVAL)).await,
@@ -182,38 +136,30 @@ impl StreamTable {
         }
     }
 
-    fn write_batch(&self, batch: &mut UpdateBatch, decoder: &Decoder) {
+    fn write_batch(&self, batch: &mut UpdateBatch) {
         let mut streams = self.streams.lock();
-        let mut chunk = Vec::with_capacity(2 * INLINE_BYTES);
+        let mut chunk = Vec::new();
         let mut remaining_tokens = batch.tokens.as_slice();
-        for updates in batch.updates.chunks_mut(PREFETCH_COUNT) {
-            let find_streams = || updates.iter().filter_map(|update| streams.get(update.slot));
-            let token_count = updates.iter().map(|update| update.token_count).sum();
-            decoder.prefetch_texts(&remaining_tokens[..token_count]);
-            find_streams().for_each(prefetch_value);
-            // This loads the stream's state inside `h2`.
-            find_streams().for_each(|stream| _ = black_box(stream.sender.capacity()));
-            for update in updates {
-                let tokens;
-                (tokens, remaining_tokens) = remaining_tokens.split_at(update.token_count);
-                let Some(stream) = (streams.get_mut(update.slot))
-                    .filter(|stream| stream.events.request.id == update.id)
-                else {
-                    continue;
-                };
-                if stream.credit_bytes == 0 || update.outcome.is_some() {
-                    stream.credit_bytes = 0;
-                    let outcome = update.outcome.take().map(|outcome| *outcome);
-                    stream.events.request.append_update(tokens, outcome);
-                } else {
-                    chunk.clear();
-                    stream.events.write_chunk(tokens, &mut chunk);
-                    stream.credit_bytes = stream.credit_bytes.saturating_sub(chunk.len());
-                    // After a reset, the stream's task removes it.
-                    let _ = stream
-                        .sender
-                        .send_data(Payload::copy_from_slice(&chunk), false);
-                }
+        for update in &mut batch.updates {
+            let tokens;
+            (tokens, remaining_tokens) = remaining_tokens.split_at(update.token_count);
+            let Some(stream) = (streams.get_mut(update.slot))
+                .filter(|stream| stream.events.get_request().id == update.id)
+            else {
+                continue;
+            };
+            if stream.credit_bytes == 0 || update.outcome.is_some() {
+                stream.credit_bytes = 0;
+                let outcome = update.outcome.take().map(|outcome| *outcome);
+                stream.events.get_request().append_update(tokens, outcome);
+            } else {
+                chunk.clear();
+                stream.events.write_chunk(tokens, &mut chunk);
+                stream.credit_bytes = stream.credit_bytes.saturating_sub(chunk.len());
+                // After a reset, the stream's task removes it.
+                let _ = stream
+                    .sender
+                    .send_data(Bytes::copy_from_slice(&chunk), false);
             }
         }
     }

@@ -12,17 +12,19 @@ use kvfleet_protocol::Role;
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
 use serde_json::json;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 
-use super::Service;
 use super::http2::serve_http2;
 use crate::cpu_pool::CpuPool;
 use crate::driver::Driver;
+use crate::health::Health;
+use crate::http::{CompletionHandler, Router};
 use crate::metrics::Metrics;
 use crate::tokenizer::Tokenizer;
 
-async fn create_service() -> Arc<Service> {
-    let config = Config::default();
+/// Returns the client's end of the connection.
+async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
+    let config = Arc::new(Config::default());
     let options = NodeOptions {
         name: None,
         listen: None,
@@ -34,30 +36,29 @@ async fn create_service() -> Arc<Service> {
     let metrics = Arc::new(Metrics::new(&mut Registry::default()));
     let (driver, submitter) = Driver::new(&config, endpoint.unwrap(), metrics.clone());
     tokio::spawn(driver.run());
-    let (tokenizer, cpu_pool) = (
-        Tokenizer::load(&config).unwrap(),
-        CpuPool::start(1).unwrap(),
-    );
-    Arc::new(Service::new(
-        config,
+    let tokenizer = Tokenizer::load(&config).unwrap();
+    let completions = CompletionHandler::new(
+        config.clone(),
         tokenizer,
         cpu_pool,
         submitter,
-        metrics,
-        Default::default(),
-    ))
+        metrics.clone(),
+    );
+    let health = Arc::new(Health::new(metrics.ready.clone(), Default::default()));
+    let router = Arc::new(Router::new(config.clone(), health, completions, metrics));
+    let (client, server) = tokio::io::duplex(1 << 16);
+    tokio::spawn(
+        async move { serve_http2(server, &router, &config, &Arc::default(), pending()).await },
+    );
+    client
 }
 
-async fn start_service() -> (Arc<Service>, SendRequest<Bytes>) {
-    let service = create_service().await;
-    let (client_socket, server_socket) = tokio::io::duplex(1 << 16);
-    let server = service.clone();
-    tokio::spawn(
-        async move { serve_http2(server_socket, &server, &Arc::default(), pending()).await },
-    );
-    let (client, connection) = h2::client::handshake(client_socket).await.unwrap();
+async fn connect_client(cpu_pool: CpuPool) -> SendRequest<Bytes> {
+    let (client, connection) = h2::client::handshake(start_server(cpu_pool).await)
+        .await
+        .unwrap();
     tokio::spawn(connection);
-    (service, client)
+    client
 }
 
 async fn send_request(
@@ -85,20 +86,23 @@ async fn send_request(
 #[tokio::test]
 async fn a_congested_pool_refuses_long_text_undecoded_but_passes_ids_and_short_text() {
     const CPU_REFUSAL: &str = "no CPU time to parse it";
-    let (service, client) = start_service().await;
-    let post = |body| send_request(&client, Method::POST, "/v1/completions", body);
+    let client = connect_client(CpuPool::start(1).unwrap()).await;
     // Only decoding finds that this string has no end.
     let long_text = format!(r#"{{"prompt": "{}"#, "word ".repeat(1000));
-    assert_eq!(post(long_text.clone()).await.status(), 400);
+    let response = send_request(&client, Method::POST, "/v1/completions", long_text.clone());
+    assert_eq!(response.await.status(), 400);
 
     let barrier = Arc::new(Barrier::new(2));
     let job_barrier = barrier.clone();
-    service.cpu_pool.submit(Instant::now(), move || {
+    let cpu_pool = CpuPool::start(1).unwrap();
+    cpu_pool.submit(Instant::now(), move || {
         job_barrier.wait();
         job_barrier.wait();
     });
     barrier.wait();
-    (service.cpu_pool).submit(Instant::now() - Duration::from_secs(1), || {});
+    cpu_pool.submit(Instant::now() - Duration::from_secs(1), || {});
+    let client = connect_client(cpu_pool).await;
+    let post = |body| send_request(&client, Method::POST, "/v1/completions", body);
     let response = post(long_text).await;
     assert_eq!(response.status(), 429);
     assert!(response.body().contains(CPU_REFUSAL));
@@ -117,7 +121,7 @@ async fn a_congested_pool_refuses_long_text_undecoded_but_passes_ids_and_short_t
 
 #[tokio::test]
 async fn an_http2_head_response_has_the_headers_of_get_and_no_body() {
-    let (_service, client) = start_service().await;
+    let client = connect_client(CpuPool::start(1).unwrap()).await;
     let get = send_request(&client, Method::GET, "/v1/models", String::new()).await;
     let head = send_request(&client, Method::HEAD, "/v1/models", String::new()).await;
     assert!(head.body().is_empty() && head.headers().contains_key(header::DATE));
@@ -149,10 +153,8 @@ async fn many_cancellations_in_one_read_leave_the_connection_open() {
         append_frame(RST_STREAM, 0, stream_id, &CANCEL.to_be_bytes());
     }
     append_frame(HEADERS, END_STREAM_AND_HEADERS, LAST_STREAM_ID, REQUEST);
-    let (mut client, server) = tokio::io::duplex(1 << 16);
+    let mut client = start_server(CpuPool::start(1).unwrap()).await;
     client.write_all(&input).await.unwrap();
-    let service = create_service().await;
-    tokio::spawn(async move { serve_http2(server, &service, &Arc::default(), pending()).await });
     loop {
         let [length @ .., kind] = client.read_u32().await.unwrap().to_be_bytes();
         let _flags = client.read_u8().await.unwrap();

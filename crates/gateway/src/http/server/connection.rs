@@ -1,41 +1,36 @@
-//! Accepts client connections, bounds what each can hold, and drains them at shutdown.
+//! One client connection: TLS, the choice of HTTP version, timeouts and HTTP/1.1.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::FutureExt;
 use http::Request;
 use http_body_util::Either;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use prometheus_client::metrics::gauge::Gauge;
+use kvfleet_config::Config;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
-use tokio::task::{JoinSet, yield_now};
+use tokio::net::TcpStream;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::Service;
-use super::backlog::{MeasuredStream, SocketActivity};
 use super::http2::serve_http2;
+use crate::http::connection_state::ConnectionState;
+use crate::http::routes::Router;
+use crate::http::socket::{BUFFER_BYTES, MeasuredStream};
 use crate::metrics::GaugeGuard;
 
 /// Longer than the idle timeouts of common clients, so that the client closes first and never
 /// sends a request into a closing connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// The most that is buffered in each direction, and so the limit on a request's headers. A
-/// connection keeps its read buffer for life. See `journal/gateway-cpu-and-memory.md`.
-pub(super) const BUFFER_BYTES: usize = 32 << 10;
 const MAX_READS_PER_TURN: usize = 32;
 /// Enough for a typical body. A new connection waits for a turn of each upload at several steps.
 const MAX_TURN_TIME: Duration = Duration::from_millis(1);
@@ -44,114 +39,40 @@ const HTTP2_PREFIX: &[u8] = b"PRI ";
 const PEEK_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The time that a connection beyond `gateway.max_connections` has to collect its refusal.
 const EXCESS_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
-const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The time that a connection accepted at the end of a drain has to send its request.
+const CLOSE_DELAY: Duration = Duration::from_millis(100);
 
-/// Serves until shutdown. Then `/health` fails and every response closes its connection, which
-/// moves clients elsewhere during `gateway.drain_delay`. After it, the listener and the idle
-/// connections close, and the open requests finish.
-pub(crate) async fn serve_connections(
-    listener: std::net::TcpListener,
-    tls_acceptor: Option<TlsAcceptor>,
-    service: Arc<Service>,
-    threads: Vec<Handle>,
-) -> io::Result<()> {
-    let listener = TcpListener::from_std(listener)?;
-    let config = &service.config.gateway;
-    let closing = CancellationToken::new();
-    let mut tasks = JoinSet::new();
-    let mut threads = threads.iter().cycle();
-    let mut spawn_connection = |tasks: &mut JoinSet<()>, stream: TcpStream| {
-        let counted = GaugeGuard::new(&service.metrics.connections);
-        let connection = Connection {
-            state: Arc::new(ConnectionState {
-                is_excess: counted.count > config.max_connections,
-                ..ConnectionState::default()
-            }),
-            service: service.clone(),
-            closing: closing.child_token(),
-            _counted: counted,
-        };
-        let thread = threads.next().expect("there is an HTTP thread");
-        tasks.spawn_on(
-            connection.run(stream.into_std(), tls_acceptor.clone()),
-            thread,
-        );
-    };
-    let mut drain_delay = pin!(async {
-        service.health.shutdown.cancelled().await;
-        tracing::info!(
-            open_requests = service.metrics.open_requests.get(),
-            "draining"
-        );
-        sleep(config.drain_delay).await;
-    });
-    let mut is_accept_failing = false;
-    loop {
-        tokio::select! {
-            result = listener.accept() => match result {
-                Ok((stream, _)) => {
-                    is_accept_failing = false;
-                    spawn_connection(&mut tasks, stream);
-                }
-                Err(error) => {
-                    if !std::mem::replace(&mut is_accept_failing, true) {
-                        tracing::warn!(%error, "cannot accept a client connection");
-                    }
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            },
-            Some(_) = tasks.join_next() => {}
-            () = &mut drain_delay => break,
-        }
-    }
-    // Closing the listener would reset the connections in its backlog.
-    while let Some(Ok((stream, _))) = tokio::task::unconstrained(listener.accept()).now_or_never() {
-        spawn_connection(&mut tasks, stream);
-    }
-    drop(listener);
-    closing.cancel();
-
-    // Deadlines bound the open requests. Uploads and readers get `client_timeout` after the last.
-    let mut last_busy_at = Instant::now();
-    while !tasks.is_empty() && last_busy_at.elapsed() < config.client_timeout {
-        let _ = timeout(DRAIN_CHECK_INTERVAL, tasks.join_next()).await;
-        if service.metrics.open_requests.get() > 0 {
-            last_busy_at = Instant::now();
-        }
-    }
-    tasks.shutdown().await;
-    Ok(())
-}
-
-/// What a request needs to know about its connection.
-#[derive(Default)]
-pub(super) struct ConnectionState {
-    /// The connection is beyond `gateway.max_connections`.
-    pub is_excess: bool,
-    pub socket: Arc<SocketActivity>,
-    has_request: AtomicBool,
-    /// Requests that wait for their status line.
-    unanswered_requests: Gauge,
-}
-
-impl ConnectionState {
-    /// The request counts as unanswered until the result is dropped.
-    pub fn count_request(&self) -> GaugeGuard {
-        self.has_request.store(true, Ordering::Relaxed);
-        GaugeGuard::new(&self.unanswered_requests)
-    }
-}
-
-struct Connection {
-    service: Arc<Service>,
+pub(super) struct Connection {
+    router: Arc<Router>,
+    config: Arc<Config>,
     closing: CancellationToken,
     state: Arc<ConnectionState>,
     _counted: GaugeGuard,
 }
 
 impl Connection {
-    async fn run(self, stream: io::Result<std::net::TcpStream>, tls_acceptor: Option<TlsAcceptor>) {
+    /// The connection takes no new request once `closing` is cancelled.
+    pub fn new(
+        router: Arc<Router>,
+        config: Arc<Config>,
+        closing: CancellationToken,
+        counted: GaugeGuard,
+    ) -> Self {
+        let is_excess = counted.count > config.gateway.max_connections;
+        Self {
+            router,
+            config,
+            closing,
+            state: Arc::new(ConnectionState::new(is_excess)),
+            _counted: counted,
+        }
+    }
+
+    pub async fn run(
+        self,
+        stream: io::Result<std::net::TcpStream>,
+        tls_acceptor: Option<TlsAcceptor>,
+    ) {
         let result = tokio::select! {
             result = self.serve_socket(stream, tls_acceptor) => result,
             () = sleep(EXCESS_CONNECTION_LIFETIME), if self.state.is_excess => Ok(()),
@@ -166,7 +87,7 @@ impl Connection {
         stream: io::Result<std::net::TcpStream>,
         tls_acceptor: Option<TlsAcceptor>,
     ) -> io::Result<()> {
-        let client_timeout = self.service.config.gateway.client_timeout;
+        let client_timeout = self.config.gateway.client_timeout;
         let stream = TcpStream::from_std(stream?)?;
         configure_socket(&stream, client_timeout)?;
         // A pool may connect long before its first request.
@@ -199,17 +120,17 @@ impl Connection {
     /// moment gets a short time to send its request.
     async fn wait_for_close(&self) {
         self.closing.cancelled().await;
-        sleep(DRAIN_CHECK_INTERVAL).await;
+        sleep(CLOSE_DELAY).await;
     }
 
     /// Completes if the first request is late, or if a connection stays without requests and output.
     async fn wait_for_timeout(&self, header_deadline: Instant) {
         let state = &self.state;
         sleep_until(header_deadline).await;
-        let mut is_active = state.has_request.load(Ordering::Relaxed);
+        let mut is_active = state.has_request();
         while is_active {
             sleep(IDLE_TIMEOUT).await;
-            is_active = state.socket.take_has_written() || state.unanswered_requests.get() > 0;
+            is_active = state.socket.take_has_written() || state.has_unanswered_requests();
         }
     }
 
@@ -223,7 +144,13 @@ impl Connection {
             if !is_http2 {
                 return self.serve_http1(stream).await.map_err(io::Error::other);
             }
-            let serve = serve_http2(stream, &self.service, &self.state, self.wait_for_close());
+            let serve = serve_http2(
+                stream,
+                &self.router,
+                &self.config,
+                &self.state,
+                self.wait_for_close(),
+            );
             let mut serve = Box::pin(serve);
             let turns = poll_fn(|context| {
                 self.state.socket.start_http2_turn();
@@ -244,7 +171,7 @@ impl Connection {
     ) -> hyper::Result<()> {
         let handler = service_fn(|request: Request<Incoming>| async {
             let response = self
-                .service
+                .router
                 .handle_request(request.map(Either::Left), &self.state);
             Ok::<_, Infallible>(response.await)
         });
@@ -324,7 +251,10 @@ fn configure_socket(stream: &TcpStream, client_timeout: Duration) -> io::Result<
 #[cfg(test)]
 mod tests {
     use std::io::Write;
-    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use futures::FutureExt;
+    use tokio::net::TcpListener;
 
     use super::*;
 

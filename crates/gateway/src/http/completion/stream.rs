@@ -7,37 +7,39 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderValue, header};
-use http_body_util::Either;
+use http::{HeaderValue, Response, header};
 use hyper::body::{Body, Frame};
 
-use super::Service;
-use super::body::MIN_BYTES_PER_SECOND;
-use super::record::RequestRecord;
-use super::response::{AnswerWriter, Response, format_error_event};
+use super::answer::{AnswerWriter, format_error_event};
+use super::upload::MIN_BYTES_PER_SECOND;
 use crate::driver::OpenRequest;
+use crate::http::record::RequestRecord;
+use crate::tokenizer::Tokenizer;
 
 /// Ends only after `[DONE]` or the error event. It is dropped when the client disconnects, which
 /// cancels the request, and is not polled while the client is not reading.
-pub(super) struct EventStream {
-    service: Arc<Service>,
-    pub request: OpenRequest,
+pub(crate) struct EventStream {
+    tokenizer: Arc<Tokenizer>,
+    client_timeout: Duration,
+    request: OpenRequest,
     writer: AnswerWriter,
     record: RequestRecord,
     /// Swapped with the driver's buffer, so that neither side allocates for each chunk.
     tokens: Vec<u32>,
     max_chunk_bytes: usize,
-    pub is_finished: bool,
+    is_finished: bool,
 }
 
 pub(super) fn build_stream_response(
-    service: Arc<Service>,
+    tokenizer: Arc<Tokenizer>,
+    client_timeout: Duration,
     request: OpenRequest,
     writer: AnswerWriter,
     record: RequestRecord,
-) -> Response {
+) -> Response<EventStream> {
     let stream = EventStream {
-        service,
+        tokenizer,
+        client_timeout,
         request,
         writer,
         record,
@@ -45,27 +47,37 @@ pub(super) fn build_stream_response(
         max_chunk_bytes: 0,
         is_finished: false,
     };
-    let mut response = Response::new(Either::Right(stream));
+    let mut response = Response::new(stream);
     let headers = response.headers_mut();
     headers.insert(
         header::CONTENT_TYPE,
         HeaderValue::from_static("text/event-stream"),
     );
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+    // nginx otherwise holds chunks back until its buffer is full.
+    headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
     response
 }
 
 impl EventStream {
+    pub fn get_request(&self) -> &OpenRequest {
+        &self.request
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
     /// Appends the chunk of `tokens` that bypass the request's buffer. It must not be the first.
     pub fn write_chunk(&mut self, tokens: &[u32], output: &mut Vec<u8>) {
-        (self.writer).write_chunk(&self.service.tokenizer.decoder, tokens, None, output);
+        (self.writer).write_chunk(&self.tokenizer.decoder, tokens, None, output);
     }
 
     /// Returns the time that the client has to make room for the next chunk. Progress within an
     /// earlier chunk is not visible, so it includes the time to read one.
     pub fn get_read_timeout(&self) -> Duration {
         let reading_seconds = self.max_chunk_bytes as f64 / MIN_BYTES_PER_SECOND;
-        self.service.config.gateway.client_timeout + Duration::from_secs_f64(reading_seconds)
+        self.client_timeout + Duration::from_secs_f64(reading_seconds)
     }
 
     /// Must not be called once `is_finished`.
@@ -81,7 +93,7 @@ impl EventStream {
         self.is_finished = outcome.is_some();
         let data = match outcome.transpose() {
             Ok(completion) => {
-                let decoder = &self.service.tokenizer.decoder;
+                let decoder = &self.tokenizer.decoder;
                 let events = self.writer.write_events(decoder, &self.tokens, completion);
                 if let Some(completion) = completion {
                     self.record.record_completion(completion, self.writer.usage);

@@ -1,4 +1,8 @@
-//! One completion request, from its headers to the status line of its response.
+//! One completion request, from its body to the status line of its response.
+
+mod answer;
+mod stream;
+mod upload;
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -6,26 +10,30 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue};
+use http_body_util::{Either, Full};
+use kvfleet_config::Config;
 use kvfleet_model::build_prompt;
 use kvfleet_protocol::{Namespace, Prompt, RequestId, TenantId};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 
-use super::Service;
-use super::body::{MemoryCharge, RequestBody, discard_body, read_body};
-use super::connections::ConnectionState;
+use self::answer::AnswerWriter;
+pub(super) use self::stream::EventStream;
+use self::stream::build_stream_response;
+use self::upload::{MemoryCharge, read_body};
+use super::body::{RequestBody, discard_body};
 use super::record::RequestRecord;
-use super::response::{AnswerWriter, Response, build_error_response, build_json_response};
-use super::stream::build_stream_response;
-use crate::driver::OpenRequest;
-use crate::error::{ApiError, ErrorKind};
+use super::response::{build_json_response, insert_duration_header};
+use super::socket::SocketActivity;
+use crate::cpu_pool::CpuPool;
+use crate::driver::{OpenRequest, Submitter};
+use crate::error::ApiError;
+use crate::metrics::Metrics;
 use crate::parsing::{Api, RequestOptions};
 use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
 use crate::requests::{ADMISSION_TIMEOUT, Submission};
+use crate::tokenizer::Tokenizer;
 
-const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
-const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_PER_TOKEN: Duration = Duration::from_millis(50);
 /// A request that waited this long for its HTTP thread shows that the gateway is busy.
@@ -36,69 +44,62 @@ const CONGESTED_TEXT_BYTES: usize = 1 << 10;
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
 
 /// What the headers say about a request.
-struct RequestHead {
-    api: Api,
-    tenant: String,
-    timeout: Option<Duration>,
+pub(super) struct RequestHead {
+    pub api: Api,
+    pub tenant: String,
+    pub timeout: Option<Duration>,
 }
+
+pub(super) type Response = http::Response<Either<Full<Bytes>, EventStream>>;
 
 /// A prepared request, and the charge for the memory that it holds.
 type Preparation = Result<(PreparedRequest, MemoryCharge), ApiError>;
 
-impl Service {
-    pub(super) async fn serve_completion(
-        self: &Arc<Self>,
-        id: RequestId,
-        api: Api,
-        headers: HeaderMap,
-        incoming: RequestBody,
-        connection: &ConnectionState,
-    ) -> Response {
-        let mut record = RequestRecord::new(id, self.metrics.clone());
-        let head = self.check_head(api, headers, connection, &record);
-        // Boxed, so that an open stream does not keep the memory of this stage.
-        let result = Box::pin(self.submit_request(head, incoming, connection, &mut record)).await;
-        match result {
-            Ok((request, writer)) => self.wait_for_response(request, writer, record).await,
-            Err(error) => respond_with_error(&error, &mut record),
-        }
+/// Serves the completion requests whose headers were accepted.
+pub(crate) struct CompletionHandler {
+    config: Arc<Config>,
+    tokenizer: Arc<Tokenizer>,
+    cpu_pool: CpuPool,
+    submitter: Submitter,
+    metrics: Arc<Metrics>,
+}
+
+impl CompletionHandler {
+    pub fn new(
+        config: Arc<Config>,
+        tokenizer: Tokenizer,
+        cpu_pool: CpuPool,
+        submitter: Submitter,
+        metrics: Arc<Metrics>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            config,
+            tokenizer: Arc::new(tokenizer),
+            cpu_pool,
+            submitter,
+            metrics,
+        })
     }
 
-    fn check_head(
-        &self,
-        api: Api,
-        headers: HeaderMap,
-        connection: &ConnectionState,
-        record: &RequestRecord,
-    ) -> Result<RequestHead, ApiError> {
-        let tenant = self.authenticate_tenant(&headers)?.to_owned();
-        let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
-        if connection.is_excess
-            || record.active_requests.count > self.config.gateway.max_connections
-        {
-            return Err(ApiError::refuse_locally(
-                "gateway.max_connections is reached",
-            ));
+    pub(super) async fn serve_request(
+        self: &Arc<Self>,
+        head: RequestHead,
+        incoming: RequestBody,
+        socket: &SocketActivity,
+        mut record: RequestRecord,
+    ) -> Response {
+        // Boxed, so that an open stream does not keep the memory of this stage.
+        match Box::pin(self.submit_request(head, incoming, socket, &mut record)).await {
+            Ok((request, writer)) => self.wait_for_response(request, writer, record).await,
+            Err(error) => record.respond_with_error(&error).map(Either::Left),
         }
-        let now = Instant::now();
-        if self
-            .backlog
-            .record_and_check(now, connection.socket.get_wait(now))
-        {
-            return Err(refuse_for_cpu());
-        }
-        Ok(RequestHead {
-            api,
-            tenant,
-            timeout,
-        })
     }
 
     async fn submit_request(
         self: &Arc<Self>,
-        head: Result<RequestHead, ApiError>,
+        head: RequestHead,
         mut incoming: RequestBody,
-        connection: &ConnectionState,
+        socket: &SocketActivity,
         record: &mut RequestRecord,
     ) -> Result<(OpenRequest, Option<AnswerWriter>), ApiError> {
         let config = &self.config;
@@ -106,20 +107,14 @@ impl Service {
         // Judged once, so that a slow upload is not exposed to every moment of congestion.
         let is_pool_congested = self.cpu_pool.is_congested();
         let check_text = |byte_count| match is_pool_congested && byte_count > CONGESTED_TEXT_BYTES {
-            true => Err(refuse_for_cpu()),
+            true => Err(ApiError::refuse_for_cpu()),
             false => Ok(()),
         };
-        let received: Result<_, ApiError> = async {
-            Ok((
-                head?,
-                read_body(&mut incoming, config, &mut charge, check_text).await?,
-            ))
-        }
-        .await;
+        let body = read_body(&mut incoming, config, &mut charge, check_text).await;
         discard_body(incoming, config.gateway.client_timeout).await;
         let now = Instant::now();
-        record.arrived_at = now - connection.socket.get_wait(now);
-        let (head, body) = received?;
+        record.arrived_at = now - socket.get_wait(now);
+        let body = body?;
 
         let (id, arrived_at) = (record.id, record.arrived_at);
         let (api, timeout, tenant) = (head.api, head.timeout, TenantId::from_name(&head.tenant));
@@ -155,7 +150,7 @@ impl Service {
             biased;
             result = &mut preparation => return unwrap_preparation(result).map(submit_prepared),
             Some(estimate) = wait_for_estimate(estimates, arrived_at) => estimate,
-            () = sleep_until((arrived_at + ADMISSION_TIMEOUT).into()) => return Err(refuse_for_cpu()),
+            () = sleep_until((arrived_at + ADMISSION_TIMEOUT).into()) => return Err(ApiError::refuse_for_cpu()),
         };
 
         self.metrics.estimated_requests.inc();
@@ -209,7 +204,7 @@ impl Service {
             let report_estimate = |estimate| {
                 estimate_sender.send_replace(Some(estimate));
                 if result_sender.is_closed() {
-                    Err(refuse_for_cpu())
+                    Err(ApiError::refuse_for_cpu())
                 } else {
                     Ok(())
                 }
@@ -235,7 +230,7 @@ impl Service {
 
     /// Holds the status line until the first token of a stream, or the outcome otherwise.
     async fn wait_for_response(
-        self: &Arc<Self>,
+        &self,
         request: OpenRequest,
         writer: Option<AnswerWriter>,
         mut record: RequestRecord,
@@ -258,40 +253,30 @@ impl Service {
                 .observe(latency.as_secs_f64());
         }
         let mut response = match (outcome, writer) {
-            (Some(Err(error)), _) => respond_with_error(&error, &mut record),
+            (Some(Err(error)), _) => record.respond_with_error(&error).map(Either::Left),
             (_, None) => unreachable!("request {} has tokens but no prompt", record.id),
             (Some(Ok(completion)), Some(mut writer)) if !writer.options.is_streaming => {
                 let tokens = request.take_tokens();
                 let body: Bytes = writer.write_answer(&self.tokenizer.decoder, &tokens, completion);
                 record.record_completion(completion, writer.usage);
-                build_json_response(body)
+                build_json_response(body).map(Either::Left)
             }
-            (_, Some(writer)) => build_stream_response(self.clone(), request, writer, record),
+            (_, Some(writer)) => {
+                let (tokenizer, client_timeout) =
+                    (self.tokenizer.clone(), self.config.gateway.client_timeout);
+                build_stream_response(tokenizer, client_timeout, request, writer, record)
+                    .map(Either::Right)
+            }
         };
         if let Some(admitted_after) = admitted_after {
-            insert_duration_header(&mut response, "x-admitted-after-ms", admitted_after);
+            insert_duration_header(
+                response.headers_mut(),
+                "x-admitted-after-ms",
+                admitted_after,
+            );
         }
         response
     }
-}
-
-fn respond_with_error(error: &ApiError, record: &mut RequestRecord) -> Response {
-    record.record_error(error);
-    let mut response = build_error_response(error);
-    if error.kind == ErrorKind::Refused {
-        insert_duration_header(
-            &mut response,
-            "x-refused-after-ms",
-            record.arrived_at.elapsed(),
-        );
-    }
-    response
-}
-
-/// The value is in milliseconds, rounded up.
-fn insert_duration_header(response: &mut Response, name: &'static str, duration: Duration) {
-    let milliseconds = duration.as_micros().div_ceil(1000) as u64;
-    response.headers_mut().insert(name, milliseconds.into());
 }
 
 /// Returns `None` if the job ends without an estimate.
@@ -305,19 +290,5 @@ async fn wait_for_estimate(
 
 /// The sender is dropped when the pool sheds the job.
 fn unwrap_preparation(result: Result<Preparation, oneshot::error::RecvError>) -> Preparation {
-    result.unwrap_or_else(|_| Err(refuse_for_cpu()))
-}
-
-fn refuse_for_cpu() -> ApiError {
-    ApiError::refuse_locally("the gateway has no CPU time to parse it")
-}
-
-fn parse_timeout(value: &HeaderValue) -> Result<Duration, ApiError> {
-    let milliseconds = value.to_str().ok().and_then(|text| text.parse().ok());
-    match milliseconds {
-        Some(milliseconds @ 1..=MAX_TIMEOUT_MS) => Ok(Duration::from_millis(milliseconds)),
-        _ => Err(ApiError::reject_value(format!(
-            "`{TIMEOUT_HEADER}` is {value:?}, but must be an integer from 1 to {MAX_TIMEOUT_MS}"
-        ))),
-    }
+    result.unwrap_or_else(|_| Err(ApiError::refuse_for_cpu()))
 }

@@ -1,0 +1,103 @@
+//! Accepts client connections, and drains them at shutdown.
+
+mod connection;
+mod http2;
+mod http2_streams;
+#[cfg(test)]
+mod tests;
+mod threads;
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use kvfleet_config::Config;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use self::connection::Connection;
+pub(crate) use self::threads::HttpThreads;
+use super::routes::Router;
+use crate::metrics::{GaugeGuard, Metrics};
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Serves until shutdown. Then `/health` fails and every response closes its connection, which
+/// moves clients elsewhere during `gateway.drain_delay`. After it, the listener and the idle
+/// connections close, and the open requests finish.
+pub(crate) async fn serve_connections(
+    listener: std::net::TcpListener,
+    tls_acceptor: Option<TlsAcceptor>,
+    router: Arc<Router>,
+    config: Arc<Config>,
+    metrics: Arc<Metrics>,
+    shutdown: CancellationToken,
+    threads: Vec<Handle>,
+) -> io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
+    let closing = CancellationToken::new();
+    let mut tasks = JoinSet::new();
+    let mut threads = threads.iter().cycle();
+    let mut spawn_connection = |tasks: &mut JoinSet<()>, stream: TcpStream| {
+        let counted = GaugeGuard::new(&metrics.connections);
+        let connection = Connection::new(
+            router.clone(),
+            config.clone(),
+            closing.child_token(),
+            counted,
+        );
+        let thread = threads.next().expect("there is an HTTP thread");
+        tasks.spawn_on(
+            connection.run(stream.into_std(), tls_acceptor.clone()),
+            thread,
+        );
+    };
+    let mut drain_delay = pin!(async {
+        shutdown.cancelled().await;
+        tracing::info!(open_requests = metrics.open_requests.get(), "draining");
+        sleep(config.gateway.drain_delay).await;
+    });
+    let mut is_accept_failing = false;
+    loop {
+        tokio::select! {
+            result = listener.accept() => match result {
+                Ok((stream, _)) => {
+                    is_accept_failing = false;
+                    spawn_connection(&mut tasks, stream);
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut is_accept_failing, true) {
+                        tracing::warn!(%error, "cannot accept a client connection");
+                    }
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+            Some(_) = tasks.join_next() => {}
+            () = &mut drain_delay => break,
+        }
+    }
+    // Closing the listener would reset the connections in its backlog.
+    while let Some(Ok((stream, _))) = tokio::task::unconstrained(listener.accept()).now_or_never() {
+        spawn_connection(&mut tasks, stream);
+    }
+    drop(listener);
+    closing.cancel();
+
+    // Deadlines bound the open requests. Uploads and readers get `client_timeout` after the last.
+    let mut last_busy_at = Instant::now();
+    while !tasks.is_empty() && last_busy_at.elapsed() < config.gateway.client_timeout {
+        let _ = timeout(DRAIN_CHECK_INTERVAL, tasks.join_next()).await;
+        if metrics.open_requests.get() > 0 {
+            last_busy_at = Instant::now();
+        }
+    }
+    tasks.shutdown().await;
+    Ok(())
+}
