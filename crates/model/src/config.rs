@@ -18,6 +18,19 @@ pub struct ModelConfig {
     pub mean_output_tokens: u32,
     /// The most prompt and output tokens of one request.
     pub context_limit: u32,
+    /// `simulated`, or `vllm` for real engines.
+    pub engine: EngineKind,
+    /// A real engine's fingerprint of everything else that shapes a block's bytes, such as the
+    /// weights and their type. Blocks of different fingerprints have different keys.
+    pub fingerprint: String,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EngineKind {
+    #[default]
+    Simulated,
+    Vllm,
 }
 
 impl Default for ModelConfig {
@@ -29,6 +42,8 @@ impl Default for ModelConfig {
             vocab_size: 50_000,
             mean_output_tokens: 400,
             context_limit: 1_048_576,
+            engine: EngineKind::Simulated,
+            fingerprint: String::new(),
         }
     }
 }

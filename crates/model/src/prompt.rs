@@ -17,8 +17,9 @@ pub fn derive_namespace(model: &ModelConfig, tenant: &str, cache_salt: Option<&s
         &[u8::from(cache_salt.is_some())],
         cache_salt.unwrap_or_default().as_bytes(),
     ];
+    let fingerprint = Some(model.fingerprint.as_bytes()).filter(|bytes| !bytes.is_empty());
     let mut hasher = Sha256::new();
-    for field in fields {
+    for field in fields.into_iter().chain(fingerprint) {
         hasher.update((field.len() as u64).to_le_bytes());
         hasher.update(field);
     }

@@ -79,7 +79,12 @@ fn keys_differ_by_model_geometry_tenant_and_salt() {
         bytes_per_token: 8,
         ..model.clone()
     };
+    let retrained = ModelConfig {
+        fingerprint: "0123".to_owned(),
+        ..model.clone()
+    };
     let namespaces = [
+        derive_namespace(&retrained, "ab", None),
         derive_namespace(&model, "ab", None),
         derive_namespace(&model, "ab", Some("")),
         derive_namespace(&model, "a", Some("b")),
