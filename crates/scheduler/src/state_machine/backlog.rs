@@ -28,9 +28,6 @@ pub(super) struct EventBacklog {
 
 impl EventBacklog {
     pub fn submit(&mut self, worker: WorkerIndex, events: Vec<ExtentEvent>) {
-        if events.is_empty() {
-            return;
-        }
         if self.queues.len() <= worker as usize {
             self.queues
                 .resize_with(worker as usize + 1, WorkerQueue::default);
@@ -83,10 +80,6 @@ impl EventBacklog {
     }
 
     pub fn get_worker_event_count(&self, worker: WorkerIndex) -> usize {
-        // The usual case, which saves a cache miss for each report.
-        if self.event_count == 0 {
-            return 0;
-        }
         self.queues
             .get(worker as usize)
             .map_or(0, |queue| queue.event_count)

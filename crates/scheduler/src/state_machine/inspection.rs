@@ -3,8 +3,7 @@
 use kvfleet_protocol::{RequestId, Role, SchedulerState, Tier, Timestamp};
 
 use super::Scheduler;
-use super::membership::Worker;
-use crate::WorkerIndex;
+use super::workers::Worker;
 use crate::index::ChainLookup;
 use crate::status::{HotPrefix, Overview, SchedulerStatus, WorkerCondition, WorkerStatus};
 use crate::telemetry::DecisionRecord;
@@ -17,7 +16,7 @@ impl Worker {
             WorkerCondition::Suspended
         } else if self.is_draining {
             WorkerCondition::Draining
-        } else if !self.stream.is_indexed {
+        } else if !self.stream.is_indexed() {
             WorkerCondition::Syncing
         } else {
             WorkerCondition::Active
@@ -30,7 +29,7 @@ impl Worker {
             address: self.id.to_address(),
             role: self.role,
             condition: self.get_condition(),
-            report_age_seconds: self.stream.report_age.as_secs_f32(),
+            report_age_seconds: self.stream.get_report_age().as_secs_f32(),
             usage: self
                 .meter
                 .as_ref()
@@ -50,7 +49,7 @@ impl Scheduler {
             booking_count: self.planner.get_booking_count(),
             index: connected
                 .map(|(index, worker)| {
-                    let digest = self.index.read().get_digest(index as WorkerIndex);
+                    let digest = self.get_index().read().get_digest(index);
                     (worker.name.to_string(), digest)
                 })
                 .collect(),
@@ -61,14 +60,14 @@ impl Scheduler {
         let mut overview = Overview {
             is_ready: self.readiness.heartbeat.is_ready,
             is_index_complete: self.readiness.heartbeat.is_index_complete,
-            gateway_count: self.gateway_names.len() as u32,
+            gateway_count: self.gateways.iter_names().len() as u32,
             booking_count: self.planner.get_booking_count(),
-            queued_event_count: self.backlog.get_event_count() as u64,
-            index: self.index.read().get_size(),
+            queued_event_count: self.index_feed.get_backlog().get_event_count() as u64,
+            index: self.get_index().read().get_size(),
             totals: self.totals,
             ..Overview::default()
         };
-        for (_, worker) in &self.workers {
+        for (_, worker) in self.workers.iter() {
             let counts = match worker.role {
                 Role::Prefill => &mut overview.prefill_workers,
                 _ => &mut overview.decode_workers,
@@ -84,7 +83,7 @@ impl Scheduler {
             policy: self.config.policy.name,
             uptime_seconds: (now - self.started_at).as_secs_f64(),
             overview: self.get_overview(),
-            gateway_names: self.gateway_names.values().cloned().collect(),
+            gateway_names: self.gateways.iter_names().cloned().collect(),
             workers: self
                 .workers
                 .iter()
@@ -114,7 +113,7 @@ impl Scheduler {
                 ssd_replica_count: 0,
                 target_replica_count: self.planner.get_target_copy_count(now, prefix[last_index]),
             };
-            let index = self.index.read();
+            let index = self.get_index().read();
             index.find_holdings(prefix, 0, &mut lookup);
             index.visit_block_holders(&lookup, last_index as u32, |_, tier, _| match tier {
                 Tier::Dram => hot_prefix.dram_replica_count += 1,

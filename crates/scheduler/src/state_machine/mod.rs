@@ -1,14 +1,19 @@
 //! The scheduler's state machine: membership, the index and the planner, without I/O.
 
 mod backlog;
+mod gateways;
+mod index_feed;
 mod inspection;
 mod membership;
 mod pool_queries;
 mod readiness;
+mod report_stream;
 mod reports;
+mod silence;
 mod validation;
+mod workers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_config::Config;
@@ -16,54 +21,36 @@ use kvfleet_protocol::{
     Message, NetworkCommand, NetworkEvent, NodeId, PlanReply, PlanRequest, PoolOrder,
     RefusalReason, Timestamp,
 };
-use slab::Slab;
 
-use crate::WorkerIndex;
-use crate::index::{BlockIndex, ChainLookup, LiveEvents, SharedIndex};
+use crate::index::{ChainLookup, LiveEvents, SharedIndex};
 use crate::planner::Planner;
 use crate::status::Totals;
-use crate::table::ShardedTable;
 use crate::telemetry::{DecisionLog, PlanState, PrefixSampler, TrafficHistory};
-use backlog::EventBacklog;
-use membership::Worker;
+use gateways::GatewayTable;
+use index_feed::IndexFeed;
 use readiness::Readiness;
+use silence::SilenceClock;
+use workers::WorkerTable;
 
 /// The time between checks of workers' silence and of readiness.
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
-/// A longer gap between two ticks means that this process did not run. Reports may be waiting in
-/// its sockets, so the excess does not count as any worker's silence.
-const MAX_TICK_GAP: Duration = Duration::from_millis(50);
-/// While reports queue up for this process, its workers' silence counts this many times slower.
-const BACKLOG_SILENCE_DIVISOR: u32 = 8;
+/// The longest time between two heartbeats to a gateway.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-/// About 100 us of sweeping.
-const GARBAGE_SLICE_WORK: u32 = 16_384;
-const GARBAGE_SLICE_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct Scheduler {
     config: Config,
-    index: SharedIndex,
-    /// Not applied to `index` yet.
-    live_events: Vec<LiveEvents>,
-    lookup: ChainLookup,
-    backlog: EventBacklog,
+    workers: WorkerTable,
+    gateways: GatewayTable,
+    index_feed: IndexFeed,
     planner: Planner,
     readiness: Readiness,
-    /// Keyed by [`WorkerIndex`].
-    workers: Slab<Worker>,
-    /// By the hash of the [`NodeId`].
-    worker_indices: ShardedTable<WorkerIndex, 2>,
-    gateway_names: BTreeMap<NodeId, String>,
+    silence_clock: SilenceClock,
+    /// A buffer for pool queries.
+    lookup: ChainLookup,
     outputs: VecDeque<NetworkCommand>,
-    /// The time for which this process has run, as of `last_tick_at`.
-    running_time: Timestamp,
     last_tick_at: Timestamp,
     last_planned_at: Timestamp,
-    is_input_backlogged: bool,
     next_heartbeat_at: Timestamp,
-    /// Set whenever the index retires a stream, so that `poll_timeout` needs no lock.
-    has_garbage: bool,
-    next_collection_at: Timestamp,
     started_at: Timestamp,
     totals: Totals,
     decisions: DecisionLog,
@@ -75,23 +62,17 @@ impl Scheduler {
     pub fn new(config: &Config, seed: u64, now: Timestamp) -> Self {
         Self {
             config: config.clone(),
-            lookup: ChainLookup::default(),
-            index: SharedIndex::new(BlockIndex::new(config.pool.stripe_blocks)),
-            live_events: Vec::new(),
-            backlog: EventBacklog::default(),
+            workers: WorkerTable::default(),
+            gateways: GatewayTable::default(),
+            index_feed: IndexFeed::new(config.pool.stripe_blocks, now),
             planner: Planner::new(config, seed),
             readiness: Readiness::default(),
-            workers: Slab::new(),
-            worker_indices: ShardedTable::default(),
-            gateway_names: BTreeMap::new(),
+            silence_clock: SilenceClock::default(),
+            lookup: ChainLookup::default(),
             outputs: VecDeque::new(),
-            running_time: Timestamp::ZERO,
             last_tick_at: now,
             last_planned_at: now,
-            is_input_backlogged: false,
             next_heartbeat_at: now,
-            has_garbage: false,
-            next_collection_at: now,
             started_at: now,
             totals: Totals::default(),
             decisions: DecisionLog::new(config.scheduler.decision_history, now),
@@ -102,13 +83,12 @@ impl Scheduler {
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
         self.handle_network_events(now, &mut [event]);
-        self.index.apply_live_events(&mut self.live_events);
+        self.index_feed.apply_live_events();
     }
 
-    /// Handles `events` in order, and faster than one by one. They stay allocated, so that a driver
+    /// Handles `events` in order. They stay allocated, so that a driver
     /// can free them on another thread. The driver must also apply `take_live_events`.
     pub(crate) fn handle_network_events(&mut self, now: Timestamp, events: &mut [NetworkEvent]) {
-        self.prefetch_reports(now, events);
         events
             .iter_mut()
             .for_each(|event| self.dispatch_event(now, event));
@@ -119,11 +99,11 @@ impl Scheduler {
     }
 
     pub(crate) fn get_index(&self) -> &SharedIndex {
-        &self.index
+        self.index_feed.get_index()
     }
 
     pub(crate) fn take_live_events(&mut self, destination: &mut Vec<LiveEvents>) {
-        destination.append(&mut self.live_events);
+        self.index_feed.take_live_events(destination);
     }
 
     fn dispatch_event(&mut self, now: Timestamp, event: &mut NetworkEvent) {
@@ -137,12 +117,12 @@ impl Scheduler {
             NetworkEvent::Connected { peer, .. } => self.handle_connection(peer),
             NetworkEvent::Disconnected(peer) => self.handle_disconnection(now, *peer),
             NetworkEvent::Received(peer, Message::Report(report)) => {
-                if let Some(worker) = self.find_worker(*peer) {
+                if let Some(worker) = self.workers.find_index(*peer) {
                     self.handle_report(now, worker, report);
                 }
             }
             NetworkEvent::Received(peer, message) => {
-                if self.gateway_names.contains_key(peer) {
+                if self.gateways.contains(*peer) {
                     self.handle_gateway_message(now, *peer, message);
                 }
             }
@@ -155,29 +135,23 @@ impl Scheduler {
             self.handle_tick(now);
         }
         if self.planner.poll_timeout().is_some_and(|due| due <= now) {
-            self.planner.handle_timeout(now, &self.index.read());
+            self.planner
+                .handle_timeout(now, &self.index_feed.get_index().read());
         }
-        self.backlog.apply_slice(&self.index);
-        if self.has_garbage && now >= self.next_collection_at {
-            let mut index = self.index.write();
-            index.collect_garbage(GARBAGE_SLICE_WORK);
-            self.has_garbage = index.has_garbage();
-            self.next_collection_at = now + GARBAGE_SLICE_INTERVAL;
-        }
+        self.index_feed.handle_timeout(now);
     }
 
     /// A driver sets this while it cannot keep up with reports. Suspending their senders would
     /// turn its own overload into refusals and repair work.
     pub fn set_input_backlogged(&mut self, is_backlogged: bool) {
-        self.is_input_backlogged = is_backlogged;
+        self.silence_clock.set_input_backlogged(is_backlogged);
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let deadlines = [
             Some(self.last_tick_at + TICK_INTERVAL),
             self.planner.poll_timeout(),
-            (self.backlog.get_event_count() > 0).then_some(self.last_tick_at),
-            self.has_garbage.then_some(self.next_collection_at),
+            self.index_feed.poll_timeout(),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -209,7 +183,7 @@ impl Scheduler {
             }
             Message::PlanShared(ref request, ref plan) => {
                 self.planner
-                    .handle_shared(now, request, plan, &self.index.read());
+                    .handle_shared(now, request, plan, &self.index_feed.get_index().read());
                 self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
                 self.prefix_sampler.record_chain(now, &request.chain);
             }
@@ -231,7 +205,9 @@ impl Scheduler {
         self.last_planned_at = now;
         self.decisions.prefetch_next_record();
         let (result, explanation) = if self.readiness.heartbeat.is_ready {
-            let decision = self.planner.plan(now, request, &self.index.read());
+            let decision = self
+                .planner
+                .plan(now, request, &self.index_feed.get_index().read());
             (decision.result, Some(decision.explanation))
         } else {
             (Err(RefusalReason::Unavailable), None)
@@ -249,12 +225,7 @@ impl Scheduler {
     }
 
     fn handle_tick(&mut self, now: Timestamp) {
-        let divisor = if self.is_input_backlogged {
-            BACKLOG_SILENCE_DIVISOR
-        } else {
-            1
-        };
-        self.running_time += (now - self.last_tick_at).min(MAX_TICK_GAP) / divisor;
+        self.silence_clock.advance(now - self.last_tick_at);
         self.last_tick_at = now;
         self.traffic.handle_tick(now);
         let counts = self.check_workers(now);
@@ -269,8 +240,7 @@ impl Scheduler {
     }
 
     fn send_to_gateways(&mut self, message: Message) {
-        let gateways = self.gateway_names.keys();
         self.outputs
-            .extend(gateways.map(|&gateway| NetworkCommand::Send(gateway, message.clone())));
+            .extend(self.gateways.broadcast_message(message));
     }
 }

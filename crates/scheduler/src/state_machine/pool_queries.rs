@@ -40,7 +40,8 @@ impl Scheduler {
         let (PoolQuery::Locate { chain } | PoolQuery::Place { chain, .. }) = query;
         self.totals.pool_query_count += 1;
         let seed = self.totals.pool_query_count;
-        self.index
+        self.index_feed
+            .get_index()
             .read()
             .find_holdings(chain, seed, &mut self.lookup);
         match query {
@@ -64,7 +65,7 @@ impl Scheduler {
                 holdings.sort_by_key(|holding| holding.tier);
                 let mut sources = Sources::new();
                 for holding in holdings {
-                    let id = self.workers[holding.worker as usize].id;
+                    let id = self.workers[holding.worker].id;
                     if sources.len() < sources.inline_size() && !sources.contains(&id) {
                         sources.push(id);
                     }
@@ -85,7 +86,7 @@ impl Scheduler {
             blocks,
             |mut subrange, holdings| {
                 let home = holdings.iter().find_map(|holding| {
-                    let worker = &self.workers[holding.worker as usize];
+                    let worker = &self.workers[holding.worker];
                     (holding.is_home && !worker.is_draining).then_some(worker.id)
                 });
                 while !subrange.is_empty() {
