@@ -69,3 +69,16 @@ million 10-digit ids are admitted 17 ms after their last byte.
 | Caching the prefix hashes of id prompts | The salt may arrive last, and a follow-up seldom meets its gateway again. With six gateways an estimated 28% of requests would hit, for 5% of the gateway's time |
 | Multi-buffer SHA-256 | A block's message starts with its parent's hash, so only different requests can run side by side. At 500 requests/s they seldom overlap, and waiting costs admission time |
 | Interleaving the parser with SHA-256, which is bound by latency | At most 7%, and it mixes SSE and AVX-512 instructions in one loop |
+
+## What was removed
+
+The target of 0.57 ms for each request was retired, because no gateway limits the load at which
+requests are good. `parsing/avx512.rs` and the string decoder `parsing/long_string.rs` served only
+that target, and held all the `unsafe` code of parsing. Their last commit is 17eee01. By the figures
+above they saved at most 0.1 ms for 60,000 ids and 0.4 ms for 240 KB of prose. `serde_json` now
+decodes every string.
+
+Two parts stay. The scanner sets long strings aside undecoded, so that the options are known at the
+last byte, and a 32 MB body gets its 400 instead of a refusal for being late. The portable id parser
+hashes ids as they arrive, for the same reason, and saves 0.5 ms for 60,000 ids over `serde_json`:
+0.15 cores at 300 requests/s.

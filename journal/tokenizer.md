@@ -70,6 +70,10 @@ Segments now also end before `,`, `"`, `，`, `。` and `、`, for each tokenize
 splits there. Only ASCII, kana, Han and Hangul may precede these: `char::is_alphanumeric` accepts marks
 that GPT-2 joins to the punctuation after them.
 
+`byte_pair` was later removed (last commit: 17eee01). It called parts of `tokenizers` outside the
+stable API, which pinned one version, and it gained nothing on prose, code or JSON. Random words and CJK
+under GPT-2 are again 1.6 to 2.2 times slower, by the table above.
+
 ## A full cache
 
 Prefixes that were sent after other traffic had filled the cache were tokenized almost as slowly as

@@ -1,41 +1,41 @@
-//! The long strings that were taken out of a body, and their return into the parsed JSON.
+//! The long strings that were taken out of a body, and their return into the parsed JSON. Without
+//! them, a request's options are parsed in the same short time whatever the length of its prompt.
 
 use std::ops::Range;
 
 use serde_json::Value;
 
-use super::long_string::reject_string;
 use crate::error::ApiError;
 
 #[derive(Default)]
 pub(super) struct BulkStrings {
-    /// The decoded strings, one after another. Not yet validated as UTF-8.
-    pub text: Vec<u8>,
+    /// The JSON literals, with their quotes, one after another. Not yet validated.
+    pub literals: Vec<u8>,
     ranges: Vec<Range<usize>>,
     /// With an index in `ranges`, it stands for a string. Random, so that no client can write it.
     marker: String,
 }
 
 impl BulkStrings {
-    /// Ends the string at the end of `text`, and appends its placeholder to `structure`.
+    /// Ends the string at the end of `literals`, and appends its placeholder to `structure`.
     pub fn finish_string(&mut self, structure: &mut Vec<u8>) {
         if self.ranges.is_empty() {
             self.marker = format!("{:032x}", rand::random::<u128>());
         }
-        structure.extend_from_slice(format!("{}{}", self.marker, self.ranges.len()).as_bytes());
+        structure.extend_from_slice(format!("\"{}{}\"", self.marker, self.ranges.len()).as_bytes());
         let start = self.ranges.last().map_or(0, |range| range.end);
-        self.ranges.push(start..self.text.len());
+        self.ranges.push(start..self.literals.len());
     }
 
     /// Replaces the placeholders in `value` with their strings.
-    pub fn restore_strings(&mut self, value: &mut Value) -> Result<(), ApiError> {
+    pub fn restore_strings(&self, value: &mut Value) -> Result<(), ApiError> {
         match value {
             Value::String(text) if !self.ranges.is_empty() => {
                 let index = text
                     .strip_prefix(&self.marker)
                     .and_then(|index| index.parse::<usize>().ok());
                 if let Some(index) = index {
-                    *text = self.take_string(index)?;
+                    *text = self.decode_string(index)?;
                 }
                 Ok(())
             }
@@ -49,13 +49,11 @@ impl BulkStrings {
         }
     }
 
-    fn take_string(&mut self, index: usize) -> Result<String, ApiError> {
-        let bytes = match self.ranges.len() {
-            1 => std::mem::take(&mut self.text),
-            _ => self.text[self.ranges[index].clone()].to_vec(),
-        };
-        simdutf8::basic::from_utf8(&bytes).map_err(|_| reject_string())?;
-        // SAFETY: validated in the line above.
-        Ok(unsafe { String::from_utf8_unchecked(bytes) })
+    fn decode_string(&self, index: usize) -> Result<String, ApiError> {
+        serde_json::from_slice(&self.literals[self.ranges[index].clone()]).map_err(|error| {
+            ApiError::reject_json(format!(
+                "the body is not valid JSON: {error} of a string in the prompt"
+            ))
+        })
     }
 }

@@ -6,24 +6,6 @@ use wide::u8x16;
 
 pub(super) const WINDOW_BYTES: usize = 64;
 
-/// Selects the code that processes whole windows.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum InstructionSet {
-    Portable,
-    #[cfg(target_arch = "x86_64")]
-    Avx512(super::avx512::Avx512),
-}
-
-impl InstructionSet {
-    pub fn detect() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(avx512) = super::avx512::Avx512::detect() {
-            return Self::Avx512(avx512);
-        }
-        Self::Portable
-    }
-}
-
 /// Returns a mask whose bit `i` is set if `window[i]` is in `range`, for the first `WINDOW_BYTES`.
 #[inline(always)]
 pub(super) fn find_bytes(window: &[u8], range: RangeInclusive<u8>) -> u64 {

@@ -1,10 +1,7 @@
 //! Turns a request body into validated options and a prompt.
 
-#[cfg(target_arch = "x86_64")]
-mod avx512;
 mod bulk;
 mod fields;
-mod long_string;
 mod masks;
 mod scanner;
 #[cfg(test)]
@@ -18,8 +15,6 @@ use serde_json::Value;
 use self::fields::Fields;
 pub(crate) use self::fields::Message;
 pub(crate) use self::scanner::{BodyScanner, ScannedBody};
-#[cfg(test)]
-pub(crate) use self::tests::get_fuzz_case_count;
 use self::token_ids::is_json_whitespace;
 use crate::error::ApiError;
 
@@ -85,7 +80,7 @@ pub(crate) struct ParsedRequest {
 /// Once the options are valid, and before the slow work on the prompt, `report_estimate` receives
 /// them and an estimate of the prompt's length. An error from it ends the work.
 pub(crate) fn parse_request(
-    mut body: ScannedBody,
+    body: ScannedBody,
     api: Api,
     model: &ModelConfig,
     report_estimate: impl FnOnce(RequestOptions, usize) -> Result<(), ApiError>,

@@ -1,6 +1,6 @@
 //! The first pass over a body, made frame by frame while the bytes are in the CPU's cache. It
-//! decodes the bulk, which is token ids and documents, and keeps the rest for `serde_json`. It bounds
-//! the nesting, value count and size of that rest, and with them the memory and time of parsing it.
+//! hashes token ids, sets documents aside, and keeps the rest for `serde_json`. It bounds the
+//! nesting, value count and size of that rest, and with them the memory and time of parsing it.
 //! See `journal/request-parsing.md`.
 
 use std::mem::{replace, take};
@@ -9,8 +9,6 @@ use http::StatusCode;
 use kvfleet_model::{ModelConfig, PrefixHasher};
 
 use super::bulk::BulkStrings;
-use super::long_string::StringDecoder;
-use super::masks::InstructionSet;
 use super::token_ids::{TokenIdParser, is_json_whitespace};
 use crate::error::ApiError;
 
@@ -32,7 +30,9 @@ enum State {
         is_escaped: bool,
     },
     /// In a long string that is the value of `prompt`, `content` or `text`.
-    LongString(StringDecoder),
+    LongString {
+        is_escaped: bool,
+    },
     /// In the numbers of the top-level `prompt`, or of its first element.
     TokenIds(TokenIdParser),
 }
@@ -68,7 +68,7 @@ impl ScannedBody {
     }
 
     pub fn get_text_bytes(&self) -> usize {
-        self.strings.text.len()
+        self.strings.literals.len()
     }
 }
 
@@ -81,7 +81,6 @@ pub(crate) struct BodyScanner {
     expected_bytes: usize,
     block_tokens: u32,
     context_limit: u32,
-    instruction_set: InstructionSet,
 }
 
 impl BodyScanner {
@@ -96,7 +95,6 @@ impl BodyScanner {
             expected_bytes,
             block_tokens: model.block_tokens,
             context_limit: model.context_limit,
-            instruction_set: InstructionSet::detect(),
         }
     }
 
@@ -106,18 +104,9 @@ impl BodyScanner {
             let byte_count = match &mut self.state {
                 State::Structure => self.scan_structure(input)?,
                 &mut State::String { start, is_escaped } => {
-                    self.scan_string(input, start, is_escaped)?
+                    self.scan_string(input, start, is_escaped)
                 }
-                State::LongString(decoder) => {
-                    let strings = &mut self.body.strings;
-                    let Some(length) = decoder.decode(input, &mut strings.text)? else {
-                        break;
-                    };
-                    strings.finish_string(&mut self.body.structure);
-                    self.body.structure.push(b'"');
-                    (self.state, self.context) = (State::Structure, Context::Other);
-                    length + 1
-                }
+                &mut State::LongString { is_escaped } => self.scan_long_string(input, is_escaped),
                 State::TokenIds(parser) => {
                     let batch = &input[..input.len().min(ID_BATCH_BYTES)];
                     let hasher = (self.body.token_ids)
@@ -193,7 +182,7 @@ impl BodyScanner {
                     },
                 ) => {
                     byte_count = index;
-                    self.state = State::TokenIds(TokenIdParser::new(self.instruction_set));
+                    self.state = State::TokenIds(TokenIdParser::new());
                     break;
                 }
                 _ => Context::Other,
@@ -225,12 +214,7 @@ impl BodyScanner {
 
     /// Copies up to the end of a string, or until it proves to be bulk. Returns the number of bytes
     /// copied.
-    fn scan_string(
-        &mut self,
-        mut input: &[u8],
-        start: usize,
-        is_escaped: bool,
-    ) -> Result<usize, ApiError> {
+    fn scan_string(&mut self, mut input: &[u8], start: usize, is_escaped: bool) -> usize {
         let structure = &mut self.body.structure;
         let can_be_bulk = matches!(self.context, Context::Value { .. });
         if can_be_bulk {
@@ -238,12 +222,8 @@ impl BodyScanner {
                 .len()
                 .min(start + MIN_LONG_STRING_BYTES - structure.len())];
         }
-        let mut index = usize::from(is_escaped);
-        while let Some(offset) =
-            (input.get(index..)).and_then(|rest| memchr::memchr2(b'"', b'\\', rest))
-        {
-            index += offset;
-            if input[index] == b'"' {
+        let is_escaped = match find_string_end(input, is_escaped) {
+            StringEnd::Quote(index) => {
                 structure.extend_from_slice(&input[..=index]);
                 self.context = match &structure[start..] {
                     b"prompt\"" => Context::Key {
@@ -253,23 +233,69 @@ impl BodyScanner {
                     _ => Context::Other,
                 };
                 self.state = State::Structure;
-                return Ok(index + 1);
+                return index + 1;
             }
-            index += 2;
-        }
+            StringEnd::Later { is_escaped } => is_escaped,
+        };
         structure.extend_from_slice(input);
         self.state = if can_be_bulk && structure.len() - start == MIN_LONG_STRING_BYTES {
-            let text = &mut self.body.strings.text;
-            text.reserve(take(&mut self.expected_bytes));
-            let mut decoder = StringDecoder::new(self.instruction_set);
-            decoder.decode(&structure[start..], text)?;
-            structure.truncate(start);
-            State::LongString(decoder)
+            let literals = &mut self.body.strings.literals;
+            literals.reserve(take(&mut self.expected_bytes));
+            // From the opening quote.
+            literals.extend(structure.drain(start - 1..));
+            State::LongString { is_escaped }
         } else {
-            let is_escaped = index > input.len();
             State::String { start, is_escaped }
         };
-        Ok(input.len())
+        input.len()
+    }
+
+    /// Copies up to the end of a long string. Returns the number of bytes copied.
+    fn scan_long_string(&mut self, input: &[u8], is_escaped: bool) -> usize {
+        let strings = &mut self.body.strings;
+        match find_string_end(input, is_escaped) {
+            StringEnd::Quote(index) => {
+                strings.literals.extend_from_slice(&input[..=index]);
+                strings.finish_string(&mut self.body.structure);
+                (self.state, self.context) = (State::Structure, Context::Other);
+                index + 1
+            }
+            StringEnd::Later { is_escaped } => {
+                strings.literals.extend_from_slice(input);
+                self.state = State::LongString { is_escaped };
+                input.len()
+            }
+        }
+    }
+}
+
+enum StringEnd {
+    Quote(usize),
+    /// The string continues in the next input, whose first byte may be escaped.
+    Later {
+        is_escaped: bool,
+    },
+}
+
+/// `is_escaped` tells whether a backslash escapes the first byte of `input`.
+fn find_string_end(input: &[u8], is_escaped: bool) -> StringEnd {
+    let start = usize::from(is_escaped);
+    // An odd number of backslashes escapes the byte after them.
+    let is_escaped_at = |index: usize| {
+        index < start
+            || (input[start..index]
+                .iter()
+                .rev()
+                .take_while(|&&byte| byte == b'\\'))
+            .count()
+                % 2
+                == 1
+    };
+    match memchr::memchr_iter(b'"', input).find(|&index| !is_escaped_at(index)) {
+        Some(index) => StringEnd::Quote(index),
+        None => StringEnd::Later {
+            is_escaped: is_escaped_at(input.len()),
+        },
     }
 }
 

@@ -3,19 +3,13 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::json;
 
-use super::long_string::StringDecoder;
-use super::masks::InstructionSet;
 use super::scanner::{MAX_DEPTH, MAX_STRUCTURE_BYTES, MAX_VALUE_COUNT, MIN_LONG_STRING_BYTES};
 use super::token_ids::TokenIdParser;
 use super::*;
 
 /// `KVFLEET_FUZZ_CASES` lengthens the fuzz tests.
-pub(crate) fn get_fuzz_case_count() -> u64 {
+fn get_fuzz_case_count() -> u64 {
     std::env::var("KVFLEET_FUZZ_CASES").map_or(30_000, |count| count.parse().unwrap())
-}
-
-fn get_instruction_sets() -> [InstructionSet; 2] {
-    [InstructionSet::Portable, InstructionSet::detect()]
 }
 
 /// Returns frames of one byte, of a few bytes or of several windows.
@@ -51,26 +45,14 @@ fn hash_ids(ids: &[u32]) -> PromptInput {
 }
 
 /// Returns the ids up to the closing bracket.
-fn parse_ids(frames: &[&[u8]], instruction_set: InstructionSet) -> Option<Vec<u32>> {
-    let (mut parser, mut all_ids) = (TokenIdParser::new(instruction_set), Vec::new());
+fn parse_ids(frames: &[&[u8]]) -> Option<Vec<u32>> {
+    let (mut parser, mut all_ids) = (TokenIdParser::new(), Vec::new());
     for frame in frames {
         let (ids, end) = parser.parse(frame).ok()?;
         all_ids.extend(ids);
         if let Some(index) = end {
             assert_eq!(frame[index], b']');
             return Some(all_ids);
-        }
-    }
-    None
-}
-
-/// Returns the text up to the closing quote.
-fn decode_string(frames: &[&[u8]], instruction_set: InstructionSet) -> Option<String> {
-    let (mut decoder, mut output) = (StringDecoder::new(instruction_set), Vec::new());
-    for frame in frames {
-        if let Some(index) = decoder.decode(frame, &mut output).ok()? {
-            assert_eq!(frame[index], b'"');
-            return String::from_utf8(output).ok();
         }
     }
     None
@@ -122,15 +104,8 @@ fn fuzzed_id_lists_parse_as_with_serde_json() {
         list.push(b']');
         let expected = parse_first_value::<Vec<u32>>(&[b"[", &list[..]].concat());
         let expected = expected.filter(|ids| !ids.is_empty());
-        for instruction_set in get_instruction_sets() {
-            let actual = parse_ids(&split_frames(&list, &mut random), instruction_set);
-            assert_eq!(
-                actual,
-                expected,
-                "{instruction_set:?}: {}",
-                list.escape_ascii()
-            );
-        }
+        let actual = parse_ids(&split_frames(&list, &mut random));
+        assert_eq!(actual, expected, "{}", list.escape_ascii());
     }
 }
 
@@ -206,26 +181,6 @@ fn generate_string_content(random: &mut impl Rng) -> String {
 }
 
 #[test]
-fn fuzzed_strings_decode_as_with_serde_json() {
-    for seed in 0..get_fuzz_case_count() {
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let mut content = generate_string_content(&mut random).into_bytes();
-        mutate_bytes(&mut content, &mut random);
-        content.push(b'"');
-        let expected = parse_first_value::<String>(&[b"\"", &content[..]].concat());
-        for instruction_set in get_instruction_sets() {
-            let actual = decode_string(&split_frames(&content, &mut random), instruction_set);
-            assert_eq!(
-                actual,
-                expected,
-                "{instruction_set:?}: {}",
-                content.escape_ascii()
-            );
-        }
-    }
-}
-
-#[test]
 fn long_strings_return_to_their_positions() {
     let [a, b, c, d] = ["a\n", "b\"", "c\\", "d"].map(|text| text.repeat(MIN_LONG_STRING_BYTES));
     let tools = json!([{"a": "text", &a: 1, "text": d}]);
@@ -259,7 +214,7 @@ fn length_is_estimated_before_the_text_is_validated() {
         Ok(())
     });
     assert!((98_000..102_000).contains(&estimate), "{estimate}");
-    assert!(result.unwrap_err().message.contains("invalid UTF-8"));
+    assert!(result.unwrap_err().message.contains("invalid unicode"));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Parses a JSON array of token ids, the bulk of most bodies. See `journal/request-parsing.md`.
 
-use super::masks::{InstructionSet, WINDOW_BYTES, find_bytes};
+use super::masks::{WINDOW_BYTES, find_bytes};
 use crate::error::ApiError;
 
 /// The longest element that the fast path converts.
@@ -18,7 +18,6 @@ enum Element {
 
 /// Parses the text after the opening bracket of a non-empty array.
 pub(super) struct TokenIdParser {
-    instruction_set: InstructionSet,
     element: Element,
     /// The ids of the current call.
     ids: Vec<u32>,
@@ -26,9 +25,8 @@ pub(super) struct TokenIdParser {
 }
 
 impl TokenIdParser {
-    pub fn new(instruction_set: InstructionSet) -> Self {
+    pub fn new() -> Self {
         Self {
-            instruction_set,
             element: Element::Empty,
             ids: Vec::new(),
             earlier_id_count: 0,
@@ -42,13 +40,7 @@ impl TokenIdParser {
         let mut index = 0;
         while index < input.len() {
             if self.element == Element::Empty {
-                index += match self.instruction_set {
-                    InstructionSet::Portable => parse_windows(&input[index..], &mut self.ids),
-                    #[cfg(target_arch = "x86_64")]
-                    InstructionSet::Avx512(avx512) => {
-                        avx512.parse_ids(&input[index..], &mut self.ids)
-                    }
-                };
+                index += parse_windows(&input[index..], &mut self.ids);
             }
             // After the rest of a split element, the fast path is tried at once. Where it has just
             // failed, it would most likely fail again.
@@ -98,18 +90,18 @@ impl TokenIdParser {
 }
 
 /// The bytes of a window that starts with an element, one bit for each.
-pub(super) struct IdMasks {
-    pub commas: u64,
-    pub digits: u64,
-    pub spaces: u64,
-    pub zeros: u64,
+struct IdMasks {
+    commas: u64,
+    digits: u64,
+    spaces: u64,
+    zeros: u64,
 }
 
 impl IdMasks {
     /// Returns the length of the elements up to the last of `commas`, or `None` unless each is an
     /// optional space and digits, in `WORD_BYTES`.
     #[inline(always)]
-    pub fn measure_elements(&self) -> Option<usize> {
+    fn measure_elements(&self) -> Option<usize> {
         let Self { commas, digits, .. } = *self;
         let leading_spaces = self.spaces & (commas << 1 | 1);
         let leading_zeros = self.zeros & !(digits << 1) & digits >> 1;

@@ -3,7 +3,6 @@
 use tokenizers::pipeline::PreTokenize;
 use tokenizers::{EncodeOptions, Token};
 
-use super::byte_pair::BytePairEncoder;
 use crate::error::ApiError;
 
 pub(super) const SEGMENT_BYTES: usize = 8 << 10;
@@ -20,7 +19,6 @@ const PROBE_TEXT: &str = "It_is 1_or_22_and_4444_of the same__words,_isn't_it?_A
 
 pub(super) struct Encoder {
     tokenizer: tokenizers::Tokenizer,
-    byte_pair_encoder: Option<BytePairEncoder>,
     /// Those of `SEPARATORS` that are safe for this tokenizer.
     separators: Vec<char>,
 }
@@ -28,7 +26,6 @@ pub(super) struct Encoder {
 impl Encoder {
     pub fn new(tokenizer: tokenizers::Tokenizer) -> Self {
         let mut encoder = Self {
-            byte_pair_encoder: BytePairEncoder::new(&tokenizer),
             tokenizer,
             separators: Vec::new(),
         };
@@ -64,9 +61,9 @@ impl Encoder {
             text += &format!("{1}a{1}{0}{1}a{0}a", token.content, separator);
         }
         let segments: Result<Vec<_>, _> = split_segments(&text, 1, &[separator])
-            .map(|segment| self.encode_segment(segment, false))
+            .map(|segment| self.encode_segment(segment))
             .collect();
-        Ok(segments?.concat() == self.encode_segment(&text, false)?)
+        Ok(segments?.concat() == self.encode_segment(&text)?)
     }
 
     /// Returns the ids that the tokenizer puts before a text, and those after it.
@@ -80,9 +77,7 @@ impl Encoder {
         (split_segments(text, SEGMENT_BYTES, &self.separators).next()).unwrap_or_default()
     }
 
-    /// `is_dense` only selects the faster method: it predicts a token for every two bytes or fewer.
-    /// Such text consists of unknown words, while other text is faster with the library's word cache.
-    pub fn encode_segment(&self, segment: &str, is_dense: bool) -> Result<Vec<u32>, ApiError> {
+    pub fn encode_segment(&self, segment: &str) -> Result<Vec<u32>, ApiError> {
         if segment.len() > MAX_SEGMENT_BYTES {
             return Err(ApiError::reject_length(format!(
                 "the prompt has {} bytes of text without a word boundary, but the limit is \
@@ -90,11 +85,7 @@ impl Encoder {
                 segment.len()
             )));
         }
-        let ids = match &self.byte_pair_encoder {
-            Some(encoder) if is_dense => encoder.encode_text(segment),
-            _ => self.encode_with_library(segment),
-        };
-        ids.map_err(|error| {
+        self.encode_with_library(segment).map_err(|error| {
             ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
         })
     }

@@ -1,6 +1,5 @@
 //! Text to token ids and back.
 
-mod byte_pair;
 mod chat_template;
 mod decoder;
 mod encoder;

@@ -135,9 +135,7 @@ fn segments_and_cache_hits_give_the_ids_of_the_whole_text() {
         let follow_up = document.clone() + &generate_text(seed + 100, 20_000);
         // Its later segments equal those of the document, but their blocks do not.
         let edited = format!("x y z{}", &document[document.ceil_char_boundary(5)..]);
-        // It is dense enough for `BytePairEncoder`.
-        let emoji = document.replace('a', "🦀");
-        for text in [&document, &follow_up, &edited, &emoji] {
+        for text in [&document, &follow_up, &edited] {
             assert_eq!(
                 encode_text(&BUILT_IN, text, 0),
                 encode_whole(&REFERENCE, text),

@@ -59,8 +59,6 @@ pub(crate) struct TextPrompt {
     /// The first holds the special tokens that precede the text.
     segments: Vec<Arc<Segment>>,
     id_count: usize,
-    /// The last segment had a token for every two bytes or fewer.
-    is_dense: bool,
     /// The special tokens that follow the text.
     suffix: Vec<u32>,
     /// The cache key of the last segment.
@@ -89,7 +87,6 @@ impl TextPrompt {
     fn append_segment(&mut self, segment: Arc<Segment>, byte_count: usize) {
         self.encoded_bytes += byte_count;
         self.id_count += segment.ids.len();
-        self.is_dense = 2 * segment.ids.len() >= byte_count;
         self.segments.push(segment);
     }
 
@@ -154,7 +151,6 @@ impl TextPromptBuilder {
             text,
             encoded_bytes: 0,
             id_count: prefix.len(),
-            is_dense: false,
             suffix,
             key: PrefixKey {
                 namespace,
@@ -184,7 +180,7 @@ impl TextPromptBuilder {
         while prompt.get_remaining_bytes() > 0 {
             let (text, key) = self.find_next_segment(prompt);
             let compute_segment = || {
-                let ids = self.encoder.encode_segment(text, prompt.is_dense)?;
+                let ids = self.encoder.encode_segment(text)?;
                 let previous = prompt.get_last_prompt();
                 Ok(Arc::new(Segment::new(previous, ids, self.block_tokens)))
             };
