@@ -39,7 +39,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.1.0
+          image: kvfleet:0.2.0
           args:
             - scheduler
             - --name=$(POD_NAME)
@@ -78,7 +78,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.1.0
+          image: kvfleet:0.2.0
           args:
             - gateway
             - --http-listen=0.0.0.0:8000
@@ -121,7 +121,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.1.0
+          image: kvfleet:0.2.0
           args:
             - worker
             - --role=prefill
@@ -168,7 +168,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.1.0
+          image: kvfleet:0.2.0
           args:
             - worker
             - --role=decode

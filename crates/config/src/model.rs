@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use kvfleet_model::{HardwareProfile, ModelConfig};
+use kvfleet_model::{HardwareProfile, MAX_CONTEXT_TOKENS, ModelConfig};
 
 use crate::require;
 
 const MAX_BLOCK_BYTES: u64 = 64 << 20;
-const MAX_CONTEXT_TOKENS: u32 = 1 << 24;
 /// Keeps the chain of the longest prompt within one control frame.
 const MAX_PROMPT_BLOCKS: u32 = 1 << 16;
 

@@ -2,7 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The `[model]` section. Every node of a cluster must have the same one.
+/// The largest `context_limit`.
+pub const MAX_CONTEXT_TOKENS: u32 = 1 << 24;
+
+/// The `[model]` section. Every node of a cluster must have the same one, except for
+/// `context_limit`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ModelConfig {

@@ -9,7 +9,7 @@ mod prompt;
 mod sequence;
 
 pub use block::{compute_digest, derive_digest, fill_block, mix};
-pub use config::{EngineKind, ModelConfig};
+pub use config::{EngineKind, MAX_CONTEXT_TOKENS, ModelConfig};
 pub use hardware::{HardwareProfile, SPLIT_OVERHEAD, serialize_exact_size};
 pub use prompt::{PrefixHasher, build_prompt, derive_namespace, extend_prompt, split_blocks};
 pub use sequence::{PrefixState, Sequence, generate_answer, generate_reference};

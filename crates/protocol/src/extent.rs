@@ -10,17 +10,19 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Tier {
     Dram,
+    #[serde(other)]
     Ssd,
 }
 
 /// How long a worker keeps blocks that no request pins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Retention {
-    /// LRU order, and demoted to SSD ahead of eviction.
-    Home,
     /// Never written to SSD, and evicted before any home copy once `keep_for` has passed since
     /// its last use. It does not downgrade a block that is already a home copy.
     Surplus { keep_for: Duration },
+    /// LRU order, and demoted to SSD ahead of eviction.
+    #[serde(other)]
+    Home,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +49,7 @@ pub enum ExtentEvent {
     },
 }
 
-/// One string of little-endian bytes. As varints, uniform values are larger and ten times slower.
+/// One string of little-endian bytes. As integers, uniform values are larger and slower.
 mod packed_fingerprints {
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serializer};

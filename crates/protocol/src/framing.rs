@@ -1,18 +1,23 @@
 //! Bytes on a connection: one preamble in each direction, then frames.
 //!
-//! A frame is a little-endian `u32` length followed by that many bytes of postcard.
+//! A frame is a little-endian `u32` length followed by that many bytes of MessagePack. Fields and
+//! enum variants are named, so a reader skips the fields that it does not know. CONTRIBUTING.md
+//! lists the changes that are compatible with the previous release.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Deserializer, Serialize};
 
-/// Nodes connect only if their versions are equal. Increment it whenever a message changes.
-pub const PROTOCOL_VERSION: u32 = 2;
+/// Nodes connect only if their versions are equal. An increment rules out a rolling upgrade, so
+/// messages change in compatible ways instead.
+pub const PROTOCOL_VERSION: u32 = 3;
 pub const PREAMBLE_BYTES: usize = 8;
 /// The largest frame payload after the handshake.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 
 const MAGIC: [u8; 4] = *b"KVFL";
 const LENGTH_BYTES: usize = 4;
+/// Bounds the decoder's recursion in unknown fields. Messages nest about 10 deep.
+const MAX_NESTING_DEPTH: usize = 32;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
@@ -26,6 +31,9 @@ pub enum FrameError {
     TooLarge { byte_count: usize, max_bytes: usize },
     #[error("malformed frame: {0}")]
     Malformed(String),
+    /// The frame, of `byte_count` bytes, names an enum variant that has no fallback in this build.
+    #[error("the peer uses a feature that this build does not have: {message}")]
+    UnknownVariant { message: String, byte_count: usize },
 }
 
 impl From<FrameError> for std::io::Error {
@@ -58,7 +66,7 @@ pub fn decode_preamble(input: &[u8]) -> Result<bool, FrameError> {
 pub fn encode_frame<T: Serialize>(value: &T, output: &mut Vec<u8>) -> Result<(), FrameError> {
     let start = output.len();
     output.extend_from_slice(&[0; LENGTH_BYTES]);
-    let result = postcard::to_extend(value, output)
+    let result = rmp_serde::encode::write_named(output, value)
         .map_err(|error| FrameError::Malformed(error.to_string()))
         .and_then(|()| check_length(output.len() - start - LENGTH_BYTES, MAX_FRAME_BYTES));
     match result {
@@ -86,10 +94,41 @@ pub fn decode_frame<T: DeserializeOwned>(
     let Some(payload) = rest.get(..length) else {
         return Ok(None);
     };
-    match postcard::from_bytes_exact(payload) {
-        Ok(value) => Ok(Some((value, LENGTH_BYTES + length))),
+    let byte_count = LENGTH_BYTES + length;
+    let mut deserializer = rmp_serde::Deserializer::from_read_ref(payload);
+    deserializer.set_max_depth(MAX_NESTING_DEPTH);
+    match T::deserialize(&mut deserializer) {
+        Ok(value) => Ok(Some((value, byte_count))),
+        // The text of `serde::de::Error::unknown_variant` is the only mark of this case.
+        Err(rmp_serde::decode::Error::Syntax(message))
+            if message.starts_with("unknown variant") =>
+        {
+            Err(FrameError::UnknownVariant {
+                message,
+                byte_count,
+            })
+        }
         Err(error) => Err(FrameError::Malformed(error.to_string())),
     }
+}
+
+/// Deserializes a list of enum values without those that this build does not know.
+pub(crate) fn skip_unknown_variants<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Element<T> {
+        Known(T),
+        Unknown(IgnoredAny),
+    }
+    let elements = Vec::<Element<T>>::deserialize(deserializer)?.into_iter();
+    Ok(elements
+        .filter_map(|element| match element {
+            Element::Known(value) => Some(value),
+            Element::Unknown(_) => None,
+        })
+        .collect())
 }
 
 fn check_length(byte_count: usize, max_bytes: usize) -> Result<usize, FrameError> {

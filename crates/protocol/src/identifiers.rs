@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// A node's advertised address. It survives a restart; the incarnation does not.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "(u64, u64, u16)", into = "(u64, u64, u16)")]
 pub struct NodeId {
     ip_high: u64,
     ip_low: u64,
@@ -31,6 +32,22 @@ impl From<SocketAddr> for NodeId {
             ip_low: bits as u64,
             port: address.port(),
         }
+    }
+}
+
+impl From<(u64, u64, u16)> for NodeId {
+    fn from((ip_high, ip_low, port): (u64, u64, u16)) -> Self {
+        Self {
+            ip_high,
+            ip_low,
+            port,
+        }
+    }
+}
+
+impl From<NodeId> for (u64, u64, u16) {
+    fn from(id: NodeId) -> Self {
+        (id.ip_high, id.ip_low, id.port)
     }
 }
 
@@ -100,9 +117,22 @@ impl std::str::FromStr for RequestId {
 
 /// One plan for one request. Every replan takes the next `number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "(RequestId, u32)", into = "(RequestId, u32)")]
 pub struct AttemptId {
     pub request: RequestId,
     pub number: u32,
+}
+
+impl From<(RequestId, u32)> for AttemptId {
+    fn from((request, number): (RequestId, u32)) -> Self {
+        Self { request, number }
+    }
+}
+
+impl From<AttemptId> for (RequestId, u32) {
+    fn from(attempt: AttemptId) -> Self {
+        (attempt.request, attempt.number)
+    }
 }
 
 /// A hash of the tenant's name, for fair sharing. Isolation comes from [`crate::Namespace`].

@@ -38,7 +38,15 @@ pub struct FetchStep {
     pub blocks: BlockRange,
     /// Tried in order. The worker's own id means its own SSD. When all fail, or with none, a
     /// prefill worker computes the blocks and a decode worker aborts the attempt.
+    #[serde(deserialize_with = "deserialize_sources")]
     pub sources: SmallVec<[NodeId; 2]>,
+}
+
+/// `SmallVec` allocates whatever length the input declares; `Vec` bounds that allocation.
+fn deserialize_sources<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<SmallVec<[NodeId; 2]>, D::Error> {
+    Vec::deserialize(deserializer).map(SmallVec::from_iter)
 }
 
 /// How one worker obtains blocks `0..block_count` of a chain, and how it keeps them.
@@ -80,12 +88,13 @@ pub enum RefusalReason {
     /// The scheduler does not know the load yet, or reaches no worker of one role. The gateway
     /// tries the next scheduler.
     Unavailable,
-    PrefillOverload,
     DecodeOverload,
     /// The tenant, priority or prompt length is over its share of an overloaded fleet.
     OverFairShare,
     /// The answer cannot end before the deadline.
     DeadlineTooShort,
+    #[serde(other)]
+    PrefillOverload,
 }
 
 impl RefusalReason {
@@ -108,6 +117,7 @@ pub struct PlanReply {
 
 /// A scheduler's heartbeat to a gateway.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SchedulerHeartbeat {
     /// It knows the workers' load and can decide.
     pub is_ready: bool,
@@ -120,6 +130,7 @@ pub struct SchedulerHeartbeat {
 /// Changes to the set of workers that a gateway keeps connections to. The first one on a
 /// connection lists every worker.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct MembershipUpdate {
     pub added: Vec<NodeId>,
     pub removed: Vec<NodeId>,

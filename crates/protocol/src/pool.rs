@@ -14,11 +14,11 @@ pub const MAX_POOL_KEYS: usize = 1 << 16;
 /// The largest value that a pool client stores.
 pub const MAX_POOL_VALUE_BYTES: usize = 256 << 20;
 /// The largest frame from a pool client: its keys, a length for each, and a header.
-pub const MAX_POOL_FRAME_BYTES: usize = MAX_POOL_KEYS * (16 + 5) + 64;
+pub const MAX_POOL_FRAME_BYTES: usize = MAX_POOL_KEYS * (18 + 5) + 4096;
 
 /// A hash of one of a client's opaque keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PoolKey(pub [u8; 16]);
+pub struct PoolKey(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 fn hash_fields(fields: &[&[u8]]) -> [u8; 16] {
     let mut hasher = Sha256::new();

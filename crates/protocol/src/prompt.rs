@@ -6,7 +6,7 @@ use crate::Chain;
 
 /// Binds storage keys to a model, its geometry, a tenant and a cache salt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Namespace(pub [u8; 32]);
+pub struct Namespace(#[serde(with = "serde_bytes")] pub [u8; 32]);
 
 /// Everything the simulated engine needs of a prompt: 24 bytes for each full block, where its
 /// tokens take 2 KB. A gateway keeps this for the life of a request, to be able to replan it.
@@ -18,6 +18,7 @@ pub struct Prompt {
     /// The first 8 bytes of each full block's prefix hash.
     pub block_seeds: Vec<u64>,
     /// The prefix hash of the last full block, or the root hash.
+    #[serde(with = "serde_bytes")]
     pub last_prefix_hash: [u8; 32],
     /// The tokens after the last full block.
     pub tail: Vec<u32>,
@@ -55,6 +56,7 @@ impl OutputLimits {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum FinishReason {
-    Stop,
     Length,
+    #[serde(other)]
+    Stop,
 }

@@ -23,6 +23,7 @@ pub struct WorkerProfile {
 
 /// Totals since the worker started. Bytes count block payload only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct WorkerCounters {
     /// Without the split overhead.
     pub prefill_tokens: u64,
@@ -61,6 +62,7 @@ pub struct QueuedPrefill {
 
 /// A worker's load when it wrote the report.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct WorkerLoad {
     pub is_draining: bool,
     /// Reserved and started attempts, in service order.
@@ -128,6 +130,7 @@ pub struct PingEcho {
 /// `updates` replays the live attempts. Stored extents follow in bounded slices, mixed with live
 /// events, so the scheduler ignores an event that continues an extent that it does not have.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct WorkerReport {
     pub sequence_number: u64,
     pub profile: Option<WorkerProfile>,
@@ -136,6 +139,8 @@ pub struct WorkerReport {
     pub echo: Option<PingEcho>,
     pub load: WorkerLoad,
     pub counters: WorkerCounters,
+    #[serde(deserialize_with = "crate::skip_unknown_variants")]
     pub updates: Vec<AttemptUpdate>,
+    #[serde(deserialize_with = "crate::skip_unknown_variants")]
     pub events: Vec<ExtentEvent>,
 }

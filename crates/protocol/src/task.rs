@@ -25,11 +25,12 @@ pub struct Reservation {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RejectionReason {
-    WouldBeLate,
     OutOfMemory,
     Draining,
     /// The plan has no valid assignment for this worker.
     InvalidPlan,
+    #[serde(other)]
+    WouldBeLate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,22 +42,28 @@ pub enum AbortReason {
     /// The first token would come after the plan's `first_token_limit`.
     TooLate,
     /// The reservation was not started, the gateway went silent, or the deadline passed.
+    #[serde(other)]
     Expired,
 }
 
-/// New tokens of one sequence.
+/// New tokens of one sequence. It is the most frequent value on the wire, so its keys are short.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TokenRun {
+    #[serde(rename = "a")]
     pub attempt: AttemptId,
     /// The number of tokens that this attempt sent earlier.
+    #[serde(rename = "o")]
     pub offset: u32,
     /// At least 1: the finish reason travels with the last token.
+    #[serde(rename = "n")]
     pub token_count: u32,
+    #[serde(rename = "f", default, skip_serializing_if = "Option::is_none")]
     pub finish_reason: Option<FinishReason>,
 }
 
 /// One decode worker's new tokens for one gateway. `tokens` holds the runs' tokens in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct TokenBatch {
     pub runs: Vec<TokenRun>,
     pub tokens: Vec<u32>,

@@ -10,6 +10,7 @@ const BUCKETS_PER_DOUBLING: f64 = 3.0;
 
 /// The requests of one gateway since its previous summary, or a sum of such summaries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct TrafficSummary {
     pub completed_count: u64,
     /// Completed within the latency targets.

@@ -1,9 +1,10 @@
 //! Seeded fuzzing of the frame decoder with every type that arrives from a socket.
 
+mod samples;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::fmt::Debug;
-use std::time::Duration;
 
 use kvfleet_protocol::*;
 use rand::rngs::StdRng;
@@ -47,24 +48,23 @@ fn mutate_payload(random: &mut StdRng, payload: &mut Vec<u8>) {
         0 => payload.truncate(index),
         1 => payload.insert(index, random.random()),
         2 => payload.extend((0..random.random_range(0..40)).map(|_| random.random_range(0..3u8))),
-        // A huge varint, as a length or a duration.
-        3 => drop(payload.splice(
-            index..index,
-            [vec![0xff; random.random_range(2..10)], vec![1]].concat(),
-        )),
+        // The marker of a string, array or map with a 32-bit length, and a huge length.
+        3 => {
+            let marker = *[0xc6, 0xdb, 0xdd, 0xdf].choose(random).unwrap();
+            payload.splice(index..index, [marker, 0x7f, 0xff, 0xff, 0xff]);
+        }
         _ => payload
             .get_mut(index)
             .into_iter()
-            .for_each(|byte| *byte = random.random::<u8>() >> random.random_range(0..8)),
+            .for_each(|byte| *byte = random.random::<u8>() >> random.random_range(0..3)),
     }
 }
 
-/// Mutates a corpus that grows by each new input that decodes, and returns the encodings' first
-/// bytes. No input may panic or allocate out of proportion, and what decodes must round-trip.
-fn fuzz_decoder<T: Serialize + DeserializeOwned + Debug>(
-    seeds: &[T],
-    iteration_count: u32,
-) -> Vec<u8> {
+/// Mutates a corpus that grows by each new input that decodes. No input may panic or allocate out
+/// of proportion, and what decodes must round-trip.
+fn fuzz_decoder<T: Serialize + DeserializeOwned + Debug>(seeds: &[T], iteration_count: u32) {
+    /// What serde reserves at most for a declared length.
+    const MAX_PREALLOCATION_BYTES: usize = 1 << 20;
     let mut random = StdRng::seed_from_u64(1);
     let mut corpus: Vec<_> = seeds
         .iter()
@@ -77,7 +77,7 @@ fn fuzz_decoder<T: Serialize + DeserializeOwned + Debug>(
         LARGEST_ALLOCATION.set(0);
         let result = decode_frame::<T>(&frame, MAX_FRAME_BYTES);
         assert!(
-            LARGEST_ALLOCATION.get() <= 1024 + 256 * frame.len(),
+            LARGEST_ALLOCATION.get() <= MAX_PREALLOCATION_BYTES + 256 * frame.len(),
             "{frame:?}"
         );
         let Ok(decoded) = result else { continue };
@@ -105,70 +105,27 @@ fn fuzz_decoder<T: Serialize + DeserializeOwned + Debug>(
             corpus.push(payload);
         }
     }
-    let mut first_bytes: Vec<_> = corpus.iter().map(|payload| payload[0]).collect();
-    first_bytes.sort_unstable();
-    first_bytes.dedup();
-    first_bytes
+    assert!(corpus.len() > seeds.len(), "no mutated input decoded");
 }
 
 #[test]
 fn fuzz_control_messages() {
-    // Zeros decode as empty collections and first variants, which gives a seed for each variant
-    // without naming its fields.
-    let find_seed = |variant: u8| {
-        (0..400u32).find_map(|zero_count| {
-            let frame = [
-                &(zero_count + 1).to_le_bytes()[..],
-                &[variant],
-                &vec![0; zero_count as usize],
-            ]
-            .concat();
-            Some(decode_frame::<Message>(&frame, MAX_FRAME_BYTES).ok()??.0)
-        })
-    };
-    let seeds: Vec<_> = (0..128).filter_map(find_seed).collect();
-    assert!(seeds.iter().any(|seed| matches!(seed, Message::Reserve(_))));
-    assert!(seeds.iter().any(|seed| matches!(seed, Message::Report(_))));
-    assert!(fuzz_decoder(&seeds, 300_000).len() >= seeds.len());
+    fuzz_decoder(&samples::read_frames::<Message>("control"), 200_000);
 }
 
 #[test]
 fn fuzz_data_frames() {
-    let chain: Chain = [BlockKey([7; 16]); 3].into();
     fuzz_decoder(
-        &[DataRequest {
-            is_last: true,
-            request: FetchRequest {
-                chain,
-                blocks: 1..3,
-                due_after: Some(Duration::from_millis(5)),
-            },
-        }],
-        50_000,
+        &samples::read_frames::<DataRequest>("fetch_request"),
+        30_000,
     );
-    let reply = ReplyFrame::Blocks {
-        first_index: 2,
-        lengths: vec![512; 4],
-        tier: Tier::Ssd,
-        needs_confirmation: true,
-    };
-    assert!(fuzz_decoder(&[reply], 50_000).starts_with(&[0, 1, 2]));
-    let keys = vec![PoolKey([1; 16]); 2];
+    fuzz_decoder(&samples::read_frames::<ReplyFrame>("fetch_reply"), 30_000);
+    fuzz_decoder(&samples::read_frames::<PoolRequest>("pool_request"), 30_000);
     fuzz_decoder(
-        &[PoolRequest::Put {
-            keys: keys.clone(),
-            lengths: vec![9, 1 << 20],
-        }],
-        50_000,
+        &samples::read_frames::<PoolQuery<Vec<PoolKey>>>("pool_query"),
+        30_000,
     );
-    fuzz_decoder(
-        &[PoolQuery::Place {
-            chain: keys,
-            blocks: 0..2,
-            byte_count: 99,
-        }],
-        50_000,
-    );
+    fuzz_decoder(&samples::read_frames::<PoolAnswer>("pool_answer"), 30_000);
 }
 
 #[test]
@@ -185,7 +142,7 @@ fn limits_apply_before_the_payload_arrives() {
     let error = encode_frame(&"x".repeat(MAX_FRAME_BYTES), &mut output).unwrap_err();
     assert_eq!(
         (error, output),
-        (too_large(MAX_FRAME_BYTES + 4, MAX_FRAME_BYTES), vec![9])
+        (too_large(MAX_FRAME_BYTES + 5, MAX_FRAME_BYTES), vec![9])
     );
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use kvfleet_protocol::{
-    PREAMBLE_BYTES, decode_frame, decode_preamble, encode_frame, encode_preamble,
+    FrameError, PREAMBLE_BYTES, decode_frame, decode_preamble, encode_frame, encode_preamble,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -178,14 +178,15 @@ impl Connection {
     }
 
     /// Flushes the last answer and reads the next request of a data connection, with a timeout.
+    /// An unknown request is an error, because its sender waits for an answer.
     pub async fn read_request<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<T> {
         // A first request arrives with the handshake, and the welcome then leaves with its answer.
-        if let Some(request) = self.take_frame(max_bytes)? {
+        if let Some(request) = self.take_required_frame(max_bytes)? {
             return Ok(request);
         }
         let request = async {
             self.flush().await?;
-            self.read_frame(max_bytes).await
+            self.read_required_frame(max_bytes).await
         };
         tokio::time::timeout(REQUEST_TIMEOUT, request).await?
     }
@@ -198,11 +199,29 @@ impl Connection {
         Ok(())
     }
 
-    /// Returns the next frame if all of it is buffered.
+    /// Returns the next frame if all of it is buffered. Skips the messages of later versions.
     pub(crate) fn take_frame<T: DeserializeOwned>(
         &mut self,
         max_bytes: usize,
     ) -> io::Result<Option<T>> {
+        loop {
+            match self.take_required_frame(max_bytes) {
+                Err(FrameError::UnknownVariant {
+                    message,
+                    byte_count,
+                }) => {
+                    tracing::debug!(message, "skipped a frame");
+                    self.read_buffer.advance(byte_count);
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    fn take_required_frame<T: DeserializeOwned>(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<Option<T>, FrameError> {
         let frame = decode_frame(&self.read_buffer, max_bytes)?;
         Ok(frame.map(|(value, byte_count)| {
             self.read_buffer.advance(byte_count);
@@ -210,7 +229,20 @@ impl Connection {
         }))
     }
 
-    /// Cancel safe.
+    /// Like [`Self::read_frame`], but a message of a later version is an error.
+    pub(crate) async fn read_required_frame<T: DeserializeOwned>(
+        &mut self,
+        max_bytes: usize,
+    ) -> io::Result<T> {
+        loop {
+            if let Some(value) = self.take_required_frame(max_bytes)? {
+                return Ok(value);
+            }
+            poll_fn(|context| self.poll_fill(context)).await?;
+        }
+    }
+
+    /// Returns the next frame that this build knows. Cancel safe.
     pub async fn read_frame<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<T> {
         loop {
             if let Some(value) = self.take_frame(max_bytes)? {

@@ -119,7 +119,8 @@ impl Connection {
     pub async fn read_welcome(&mut self) -> io::Result<Welcome> {
         self.flush().await?;
         self.read_preamble().await?;
-        let welcome: Result<Welcome, String> = self.read_frame(MAX_HANDSHAKE_BYTES).await?;
+        let welcome: Result<Welcome, String> =
+            self.read_required_frame(MAX_HANDSHAKE_BYTES).await?;
         welcome.map_err(|reason| {
             let kind = match reason.as_str() {
                 POOL_LIMIT_REASON => io::ErrorKind::QuotaExceeded,
@@ -189,7 +190,7 @@ impl Acceptor {
         let read_purpose = async {
             connection.read_available()?;
             connection.read_preamble().await?;
-            connection.read_frame(MAX_HANDSHAKE_BYTES).await
+            connection.read_required_frame(MAX_HANDSHAKE_BYTES).await
         };
         let purpose = match read_purpose.await {
             Ok(purpose) => purpose,
@@ -245,7 +246,12 @@ impl Acceptor {
             Purpose::Control { node, model } => (Peer::Control(node), model),
             Purpose::Fetch { model } => (Peer::Fetch, model),
         };
-        if model != self.model {
+        let context_limit = self.model.context_limit;
+        if (ModelConfig {
+            context_limit,
+            ..model.clone()
+        }) != self.model
+        {
             return Err(format!(
                 "the [model] sections differ: {} has {:?}, but the connecting node has {model:?}",
                 self.info.name, self.model

@@ -5,9 +5,13 @@
 use std::io;
 
 use kvfleet_protocol::{Block, BlockKey, ChecksumHasher, FetchReply, ReplyFrame, compute_checksum};
+use serde::de::IgnoredAny;
 
 use crate::buffer::{BufferPool, touch_huge_pages};
 use crate::connection::{CHUNK_BYTES, Connection};
+
+/// A confirmation has no fields. A later version may add some.
+const MAX_CONFIRMATION_BYTES: usize = 1024;
 
 /// The checksum of a received block.
 #[derive(Clone, Copy)]
@@ -27,7 +31,8 @@ impl Connection {
 
     /// Waits until the reader has read the oldest run that needs confirmation. Cancel safe.
     pub async fn read_confirmation(&mut self) -> io::Result<()> {
-        self.read_frame(0).await
+        let frame = self.read_frame::<IgnoredAny>(MAX_CONFIRMATION_BYTES);
+        frame.await.map(drop)
     }
 
     /// Writes one reply of a fetch stream. Its last bytes may stay queued until the next flush.

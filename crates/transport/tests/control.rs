@@ -151,9 +151,13 @@ async fn only_a_confirmed_connection_replaces_the_current_one() {
     expect_ping(&mut scheduler, 1).await;
 
     connection.queue_frame(&()).unwrap();
+    // A message of a later version is skipped.
+    connection.queue_frame(&"LaterMessage").unwrap();
+    connection.queue_frame(&Message::Ping(2)).unwrap();
     connection.flush().await.unwrap();
     expect_disconnected(&mut scheduler, node.id).await;
     assert_eq!(expect_connected(&mut scheduler).await.0, node);
+    expect_ping(&mut scheduler, 2).await;
 }
 
 #[tokio::test]

@@ -56,6 +56,20 @@ async fn different_models_are_refused_with_both_values() {
 }
 
 #[tokio::test]
+async fn a_different_context_limit_is_accepted() {
+    let mut config = Config::default();
+    let listener = bind_endpoint(&config, Role::Decode, &[]).await;
+    config.model.context_limit = 4096;
+    let dialer = bind_endpoint(&config, Role::Gateway, &[]).await;
+    let purpose = Purpose::Control {
+        node: dialer.info().clone(),
+        model: config.model,
+    };
+    let result = perform_handshake(dialer.get_connector(), &listener, purpose).await;
+    assert_eq!(result.unwrap().node, *listener.info());
+}
+
+#[tokio::test]
 async fn different_tls_settings_are_refused() {
     let ((first, _first_directory), (second, _second_directory)) =
         (create_tls_config(), create_tls_config());

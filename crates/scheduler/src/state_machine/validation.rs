@@ -2,7 +2,7 @@
 
 use std::ops::RangeBounds;
 
-use kvfleet_model::ModelConfig;
+use kvfleet_model::{MAX_CONTEXT_TOKENS, ModelConfig};
 use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Message, Plan, PlanRequest, WorkerProfile};
 
 /// Bounds each list of workers in a request. A scheduler serves fewer.
@@ -34,7 +34,7 @@ fn require_range<T: PartialOrd + std::fmt::Debug>(
 
 fn validate_request(request: &PlanRequest, model: &ModelConfig) -> Result<(), String> {
     let prompt_tokens = request.prompt_tokens;
-    require_range("prompt_tokens", prompt_tokens, 1..=model.context_limit)?;
+    require_range("prompt_tokens", prompt_tokens, 1..=MAX_CONTEXT_TOKENS)?;
     let block_count = (prompt_tokens / model.block_tokens) as usize;
     require_range("chain length", request.chain.len(), ..=block_count)?;
     let worker_count = (request.excluded_workers.len()).max(request.busy_workers.len());
