@@ -226,8 +226,15 @@ pub fn prepare_config(
     fleet: FleetSize,
 ) -> anyhow::Result<()> {
     workload.adjust_config(config);
+    let mut tenants = Workload::new(workload, config, fleet)?
+        .get_plan()
+        .tenants
+        .clone();
+    if workload.tenants.is_empty() && tenants.len() == 1 {
+        tenants.clear();
+    }
     let api_keys = &mut config.security.api_keys;
-    for tenant in &workload.tenants {
+    for tenant in &tenants {
         if !api_keys.iter().any(|entry| entry.tenant == tenant.name) {
             let key = format!("{:032x}", rand::random::<u128>());
             api_keys.push(ApiKey {
@@ -236,7 +243,7 @@ pub fn prepare_config(
             });
         }
     }
-    Workload::new(workload, config, fleet).map(drop)
+    Ok(())
 }
 
 async fn measure_local_cluster(

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use kvfleet_client::CompletionError;
-use kvfleet_protocol::{FinishReason, RequestId};
+use kvfleet_model::SPLIT_OVERHEAD;
+use kvfleet_protocol::{FinishReason, MAX_PREFILL_SEGMENTS, RequestId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Arrival, RequestClass};
+use crate::report::get_token_rate;
+use crate::{Arrival, RequestClass, RunPlan};
 
 const MAX_GOOD_FIRST_TOKEN_SECONDS: f64 = 2.0;
 const MAX_GOOD_TOKEN_INTERVAL_SECONDS: f64 = 0.05;
@@ -75,7 +77,11 @@ pub struct RequestRecord {
     pub prompt_tokens: u32,
     pub reusable_tokens: u32,
     pub reference_cached_tokens: u32,
+    #[serde(default)]
+    pub reference_ssd_tokens: u32,
     pub max_tokens: u32,
+    #[serde(default)]
+    pub min_tokens: u32,
     pub ignore_eos: bool,
     pub timeout: f64,
     pub scheduled_at: f64,
@@ -90,6 +96,9 @@ pub struct RequestRecord {
     /// Set by the simulator: a client cannot tell the tier.
     #[serde(skip)]
     pub is_served_from_ssd: bool,
+    /// Set by the simulator, from the plan on which the request was admitted.
+    #[serde(skip)]
+    pub predicted_first_token_at: Option<f64>,
     pub outcome: Option<Outcome>,
     pub ended_at: f64,
     /// Outcomes and chunks that came after the outcome.
@@ -108,7 +117,9 @@ impl RequestRecord {
             prompt_tokens: arrival.prompt.get_token_count(),
             reusable_tokens: arrival.reusable_tokens,
             reference_cached_tokens: arrival.reference_cached_tokens,
+            reference_ssd_tokens: arrival.reference_ssd_tokens,
             max_tokens: arrival.limits.max_tokens,
+            min_tokens: arrival.limits.min_tokens,
             ignore_eos: arrival.limits.ignore_eos,
             timeout: arrival.timeout.as_secs_f64(),
             scheduled_at: arrival.at.as_secs_f64(),
@@ -119,6 +130,7 @@ impl RequestRecord {
             output_tokens: 0,
             cached_tokens: 0,
             is_served_from_ssd: false,
+            predicted_first_token_at: None,
             outcome: None,
             ended_at: 0.0,
             extra_event_count: 0,
@@ -263,8 +275,29 @@ impl RequestRecord {
             .any(|attempt| attempt.admitted_after.is_some())
     }
 
+    /// Returns the TTFT target, plus the unavoidable time if that alone exceeds the target. It is
+    /// the time to compute the uncached tokens on as many workers as a prompt may use, and to send
+    /// the prompt over one link.
+    pub fn get_first_token_budget(&self, plan: &RunPlan) -> f64 {
+        let hardware = &plan.hardware;
+        let segment_count = plan.fleet.prefill_workers.min(MAX_PREFILL_SEGMENTS as u32);
+        let speedup = (f64::from(segment_count) / SPLIT_OVERHEAD).max(1.0);
+        let uncached_tokens = f64::from(self.prompt_tokens.saturating_sub(self.cached_tokens));
+        let mut unavoidable_seconds =
+            uncached_tokens / hardware.prefill_tokens_per_second / speedup;
+        if hardware.rate_limiters {
+            unavoidable_seconds +=
+                f64::from(self.prompt_tokens) / get_token_rate(hardware, hardware.link_rate);
+        }
+        if unavoidable_seconds > MAX_GOOD_FIRST_TOKEN_SECONDS {
+            MAX_GOOD_FIRST_TOKEN_SECONDS + unavoidable_seconds
+        } else {
+            MAX_GOOD_FIRST_TOKEN_SECONDS
+        }
+    }
+
     /// Returns the first target that the request missed, or `None` if it is good.
-    pub fn find_missed_target(&self) -> Option<MissedTarget> {
+    pub fn find_missed_target(&self, plan: &RunPlan) -> Option<MissedTarget> {
         let stream_time = self.last_token_at - self.first_token_at.unwrap_or_default();
         let interval_count = f64::from(self.output_tokens.saturating_sub(1));
         Some(if self.outcome == Some(Outcome::Refused) {
@@ -273,7 +306,7 @@ impl RequestRecord {
             MissedTarget::Failed
         } else if self.verdict != Verdict::Correct {
             MissedTarget::WrongAnswer
-        } else if self.get_first_token_latency() > MAX_GOOD_FIRST_TOKEN_SECONDS {
+        } else if self.get_first_token_latency() > self.get_first_token_budget(plan) {
             MissedTarget::FirstToken
         } else if self.max_gap > MAX_GOOD_GAP_SECONDS {
             MissedTarget::ChunkGap

@@ -315,7 +315,10 @@ fn each_target_bounds_a_good_request() {
         (|record| record.timeout = 0.59, Some(MissedTarget::Deadline)),
     ];
     for (modify, expected) in cases {
-        assert_eq!(modify_good_record(modify).find_missed_target(), expected);
+        assert_eq!(
+            modify_good_record(modify).find_missed_target(create_workload().get_plan()),
+            expected
+        );
     }
 }
 

@@ -272,7 +272,13 @@ impl Clients {
     pub fn record_plan(&mut self, reservation: &Reservation) {
         let id = reservation.attempt.request;
         if self.request_ids[get_slot(id)] == Some(id) {
-            self.clients[get_slot(id)].plan = Some(reservation.plan.clone());
+            let Client { record, plan, .. } = &mut self.clients[get_slot(id)];
+            // A later plan is a migration, which admission did not promise.
+            if !record.is_admitted() || record.predicted_first_token_at.is_none() {
+                let predicted_seconds = reservation.plan.predicted_first_token_after.as_secs_f64();
+                record.predicted_first_token_at = Some(record.scheduled_at + predicted_seconds);
+            }
+            *plan = Some(reservation.plan.clone());
         }
     }
 

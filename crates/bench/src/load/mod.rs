@@ -93,7 +93,7 @@ pub async fn run_load(
     let finished = CancellationToken::new();
     let collect = async {
         let _guard = finished.drop_guard_ref();
-        collect_records(children, job.request_count, handle_record).await
+        collect_records(children, job, handle_record).await
     };
     let observe = async {
         match monitor {
@@ -106,11 +106,12 @@ pub async fn run_load(
 
 async fn collect_records(
     children: Vec<Child>,
-    expected_count: u64,
+    job: &LoadJob,
     mut handle_record: impl FnMut(RequestRecord),
 ) -> anyhow::Result<()> {
     let style =
         ProgressStyle::with_template("{elapsed:>4} [{bar:30}] {pos}/{len} requests ended, {msg}")?;
+    let expected_count = job.request_count;
     let progress = ProgressBar::new(expected_count)
         .with_style(style.progress_chars("=> "))
         .with_finish(ProgressFinish::AndClear);
@@ -136,7 +137,7 @@ async fn collect_records(
         let Some(line) = line else { continue };
         let record: RequestRecord = serde_json::from_str(&line)?;
         record_count += 1;
-        good_count += u64::from(record.find_missed_target().is_none());
+        good_count += u64::from(record.find_missed_target(&job.plan).is_none());
         progress.set_position(record_count);
         if !progress.is_hidden() {
             progress.set_message(format!("{good_count} good"));

@@ -1,74 +1,156 @@
-//! The highest rate at which the fleet could serve the offered mix, from the cost model.
+//! The highest rate at which a fleet could serve a mix of requests, from the cost model alone.
 
+use kvfleet_model::{HardwareProfile, ModelConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::{RequestRecord, RunPlan};
+use crate::{FleetSize, RequestRecord};
 
-/// The limits with an unlimited cache, no split overhead and full decode batches.
+/// Rate limits with no split overhead, no queueing and full decode batches. No policy affects them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Ceiling {
+    /// The lowest of the next four limits.
+    pub requests_per_second: f64,
+    /// With an unlimited cache.
     pub prefill_requests_per_second: f64,
+    /// The prefill limit with one perfect LRU cache in each tier, at the SSDs' rates.
+    pub storage_requests_per_second: f64,
     pub decode_requests_per_second: f64,
-    /// At the lower of the two request rates.
+    /// Each prompt crosses the link of one decode worker. Absent if the rate limiters are off.
+    pub link_requests_per_second: Option<f64>,
+    /// At `requests_per_second`.
     pub input_tokens_per_second: f64,
+    /// The limit if the workers were divided between the roles at `ideal_prefill_share`.
+    pub fleet_requests_per_second: f64,
+    pub ideal_prefill_share: f64,
 }
 
 /// The work that the offered requests need, whether they were served or not.
-#[derive(Default)]
-pub(super) struct Demand {
+#[derive(Clone, Debug, Default)]
+pub struct Demand {
     request_count: f64,
     input_tokens: f64,
-    prefill_tokens: f64,
+    /// The tokens that an unlimited cache misses.
+    new_tokens: f64,
+    /// The tokens that the reference cache misses in both tiers.
+    missed_tokens: f64,
+    /// The tokens that the reference cache reads from SSD.
+    ssd_tokens: f64,
+    /// The expected number of decode steps.
+    output_tokens: f64,
     /// The expected sum of the context length over a request's decode steps.
     context_token_steps: f64,
 }
 
 impl Demand {
-    pub fn add_record(&mut self, record: &RequestRecord, mean_output_tokens: u32) {
-        let max_tokens = f64::from(record.max_tokens);
-        // The expected number of steps, and the expected sum of the output length over them.
-        let (step_count, output_token_steps) = if record.ignore_eos {
-            (max_tokens, max_tokens * (max_tokens - 1.0) / 2.0)
-        } else {
-            let mean = f64::from(mean_output_tokens);
-            let truncated_share = (1.0 - 1.0 / mean).powf(max_tokens);
-            let step_count = mean * (1.0 - truncated_share);
-            (
-                step_count,
-                (mean - 1.0) * step_count - mean * max_tokens * truncated_share,
-            )
-        };
+    pub fn add_record(&mut self, record: &RequestRecord, model: &ModelConfig) {
+        let certain_steps = f64::from(match record.ignore_eos {
+            true => record.max_tokens,
+            false => record.min_tokens.clamp(1, record.max_tokens.max(1)) - 1,
+        });
+        // The further steps follow a geometric distribution that `max_tokens` truncates.
+        let max_further_steps = f64::from(record.max_tokens) - certain_steps;
+        let mean = f64::from(model.mean_output_tokens);
+        let truncated_share = (1.0 - 1.0 / mean).powf(max_further_steps);
+        let further_steps = mean * (1.0 - truncated_share);
+        let output_token_steps = certain_steps * (certain_steps - 1.0) / 2.0
+            + (certain_steps + mean - 1.0) * further_steps
+            - mean * max_further_steps * truncated_share;
+        let step_count = certain_steps + further_steps;
+        let count_uncached = |cached| f64::from(record.prompt_tokens.saturating_sub(cached));
         self.request_count += 1.0;
         self.input_tokens += f64::from(record.prompt_tokens);
-        self.prefill_tokens +=
-            f64::from(record.prompt_tokens.saturating_sub(record.reusable_tokens));
+        self.new_tokens += count_uncached(record.reusable_tokens);
+        self.missed_tokens += count_uncached(record.reference_cached_tokens);
+        self.ssd_tokens += f64::from(record.reference_ssd_tokens);
+        self.output_tokens += step_count;
         self.context_token_steps +=
             f64::from(record.prompt_tokens) * step_count + output_token_steps;
     }
 
-    pub fn compute_ceiling(&self, plan: &RunPlan) -> Ceiling {
+    /// Returns the mean prompt and output length.
+    pub(crate) fn get_mean_tokens(&self) -> (f64, f64) {
+        let count = self.request_count.max(1.0);
+        (self.input_tokens / count, self.output_tokens / count)
+    }
+
+    pub fn compute_ceiling(&self, hardware: &HardwareProfile, fleet: FleetSize) -> Ceiling {
         if self.request_count == 0.0 {
             return Ceiling::default();
         }
-        let prefill_rate =
-            f64::from(plan.fleet.prefill_workers) * plan.hardware.prefill_tokens_per_second;
-        let decode_rate = compute_decode_capacity(plan);
-        let prefill_limit = prefill_rate * self.request_count / self.prefill_tokens;
-        let decode_limit = decode_rate * self.request_count / self.context_token_steps;
+        let prefill_workers = f64::from(fleet.prefill_workers);
+        let decode_workers = f64::from(fleet.decode_workers);
+        let worker_count = prefill_workers + decode_workers;
+        let prefill_limit = prefill_workers * hardware.prefill_tokens_per_second
+            / (self.new_tokens / self.request_count);
+        let decode_seconds =
+            self.context_token_steps / self.request_count / compute_decode_capacity(hardware);
+        let link_seconds = (hardware.rate_limiters).then(|| {
+            self.input_tokens / self.request_count / get_token_rate(hardware, hardware.link_rate)
+        });
+        let count_prefill_workers = |rate| self.count_prefill_workers(rate, hardware, worker_count);
+        let storage_limit = find_rate(prefill_workers, count_prefill_workers);
+        let decode_worker_seconds = decode_seconds.max(link_seconds.unwrap_or(0.0));
+        let fleet_limit = find_rate(worker_count, |rate| {
+            count_prefill_workers(rate) + rate * decode_worker_seconds
+        });
+        let limit = (prefill_limit.min(storage_limit)).min(decode_workers / decode_worker_seconds);
         Ceiling {
+            requests_per_second: limit,
             prefill_requests_per_second: prefill_limit,
-            decode_requests_per_second: decode_limit,
-            input_tokens_per_second: prefill_limit.min(decode_limit) * self.input_tokens
-                / self.request_count,
+            storage_requests_per_second: storage_limit,
+            decode_requests_per_second: decode_workers / decode_seconds,
+            link_requests_per_second: link_seconds.map(|seconds| decode_workers / seconds),
+            input_tokens_per_second: limit * self.input_tokens / self.request_count,
+            fleet_requests_per_second: fleet_limit,
+            ideal_prefill_share: count_prefill_workers(fleet_limit) / worker_count,
         }
+    }
+
+    /// Returns the busy prefill workers at `rate` requests/s. They also compute the SSD hits that
+    /// the SSDs of `worker_count` workers had no time to write or have no time to read.
+    fn count_prefill_workers(
+        &self,
+        rate: f64,
+        hardware: &HardwareProfile,
+        worker_count: f64,
+    ) -> f64 {
+        let missed_rate = rate * self.missed_tokens / self.request_count;
+        let ssd_hit_rate = rate * self.ssd_tokens / self.request_count;
+        let read_rate = if hardware.rate_limiters {
+            let write_limit = worker_count * get_token_rate(hardware, hardware.ssd_write_rate);
+            let read_limit = worker_count * get_token_rate(hardware, hardware.ssd_read_rate);
+            (ssd_hit_rate * (write_limit / missed_rate).min(1.0)).min(read_limit)
+        } else {
+            ssd_hit_rate
+        };
+        (missed_rate + ssd_hit_rate - read_rate) / hardware.prefill_tokens_per_second
     }
 }
 
-/// Returns the fleet's context token steps in a second with full batches.
-pub(super) fn compute_decode_capacity(plan: &RunPlan) -> f64 {
-    let hardware = &plan.hardware;
+/// Returns the request rate at which the increasing function `count_workers` is `worker_count`.
+fn find_rate(worker_count: f64, count_workers: impl Fn(f64) -> f64) -> f64 {
+    let (mut low, mut high) = (1e-9_f64, 1e12_f64);
+    for _ in 0..48 {
+        let middle = (low * high).sqrt();
+        if count_workers(middle) <= worker_count {
+            low = middle;
+        } else {
+            high = middle;
+        }
+    }
+    low
+}
+
+/// Returns the tokens that a device with `byte_rate` transfers in a second.
+pub(crate) fn get_token_rate(hardware: &HardwareProfile, byte_rate: bytesize::ByteSize) -> f64 {
+    byte_rate.as_u64() as f64 / f64::from(hardware.full_bytes_per_token)
+}
+
+/// Returns one decode worker's context token steps in a second with full batches.
+pub(super) fn compute_decode_capacity(hardware: &HardwareProfile) -> f64 {
     let batch_tokens = hardware.decode_memory_tokens as f64;
     let step_seconds = hardware.decode_step_base.as_secs_f64()
         + batch_tokens * hardware.decode_step_nanoseconds_per_token * 1e-9;
-    f64::from(plan.fleet.decode_workers) * batch_tokens / step_seconds
+    batch_tokens / step_seconds
 }

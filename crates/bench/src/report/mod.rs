@@ -1,8 +1,10 @@
 //! The report of one run, and its text, JSON and HTML forms.
 
 mod ceiling;
+mod comparison;
 mod html;
 mod plot;
+mod prediction;
 mod recorder;
 mod tables;
 mod tally;
@@ -15,7 +17,10 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::{CheckReport, MissedTarget, RecoveryReport, RunPlan};
-pub use ceiling::Ceiling;
+pub(crate) use ceiling::get_token_rate;
+pub use ceiling::{Ceiling, Demand};
+pub use comparison::{Comparison, RunSummary, read_run_summaries};
+pub use prediction::PredictionReport;
 pub use recorder::{FleetObservations, Recorder};
 pub use tally::{GroupReport, LatencySummary, RequestCounts};
 pub(crate) use tally::{LatencyHistogram, Tally};
@@ -56,6 +61,8 @@ pub struct Report {
     /// Over the whole run: tokens computed for requests that did not complete, over all.
     pub wasted_prefill_share: Option<f64>,
     pub missed_targets: BTreeMap<MissedTarget, u64>,
+    /// Simulator only.
+    pub prediction: Option<PredictionReport>,
     pub refusal_latency: LatencySummary,
     pub admission_latency: LatencySummary,
     /// Each completed request's longest gap between chunks.
@@ -85,6 +92,15 @@ pub struct Report {
 }
 
 impl Report {
+    pub fn count_violations(&self) -> u64 {
+        self.check
+            .violations
+            .0
+            .values()
+            .map(|summary| summary.count)
+            .sum()
+    }
+
     /// Returns an error if an answer was wrong or a promise was broken.
     pub fn require_no_violations(&self) -> anyhow::Result<()> {
         let violations = self.check.violations.0.iter();
@@ -104,6 +120,24 @@ impl Report {
             descriptions.join(", ")
         );
         Ok(())
+    }
+
+    /// Returns the good input tokens over the lesser of the offered ones and the ceiling's, each
+    /// summed over windows of 2 s. It is `None` if nothing was offered.
+    pub fn compute_attainable_share(&self) -> Option<f64> {
+        let start = (self.plan.scored_time.start.as_secs() as usize).min(self.by_second.len());
+        let (mut good_tokens, mut attainable_tokens) = (0, 0.0);
+        for window in self.by_second[start..].chunks(2) {
+            let counts = window.iter().map(|second| second.counts);
+            let offered_tokens: u64 = counts
+                .clone()
+                .map(|counts| counts.offered_input_tokens)
+                .sum();
+            let max_tokens = self.ceiling.input_tokens_per_second * window.len() as f64;
+            attainable_tokens += max_tokens.min(offered_tokens as f64);
+            good_tokens += counts.map(|counts| counts.good_input_tokens).sum::<u64>();
+        }
+        (attainable_tokens > 0.0).then(|| good_tokens as f64 / attainable_tokens)
     }
 
     /// Returns the scored second with the lowest good share, and that share.

@@ -6,6 +6,7 @@ use kvfleet_protocol::RequestId;
 use rustc_hash::FxHashSet;
 
 use super::ceiling::Demand;
+use super::prediction::PredictionErrors;
 use super::tally::{LatencyHistogram, Tally, compute_share};
 use super::{FleetUsage, NamedGroup, ProcessUsage, Report, SecondReport};
 use crate::check::{Checker, FaultTracker};
@@ -42,6 +43,7 @@ pub struct Recorder {
     by_second: Vec<SecondReport>,
     missed_targets: BTreeMap<MissedTarget, u64>,
     demand: Demand,
+    prediction_errors: PredictionErrors,
     reusable_tokens: u64,
     /// Over the whole run, like the workers' total that it is compared with.
     useful_prefill_tokens: u64,
@@ -69,6 +71,7 @@ impl Recorder {
             by_second: Vec::new(),
             missed_targets: BTreeMap::new(),
             demand: Demand::default(),
+            prediction_errors: PredictionErrors::default(),
             reusable_tokens: 0,
             useful_prefill_tokens: 0,
             refusal_latency: LatencyHistogram::default(),
@@ -84,7 +87,7 @@ impl Recorder {
     /// never did.
     pub fn add_record(&mut self, record: &RequestRecord) {
         self.checker.check_record(record);
-        let missed_target = record.find_missed_target();
+        let missed_target = record.find_missed_target(&self.plan);
         let is_good = missed_target.is_none();
         if let Some(tracker) = &mut self.fault_tracker {
             tracker.add_record(record, is_good);
@@ -122,8 +125,8 @@ impl Recorder {
         if let Some(target) = missed_target {
             *self.missed_targets.entry(target).or_default() += 1;
         }
-        self.demand
-            .add_record(record, self.plan.model.mean_output_tokens);
+        self.demand.add_record(record, &self.plan.model);
+        self.prediction_errors.add_record(record);
         if record.is_completed() {
             self.reusable_tokens += u64::from(record.reusable_tokens);
             self.chunk_gap.add_seconds(record.max_gap);
@@ -146,7 +149,9 @@ impl Recorder {
     pub fn create_report(self, observations: FleetObservations) -> Report {
         let counts = self.total.counts;
         let seconds = self.scored_seconds.end - self.scored_seconds.start;
-        let ceiling = self.demand.compute_ceiling(&self.plan);
+        let ceiling = self
+            .demand
+            .compute_ceiling(&self.plan.hardware, self.plan.fleet);
         let good_input_tokens_per_second = counts.good_input_tokens as f64 / seconds;
         let class_names = self.by_class.keys().map(super::get_variant_name);
         let length_names = LENGTH_BUCKETS.iter().map(|(name, _)| (*name).to_owned());
@@ -177,6 +182,7 @@ impl Recorder {
                 )
             }),
             missed_targets: self.missed_targets,
+            prediction: self.prediction_errors.create_report(),
             refusal_latency: self.refusal_latency.create_summary(),
             admission_latency: self.admission_latency.create_summary(),
             chunk_gap: self.chunk_gap.create_summary(),

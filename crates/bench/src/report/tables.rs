@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::plot::format_number;
 use super::{GroupReport, LatencySummary, Report, get_variant_name};
-use crate::RecoveryReport;
+use crate::{FleetSize, RecoveryReport};
 
 pub(super) struct Table {
     pub header: Vec<String>,
@@ -19,7 +19,11 @@ pub(super) struct Table {
 
 impl Table {
     /// `header` holds the column names, separated by `|`.
-    fn new(header: &str, is_numeric: bool, rows: impl IntoIterator<Item = Vec<String>>) -> Self {
+    pub fn new(
+        header: &str,
+        is_numeric: bool,
+        rows: impl IntoIterator<Item = Vec<String>>,
+    ) -> Self {
         Self {
             header: header.split('|').map(str::to_owned).collect(),
             rows: rows.into_iter().collect(),
@@ -46,7 +50,7 @@ impl fmt::Display for Table {
 }
 
 /// Rounds down, so that 100% means all.
-fn format_share(share: f64) -> String {
+pub(super) fn format_share(share: f64) -> String {
     format!("{:.2}%", (share * 1e4 + 1e-9).floor() / 100.0)
 }
 
@@ -127,15 +131,43 @@ fn create_summary_table(report: &Report) -> Table {
             format_share(report.ceiling_share)
         ),
     );
+    let ceiling = &report.ceiling;
+    let link_limit = (ceiling.link_requests_per_second).map(|limit| format!(", links {limit:.1}"));
     add_row(
         "ceiling",
         format!(
-            "{:.2} million tokens/s; requests/s: prefill {:.1}, decode {:.1}",
-            report.ceiling.input_tokens_per_second / 1e6,
-            report.ceiling.prefill_requests_per_second,
-            report.ceiling.decode_requests_per_second
+            "{:.2} million tokens/s; requests/s: prefill {:.1}, with real caches {:.1}, decode {:.1}{}",
+            ceiling.input_tokens_per_second / 1e6,
+            ceiling.prefill_requests_per_second,
+            ceiling.storage_requests_per_second,
+            ceiling.decode_requests_per_second,
+            link_limit.unwrap_or_default()
         ),
     );
+    if ceiling.fleet_requests_per_second > 0.0 {
+        let worker_count = report.plan.fleet.get_worker_count();
+        let ideal_fleet = FleetSize::from_prefill_share(worker_count, ceiling.ideal_prefill_share);
+        add_row(
+            "fleet ceiling",
+            format!(
+                "{:.1} requests/s with {:.1}% prefill workers, about {}+{}",
+                ceiling.fleet_requests_per_second,
+                ceiling.ideal_prefill_share * 100.0,
+                ideal_fleet.prefill_workers,
+                ideal_fleet.decode_workers
+            ),
+        );
+    }
+    if let Some(prediction) = &report.prediction {
+        add_row(
+            "TTFT prediction",
+            format!(
+                "{:.2}% of admitted over 200 ms late, median absolute error {}",
+                prediction.late_share * 100.0,
+                format_latency(&prediction.absolute_error, prediction.absolute_error.p50)
+            ),
+        );
+    }
     add_row(
         "token hit ratio",
         format!(
@@ -376,7 +408,13 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         .figures
         .iter()
         .map(|(name, &value)| vec![name.replace('_', " "), format_number(value)]);
+    let draws = report.plan.draws.iter().map(|line| vec![line.clone()]);
     let tables = [
+        Some(Table::new(
+            "Workload (lengths are medians, in tokens)",
+            false,
+            draws,
+        )),
         Some(create_group_table(report)),
         Some(Table::new("Figure|value", true, figures)),
         Some(create_process_table(report)),
@@ -419,14 +457,7 @@ pub(super) fn create_sweep_table(reports: &[Report]) -> Table {
             format_share(report.ceiling_share),
             format_p99(&report.total.completed_ttft),
             format_share(report.total.hit_ratio),
-            report
-                .check
-                .violations
-                .0
-                .values()
-                .map(|summary| summary.count)
-                .sum::<u64>()
-                .to_string(),
+            report.count_violations().to_string(),
         ]
     });
     let header = "Run|load|offered/s|good|worst length|of admitted|of ceiling|p99 TTFT, completed|hit ratio|violations";

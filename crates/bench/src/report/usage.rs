@@ -75,7 +75,8 @@ impl UsageMeter {
             block_bytes: plan.model.get_block_bytes(),
             link_bytes_per_second: plan.hardware.scale_to(&plan.model).link_bytes_per_second,
             prefill_worker_count: plan.fleet.prefill_workers.into(),
-            decode_capacity: super::ceiling::compute_decode_capacity(plan),
+            decode_capacity: f64::from(plan.fleet.decode_workers)
+                * super::ceiling::compute_decode_capacity(&plan.hardware),
             previous_samples: Vec::new(),
             window_start: Duration::ZERO,
             window: UsageWindow::default(),

@@ -1,7 +1,9 @@
 //! Workloads: seeded, time-ordered streams of arrivals.
 
 mod options;
+mod random;
 mod reference_cache;
+mod schedule;
 mod sessions;
 mod synthetic;
 mod trace;
@@ -16,12 +18,11 @@ use kvfleet_model::{HardwareProfile, ModelConfig, mix};
 use kvfleet_protocol::OutputLimits;
 use serde::{Deserialize, Serialize};
 
-use crate::{PromptContent, Segment};
-pub use options::{LoadStep, TenantShare, WorkloadName, WorkloadOptions};
-use reference_cache::ReferenceCache;
+use crate::{Demand, PromptContent, RequestRecord, Segment};
+pub use options::{LoadStep, OutputStep, TenantShare, WorkloadName, WorkloadOptions};
+use reference_cache::ReferenceTiers;
 use synthetic::SyntheticTraffic;
 
-const DEFAULT_DURATION: Duration = Duration::from_secs(60);
 /// Keeps every sum of times far from overflow.
 const MAX_RUN_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -55,6 +56,8 @@ pub struct Arrival {
     pub reusable_tokens: u32,
     /// The prompt tokens that one LRU cache with the fleet's total bytes would hit.
     pub reference_cached_tokens: u32,
+    /// Those of them that one LRU cache with the fleet's DRAM would miss.
+    pub reference_ssd_tokens: u32,
 }
 
 impl Arrival {
@@ -78,7 +81,31 @@ impl Arrival {
             timeout: kvfleet_client::get_default_timeout(limits.max_tokens),
             reusable_tokens: shared_tokens,
             reference_cached_tokens: 0,
+            reference_ssd_tokens: 0,
         }
+    }
+
+    fn set_limits(&mut self, limits: OutputLimits) {
+        self.limits = limits;
+        self.timeout = kvfleet_client::get_default_timeout(limits.max_tokens);
+    }
+
+    /// Multiplies the mean output length by `factor`, within the context limit. The model's own
+    /// mean is fixed, so an answer that ends naturally gets a random `min_tokens`.
+    fn lengthen_output(&mut self, factor: f64, model: &ModelConfig) {
+        let multiply = |tokens: u32| (f64::from(tokens) * factor).round() as u32;
+        let room = model
+            .context_limit
+            .saturating_sub(self.prompt.get_token_count());
+        let mut limits = self.limits;
+        limits.max_tokens = multiply(limits.max_tokens).min(room);
+        if !limits.ignore_eos {
+            let uniform = (mix(self.index) as f64 + 1.0) / 2_f64.powi(64);
+            let added_tokens = -uniform.ln() * (factor - 1.0) * f64::from(model.mean_output_tokens);
+            limits.min_tokens = (multiply(limits.min_tokens).saturating_add(added_tokens as u32))
+                .min(limits.max_tokens);
+        }
+        self.set_limits(limits);
     }
 }
 
@@ -88,11 +115,30 @@ pub struct FleetSize {
     pub decode_workers: u32,
 }
 
+impl FleetSize {
+    /// Divides `worker_count`, which is at least 2, and leaves each role a worker.
+    pub fn from_prefill_share(worker_count: u32, prefill_share: f64) -> Self {
+        let prefill_workers =
+            ((f64::from(worker_count) * prefill_share).round() as u32).clamp(1, worker_count - 1);
+        Self {
+            prefill_workers,
+            decode_workers: worker_count - prefill_workers,
+        }
+    }
+
+    pub fn get_worker_count(self) -> u32 {
+        self.prefill_workers + self.decode_workers
+    }
+}
+
 /// What a report needs to know of a run besides its requests.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunPlan {
     /// The built-in workload's name or the trace's file name.
     pub workload: String,
+    /// What the seed of a `random` workload drew.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub draws: Vec<String>,
     pub policy: String,
     pub seed: u64,
     pub is_short_run: bool,
@@ -116,7 +162,9 @@ pub struct Workload {
     next_index: u64,
     /// For each entry of `plan.tenants`, the index of the first entry with its name.
     namespace_indices: Vec<u16>,
-    reference_cache: ReferenceCache,
+    reference_tiers: ReferenceTiers,
+    /// In time order.
+    output_steps: Vec<OutputStep>,
 }
 
 impl Workload {
@@ -126,7 +174,23 @@ impl Workload {
         config: &Config,
         fleet: FleetSize,
     ) -> anyhow::Result<Self> {
-        let mut plan = create_plan(options, config, fleet)?;
+        let random = options.get_random_workload();
+        let rate_at_full_load = match &random {
+            Some(random) => {
+                let (limit, min_limit) = (config.model.context_limit, random::MIN_CONTEXT_LIMIT);
+                ensure!(
+                    limit >= min_limit,
+                    "model.context_limit is {limit}, but --workload random needs {min_limit}"
+                );
+                ensure!(
+                    options.tenants.is_empty() && !options.short_run,
+                    "--workload random takes neither --tenants nor --short-run, because its seed draws the tenants and the think times"
+                );
+                random.compute_ceiling(config, fleet).requests_per_second
+            }
+            None => synthetic::get_rate_at_full_load(options.workload, fleet),
+        };
+        let mut plan = create_plan(options, config, fleet, rate_at_full_load)?;
         let namespace_indices: Vec<u16> = (plan.tenants.iter())
             .filter_map(|tenant| {
                 plan.tenants
@@ -135,16 +199,20 @@ impl Workload {
             })
             .map(|index| index as u16)
             .collect();
-        let traffic: Box<dyn Iterator<Item = Arrival> + Send> = match &options.trace {
-            Some(path) => {
+        let traffic: Box<dyn Iterator<Item = Arrival> + Send> = match (&options.trace, random) {
+            (Some(path), _) => {
                 let arrivals = trace::read_trace(path, options, &config.model)?;
+                let (arrivals, last_arrival) = trace::repeat_arrivals(arrivals, options.repeat);
                 if options.duration.is_none() {
-                    let last_arrival = arrivals.last().map_or(Duration::ZERO, |last| last.at);
-                    plan.scored_time.end = last_arrival + Duration::from_millis(1);
+                    plan.scored_time.end = last_arrival.saturating_add(Duration::from_millis(1));
                 }
-                Box::new(arrivals.into_iter())
+                Box::new(arrivals)
             }
-            None => Box::new(SyntheticTraffic::new(
+            (None, Some(random)) => {
+                let load = plan.load.unwrap_or_default();
+                Box::new(random.create_arrivals(load, &options.load_steps, rate_at_full_load))
+            }
+            (None, None) => Box::new(SyntheticTraffic::new(
                 options,
                 &plan,
                 namespace_indices.clone(),
@@ -181,24 +249,30 @@ impl Workload {
             .into_iter()
             .merge_by(traffic, |first, second| first.at <= second.at)
             .take_while(move |arrival| arrival.at < end);
-        let profile = config.hardware.scale_to(&config.model);
-        let worker_blocks =
-            (profile.dram_bytes + profile.ssd_bytes) / config.model.get_block_bytes();
-        let worker_count = u64::from(fleet.prefill_workers + fleet.decode_workers);
         Ok(Self {
             plan,
             arrivals: Box::new(arrivals),
             next_index: 0,
             namespace_indices,
-            reference_cache: ReferenceCache::new(
-                worker_blocks * worker_count,
-                config.model.block_tokens,
-            ),
+            reference_tiers: ReferenceTiers::new(config, fleet),
+            output_steps: (options.output_steps.iter().copied())
+                .sorted_by_key(|step| step.at)
+                .collect(),
         })
     }
 
     pub fn get_plan(&self) -> &RunPlan {
         &self.plan
+    }
+
+    /// Returns the work of the scored arrivals.
+    pub fn measure_demand(self) -> Demand {
+        let (model, start) = (self.plan.model.clone(), self.plan.scored_time.start);
+        let mut demand = Demand::default();
+        for arrival in self.filter(|arrival| arrival.at >= start) {
+            demand.add_record(&RequestRecord::new(&arrival), &model);
+        }
+        demand
     }
 
     /// Returns the prefix that `hot-prefix` traffic shares.
@@ -216,16 +290,13 @@ impl Iterator for Workload {
         let mut arrival = self.arrivals.next()?;
         arrival.index = self.next_index;
         self.next_index += 1;
-        let block_tokens = self.plan.model.block_tokens;
-        // A request computes at least one token.
-        let max_cached_tokens = arrival.prompt.get_token_count() - 1;
+        let step = self.output_steps.iter().rfind(|step| step.at <= arrival.at);
+        if let Some(step) = step.filter(|step| step.factor > 1.0) {
+            arrival.lengthen_output(step.factor, &self.plan.model);
+        }
         let namespace_index = self.namespace_indices[usize::from(arrival.tenant_index)];
-        let cached_blocks = self
-            .reference_cache
-            .access_prompt(namespace_index, &arrival.prompt);
-        arrival.reference_cached_tokens = (cached_blocks * block_tokens).min(max_cached_tokens);
-        arrival.reusable_tokens =
-            (arrival.reusable_tokens / block_tokens * block_tokens).min(max_cached_tokens);
+        self.reference_tiers
+            .record_hits(namespace_index, &mut arrival);
         Some(arrival)
     }
 }
@@ -234,13 +305,21 @@ fn create_plan(
     options: &WorkloadOptions,
     config: &Config,
     fleet: FleetSize,
+    rate_at_full_load: f64,
 ) -> anyhow::Result<RunPlan> {
     let tenant_count = options.tenants.len();
     ensure!(
         tenant_count <= 1000,
         "--tenants has {tenant_count} entries, but the limit is 1000"
     );
-    let mut tenants = options.tenants.clone();
+    ensure!(
+        !options.get_mix_period().is_zero(),
+        "--mix-period must be positive"
+    );
+    let random = options.get_random_workload();
+    let mut tenants = (random.as_ref())
+        .map_or(&options.tenants[..], |random| random.get_tenants())
+        .to_vec();
     if tenants.is_empty() {
         tenants.push(TenantShare {
             name: "default".to_owned(),
@@ -249,7 +328,7 @@ fn create_plan(
         });
     }
     let warm_up = options.get_warm_up();
-    let duration = options.duration.unwrap_or(DEFAULT_DURATION);
+    let duration = options.get_duration();
     for (flag, time) in [("--warm-up", warm_up), ("--duration", duration)] {
         ensure!(
             time <= MAX_RUN_DURATION,
@@ -266,7 +345,6 @@ fn create_plan(
             "--hot-start is {start:?}, but must be before --hot-end, {end:?}"
         );
     }
-    let rate_at_full_load = synthetic::get_rate_at_full_load(options.workload, fleet);
     let load = options
         .rate
         .map_or(options.load, |rate| rate / rate_at_full_load);
@@ -275,6 +353,9 @@ fn create_plan(
             Some(path) => path.file_name().unwrap_or_default().display().to_string(),
             None => get_value_name(&options.workload),
         },
+        draws: random
+            .map(|random| random.describe_draws())
+            .unwrap_or_default(),
         policy: get_value_name(&config.policy.name),
         seed: options.seed,
         is_short_run: options.short_run,

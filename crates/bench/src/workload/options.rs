@@ -2,12 +2,16 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use humantime::parse_duration;
 use kvfleet_config::Config;
 use serde::{Deserialize, Serialize};
+
+use super::FleetSize;
+use super::random::RandomWorkload;
 
 /// A short run divides think time, DRAM and SSD by this.
 pub(super) const SHORT_RUN_DIVISOR: u32 = 10;
@@ -25,6 +29,12 @@ pub enum WorkloadName {
     DecodeBound,
     /// `rated`, with max_tokens 1,000 and a 30 s deadline
     TightDeadlines,
+    /// `rated` at 0.8 of the load, doubled for 3 s in every 12
+    Bursty,
+    /// The ideal share of prefill workers drifts between 20% and 70%, at a constant total demand
+    ShiftingMix,
+    /// The seed draws the requests, their arrivals, the tenants, the links and the fleet
+    Random,
 }
 
 /// A change of load, written `TIME:LOAD`.
@@ -41,6 +51,27 @@ impl FromStr for LoadStep {
         Ok(Self {
             at: parse_duration(at).map_err(|error| error.to_string())?,
             load: parse_non_negative(load)?,
+        })
+    }
+}
+
+/// A change of the output lengths, written `TIME:FACTOR`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutputStep {
+    pub at: Duration,
+    /// At least 1.
+    pub factor: f64,
+}
+
+impl FromStr for OutputStep {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (at, factor) = text.split_once(':').ok_or("expected TIME:FACTOR")?;
+        Ok(Self {
+            at: parse_duration(at).map_err(|error| error.to_string())?,
+            factor: (factor.parse().ok())
+                .filter(|factor| (1.0..=1000.0).contains(factor))
+                .ok_or_else(|| format!("{factor:?} is not a number from 1 to 1000"))?,
         })
     }
 }
@@ -95,8 +126,12 @@ pub struct WorkloadOptions {
     /// Divides the trace's timestamps
     #[arg(long, value_name = "FACTOR", default_value = "1", value_parser = parse_positive)]
     pub speed: f64,
-    /// Offered load: 1 is 7.5 requests/s for each prefill worker (2.5 for decode-bound), and 0
-    /// leaves only --burst
+    /// Replay the trace this many times in a row. The passes share no block
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "trace",
+        value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub repeat: u32,
+    /// Offered load: 1 is 7.5 requests/s for each prefill worker (2.5 for decode-bound), 3 for
+    /// each worker for shifting-mix, and the ceiling for random. 0 leaves only --burst
     #[arg(long, default_value = "1", value_parser = parse_non_negative)]
     pub load: f64,
     /// Offered requests/s, instead of --load
@@ -105,10 +140,18 @@ pub struct WorkloadOptions {
     /// Later loads, such as 60s:3,120s:0.5
     #[arg(long, value_name = "TIME:LOAD,...", value_delimiter = ',')]
     pub load_steps: Vec<LoadStep>,
-    /// Scored time, after the warm-up [default: 60s, or the whole trace]
+    /// Multiply the output lengths from these times on, such as 10m:3,20m:1
+    #[arg(long, value_name = "TIME:FACTOR,...", value_delimiter = ',')]
+    pub output_steps: Vec<OutputStep>,
+    /// The period of shifting-mix [default: 30m, or 3m for a short run]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    pub mix_period: Option<Duration>,
+    /// Scored time, after the warm-up [default: 60s, the whole trace, one period of shifting-mix,
+    /// or from the seed of random]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub duration: Option<Duration>,
-    /// Unscored time at the start [default: 270s for a short run, otherwise 0s]
+    /// Unscored time at the start [default: 270s for a short run, from the seed of random,
+    /// otherwise 0s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub warm_up: Option<Duration>,
     /// Divide think time, DRAM and SSD by 10, so that the caches fill in minutes
@@ -161,10 +204,41 @@ impl WorkloadOptions {
         if self.workload == WorkloadName::DecodeBound {
             config.model.mean_output_tokens = 1200;
         }
+        if let Some(random) = self.get_random_workload() {
+            random.adjust_config(config);
+        }
+    }
+
+    /// Returns the fleet that the seed of a `random` workload draws.
+    pub fn get_drawn_fleet(&self) -> Option<FleetSize> {
+        self.get_random_workload().map(|random| random.fleet)
+    }
+
+    pub(super) fn get_random_workload(&self) -> Option<Arc<RandomWorkload>> {
+        (self.workload == WorkloadName::Random).then(|| RandomWorkload::from_seed(self.seed))
+    }
+
+    pub(super) fn get_mix_period(&self) -> Duration {
+        let divisor = if self.short_run { SHORT_RUN_DIVISOR } else { 1 };
+        (self.mix_period).unwrap_or(Duration::from_secs(1800) / divisor)
     }
 
     pub(super) fn get_warm_up(&self) -> Duration {
-        let default_seconds = if self.short_run { 270 } else { 0 };
-        self.warm_up.unwrap_or(Duration::from_secs(default_seconds))
+        self.warm_up
+            .unwrap_or_else(|| match self.get_random_workload() {
+                Some(random) => random.get_warm_up(),
+                None if self.short_run => Duration::from_secs(270),
+                None => Duration::ZERO,
+            })
+    }
+
+    /// Returns the scored time of a built-in workload.
+    pub(super) fn get_duration(&self) -> Duration {
+        self.duration
+            .unwrap_or_else(|| match self.get_random_workload() {
+                Some(random) => random.scored_duration,
+                None if self.workload == WorkloadName::ShiftingMix => self.get_mix_period(),
+                None => Duration::from_secs(60),
+            })
     }
 }

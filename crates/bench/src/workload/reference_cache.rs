@@ -1,12 +1,47 @@
-//! One perfect LRU cache of blocks: the reference for the fleet's hit ratio.
+//! Perfect LRU caches of blocks: the reference for the fleet's hit ratio and for its ceiling.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
+use kvfleet_config::Config;
 use kvfleet_model::mix;
 use rustc_hash::FxHashMap;
 
-use crate::PromptContent;
+use crate::{Arrival, FleetSize, PromptContent};
+
+/// One cache with the fleet's DRAM, and one with its DRAM and SSD.
+pub(super) struct ReferenceTiers {
+    dram: ReferenceCache,
+    total: ReferenceCache,
+}
+
+impl ReferenceTiers {
+    pub fn new(config: &Config, fleet: FleetSize) -> Self {
+        let profile = config.hardware.scale_to(&config.model);
+        let create_cache = |worker_bytes: u64| {
+            let worker_blocks = worker_bytes / config.model.get_block_bytes();
+            let capacity_blocks = worker_blocks * u64::from(fleet.get_worker_count());
+            ReferenceCache::new(capacity_blocks, config.model.block_tokens)
+        };
+        Self {
+            dram: create_cache(profile.dram_bytes),
+            total: create_cache(profile.dram_bytes + profile.ssd_bytes),
+        }
+    }
+
+    /// Caches the prompt, sets the reference hits of `arrival` and rounds its `reusable_tokens`.
+    pub fn record_hits(&mut self, namespace_index: u16, arrival: &mut Arrival) {
+        let block_tokens = self.total.block_tokens;
+        // A request computes at least one token.
+        let max_cached_tokens = arrival.prompt.get_token_count() - 1;
+        let count_tokens = |block_count: u32| (block_count * block_tokens).min(max_cached_tokens);
+        let [dram_tokens, total_tokens] = [&mut self.dram, &mut self.total]
+            .map(|cache| count_tokens(cache.access_prompt(namespace_index, &arrival.prompt)));
+        arrival.reference_cached_tokens = total_tokens;
+        arrival.reference_ssd_tokens = total_tokens.saturating_sub(dram_tokens);
+        arrival.reusable_tokens = count_tokens(arrival.reusable_tokens / block_tokens);
+    }
+}
 
 /// The cached leading blocks of one segment. Workloads never read a segment with fewer blocks
 /// than before, so its blocks share one position in the LRU order.
@@ -16,7 +51,7 @@ struct CachedSegment {
     access_count: u32,
 }
 
-pub(super) struct ReferenceCache {
+struct ReferenceCache {
     capacity_blocks: u64,
     used_blocks: u64,
     block_tokens: u32,
@@ -26,7 +61,7 @@ pub(super) struct ReferenceCache {
 }
 
 impl ReferenceCache {
-    pub fn new(capacity_blocks: u64, block_tokens: u32) -> Self {
+    fn new(capacity_blocks: u64, block_tokens: u32) -> Self {
         Self {
             capacity_blocks,
             used_blocks: 0,
@@ -37,7 +72,7 @@ impl ReferenceCache {
     }
 
     /// Returns how many blocks of `prompt` were cached, and caches all of them.
-    pub fn access_prompt(&mut self, namespace_index: u16, prompt: &PromptContent) -> u32 {
+    fn access_prompt(&mut self, namespace_index: u16, prompt: &PromptContent) -> u32 {
         let mut hit_blocks = 0;
         let mut end = prompt.get_token_count();
         // Last segment first, so that a prefix outlives its extensions.

@@ -10,23 +10,14 @@ const BUCKETS_PER_MEDIAN: f64 = 500.0;
 /// Think times end at this multiple of the median (4 sigma), which bounds memory.
 const MAX_THINK_TIME_RATIO: f64 = 54.6;
 
-#[derive(Clone, Copy)]
-pub(super) struct Session {
-    pub number: u32,
-    /// The tokens after the library document, or all of them.
-    pub own_tokens: u32,
-    /// The rank of the library document that the prompt starts with, or 0.
-    pub library_rank: u32,
-}
-
 /// Times are in seconds.
-pub(super) struct SessionPool {
+pub(super) struct SessionPool<Session> {
     median_think_time: f64,
     /// No bucket is empty.
     buckets: BTreeMap<u64, Vec<Session>>,
 }
 
-impl SessionPool {
+impl<Session> SessionPool<Session> {
     pub fn new(median_think_time: f64) -> Self {
         Self {
             median_think_time,

@@ -1,5 +1,6 @@
 //! The built-in workloads.
 
+use std::f64::consts::TAU;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 
 use super::options::SHORT_RUN_DIVISOR;
-use super::sessions::{Session, SessionPool};
+use super::schedule::{ArrivalClock, RateCycle};
+use super::sessions::SessionPool;
 use super::{
     Arrival, ContentKind, FleetSize, RequestClass, RunPlan, WorkloadName, WorkloadOptions,
     create_segment,
@@ -33,13 +35,42 @@ const LIBRARY_SHARE: f64 = 0.5;
 const LIBRARY_DOCUMENT_COUNT: f64 = 100_000.0;
 const LIBRARY_ZIPF_EXPONENT: f64 = 1.1;
 
+/// The seconds and the share of the load of each phase of `bursty`.
+const BURSTY_PHASES: [(f64, f64); 2] = [(9.0, 0.8), (3.0, 1.6)];
+
+#[derive(Clone, Copy)]
+struct Session {
+    number: u32,
+    /// The tokens after the library document, or all of them.
+    own_tokens: u32,
+    /// The rank of the library document that the prompt starts with, or 0.
+    library_rank: u32,
+}
+
 pub(super) fn get_rate_at_full_load(workload: WorkloadName, fleet: FleetSize) -> f64 {
-    let worker_rate = if workload == WorkloadName::DecodeBound {
-        2.5
-    } else {
-        7.5
-    };
-    worker_rate * f64::from(fleet.prefill_workers)
+    match workload {
+        WorkloadName::DecodeBound => 2.5 * f64::from(fleet.prefill_workers),
+        WorkloadName::ShiftingMix => 3.0 * f64::from(fleet.get_worker_count()),
+        _ => 7.5 * f64::from(fleet.prefill_workers),
+    }
+}
+
+/// Returns the follow-up share and the mean output length of `shifting-mix`, after `cycles`
+/// periods. The ideal prefill share starts at 40% and rises. With the default hardware, a request
+/// always takes the worker time of a `rated` one.
+fn get_shifted_mix(cycles: f64) -> (f64, f64) {
+    const WORKER_SECONDS: f64 = 0.287;
+    const PREFILL_TOKENS_PER_SECOND: f64 = 160_000.0;
+    const DECODE_TOKEN_STEPS_PER_SECOND: f64 = 4e6 / 0.028;
+    const UPLOAD_TOKENS: f64 = 60_000.0;
+    // A follow-up computes its question and, on average, half a block of its parent.
+    const FOLLOW_UP_TOKENS: f64 = QUESTION_TOKENS as f64 + 256.0;
+    let prefill_share = 0.45 + 0.25 * (cycles * TAU - 0.2_f64.asin()).sin();
+    let prefill_tokens = prefill_share * WORKER_SECONDS * PREFILL_TOKENS_PER_SECOND;
+    let upload_share = (prefill_tokens - FOLLOW_UP_TOKENS) / (UPLOAD_TOKENS - FOLLOW_UP_TOKENS);
+    let context_tokens = UPLOAD_TOKENS + f64::from(QUESTION_TOKENS) / upload_share;
+    let token_steps = (1.0 - prefill_share) * WORKER_SECONDS * DECODE_TOKEN_STEPS_PER_SECOND;
+    (1.0 - upload_share, token_steps / context_tokens)
 }
 
 pub(super) fn get_hot_segment(seed: u64) -> Segment {
@@ -126,15 +157,14 @@ pub(super) struct SyntheticTraffic {
     workload: WorkloadName,
     seed: u64,
     random: Xoshiro256PlusPlus,
-    now: f64,
-    rate: f64,
-    /// The time and the new rate of each later step, the next one last.
-    rate_steps: Vec<(f64, f64)>,
+    clock: ArrivalClock,
+    /// Present for `shifting-mix`.
+    mix_period: Option<Duration>,
     hot_time: Range<Duration>,
     tenant_distribution: WeightedIndex<f64>,
     namespace_indices: Vec<u16>,
     /// One for each tenant entry.
-    session_pools: Vec<SessionPool>,
+    session_pools: Vec<SessionPool<Session>>,
     session_count: u32,
     library_distribution: Zipf<f64>,
     /// The namespace index and content id of each shared segment that has been sent.
@@ -148,10 +178,13 @@ impl SyntheticTraffic {
         namespace_indices: Vec<u16>,
     ) -> anyhow::Result<Self> {
         let rate_at_full_load = get_rate_at_full_load(options.workload, plan.fleet);
-        let mut rate_steps: Vec<(f64, f64)> = (options.load_steps.iter())
-            .map(|step| (step.at.as_secs_f64(), step.load * rate_at_full_load))
-            .collect();
-        rate_steps.sort_by(|first, second| second.0.total_cmp(&first.0));
+        let cycle = match options.workload {
+            WorkloadName::Bursty => RateCycle {
+                phases: BURSTY_PHASES.into(),
+            },
+            _ => RateCycle::new_constant(),
+        };
+        let load = plan.load.unwrap_or_default();
         let divisor = if options.short_run {
             SHORT_RUN_DIVISOR
         } else {
@@ -162,9 +195,9 @@ impl SyntheticTraffic {
             workload: options.workload,
             seed: options.seed,
             random: Xoshiro256PlusPlus::seed_from_u64(options.seed),
-            now: 0.0,
-            rate: plan.load.unwrap_or_default() * rate_at_full_load,
-            rate_steps,
+            clock: ArrivalClock::new(load, &options.load_steps, rate_at_full_load, cycle),
+            mix_period: (options.workload == WorkloadName::ShiftingMix)
+                .then(|| options.get_mix_period()),
             hot_time: plan.hot_time.clone().unwrap_or_default(),
             tenant_distribution: WeightedIndex::new(
                 plan.tenants.iter().map(|tenant| tenant.share),
@@ -181,21 +214,6 @@ impl SyntheticTraffic {
                 .into_iter()
                 .collect(),
         })
-    }
-
-    /// Returns the next arrival's time, or `None` if the rate stays 0.
-    fn advance_time(&mut self) -> Option<Duration> {
-        loop {
-            let next = self.now + self.random.sample::<f64, _>(Exp1) / self.rate;
-            // Gaps are memoryless, so a gap that crosses a step is drawn again from the step.
-            match self.rate_steps.pop_if(|&mut (at, _)| at <= next) {
-                Some(step) => (self.now, self.rate) = step,
-                None => {
-                    self.now = next;
-                    return Duration::try_from_secs_f64(next).ok();
-                }
-            }
-        }
     }
 
     fn start_session(&mut self, own_tokens: u32, library_rank: u32) -> Session {
@@ -249,7 +267,9 @@ impl SyntheticTraffic {
         &mut self,
         at: Duration,
         tenant_index: usize,
+        follow_up_share: f64,
     ) -> (RequestClass, PromptContent, u32) {
+        let now = self.clock.get_seconds();
         if self.hot_time.contains(&at) && self.random.random_bool(HOT_SHARE) {
             let prefix = get_hot_segment(self.seed);
             let question = self.start_session(QUESTION_TOKENS, 0);
@@ -262,8 +282,8 @@ impl SyntheticTraffic {
                 self.mark_sent(tenant_index, prefix),
             );
         }
-        let parent = (self.random.random_bool(FOLLOW_UP_SHARE))
-            .then(|| self.session_pools[tenant_index].take_session(self.now, &mut self.random));
+        let parent = (self.random.random_bool(follow_up_share))
+            .then(|| self.session_pools[tenant_index].take_session(now, &mut self.random));
         let (class, session) = if let Some(parent) = parent.flatten() {
             let own_tokens = parent.own_tokens + QUESTION_TOKENS;
             (
@@ -287,7 +307,7 @@ impl SyntheticTraffic {
             let token_count = sample_document_tokens(&mut self.random);
             (RequestClass::Upload, self.start_session(token_count, 0))
         };
-        self.session_pools[tenant_index].insert_session(self.now, session);
+        self.session_pools[tenant_index].insert_session(now, session);
         let prompt = self.get_session_prompt(session);
         let shared_tokens = match class {
             RequestClass::FollowUp => prompt.get_token_count() - QUESTION_TOKENS,
@@ -302,16 +322,31 @@ impl Iterator for SyntheticTraffic {
     type Item = Arrival;
 
     fn next(&mut self) -> Option<Arrival> {
-        let at = self.advance_time()?;
+        // Gaps are memoryless, so a gap that crosses a change of the rate is drawn again.
+        let gap = self.random.sample(Exp1);
+        let at = self.clock.advance_time(gap, |_| self.random.sample(Exp1))?;
         let tenant_index = self.random.sample(&self.tenant_distribution);
-        let (class, prompt, shared_tokens) = self.draw_request(at, tenant_index);
-        Some(create_arrival(
+        let shifted_mix =
+            (self.mix_period).map(|period| get_shifted_mix(at.div_duration_f64(period)));
+        let follow_up_share = shifted_mix.map_or(FOLLOW_UP_SHARE, |(share, _)| share);
+        let (class, prompt, shared_tokens) = self.draw_request(at, tenant_index, follow_up_share);
+        let mut arrival = create_arrival(
             self.workload,
             at,
             class,
             tenant_index as u16,
             prompt,
             shared_tokens,
-        ))
+        );
+        // The model's own mean length is fixed, so a drifting one needs `ignore_eos`.
+        if let Some((_, mean_output_tokens)) = shifted_mix {
+            let output_tokens = mean_output_tokens * self.random.sample::<f64, _>(Exp1);
+            arrival.set_limits(OutputLimits {
+                max_tokens: output_tokens as u32 + 1,
+                min_tokens: 0,
+                ignore_eos: true,
+            });
+        }
+        Some(arrival)
     }
 }

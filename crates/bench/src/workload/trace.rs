@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use itertools::Itertools;
 use kvfleet_model::{ModelConfig, mix};
 use kvfleet_protocol::OutputLimits;
 use rustc_hash::FxHashMap;
@@ -69,6 +70,29 @@ impl TraceRow {
         })
         .collect()
     }
+}
+
+/// Returns `pass_count` passes over `arrivals` that share no block, and the last arrival's time.
+pub(super) fn repeat_arrivals(
+    arrivals: Vec<Arrival>,
+    pass_count: u32,
+) -> (impl Iterator<Item = Arrival>, Duration) {
+    let span = arrivals.last().map_or(Duration::ZERO, |last| last.at);
+    // The mean gap separates two passes.
+    let period = span + span.div_f64(arrivals.len().saturating_sub(1).max(1) as f64);
+    let passes = (0..pass_count).cartesian_product(0..arrivals.len());
+    let repeated = passes.map(move |(pass, index)| {
+        let mut arrival = arrivals[index].clone();
+        arrival.at += period * pass;
+        for segment in &mut arrival.prompt.segments {
+            segment.content_id ^= mix(pass.into()) ^ mix(0);
+        }
+        arrival
+    });
+    (
+        repeated,
+        period.saturating_mul(pass_count - 1).saturating_add(span),
+    )
 }
 
 /// Returns the arrivals in time order, the first at time 0. All belong to the first tenant.

@@ -1,5 +1,7 @@
 //! `kvfleet simulate`.
 
+mod sweep;
+
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -51,9 +53,9 @@ const SCENARIO_FLAGS: [&str; 20] = [
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Prefill workers
-    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u32).range(1..=10_000))]
-    prefill: u32,
+    /// Prefill workers [default: 8, or from the seed of --workload random]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=10_000))]
+    prefill: Option<u32>,
     /// Decode workers [default: 1.5 for each prefill worker]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=15_000))]
     decode: Option<u32>,
@@ -89,6 +91,8 @@ pub struct Args {
     faults: FaultArgs,
     #[command(flatten)]
     runs: RunArgs,
+    #[command(flatten)]
+    sweep: sweep::SweepArgs,
     #[command(flatten)]
     objective: Objective,
     #[command(flatten)]
@@ -142,6 +146,12 @@ struct RunArgs {
     jobs: Option<usize>,
 }
 
+impl RunArgs {
+    fn get_run_count(&self) -> usize {
+        self.loads.len().max(1) * self.policies.len().max(1)
+    }
+}
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum SearchTarget {
     /// The highest load, or speed of a trace
@@ -172,12 +182,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             bail!("--json, --html and --svg need a single seed, because a range has no report")
         }
         Some(seeds) => check_seeds(seeds),
-        None => run_scenarios(&args),
+        None if !args.sweep.compare.is_empty() => sweep::compare_results(&args.sweep.compare),
+        None => match args.sweep.sweep_seeds.clone() {
+            Some(seeds) => sweep::run_sweep(&args, seeds),
+            None => run_scenarios(&args),
+        },
     })
 }
 
 fn run_scenarios(args: &Args) -> anyhow::Result<()> {
-    let scenarios = create_scenarios(args)?;
+    let scenarios = create_scenarios(args, args.workload.seed)?;
     let progress = ProgressBar::new_spinner().with_style(ProgressStyle::with_template(
         "{spinner} {pos} s simulated in {elapsed}",
     )?);
@@ -233,8 +247,8 @@ fn summarize_run(report: &Report) -> String {
 }
 
 /// Returns one scenario for each pair of a policy and a load.
-fn create_scenarios(args: &Args) -> anyhow::Result<Vec<Scenario>> {
-    let base = create_base_scenario(args)?;
+fn create_scenarios(args: &Args, seed: u64) -> anyhow::Result<Vec<Scenario>> {
+    let base = create_base_scenario(args, seed)?;
     let RunArgs {
         loads, policies, ..
     } = &args.runs;
@@ -264,7 +278,7 @@ fn create_scenarios(args: &Args) -> anyhow::Result<Vec<Scenario>> {
     Ok(scenarios)
 }
 
-fn create_base_scenario(args: &Args) -> anyhow::Result<Scenario> {
+fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
     let FaultArgs {
         scripts,
         has_random_faults,
@@ -275,6 +289,18 @@ fn create_base_scenario(args: &Args) -> anyhow::Result<Scenario> {
         let is_target = |script: &ScriptedFault| matches!(&script.target, FaultTarget::Nodes { names, .. } if names.iter().any(|name| name.starts_with(role)));
         *has_random_faults || scripts.iter().any(is_target)
     };
+    let workload = WorkloadOptions {
+        seed,
+        ..args.workload.clone()
+    };
+    let drawn_fleet = workload
+        .get_drawn_fleet()
+        .filter(|_| args.prefill.is_none());
+    let prefill_workers =
+        drawn_fleet.map_or(args.prefill.unwrap_or(8), |fleet| fleet.prefill_workers);
+    let decode_workers = args
+        .decode
+        .or(drawn_fleet.map(|fleet| fleet.decode_workers));
     let topology = Topology {
         schedulers: args
             .schedulers
@@ -282,8 +308,8 @@ fn create_base_scenario(args: &Args) -> anyhow::Result<Scenario> {
         gateways: args
             .gateways
             .unwrap_or(if is_fault_target("gateway") { 2 } else { 1 }),
-        prefill_workers: args.prefill,
-        decode_workers: args.decode.unwrap_or((args.prefill * 3).div_ceil(2)),
+        prefill_workers,
+        decode_workers: decode_workers.unwrap_or((prefill_workers * 3).div_ceil(2)),
     };
     let mut config = args.config.load_config()?;
     config.worker.jitter = args.jitter.unwrap_or(config.worker.jitter);
@@ -296,8 +322,8 @@ fn create_base_scenario(args: &Args) -> anyhow::Result<Scenario> {
         "--straggler-speed is {}, but must be at least 0.01",
         args.straggler_speed
     );
-    let mut scenario = Scenario::new(config, args.workload.clone(), topology);
-    let run_count = args.runs.loads.len().max(1) * args.runs.policies.len().max(1);
+    let mut scenario = Scenario::new(config, workload, topology);
+    let run_count = args.runs.get_run_count();
     let core_count =
         thread::available_parallelism()?.get() / run_count.min(rayon::current_num_threads());
     scenario.thread_count =
