@@ -7,6 +7,7 @@ use std::time::Duration;
 use kvfleet_model::{ModelConfig, generate_reference};
 use kvfleet_protocol::OutputLimits;
 use serde_json::Value;
+use ureq::AsSendBody;
 use ureq::http::HeaderMap;
 use ureq::tls::TlsConfig;
 
@@ -46,7 +47,12 @@ impl Client {
         }
     }
 
-    pub fn send(&self, method: &str, path: &str, body: &str) -> Result<Reply, ureq::Error> {
+    pub fn send(
+        &self,
+        method: &str,
+        path: &str,
+        body: impl AsSendBody,
+    ) -> Result<Reply, ureq::Error> {
         let mut request = ureq::http::Request::builder()
             .method(method)
             .uri(format!("{}{path}", self.url));

@@ -172,3 +172,43 @@ fn memory_and_connection_limits_refuse_the_excess() {
         .post(COMPLETIONS, &json!({"prompt": "a".repeat(50_000)}))
         .read_json(200);
 }
+
+#[test]
+fn a_connection_beyond_the_limit_gets_429_whenever_it_sends_and_is_served_once_there_is_room() {
+    let (cluster, client) = start_cluster(&["gateway.max_connections=2"]);
+    wait_for_metric(&cluster, "connections 0");
+    let holders = [client.connect(), client.connect()];
+    let mut excess: Vec<_> = (0..21).map(|_| client.connect()).collect();
+    // A connection pool connects before it has a request.
+    std::thread::sleep(std::time::Duration::from_millis(1200));
+    let send_request = |mut stream: TcpStream| {
+        let body = " ".repeat(500_000);
+        let head = format!("POST {COMPLETIONS} HTTP/1.1\r\nconnection: close\r\n");
+        write!(stream, "{head}content-length: {}\r\n\r\n{body}", body.len()).unwrap();
+        read_text(stream)
+    };
+    let last = excess.pop().unwrap();
+    for response in excess.into_iter().map(send_request) {
+        assert!(response.starts_with("HTTP/1.1 429"), "{response}");
+        assert!(response.contains("gateway.max_connections"), "{response}");
+    }
+    drop(holders);
+    wait_for_metric(&cluster, "connections 1");
+    assert!(!send_request(last).contains("gateway.max_connections"));
+}
+
+#[test]
+fn headers_are_limited_to_32_kib_however_they_are_segmented() {
+    let (_cluster, client) = start_cluster(&[]);
+    for (byte_count, expected_status) in [(32_000, "200"), (33_000, "431"), (40_000, "431")] {
+        let value = "a".repeat(byte_count);
+        let head = format!("GET /v1/models HTTP/1.1\r\nx-padding: {value}\r\n\r\n");
+        for first_write_bytes in [100, 30_000, head.len()] {
+            let mut stream = client.connect();
+            let (first, second) = head.as_bytes().split_at(first_write_bytes);
+            stream.write_all(first).unwrap();
+            stream.write_all(second).unwrap();
+            assert!(read_status_line(&stream).contains(expected_status));
+        }
+    }
+}

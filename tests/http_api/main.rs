@@ -4,6 +4,7 @@ mod answers;
 mod client;
 #[path = "../common/mod.rs"]
 mod common;
+mod conventions;
 mod failures;
 mod http2;
 mod limits;

@@ -16,7 +16,7 @@ use axum::body::Body;
 use axum::routing::{get, post};
 use clap::{Parser, ValueEnum};
 use futures::StreamExt;
-use kvfleet_transport::{enable_receive_timestamps, poll_read_with_age};
+use kvfleet_transport::{ReceiveClock, enable_receive_timestamps};
 use memchr::memmem;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -194,7 +194,10 @@ async fn run_connection(
         let (status, latency) = loop {
             let start = response.len();
             let mut buffer = ReadBuf::uninit(&mut read_bytes);
-            let age = poll_fn(|context| poll_read_with_age(&stream, context, &mut buffer)).await?;
+            let age = poll_fn(|context| {
+                ReceiveClock::default().poll_read_with_age(&stream, context, &mut buffer)
+            })
+            .await?;
             ensure!(
                 !buffer.filled().is_empty(),
                 "the server closed the connection"

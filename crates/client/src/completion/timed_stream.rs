@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
-use kvfleet_transport::{enable_receive_timestamps, poll_read_with_age};
+use kvfleet_transport::{ReceiveClock, enable_receive_timestamps};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -64,6 +64,7 @@ impl ExchangeTimer {
 
 pub(super) struct TimedStream {
     stream: TcpStream,
+    clock: ReceiveClock,
     pub timer: ExchangeTimer,
 }
 
@@ -72,6 +73,7 @@ impl TimedStream {
         enable_receive_timestamps(&stream)?;
         Ok(Self {
             stream,
+            clock: ReceiveClock::default(),
             timer: ExchangeTimer::default(),
         })
     }
@@ -86,7 +88,8 @@ impl AsyncRead for TimedStream {
         if !self.timer.0.lock().is_awaiting_response {
             return Pin::new(&mut self.stream).poll_read(context, buffer);
         }
-        let age = ready!(poll_read_with_age(&self.stream, context, buffer))?;
+        let Self { stream, clock, .. } = &mut *self;
+        let age = ready!(clock.poll_read_with_age(stream, context, buffer))?;
         let received_at = Instant::now().checked_sub(age);
         self.timer.0.lock().received_at = received_at;
         Poll::Ready(Ok(()))

@@ -1,4 +1,4 @@
-//! The body of a request, from either HTTP version.
+//! The body of a request, from either HTTP version, without its content coding.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -6,15 +6,121 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use h2::RecvStream;
-use http::{HeaderMap, header};
+use http::{HeaderMap, StatusCode, header};
 use http_body_util::{BodyExt, Either};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use tokio::time::timeout;
 
+use super::gzip::GzipDecoder;
+use crate::error::ApiError;
+
 /// How long a request's own task discards its body before a background task takes over.
 const INLINE_DISCARD_TIME: Duration = Duration::from_millis(2);
 
-pub(super) type RequestBody = Either<Incoming, Http2Body>;
+pub(super) type EncodedBody = Either<Incoming, Http2Body>;
+
+/// Its frames are decompressed, so a reader's size limit bounds the decompressed size.
+pub(super) struct RequestBody {
+    encoded: EncodedBody,
+    /// Present until a gzip body ends.
+    gzip: Option<Box<GzipDecoder>>,
+    /// The further compressed bytes that the client may send. They can decompress to nothing.
+    remaining_gzip_bytes: u64,
+    is_yield_due: bool,
+}
+
+impl RequestBody {
+    pub fn new(encoded: EncodedBody) -> Self {
+        Self {
+            encoded,
+            gzip: None,
+            remaining_gzip_bytes: 0,
+            is_yield_due: false,
+        }
+    }
+
+    /// Applies the `Content-Encoding` of `headers`, with `max_bytes` as the limit before decoding.
+    pub fn select_decoder(&mut self, headers: &HeaderMap, max_bytes: u64) -> Result<(), ApiError> {
+        for value in headers.get_all(header::CONTENT_ENCODING) {
+            match value.as_bytes().to_ascii_lowercase().as_slice() {
+                b"" | b"identity" => {}
+                b"gzip" | b"x-gzip" if self.gzip.is_none() => {
+                    self.gzip = Some(Box::new(GzipDecoder::new()));
+                    self.remaining_gzip_bytes = max_bytes;
+                }
+                _ => {
+                    return Err(ApiError::reject(
+                        StatusCode::UNSUPPORTED_MEDIA_TYPE,
+                        "unsupported_content_encoding",
+                        format!("`Content-Encoding` is {value:?}, but must be gzip or identity"),
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_data(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, ApiError>> {
+        // One compressed frame can hold megabytes, so other tasks run between its steps.
+        if std::mem::take(&mut self.is_yield_due) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        if !self.gzip.as_ref().is_some_and(|gzip| gzip.has_input()) {
+            let frame = ready!(Pin::new(&mut self.encoded).poll_frame(context));
+            let frame = frame.transpose().map_err(reject_incomplete_body)?;
+            let Some(data) = frame.map(|frame| frame.into_data().unwrap_or_default()) else {
+                let output = self.gzip.take().map(|gzip| gzip.finish());
+                return Poll::Ready(output.transpose().map_err(reject_gzip));
+            };
+            let Some(gzip) = &mut self.gzip else {
+                return Poll::Ready(Ok(Some(data)));
+            };
+            self.remaining_gzip_bytes = (self.remaining_gzip_bytes.checked_sub(data.len() as u64))
+                .ok_or_else(reject_gzip_size)?;
+            gzip.set_input(data);
+        }
+        let output = self.gzip.as_mut().map(|gzip| gzip.decode_step());
+        self.is_yield_due = self.gzip.as_ref().is_some_and(|gzip| gzip.has_input());
+        Poll::Ready(output.transpose().map_err(reject_gzip))
+    }
+}
+
+fn reject_incomplete_body(error: impl std::fmt::Display) -> ApiError {
+    let message = format!("the body is incomplete: {error}");
+    ApiError::reject(StatusCode::BAD_REQUEST, "incomplete_body", message)
+}
+
+fn reject_gzip(error: std::io::Error) -> ApiError {
+    let message = format!("`Content-Encoding` is gzip, but the body is not valid gzip: {error}");
+    ApiError::reject(StatusCode::BAD_REQUEST, "invalid_gzip", message)
+}
+
+fn reject_gzip_size() -> ApiError {
+    let message = "the compressed body is larger than gateway.max_body_size";
+    ApiError::reject(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message)
+}
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = ApiError;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, ApiError>>> {
+        Poll::Ready(ready!(self.poll_data(context))?.map(|data| Ok(Frame::data(data))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.gzip.is_none() && self.encoded.is_end_stream()
+    }
+
+    /// For a compressed body, this is the size before decoding.
+    fn size_hint(&self) -> SizeHint {
+        self.encoded.size_hint()
+    }
+}
 
 pub(super) struct Http2Body {
     stream: RecvStream,
@@ -62,7 +168,8 @@ impl Body for Http2Body {
 /// Reads and drops the rest of a body. Most clients read the response only after their upload, and
 /// would otherwise get a connection reset in place of the error. What has already arrived is read
 /// here, which costs less than from another task, and the rest in the background.
-pub(super) async fn discard_body(mut incoming: RequestBody, client_timeout: Duration) {
+pub(super) async fn discard_body(body: RequestBody, client_timeout: Duration) {
+    let mut incoming = body.encoded;
     if incoming.is_end_stream() {
         return;
     }

@@ -1,30 +1,47 @@
 //! The state that a connection shares with its requests.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_util::sync::CancellationToken;
 
 use super::socket::SocketActivity;
 use crate::metrics::GaugeGuard;
 
-/// What a request needs to know about its connection.
-#[derive(Default)]
 pub(super) struct ConnectionState {
-    /// The connection is beyond `gateway.max_connections`.
-    pub is_excess: bool,
     pub socket: Arc<SocketActivity>,
+    /// Once cancelled, the connection finishes its requests and closes.
+    pub closing: CancellationToken,
+    /// One for each of `gateway.max_connections`.
+    permits: Arc<Semaphore>,
+    permit: OnceLock<OwnedSemaphorePermit>,
     has_request: AtomicBool,
     /// Requests that wait for their status line.
     unanswered_requests: Gauge,
 }
 
 impl ConnectionState {
-    pub fn new(is_excess: bool) -> Self {
+    pub fn new(permits: Arc<Semaphore>, closing: CancellationToken) -> Self {
         Self {
-            is_excess,
-            ..Self::default()
+            socket: Arc::default(),
+            closing,
+            permits,
+            permit: OnceLock::new(),
+            has_request: AtomicBool::new(false),
+            unanswered_requests: Gauge::default(),
         }
+    }
+
+    /// Returns whether the connection is within `gateway.max_connections`, which it then stays.
+    pub fn acquire_permit(&self) -> bool {
+        if self.permit.get().is_none()
+            && let Ok(permit) = self.permits.clone().try_acquire_owned()
+        {
+            let _ = self.permit.set(permit);
+        }
+        self.permit.get().is_some()
     }
 
     pub fn has_request(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Routing, the checks of a request's headers, and the headers that every response has.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -8,10 +9,11 @@ use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
 use http_body_util::Either;
 use kvfleet_config::Config;
 use kvfleet_protocol::RequestId;
+use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
 use super::backlog::BacklogMonitor;
-use super::body::{RequestBody, discard_body};
+use super::body::{EncodedBody, RequestBody, discard_body};
 use super::completion::{CompletionHandler, RequestHead, Response};
 use super::connection_state::ConnectionState;
 use super::record::RequestRecord;
@@ -38,7 +40,7 @@ enum Route<'a> {
     Completion(Api),
     Health,
     ModelList,
-    Model(&'a str),
+    Model(Cow<'a, str>),
 }
 
 impl Router {
@@ -61,12 +63,13 @@ impl Router {
 
     pub(super) async fn handle_request(
         &self,
-        request: Request<RequestBody>,
+        request: Request<EncodedBody>,
         connection: &ConnectionState,
     ) -> Response {
         let _counted = connection.count_request();
         let id = RequestId(self.next_request_id.fetch_add(1, Ordering::Relaxed));
         let (head, incoming) = request.into_parts();
+        let incoming = RequestBody::new(incoming);
         let mut response = match find_route(&head.method, head.uri.path()) {
             Ok(Route::Completion(api)) => {
                 self.serve_completion(id, api, head.headers, incoming, connection)
@@ -82,7 +85,10 @@ impl Router {
                 .map(Either::Left)
             }
         };
-        let is_last = connection.is_excess
+        if !connection.acquire_permit() {
+            connection.closing.cancel();
+        }
+        let is_last = connection.closing.is_cancelled()
             || self.health.is_draining()
             || matches!(
                 response.status(),
@@ -104,12 +110,12 @@ impl Router {
         id: RequestId,
         api: Api,
         headers: HeaderMap,
-        incoming: RequestBody,
+        mut incoming: RequestBody,
         connection: &ConnectionState,
     ) -> Response {
         let mut record = RequestRecord::new(id, self.metrics.clone());
         let socket = &connection.socket;
-        match self.check_head(api, headers, connection, &record) {
+        match self.check_head(api, headers, &mut incoming, connection, &record) {
             Ok(head) => {
                 (self
                     .completions
@@ -130,12 +136,14 @@ impl Router {
         &self,
         api: Api,
         headers: HeaderMap,
+        incoming: &mut RequestBody,
         connection: &ConnectionState,
         record: &RequestRecord,
     ) -> Result<RequestHead, ApiError> {
         let tenant = self.authenticate_tenant(&headers)?.to_owned();
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
-        if connection.is_excess
+        incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
+        if !connection.acquire_permit()
             || record.active_requests.count > self.config.gateway.max_connections
         {
             return Err(ApiError::refuse_locally(
@@ -173,7 +181,7 @@ impl Router {
         });
         match route {
             Route::Model(name) if name == model.name => Ok(description),
-            Route::Model(name) => Err(ApiError::reject_model(name, &model.name)),
+            Route::Model(name) => Err(ApiError::reject_model(&name, &model.name)),
             _ => Ok(json!({"object": "list", "data": [description]})),
         }
     }
@@ -224,7 +232,10 @@ fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteErro
         "/v1/chat/completions" => Route::Completion(Api::Chat),
         "/health" => Route::Health,
         "/v1/models" => Route::ModelList,
-        _ => Route::Model((path.strip_prefix("/v1/models/")).ok_or(RouteError::UnknownPath)?),
+        _ => {
+            let name = (path.strip_prefix("/v1/models/")).ok_or(RouteError::UnknownPath)?;
+            Route::Model(percent_decode_str(name).decode_utf8_lossy())
+        }
     };
     let (is_allowed, allowed_methods) = match route {
         Route::Completion(_) => (method == Method::POST, "POST"),

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use kvfleet_transport::poll_read_with_age;
+use kvfleet_transport::ReceiveClock;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -79,6 +79,7 @@ fn combine_waits(sample: Duration, earlier: Duration, since_earlier: Duration) -
 /// A socket that measures the wait at each read. Its listener must enable receive timestamps.
 pub(super) struct MeasuredStream {
     stream: TcpStream,
+    clock: ReceiveClock,
     activity: Arc<SocketActivity>,
     /// The time of the last sample. A write, which ends an upload, clears it.
     sampled_at: Option<Instant>,
@@ -88,6 +89,7 @@ impl MeasuredStream {
     pub fn new(stream: TcpStream, activity: Arc<SocketActivity>) -> Self {
         Self {
             stream,
+            clock: ReceiveClock::default(),
             activity,
             sampled_at: None,
         }
@@ -124,7 +126,8 @@ impl AsyncRead for MeasuredStream {
             return Poll::Pending;
         }
         let earlier_bytes = buffer.filled().len();
-        let age = ready!(poll_read_with_age(&self.stream, context, buffer))?;
+        let Self { stream, clock, .. } = &mut *self;
+        let age = ready!(clock.poll_read_with_age(stream, context, buffer))?;
         let byte_count = buffer.filled().len() - earlier_bytes;
         (self.activity.turn_bytes).fetch_add(byte_count, Ordering::Relaxed);
         self.record_wait(age);

@@ -87,10 +87,7 @@ pub(super) async fn read_body(
         let Some(frame) = frame else {
             return Ok(scanner.finish());
         };
-        let frame = frame.map_err(|error| {
-            let message = format!("the body is incomplete: {error}");
-            ApiError::reject(StatusCode::BAD_REQUEST, "incomplete_body", message)
-        })?;
+        let frame = frame?;
         let Some(data) = frame.data_ref() else {
             continue;
         };

@@ -20,13 +20,11 @@ use tokio::net::TcpStream;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
 
 use super::http2::serve_http2;
 use crate::http::connection_state::ConnectionState;
 use crate::http::routes::Router;
 use crate::http::socket::{BUFFER_BYTES, MeasuredStream};
-use crate::metrics::GaugeGuard;
 
 /// Longer than the idle timeouts of common clients, so that the client closes first and never
 /// sends a request into a closing connection.
@@ -37,52 +35,17 @@ const MAX_TURN_TIME: Duration = Duration::from_millis(1);
 /// The start of the HTTP/2 preface, which no HTTP/1.1 request has.
 const HTTP2_PREFIX: &[u8] = b"PRI ";
 const PEEK_RETRY_DELAY: Duration = Duration::from_millis(10);
-/// The time that a connection beyond `gateway.max_connections` has to collect its refusal.
-const EXCESS_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 /// The time that a connection accepted at the end of a drain has to send its request.
 const CLOSE_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Connection {
-    router: Arc<Router>,
-    config: Arc<Config>,
-    closing: CancellationToken,
-    state: Arc<ConnectionState>,
-    _counted: GaugeGuard,
+    pub router: Arc<Router>,
+    pub config: Arc<Config>,
+    pub state: Arc<ConnectionState>,
 }
 
 impl Connection {
-    /// The connection takes no new request once `closing` is cancelled.
-    pub fn new(
-        router: Arc<Router>,
-        config: Arc<Config>,
-        closing: CancellationToken,
-        counted: GaugeGuard,
-    ) -> Self {
-        let is_excess = counted.count > config.gateway.max_connections;
-        Self {
-            router,
-            config,
-            closing,
-            state: Arc::new(ConnectionState::new(is_excess)),
-            _counted: counted,
-        }
-    }
-
-    pub async fn run(
-        self,
-        stream: io::Result<std::net::TcpStream>,
-        tls_acceptor: Option<TlsAcceptor>,
-    ) {
-        let result = tokio::select! {
-            result = self.serve_socket(stream, tls_acceptor) => result,
-            () = sleep(EXCESS_CONNECTION_LIFETIME), if self.state.is_excess => Ok(()),
-        };
-        if let Err(error) = result {
-            tracing::debug!(%error, "a client connection failed");
-        }
-    }
-
-    async fn serve_socket(
+    pub async fn serve_socket(
         &self,
         stream: io::Result<std::net::TcpStream>,
         tls_acceptor: Option<TlsAcceptor>,
@@ -119,7 +82,7 @@ impl Connection {
     /// Completes when a connection without a request must close. One that was accepted at the last
     /// moment gets a short time to send its request.
     async fn wait_for_close(&self) {
-        self.closing.cancelled().await;
+        self.state.closing.cancelled().await;
         sleep(CLOSE_DELAY).await;
     }
 
@@ -181,6 +144,7 @@ impl Connection {
                 .header_read_timeout(IDLE_TIMEOUT)
                 .writev(true)
                 .max_buf_size(BUFFER_BYTES)
+                .max_header_size(BUFFER_BYTES)
                 .serve_connection(TokioIo::new(stream), handler)
         );
         let take_has_read = || self.state.socket.take_has_read();

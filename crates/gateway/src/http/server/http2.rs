@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
-use http::{HeaderValue, Method, Request, header};
+use http::{HeaderValue, Method, Request, Response, header};
 use http_body_util::{BodyExt, Either};
 use hyper::body::Body;
 use kvfleet_config::Config;
@@ -93,6 +93,10 @@ async fn serve_stream(
 ) -> anyhow::Result<()> {
     let is_head = request.method() == Method::HEAD;
     let (head, stream) = request.into_parts();
+    let expectation = head.headers.get(header::EXPECT);
+    if expectation.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue")) {
+        responder.send_informational(Response::builder().status(100).body(())?)?;
+    }
     let body = Either::Right(Http2Body::new(stream, &head.headers));
     let request = Request::from_parts(head, body);
     let response = tokio::select! {
@@ -107,7 +111,7 @@ async fn serve_stream(
     if let Some(byte_count) = body.size_hint().exact() {
         (head.headers).insert(header::CONTENT_LENGTH, byte_count.into());
     }
-    let mut sender = responder.send_response(http::Response::from_parts(head, ()), is_head)?;
+    let mut sender = responder.send_response(Response::from_parts(head, ()), is_head)?;
     match body {
         _ if is_head => Ok(()),
         Either::Left(body) => {

@@ -1,6 +1,7 @@
 //! Accepts client connections, and drains them at shutdown.
 
 mod connection;
+mod excess;
 mod http2;
 mod http2_streams;
 #[cfg(test)]
@@ -13,16 +14,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use kvfleet_config::Config;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use self::connection::Connection;
+use self::excess::ExcessConnections;
 pub(crate) use self::threads::HttpThreads;
+use super::connection_state::ConnectionState;
 use super::routes::Router;
 use crate::metrics::{GaugeGuard, Metrics};
 
@@ -45,19 +50,31 @@ pub(crate) async fn serve_connections(
     let closing = CancellationToken::new();
     let mut tasks = JoinSet::new();
     let mut threads = threads.iter().cycle();
-    let mut spawn_connection = |tasks: &mut JoinSet<()>, stream: TcpStream| {
+    let permit_count = config.gateway.max_connections.min(Semaphore::MAX_PERMITS);
+    let permits = Arc::new(Semaphore::new(permit_count));
+    let mut excess = ExcessConnections::default();
+    let mut spawn_connection = |tasks: &mut JoinSet<()>,
+                                excess: &mut ExcessConnections,
+                                stream: TcpStream| {
         let counted = GaugeGuard::new(&metrics.connections);
-        let connection = Connection::new(
-            router.clone(),
-            config.clone(),
-            closing.child_token(),
-            counted,
-        );
-        let thread = threads.next().expect("there is an HTTP thread");
-        tasks.spawn_on(
-            connection.run(stream.into_std(), tls_acceptor.clone()),
-            thread,
-        );
+        let state = Arc::new(ConnectionState::new(permits.clone(), closing.child_token()));
+        let eviction = (!state.acquire_permit()).then(|| excess.insert(&state));
+        let connection = Connection {
+            router: router.clone(),
+            config: config.clone(),
+            state,
+        };
+        let (stream, tls_acceptor) = (stream.into_std(), tls_acceptor.clone());
+        let serve = async move {
+            let _counted = counted;
+            tokio::select! {
+                result = connection.serve_socket(stream, tls_acceptor) => if let Err(error) = result {
+                    tracing::debug!(%error, "a client connection failed");
+                },
+                Some(Ok(())) = OptionFuture::from(eviction) => {}
+            }
+        };
+        tasks.spawn_on(serve, threads.next().expect("there is an HTTP thread"));
     };
     let mut drain_delay = pin!(async {
         shutdown.cancelled().await;
@@ -70,12 +87,14 @@ pub(crate) async fn serve_connections(
             result = listener.accept() => match result {
                 Ok((stream, _)) => {
                     is_accept_failing = false;
-                    spawn_connection(&mut tasks, stream);
+                    spawn_connection(&mut tasks, &mut excess, stream);
                 }
                 Err(error) => {
                     if !std::mem::replace(&mut is_accept_failing, true) {
                         tracing::warn!(%error, "cannot accept a client connection");
                     }
+                    // The usual cause is a lack of descriptors.
+                    excess.evict_oldest();
                     sleep(ACCEPT_RETRY_DELAY).await;
                 }
             },
@@ -85,7 +104,7 @@ pub(crate) async fn serve_connections(
     }
     // Closing the listener would reset the connections in its backlog.
     while let Some(Ok((stream, _))) = tokio::task::unconstrained(listener.accept()).now_or_never() {
-        spawn_connection(&mut tasks, stream);
+        spawn_connection(&mut tasks, &mut excess, stream);
     }
     drop(listener);
     closing.cancel();

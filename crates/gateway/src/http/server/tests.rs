@@ -13,11 +13,13 @@ use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::sync::Semaphore;
 
 use super::http2::serve_http2;
 use crate::cpu_pool::CpuPool;
 use crate::driver::Driver;
 use crate::health::Health;
+use crate::http::connection_state::ConnectionState;
 use crate::http::{CompletionHandler, Router};
 use crate::metrics::Metrics;
 use crate::tokenizer::Tokenizer;
@@ -46,10 +48,12 @@ async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
     );
     let health = Arc::new(Health::new(metrics.ready.clone(), Default::default()));
     let router = Arc::new(Router::new(config.clone(), health, completions, metrics));
+    let state = Arc::new(ConnectionState::new(
+        Arc::new(Semaphore::new(1)),
+        Default::default(),
+    ));
     let (client, server) = tokio::io::duplex(1 << 16);
-    tokio::spawn(
-        async move { serve_http2(server, &router, &config, &Arc::default(), pending()).await },
-    );
+    tokio::spawn(async move { serve_http2(server, &router, &config, &state, pending()).await });
     client
 }
 
