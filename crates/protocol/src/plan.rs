@@ -26,6 +26,11 @@ pub struct PlanRequest {
     pub deadline_after: Duration,
     /// The request was admitted earlier, so load shedding does not apply to it.
     pub is_resumed: bool,
+    /// The request was admitted before it had workers. It is never refused, and is placed like a
+    /// new one.
+    pub is_credited: bool,
+    /// The gateway's mean round trip to schedulers and workers.
+    pub round_trip: Duration,
     /// Workers that this attempt must not use, as participants or as sources.
     pub excluded_workers: Vec<NodeId>,
     /// Workers that rejected or aborted an earlier attempt: sources, but not participants.
@@ -77,6 +82,9 @@ pub struct Plan {
     pub cached_blocks: u32,
     /// Whether a worker rejects a reservation that would be late or make accepted work late.
     pub is_admission_checked: bool,
+    /// If the sequence does not fit its decode worker, that worker aborts sequences of this tenant,
+    /// which holds more than its share of the decode memory.
+    pub preempted_tenant: Option<TenantId>,
     pub predicted_first_token_after: Duration,
     /// Workers stop an attempt that cannot produce its first token in this time.
     pub first_token_limit: Duration,

@@ -20,10 +20,3 @@ impl PrefetchStage {
 pub(crate) fn prefetch_element<T>(slice: &[T], index: usize) {
     prefetch_bytes(slice.as_ptr().wrapping_add(index).cast(), size_of::<T>());
 }
-
-/// Starts loading the last `count` elements of a vector, and the slot after them.
-#[inline]
-pub(crate) fn prefetch_tail<T>(slice: &[T], count: usize) {
-    let tail = &slice[slice.len().saturating_sub(count)..];
-    prefetch_bytes(tail.as_ptr().cast(), size_of_val(tail) + size_of::<T>());
-}

@@ -56,6 +56,8 @@ impl<C> RequestManager<C> {
             first_token_budget,
             deadline_after: request.get_failure_time() - now,
             is_resumed: request.is_admitted,
+            is_credited: false,
+            round_trip: self.round_trip.get_mean(),
             excluded_workers: self.excluded_workers.clone(),
             busy_workers: request.busy_workers.to_vec(),
         };

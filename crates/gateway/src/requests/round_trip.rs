@@ -42,6 +42,10 @@ impl RoundTripEstimate {
         self.mean = smooth(self.mean, sample);
     }
 
+    pub fn get_mean(&self) -> Duration {
+        self.mean
+    }
+
     pub fn get_reply_timeout(&self) -> Duration {
         (self.mean + MIN_REPLY_LATENESS.max(self.deviation * 4)).min(MAX_REPLY_TIMEOUT)
     }

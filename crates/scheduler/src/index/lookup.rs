@@ -77,13 +77,6 @@ impl ChainLookup {
 }
 
 impl BlockIndex {
-    /// Starts the first load of `find_holdings`.
-    pub(crate) fn prefetch_chain(&self, chain: &[BlockKey]) {
-        if let Some(root) = chain.first() {
-            self.table.prefetch_root(root.to_fingerprint());
-        }
-    }
-
     /// Finds the extents of active workers that hold blocks of `chain`, also after holes. Of many
     /// holders it lists the longest, and `sample_seed` selects among equals.
     #[inline]

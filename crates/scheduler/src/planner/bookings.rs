@@ -7,12 +7,10 @@ use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::chain::count_common_blocks;
-use crate::prefetch::{PrefetchStage, prefetch_element, prefetch_line, prefetch_value};
 use crate::table::{ShardedTable, hash_identifier};
 
 /// The time between checks of a booking. One that is not admitted at its first check expires.
 const CHECK_INTERVAL_SECONDS: f64 = 1.0;
-const CHECK_PREFETCH_DISTANCE: usize = 8;
 /// As many as fit a cache line.
 const BOOKINGS_PER_BUCKET: usize = 5;
 /// Keeps an entry for about half a second at 30,000 requests/s.
@@ -144,24 +142,6 @@ impl Bookings {
         Some(self.entries[position as usize].take()?.1)
     }
 
-    /// Starts loading what `finish_participant` uses: a slot, a booking and its chain's counter.
-    #[inline]
-    pub fn prefetch_attempt(&self, stage: PrefetchStage, attempt: AttemptId) {
-        let key = hash_identifier(attempt);
-        if stage == PrefetchStage::First {
-            return self.positions.prefetch(key);
-        }
-        let Some(&position) = self.positions.find(key, |_| true) else {
-            return;
-        };
-        if stage == PrefetchStage::Second {
-            prefetch_element(&self.entries, position as usize);
-        } else if let Some((_, booking)) = &self.entries[position as usize] {
-            prefetch_line(booking.chain.as_ptr());
-            prefetch_value(booking.participants.as_slice());
-        }
-    }
-
     /// Records that `worker` reported the end of its part. The last such report ends the booking.
     pub fn finish_participant(&mut self, attempt: AttemptId, worker: WorkerIndex) {
         let Some(booking) = self.get_mut(attempt) else {
@@ -176,14 +156,6 @@ impl Bookings {
             .all(|participant| participant.is_finished)
         {
             self.remove(attempt);
-        }
-    }
-
-    /// Starts loading what `visit_overlapping` and `insert` use for `chain`.
-    pub fn prefetch_chain(&self, chain: &[BlockKey]) {
-        iter_checkpoints(chain).for_each(|(bucket, _)| prefetch_value(&self.buckets[bucket]));
-        if let Some(&position) = self.vacant_positions.last() {
-            prefetch_element(&self.entries, position as usize);
         }
     }
 
@@ -212,9 +184,6 @@ impl Bookings {
     /// Leaves the workers' booked jobs and sequences, which `reconcile_report` removes.
     pub fn remove_expired(&mut self, now: f64) {
         while let Some((_, handle)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
-            if let Some((_, upcoming)) = self.checks.get(CHECK_PREFETCH_DISTANCE) {
-                prefetch_element(&self.entries, upcoming.position as usize);
-            }
             match self.get_booking(handle) {
                 Some(booking) if !booking.is_admitted || booking.expiry_time <= now => {
                     drop(self.remove(booking.attempt))

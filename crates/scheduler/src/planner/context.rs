@@ -1,6 +1,6 @@
 //! What a policy sees of one request.
 
-use kvfleet_protocol::{BlockKey, BlockRange, PlanRequest, Role, Tier};
+use kvfleet_protocol::{BlockRange, PlanRequest, Role, Tier};
 use smallvec::SmallVec;
 
 use super::bookings::Bookings;
@@ -74,27 +74,16 @@ pub struct ChainSources {
 }
 
 impl ChainSources {
-    /// The first of two steps. It starts loading the holders' views for `find_sources`.
-    pub fn find_holdings(
-        &mut self,
-        chain: &[BlockKey],
-        fleet: &Fleet,
-        index: &BlockIndex,
-        seed: u64,
-    ) {
-        index.find_holdings(chain, seed, &mut self.lookup);
-        for holding in self.lookup.get_holdings() {
-            fleet.prefetch_source(holding.worker);
-        }
-    }
-
     /// With `bookings`, blocks in flight count as sources.
     pub fn find_sources(
         &mut self,
         request: &PlanRequest,
         fleet: &Fleet,
+        index: &BlockIndex,
         bookings: Option<&Bookings>,
+        seed: u64,
     ) {
+        index.find_holdings(&request.chain, seed, &mut self.lookup);
         let get_usable = |worker| {
             let view = fleet.get_worker(worker)?;
             (view.is_reachable() && !request.excluded_workers.contains(&view.id)).then_some(view)
@@ -176,6 +165,8 @@ pub struct PlanContext<'a> {
     pub index: &'a BlockIndex,
     pub sources: &'a ChainSources,
     pub sampled_workers: &'a [WorkerIndex],
+    /// A worker is a candidate only if its usability exceeds this.
+    pub min_usability: f64,
 }
 
 impl PlanContext<'_> {
@@ -215,6 +206,7 @@ impl PlanContext<'_> {
         let view = &self.fleet[worker];
         view.role == role
             && view.is_available()
+            && view.usability.get_weight() > self.min_usability
             && !self.request.excluded_workers.contains(&view.id)
             && !self.request.busy_workers.contains(&view.id)
     }

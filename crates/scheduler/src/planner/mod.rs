@@ -6,6 +6,7 @@
 mod book;
 mod bookings;
 mod context;
+pub mod control;
 mod load;
 mod policies;
 #[cfg(test)]
@@ -17,7 +18,7 @@ use std::time::Duration;
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
     AttemptId, AttemptUpdate, BlockKey, NodeId, Plan, PlanRequest, PoolOrder, RefusalReason, Role,
-    Timestamp, WorkerProfile, WorkerReport,
+    TenantId, Timestamp, WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -25,10 +26,10 @@ use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
-use crate::prefetch::{PrefetchStage, prefetch_value};
 use crate::replication::Pool;
 use bookings::Bookings;
 use context::{ChainSources, PlanContext};
+use control::OfferedDemand;
 use load::Fleet;
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
 
@@ -38,8 +39,6 @@ type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
 const EXPIRY_BATCH_SECONDS: f64 = 0.02;
 /// The random candidates of each role.
 const SAMPLED_WORKER_COUNT: usize = 2;
-/// A longer chain is read sparsely.
-const MAX_PREFETCHED_KEYS: usize = 400;
 
 trait Policy: Send {
     fn plan(
@@ -48,6 +47,16 @@ trait Policy: Send {
         rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason>;
+
+    /// Returns nothing under a policy that does not track demand.
+    fn get_offered_demand(&self, _now: f64, _fleet: &Fleet) -> OfferedDemand {
+        OfferedDemand::default()
+    }
+
+    /// Returns the tenants whose demand exceeds their share of an overloaded resource.
+    fn list_shed_tenants(&self, _now: f64, _fleet: &Fleet) -> Vec<TenantId> {
+        Vec::new()
+    }
 }
 
 /// The figures behind one decision. Those that the policy did not compute are zero.
@@ -158,23 +167,6 @@ impl Planner {
         self.pool.set_suspended(now, worker, is_suspended);
     }
 
-    /// Starts loading what `handle_report` uses.
-    #[inline]
-    pub fn prefetch_report(
-        &self,
-        stage: PrefetchStage,
-        worker: WorkerIndex,
-        report: &WorkerReport,
-    ) {
-        self.fleet.prefetch_report(stage, worker, report);
-        for attempt in iter_finished_attempts(report) {
-            self.bookings.prefetch_attempt(stage, attempt);
-        }
-        if stage == PrefetchStage::First {
-            self.pool.prefetch_worker(worker);
-        }
-    }
-
     /// Applies the load, counters and updates of a report that was written `age` ago.
     pub fn handle_report(
         &mut self,
@@ -186,7 +178,11 @@ impl Planner {
         self.last_report_time = now;
         self.fleet
             .reconcile_report(now.as_secs_f64(), worker, (now - age).as_secs_f64(), report);
-        self.pool.handle_load(worker, &report.load);
+        let usability = self
+            .fleet
+            .get_worker(worker)
+            .map_or(0.0, |view| view.usability.get_weight());
+        self.pool.handle_load(worker, &report.load, usability);
         for attempt in iter_finished_attempts(report) {
             self.bookings.finish_participant(attempt, worker);
         }
@@ -202,12 +198,7 @@ impl Planner {
             };
         }
         let sampled_workers = self.sample_workers();
-        self.prefetch_request(request, index);
-        // These loads overlap with the index lookup.
-        self.fleet.prefetch_least_loaded();
-        for &worker in &sampled_workers {
-            self.fleet.prefetch_candidate(worker);
-        }
+        let min_usability = self.fleet.select_min_usability(self.rng.random());
         self.prepare_attempt(now, request, index);
         let context = PlanContext {
             now: now.as_secs_f64(),
@@ -218,6 +209,7 @@ impl Planner {
             index,
             sources: &self.sources,
             sampled_workers: &sampled_workers,
+            min_usability,
         };
         let result = self
             .policy
@@ -251,12 +243,6 @@ impl Planner {
         plan: &Plan,
         index: &BlockIndex,
     ) {
-        self.prefetch_request(request, index);
-        for assignment in plan.prefill.iter().chain([&plan.decode]) {
-            if let Some(worker) = self.fleet.find_worker(assignment.worker) {
-                self.fleet.prefetch_candidate(worker);
-            }
-        }
         self.prepare_attempt(now, request, index);
         self.book_plan(now.as_secs_f64(), request, plan, index, true);
         if self.is_pool_managed {
@@ -320,16 +306,6 @@ impl Planner {
         self.bookings.get_count() as u64
     }
 
-    /// Starts the loads that depend on the request alone.
-    fn prefetch_request(&self, request: &PlanRequest, index: &BlockIndex) {
-        let chain = &request.chain;
-        self.bookings
-            .prefetch_attempt(PrefetchStage::First, request.attempt);
-        prefetch_value(&chain[..chain.len().min(MAX_PREFETCHED_KEYS)]);
-        index.prefetch_chain(chain);
-        self.bookings.prefetch_chain(chain);
-    }
-
     fn sample_workers(&mut self) -> SmallVec<[WorkerIndex; 2 * SAMPLED_WORKER_COUNT]> {
         let mut workers = SmallVec::new();
         for ranking in [&self.fleet.prefill_ranking, &self.fleet.decode_ranking] {
@@ -343,15 +319,10 @@ impl Planner {
     }
 
     fn prepare_attempt(&mut self, now: Timestamp, request: &PlanRequest, index: &BlockIndex) {
-        self.sources
-            .find_holdings(&request.chain, &self.fleet, index, self.rng.random());
-        if self.is_pool_managed {
-            self.pool
-                .prefetch_chain(&request.chain, &self.sources.lookup);
-        }
         self.release_booking(now, request.attempt);
         // The baselines do not know of blocks in flight.
         let bookings = self.is_pool_managed.then_some(&self.bookings);
-        self.sources.find_sources(request, &self.fleet, bookings);
+        self.sources
+            .find_sources(request, &self.fleet, index, bookings, self.rng.random());
     }
 }

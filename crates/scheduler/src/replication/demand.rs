@@ -74,12 +74,6 @@ impl DemandTracker {
         }
     }
 
-    pub fn prefetch_counts(&self, chain: &[BlockKey], lookup: &ChainLookup) {
-        if let Some((_, key)) = find_cached_prefix(chain, lookup) {
-            self.counts.prefetch(key);
-        }
-    }
-
     pub fn record_request(
         &mut self,
         now: Timestamp,

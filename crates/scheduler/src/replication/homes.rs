@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 use super::placement::Placement;
 use crate::WorkerIndex;
 use crate::index::ChainLookup;
-use crate::prefetch::prefetch_value;
 use crate::table::ShardedTable;
 
 /// After a request's first token, the time for its homes to fetch and report their stripes.
@@ -77,35 +76,6 @@ impl HomeDirectory {
         self.orders.remove(key, |_| true);
         self.orders
             .insert_expiring(key, order, |other| other.expires_at <= now);
-    }
-
-    /// Starts loading what `record_order` uses.
-    pub fn prefetch_order(&self, chain: &[BlockKey], stripe: &Stripe) {
-        let keys = &chain[stripe.blocks.start as usize..stripe.blocks.end as usize];
-        prefetch_value(keys);
-        self.orders.prefetch(keys[0].to_head_fingerprint());
-    }
-
-    /// Starts loading what `assign_stripes` uses for the last stored stripe and the blocks after it.
-    pub fn prefetch_stripes(
-        &self,
-        chain: &[BlockKey],
-        lookup: &ChainLookup,
-        placement: &Placement,
-    ) {
-        let last_home = lookup
-            .get_holdings()
-            .iter()
-            .rfind(|holding| holding.is_home);
-        let blocks = last_home.map_or(0..0, |holding| holding.blocks.clone());
-        let next_start = (blocks.end + 1).next_multiple_of(self.stripe_blocks);
-        let later_starts = (next_start..chain.len() as u32).step_by(self.stripe_blocks as usize);
-        for start in [blocks.start, blocks.end].into_iter().chain(later_starts) {
-            if let Some(key) = chain.get(start as usize) {
-                self.orders.prefetch(key.to_head_fingerprint());
-                placement.prefetch_selection(key.to_head_fingerprint());
-            }
-        }
     }
 
     /// Covers the request's chain with stripes.

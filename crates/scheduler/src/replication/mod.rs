@@ -156,26 +156,9 @@ impl Pool {
         self.get_active_id(self.placement.select_worker(key, |_| true)?)
     }
 
-    /// Starts loading what `handle_load` uses.
-    pub fn prefetch_worker(&self, worker: WorkerIndex) {
-        self.placement.prefetch_worker(worker);
-    }
-
-    /// Starts loading what `prepare_plan` uses.
-    pub fn prefetch_chain(&self, chain: &[BlockKey], lookup: &ChainLookup) {
-        self.demand.prefetch_counts(chain, lookup);
-        self.homes.prefetch_stripes(chain, lookup, &self.placement);
-        for holding in lookup
-            .get_holdings()
-            .iter()
-            .filter(|holding| holding.is_home)
-        {
-            self.placement.prefetch_worker(holding.worker);
-        }
-    }
-
-    pub fn handle_load(&mut self, worker: WorkerIndex, load: &WorkerLoad) {
-        self.placement.update_load(worker, load);
+    /// `usability`, from 0 to 1, scales the worker's share of new homes.
+    pub fn handle_load(&mut self, worker: WorkerIndex, load: &WorkerLoad, usability: f64) {
+        self.placement.update_load(worker, load, usability);
     }
 
     /// Sets the retention of the plan's assignments. `lookup` is that of the request's chain.
@@ -265,11 +248,7 @@ impl Pool {
         };
         let new_stripes =
             (prepared.stripes.iter()).filter(|stripe| stripe.state == StripeState::New);
-        for stripe in new_stripes.clone() {
-            self.homes.prefetch_order(&prepared.chain, stripe);
-        }
         for (worker, blocks, purpose) in &prepared.copies {
-            self.placement.prefetch_worker(*worker);
             let keep_for = prepared.backup_keep_for;
             let (source_count, retention) = match purpose {
                 CopyPurpose::NewHome => (prepared.sources.len(), Retention::Home),

@@ -8,7 +8,6 @@ use kvfleet_model::mix;
 use kvfleet_protocol::{NodeId, WorkerLoad, WorkerProfile};
 
 use crate::WorkerIndex;
-use crate::prefetch::prefetch_element;
 
 /// With this fraction of DRAM waiting for demotion, a worker's SSD is not keeping up.
 const BACKLOGGED_DIRTY_SHARE: f64 = 0.92;
@@ -49,11 +48,12 @@ impl Placement {
         }
     }
 
-    pub fn update_load(&mut self, worker: WorkerIndex, load: &WorkerLoad) {
+    pub fn update_load(&mut self, worker: WorkerIndex, load: &WorkerLoad, usability: f64) {
         let Some(Some(member)) = self.members.get_mut(worker as usize) else {
             return;
         };
         let capacity = member.dram_bytes.saturating_add(load.ssd_usable_bytes);
+        let capacity = (capacity as f64 * usability) as u64;
         let is_backlogged = load.ssd_usable_bytes > 0
             && load.dram_dirty_bytes as f64 > member.dram_bytes as f64 * BACKLOGGED_DIRTY_SHARE;
         member.weight = match (load.is_draining, is_backlogged) {
@@ -61,18 +61,6 @@ impl Placement {
             (false, true) => capacity / 2,
             (false, false) => capacity,
         };
-    }
-
-    pub fn prefetch_worker(&self, worker: WorkerIndex) {
-        prefetch_element(&self.members, worker as usize);
-    }
-
-    /// Starts loading the worker that `select_worker` most likely returns.
-    pub fn prefetch_selection(&self, key: u64) {
-        let mut workers = self.iter_draws(key).map(|(worker, _)| worker);
-        if let Some(worker) = workers.find(|&worker| (worker as usize) < self.members.len()) {
-            self.prefetch_worker(worker);
-        }
     }
 
     pub fn get_active_id(&self, worker: WorkerIndex) -> Option<NodeId> {

@@ -14,7 +14,6 @@ use super::Pool;
 use super::homes::{ChainRange, Stripe, StripeState};
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
-use crate::prefetch::{prefetch_line, prefetch_value};
 
 const MAX_RECENT_CHAINS: usize = 8192;
 /// Bounds one slice to about 100 us.
@@ -42,9 +41,6 @@ impl RepairScan {
         if self.recent_chains.len() == MAX_RECENT_CHAINS {
             self.recent_chains.pop_front();
             self.unchecked_count = self.unchecked_count.saturating_sub(1);
-            // For the next call.
-            prefetch_line(self.recent_chains[0].chain.as_ptr());
-            prefetch_value(&self.recent_chains[1]);
         }
         let homes = stripes.iter().map(|stripe| stripe.worker).collect();
         self.recent_chains.push_back(RecentChain { chain, homes });

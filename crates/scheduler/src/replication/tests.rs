@@ -97,6 +97,8 @@ impl Fixture {
             first_token_budget: Duration::from_secs(2),
             deadline_after: Duration::from_secs(100),
             is_resumed: false,
+            is_credited: false,
+            round_trip: Duration::from_millis(1),
             excluded_workers: Vec::new(),
             busy_workers: Vec::new(),
         };
@@ -122,6 +124,7 @@ impl Fixture {
             decode: create_assignment(DECODE),
             cached_blocks: 0,
             is_admission_checked: true,
+            preempted_tenant: None,
             predicted_first_token_after: Duration::from_millis(500),
             first_token_limit: Duration::from_secs(2),
         };
@@ -212,13 +215,14 @@ fn homes_are_spread_in_proportion_to_capacity() {
         ssd_usable_bytes: (fixture.profile.ssd_bytes - fixture.profile.dram_bytes) / 2,
         ..WorkerLoad::default()
     };
-    fixture.pool.handle_load(7, &half_load);
+    fixture.pool.handle_load(7, &half_load, 1.0);
     fixture.pool.handle_load(
         8,
         &WorkerLoad {
             is_draining: true,
             ..half_load
         },
+        1.0,
     );
     fixture.pool.set_suspended(fixture.now, 9, true);
     let mut stripe_counts = [0; 10];
@@ -417,7 +421,7 @@ fn of_two_homes_the_draining_one_is_dropped() {
         is_draining: true,
         ..WorkerLoad::default()
     };
-    fixture.pool.handle_load(50, &load);
+    fixture.pool.handle_load(50, &load, 1.0);
     assert_eq!(
         fixture.advance_time(11_000),
         [Order::Drop(50, 0..156, true)]
@@ -439,7 +443,7 @@ fn puts_are_spread_in_proportion_to_capacity_and_find_the_last_worker() {
         ssd_usable_bytes: (fixture.profile.ssd_bytes - fixture.profile.dram_bytes) / 2,
         ..WorkerLoad::default()
     };
-    fixture.pool.handle_load(0, &half_load);
+    fixture.pool.handle_load(0, &half_load, 1.0);
     let homes = keys.iter().map(|&key| fixture.pool.select_home(key));
     let count = homes.filter(|&home| home == Some(get_node_id(0))).count();
     assert!((900..1100).contains(&count), "{count}");

@@ -8,7 +8,6 @@ use kvfleet_protocol::{
 
 use super::Scheduler;
 use crate::WorkerIndex;
-use crate::prefetch::PrefetchStage;
 use crate::telemetry::{USAGE_WINDOW, UsageMeter};
 
 /// From this many workers, reports cost more CPU than decisions, so they are requested less often.
@@ -34,9 +33,6 @@ impl Scheduler {
     ) {
         if !self.workers[index].is_connected {
             return;
-        }
-        for stage in PrefetchStage::ALL {
-            self.planner.prefetch_report(stage, index, report);
         }
         self.workers[index].last_seen_at = self.silence_clock.get_time();
         self.start_new_stream(now, index, report);

@@ -187,6 +187,8 @@ impl Harness {
             first_token_budget: Duration::from_secs(2),
             deadline_after: Duration::from_secs(15),
             is_resumed: false,
+            is_credited: false,
+            round_trip: Duration::from_millis(1),
             excluded_workers: Vec::new(),
             busy_workers: Vec::new(),
         })

@@ -75,6 +75,7 @@ impl Request {
                 decode: create_assignment(decode, block_count, &[(0..block_count, &[prefill])]),
                 cached_blocks: 0,
                 is_admission_checked: true,
+                preempted_tenant: None,
                 predicted_first_token_after: Duration::ZERO,
                 first_token_limit: Duration::from_secs(30),
             },

@@ -184,6 +184,7 @@ impl Harness {
             decode: create_assignment(get_decode(worker_index)),
             cached_blocks: 0,
             is_admission_checked: true,
+            preempted_tenant: None,
             predicted_first_token_after: Duration::from_millis(100),
             first_token_limit: Duration::from_secs(2),
         };

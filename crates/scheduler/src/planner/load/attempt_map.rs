@@ -2,7 +2,6 @@
 
 use kvfleet_protocol::AttemptId;
 
-use crate::prefetch::{prefetch_element, prefetch_value};
 use crate::table::hash_identifier;
 
 /// Dense entries, found through one byte of each key's hash. A usual batch has all of those in one
@@ -60,17 +59,6 @@ impl<T> AttemptMap<T> {
         let position = self.find_position(attempt)?;
         self.tags.swap_remove(position);
         Some(self.entries.swap_remove(position).1)
-    }
-
-    pub fn prefetch_tags(&self) {
-        prefetch_value(&self.tags[..self.tags.len().min(256)]);
-    }
-
-    /// Starts loading the entries that an insertion or removal of `attempt` touches.
-    pub fn prefetch_entry(&self, attempt: AttemptId) {
-        let position = memchr::memchr(compute_tag(attempt), &self.tags);
-        prefetch_element(&self.entries, position.unwrap_or(self.len()));
-        prefetch_element(&self.entries, self.len().saturating_sub(1));
     }
 
     fn find_position(&self, attempt: AttemptId) -> Option<usize> {

@@ -6,7 +6,6 @@ use super::UNCLAIMED_TIMEOUT_SECONDS;
 use super::attempt_map::AttemptMap;
 use super::output_lengths::{OutputLengths, get_certain_tokens};
 use super::speed::Slowdown;
-use crate::prefetch::prefetch_tail;
 
 /// The share of the token interval target that a predicted step may take. The rest covers jitter.
 const STEP_TARGET_SHARE: f64 = 0.9;
@@ -68,17 +67,6 @@ impl DecodeLoad {
             step_target_seconds: token_interval_target * STEP_TARGET_SHARE,
             ..Self::default()
         }
-    }
-
-    /// Starts loading what a booking or a report changes.
-    pub fn prefetch_update(&self) {
-        self.sequences.prefetch_tags();
-        prefetch_tail(&self.unreported_sequences, 8);
-    }
-
-    /// Starts loading what an update of `attempt` changes. It follows `prefetch_update`.
-    pub fn prefetch_sequence(&self, attempt: AttemptId) {
-        self.sequences.prefetch_entry(attempt);
     }
 
     fn get_slowdown(&self) -> f64 {

@@ -10,13 +10,13 @@ mod pins;
 mod prefill;
 mod ranking;
 mod speed;
+mod usability;
 
 use std::cell::Cell;
-use std::mem::offset_of;
 use std::ops::Index;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, NodeId, Role, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{NodeId, Role, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
@@ -27,9 +27,9 @@ pub use output_lengths::{OutputLengths, get_certain_tokens};
 pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};
 use ranking::Ranking;
+use usability::Usability;
 
 use crate::WorkerIndex;
-use crate::prefetch::{PrefetchStage, prefetch_bytes, prefetch_value};
 use crate::table::hash_identifier;
 
 /// A booking ends if a report written this long after it does not list its attempt.
@@ -81,6 +81,8 @@ pub struct WorkerView {
     pub role: Role,
     is_suspended: bool,
     is_draining: bool,
+    pub is_switching: bool,
+    pub usability: Usability,
     /// Distinguishes the workers and report streams that have had one index.
     pub generation: u64,
     /// When the booked readers of blocks that are in flight to this worker have received them.
@@ -99,17 +101,17 @@ pub struct WorkerView {
 impl WorkerView {
     /// Returns whether the worker can serve fetches.
     pub fn is_reachable(&self) -> bool {
-        !self.is_suspended
+        !self.is_suspended && self.usability.get_weight() > 0.0
     }
 
     /// Returns whether the worker can take new attempts.
     pub fn is_available(&self) -> bool {
-        !self.is_suspended && !self.is_draining
+        self.is_reachable() && !self.is_draining && !self.is_switching
     }
 }
 
 pub struct Fleet {
-    block_bytes: u64,
+    pub block_bytes: u64,
     token_interval_target: f64,
     workers: Vec<Option<WorkerView>>,
     indices: FxHashMap<NodeId, WorkerIndex>,
@@ -160,69 +162,12 @@ impl Fleet {
         self.workers.get_mut(worker as usize)?.as_mut()
     }
 
-    /// Starts loading what a decision reads of a source.
-    pub fn prefetch_source(&self, worker: WorkerIndex) {
-        self.prefetch_view(worker, offset_of!(WorkerView, ingress));
-    }
-
-    /// Starts loading what a decision reads of a candidate.
-    pub fn prefetch_candidate(&self, worker: WorkerIndex) {
-        self.prefetch_view(worker, offset_of!(WorkerView, totals));
-    }
-
-    fn prefetch_view(&self, worker: WorkerIndex, byte_count: usize) {
-        let view = self.workers.as_ptr().wrapping_add(worker as usize);
-        prefetch_bytes(view.cast(), byte_count);
-    }
-
-    /// Starts loading what a booking on `worker` changes, once its view is loaded.
-    pub fn prefetch_update(&self, worker: WorkerIndex) {
-        let Some(view) = self.get_worker(worker) else {
-            return;
-        };
-        prefetch_value(&view.totals);
-        self.get_ranking(view.role).prefetch_worker(worker);
-        match view.role {
-            Role::Prefill => view.prefill.prefetch_update(),
-            _ => view.decode.prefetch_update(),
-        }
-    }
-
-    #[inline]
-    pub fn prefetch_report(
-        &self,
-        stage: PrefetchStage,
-        worker: WorkerIndex,
-        report: &WorkerReport,
-    ) {
-        match stage {
-            PrefetchStage::First => self.prefetch_view(worker, size_of::<WorkerView>()),
-            PrefetchStage::Second => self.prefetch_update(worker),
-            PrefetchStage::Third => {
-                let view = self.get_worker(worker);
-                if let Some(view) = view.filter(|view| view.role == Role::Decode) {
-                    for update in &report.updates {
-                        view.decode.prefetch_sequence(update.get_attempt());
-                    }
-                }
-            }
-        }
-    }
-
     pub fn get_ranking(&self, role: Role) -> &Ranking {
         if role == Role::Prefill {
             &self.prefill_ranking
         } else {
             &self.decode_ranking
         }
-    }
-
-    /// Starts loading the workers that are candidates for every request.
-    pub fn prefetch_least_loaded(&self) {
-        let prefill = self.prefill_ranking.iter().take(MAX_PREFILL_SEGMENTS);
-        prefill
-            .chain(self.decode_ranking.iter().take(3))
-            .for_each(|worker| self.prefetch_candidate(worker));
     }
 
     /// Returns the id of `worker` for a plan. Booking the plan then finds it without a cache miss.
@@ -254,6 +199,16 @@ impl Fleet {
                         .iter()
                         .any(|worker| !excluded_workers.contains(&self[worker].id))
             })
+    }
+
+    /// Returns `draw`, or 0 if that would leave a role without a worker whose usability exceeds it.
+    pub fn select_min_usability(&self, draw: f64) -> f64 {
+        let is_usable = |worker| self[worker].usability.get_weight() > draw;
+        let mut rankings = [&self.prefill_ranking, &self.decode_ranking].into_iter();
+        match rankings.all(|ranking| ranking.iter().any(is_usable)) {
+            true => draw,
+            false => 0.0,
+        }
     }
 
     /// Returns the decode workers with at least `tokens` free, the fullest first.
@@ -289,6 +244,8 @@ impl Fleet {
             generation: self.next_generation,
             is_suspended: false,
             is_draining: false,
+            is_switching: false,
+            usability: Usability::default(),
             counters: WorkCounters::default(),
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(profile.prefill_tokens_per_second),
@@ -315,6 +272,13 @@ impl Fleet {
         self.update_worker(now, worker, |view, _| view.is_suspended = is_suspended);
     }
 
+    /// The worker has no attempt left in its old role.
+    pub fn set_role(&mut self, now: f64, worker: WorkerIndex, role: Role) {
+        self.prefill_ranking.remove_worker(worker);
+        self.decode_ranking.remove_worker(worker);
+        self.update_worker(now, worker, |view, _| view.role = role);
+    }
+
     pub fn reconcile_report(
         &mut self,
         now: f64,
@@ -335,6 +299,7 @@ impl Fleet {
             let previous = std::mem::replace(&mut view.counters, counters);
             let busy_seconds = (counters.busy_seconds - previous.busy_seconds).max(0.0);
             view.is_draining = load.is_draining;
+            view.usability.advance_slow_start(now);
             view.forward_free_time = view
                 .forward_free_time
                 .min(report_time + MAX_FORWARD_WAIT_SECONDS);

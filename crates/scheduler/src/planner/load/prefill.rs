@@ -4,7 +4,6 @@ use kvfleet_protocol::{AttemptId, AttemptUpdate, WorkerReport};
 
 use super::UNCLAIMED_TIMEOUT_SECONDS;
 use super::speed::Slowdown;
-use crate::prefetch::{prefetch_tail, prefetch_value};
 
 #[derive(Clone, Copy, Debug)]
 pub struct PrefillJob {
@@ -33,16 +32,6 @@ impl PrefillQueue {
             nominal_seconds_per_token: 1.0 / tokens_per_second,
             ..Self::default()
         }
-    }
-
-    pub fn prefetch_jobs(&self) {
-        prefetch_value(&self.jobs[self.jobs.len().saturating_sub(4)..]);
-    }
-
-    /// Starts loading what a booking or a report changes.
-    pub fn prefetch_update(&self) {
-        prefetch_tail(&self.jobs, 16);
-        prefetch_tail(&self.unreported_jobs, 4);
     }
 
     pub fn get_seconds_per_token(&self) -> f64 {

@@ -322,6 +322,7 @@ fn build_plan(
         ),
         cached_blocks: prefill.cached_blocks,
         is_admission_checked: false,
+        preempted_tenant: None,
         predicted_first_token_after: convert_to_duration(predicted_seconds),
         first_token_limit: context.request.deadline_after,
     })

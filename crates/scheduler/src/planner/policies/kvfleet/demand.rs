@@ -117,6 +117,23 @@ impl DemandTable {
         }
     }
 
+    pub fn get_total_rates(&self, now: f64) -> PerPool {
+        let retained = (-(now - self.refresh_time) / MAX_WINDOW_SECONDS).exp();
+        [PREFILL_POOL, DECODE_POOL].map(|pool| self.sum_capped_rates(pool, f64::MAX) * retained)
+    }
+
+    pub fn iter_tenants_over_share(
+        &self,
+        pool: usize,
+        capacity: f64,
+    ) -> impl Iterator<Item = TenantId> {
+        (self.tenants.iter())
+            .filter(move |(_, classes)| {
+                self.sum_capped_rates(pool, sum_rates(classes, pool)) > capacity
+            })
+            .map(|(&tenant, _)| tenant)
+    }
+
     /// Returns the total demand if no tenant could have more than `cap`.
     fn sum_capped_rates(&self, pool: usize, cap: f64) -> f64 {
         let rates = &self.sorted_rates[pool];

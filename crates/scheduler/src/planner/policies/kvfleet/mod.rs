@@ -9,14 +9,14 @@ mod shedding;
 mod split;
 
 use kvfleet_config::{PolicyConfig, QueueOrder, Shedding, SplitMode};
-use kvfleet_protocol::{Assignment, FetchStep, Plan, RefusalReason, Retention, Role};
+use kvfleet_protocol::{Assignment, FetchStep, Plan, RefusalReason, Retention, Role, TenantId};
 use rand::Rng;
 use smallvec::smallvec;
 
 use crate::WorkerIndex;
 use crate::planner::context::{MESSAGE_DELAY_SECONDS, PlanContext};
-use crate::planner::load::predict_final_tokens;
-use crate::planner::{Explanation, PlannerRng, Policy, convert_to_duration};
+use crate::planner::load::{Fleet, predict_final_tokens};
+use crate::planner::{Explanation, OfferedDemand, PlannerRng, Policy, convert_to_duration};
 use budget::Budget;
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::{Class, DECODE_POOL, PREFILL_POOL};
@@ -287,6 +287,43 @@ impl KvfleetPolicy {
 }
 
 impl Policy for KvfleetPolicy {
+    fn get_offered_demand(&self, now: f64, fleet: &Fleet) -> OfferedDemand {
+        let [prefill, decode] = self.shedder.demand.get_total_rates(now);
+        let totals = &fleet.totals;
+        let count_workers = |role, rate: f64, capacity: f64| match capacity > 0.0 {
+            true => rate / capacity * fleet.get_ranking(role).get_worker_count() as f64,
+            false => 0.0,
+        };
+        OfferedDemand {
+            prefill_workers: count_workers(
+                Role::Prefill,
+                prefill,
+                totals.prefill_tokens_per_second,
+            ),
+            decode_workers: count_workers(
+                Role::Decode,
+                decode,
+                totals.decode_token_steps_per_second,
+            ),
+        }
+    }
+
+    fn list_shed_tenants(&self, _: f64, fleet: &Fleet) -> Vec<TenantId> {
+        let totals = &fleet.totals;
+        let capacity = [
+            totals.prefill_tokens_per_second,
+            totals.decode_token_steps_per_second,
+        ];
+        let pools = (0..2).filter(|&pool| self.shedder.is_overloaded(pool));
+        pools
+            .flat_map(|pool| {
+                self.shedder
+                    .demand
+                    .iter_tenants_over_share(pool, capacity[pool])
+            })
+            .collect()
+    }
+
     fn plan(
         &mut self,
         context: &PlanContext,
@@ -301,18 +338,8 @@ impl Policy for KvfleetPolicy {
             .ok_or(RefusalReason::DecodeOverload)?;
         let [prefill_holders, decode_holders] =
             [Role::Prefill, Role::Decode].map(|role| context.find_holders(role, HOLDER_CANDIDATES));
-        // The loads overlap with the routing.
-        for &worker in prefill_holders.iter().chain(&decode_holders) {
-            context.fleet.prefetch_candidate(worker);
-        }
-        for worker in context.iter_sampled(Role::Prefill) {
-            context.fleet[worker].prefill.prefetch_jobs();
-        }
         let mut routes = self.router.route_prefill_blocks(context);
         explanation.cached_blocks = count_routed_blocks(&routes);
-        for &worker in &prefill_holders {
-            context.fleet[worker].prefill.prefetch_jobs();
-        }
         let budget = Budget::compute(context, &earliest, least_loaded, &routes)?;
         explanation.first_token_budget_seconds = budget.first_token_seconds as f32;
         self.shed_load(
@@ -340,9 +367,6 @@ impl Policy for KvfleetPolicy {
             latest_finish_time: budget.get_latest_prefill_time(now),
         };
         let segments = self.place_prefill(context, &earliest, &work);
-        for segment in &segments {
-            context.fleet.prefetch_update(segment.worker);
-        }
         let last = segments[segments.len() - 1];
         explanation.predicted_first_token_seconds =
             (last.finish_time - now + budget.handoff_seconds) as f32;
@@ -351,7 +375,6 @@ impl Policy for KvfleetPolicy {
         }
 
         let decode = self.place_decode(context, &budget, &decode_holders, last.finish_time, rng)?;
-        context.fleet.prefetch_update(decode.worker);
         let decode_routes = self.router.route_decode_blocks(
             context,
             decode.worker,
@@ -390,6 +413,7 @@ impl Policy for KvfleetPolicy {
             ),
             cached_blocks: explanation.cached_blocks,
             is_admission_checked: true,
+            preempted_tenant: None,
             predicted_first_token_after: convert_to_duration(predicted_seconds),
             first_token_limit: convert_to_duration(budget.limit_seconds),
         })

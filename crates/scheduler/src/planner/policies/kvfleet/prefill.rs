@@ -56,7 +56,6 @@ impl EarliestWorkers {
                 found.straggler.get_or_insert(worker);
                 continue;
             }
-            fleet[worker].prefill.prefetch_jobs();
             found.workers.push(worker);
             if found.workers.len() == MAX_PREFILL_SEGMENTS {
                 break;

@@ -66,7 +66,7 @@ pub struct Arrival {
 
 #[derive(Debug, Default)]
 pub struct Shedder {
-    demand: DemandTable,
+    pub demand: DemandTable,
     detectors: [OverloadDetector; 2],
 }
 

@@ -1,0 +1,104 @@
+//! What admission credit, health measurement and role changes read from and set in the planner.
+
+// Nothing calls some of these yet.
+#![allow(dead_code)]
+
+use kvfleet_protocol::{Role, TenantId, Timestamp};
+
+use super::Planner;
+use crate::WorkerIndex;
+
+/// The share of the first-token target for which unplanned work may fill a prefill queue. The rest
+/// covers the stall that delays its plan, and its handoff.
+const HEADROOM_TARGET_SHARE: f64 = 0.5;
+
+/// What could be admitted now, without a plan, and still meet its targets.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Headroom {
+    /// Uncached tokens.
+    pub prefill_tokens: u64,
+    /// Context tokens.
+    pub decode_tokens: u64,
+    /// The tenants that are over their share of an overloaded resource, and have no headroom.
+    pub shed_tenants: Vec<TenantId>,
+}
+
+/// The workers that the offered requests would keep busy, refused requests included. Decode workers
+/// count with full batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct OfferedDemand {
+    pub prefill_workers: f64,
+    pub decode_workers: f64,
+}
+
+/// A worker's real rates, in scaled bytes per second. `None` leaves a rate as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct MeasuredRates {
+    pub egress: Option<f64>,
+    pub ingress: Option<f64>,
+    pub ssd_read: Option<f64>,
+}
+
+impl Planner {
+    /// Visits every available worker.
+    pub fn get_headroom(&self, now: Timestamp) -> Headroom {
+        let (now, fleet) = (now.as_secs_f64(), &self.fleet);
+        let end_time = now + self.first_token_target * HEADROOM_TARGET_SHARE;
+        let prefill_tokens = fleet.prefill_ranking.iter().map(|worker| {
+            let queue = &fleet[worker].prefill;
+            (end_time - queue.get_free_time(now)).max(0.0) / queue.get_seconds_per_token()
+        });
+        let decode_tokens = (fleet.decode_ranking.iter())
+            .map(|worker| fleet[worker].decode.get_free_tokens().max(0.0));
+        Headroom {
+            prefill_tokens: prefill_tokens.sum::<f64>() as u64,
+            decode_tokens: decode_tokens.sum::<f64>() as u64,
+            shed_tenants: self.policy.list_shed_tenants(now, fleet),
+        }
+    }
+
+    /// Returns the average over the last few seconds, under the `kvfleet` policy.
+    pub fn get_offered_demand(&self, now: Timestamp) -> OfferedDemand {
+        (self.policy).get_offered_demand(now.as_secs_f64(), &self.fleet)
+    }
+
+    /// Later plans predict and price the worker's transfers at these rates.
+    pub fn set_measured_rates(&mut self, worker: WorkerIndex, rates: MeasuredRates) {
+        let block_bytes = self.fleet.block_bytes as f64;
+        let Some(view) = self.fleet.get_worker_mut(worker) else {
+            return;
+        };
+        for (device, rate) in [
+            (&mut view.egress, rates.egress),
+            (&mut view.ingress, rates.ingress),
+            (&mut view.ssd, rates.ssd_read),
+        ] {
+            if let Some(rate) = rate.filter(|rate| rate.is_finite()) {
+                device.seconds_per_block = block_bytes / rate.max(1.0);
+            }
+        }
+    }
+
+    /// `weight`, from 0 to 1, is the share of decisions in which the worker is a candidate, and
+    /// scales its share of new homes. At 0 it is no source either. A lower weight applies at once,
+    /// and a higher one through a slow start. `add_worker` resets it to 1.
+    pub fn set_usability(&mut self, now: Timestamp, worker: WorkerIndex, weight: f64) {
+        let now = now.as_secs_f64();
+        (self.fleet).update_worker(now, worker, |view, _| {
+            view.usability.set_target(now, weight)
+        });
+    }
+
+    /// A switching worker gets no new attempts, and stays a source and a home.
+    pub fn set_switching(&mut self, now: Timestamp, worker: WorkerIndex, is_switching: bool) {
+        self.fleet
+            .update_worker(now.as_secs_f64(), worker, |view, _| {
+                view.is_switching = is_switching
+            });
+    }
+
+    /// Moves a worker that has no attempts to the pool of `role`. Its blocks stay indexed.
+    pub fn set_role(&mut self, now: Timestamp, worker: WorkerIndex, role: Role) {
+        self.fleet.set_role(now.as_secs_f64(), worker, role);
+    }
+}
