@@ -28,8 +28,10 @@ pub struct PlanRequest {
     pub is_resumed: bool,
     /// The request was admitted before it had workers. It is never refused, and is placed like a
     /// new one.
+    #[serde(default)]
     pub is_credited: bool,
     /// The gateway's mean round trip to schedulers and workers.
+    #[serde(default)]
     pub round_trip: Duration,
     /// Workers that this attempt must not use, as participants or as sources.
     pub excluded_workers: Vec<NodeId>,
@@ -84,6 +86,7 @@ pub struct Plan {
     pub is_admission_checked: bool,
     /// If the sequence does not fit its decode worker, that worker aborts sequences of this tenant,
     /// which holds more than its share of the decode memory.
+    #[serde(default)]
     pub preempted_tenant: Option<TenantId>,
     pub predicted_first_token_after: Duration,
     /// Workers stop an attempt that cannot produce its first token in this time.
