@@ -53,15 +53,6 @@ enum Command {
 }
 
 impl Command {
-    /// For a command whose heap is in huge pages, returns the resident size from which they are
-    /// prefaulted. That adds up to 192 MiB, which would be most of a smaller process.
-    fn get_prefault_threshold_bytes(&self) -> Option<i64> {
-        match self {
-            Self::Scheduler(_) | Self::Simulate(_) => Some(128 << 20),
-            _ => None,
-        }
-    }
-
     /// Returns how many descriptors the command must be able to open without growing its table.
     fn get_descriptor_count(&self) -> Option<u32> {
         match self {
@@ -77,16 +68,9 @@ fn main() -> ExitCode {
     let cli = Cli::parse();
     process::initialize_logging(cli.log_format);
     allocator::allow_requested_huge_pages();
-    let prefault_threshold_bytes = cli.command.get_prefault_threshold_bytes();
-    if prefault_threshold_bytes.is_some() {
-        allocator::restart_with_huge_pages();
-    }
     process::raise_descriptor_limit();
     if let Some(descriptor_count) = cli.command.get_descriptor_count() {
         process::reserve_descriptor_table(descriptor_count);
-    }
-    if let Some(threshold_bytes) = prefault_threshold_bytes {
-        allocator::spawn_prefault_thread(threshold_bytes);
     }
     process::ignore_file_size_signal();
     let result = match cli.command {

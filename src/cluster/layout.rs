@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use clap::value_parser;
-use kvfleet_config::{Config, ConfigArgs, WorkerConfig};
+use kvfleet_config::Config;
 use kvfleet_protocol::Role;
 
 use super::addresses::{AddressReservations, get_distinct_address};
@@ -12,7 +12,6 @@ use super::{ClusterManifest, ProcessEntry};
 
 pub const CONFIG_FILE_NAME: &str = "generated-config.toml";
 const MIN_LARGE_FLEET_WORKERS: u32 = 60;
-const MIN_CPU_BOUND_WORKERS: u32 = 500;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Local cluster")]
@@ -41,22 +40,6 @@ impl ClusterArgs {
     /// Returns whether the workers are so many that they compete for this machine's cores.
     pub fn is_large_fleet(&self) -> bool {
         self.get_worker_count() >= MIN_LARGE_FLEET_WORKERS
-    }
-
-    /// Returns whether the workers are so many that this machine's CPU limits their throughput.
-    pub fn is_cpu_bound(&self) -> bool {
-        self.get_worker_count() >= MIN_CPU_BOUND_WORKERS
-    }
-
-    /// Returns the configuration, whose defaults depend on the size of the fleet.
-    pub fn load_config(&self, args: &ConfigArgs) -> anyhow::Result<Config> {
-        let mut defaults = Config::default();
-        if self.is_cpu_bound() {
-            // Each stripe costs a connection (journal/thousand-processes.md).
-            defaults.pool.stripe_blocks *= 2;
-            defaults.worker.wake_interval = WorkerConfig::MAX_WAKE_INTERVAL;
-        }
-        args.load_config_with_defaults(defaults)
     }
 
     pub(super) fn get_worker_count(&self) -> u32 {

@@ -119,7 +119,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let report = if !args.saved.check.is_empty() {
         check_saved_run(&args.saved)?
     } else if args.target.urls.is_empty() && args.target.attach.is_none() {
-        let config = args.cluster.load_config(&args.config)?;
+        let config = args.config.load_config()?;
         run_until_signal(measure_local_cluster(
             &args.cluster,
             config,

@@ -105,7 +105,7 @@ fn select_faults(args: &Args, job: &LoadJob) -> anyhow::Result<Vec<ScriptedFault
 }
 
 async fn record_run(args: &Args) -> anyhow::Result<Report> {
-    let mut config = args.cluster.load_config(&args.config)?;
+    let mut config = args.config.load_config()?;
     let fleet = get_fleet_size(&args.cluster);
     prepare_config(&mut config, &args.workload, fleet)?;
     let has_proxies = !args.packet_filter;

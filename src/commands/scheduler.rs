@@ -2,6 +2,7 @@
 
 use kvfleet_config::{ConfigArgs, NodeOptions};
 
+use crate::allocator::keep_freed_memory;
 use crate::process::watch_shutdown_signals;
 
 #[derive(clap::Args)]
@@ -15,5 +16,6 @@ pub struct Args {
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
+    keep_freed_memory();
     kvfleet_scheduler::run_scheduler(config, args.node, watch_shutdown_signals()?).await
 }

@@ -28,7 +28,7 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(mut args: Args) -> anyhow::Result<()> {
     args.cluster.prefill.get_or_insert(2);
-    let config = args.cluster.load_config(&args.config)?;
+    let config = args.config.load_config()?;
     args.cluster
         .state_dir
         .get_or_insert_with(|| DEFAULT_STATE_DIRECTORY.into());

@@ -40,14 +40,9 @@ pub struct ConfigArgs {
 impl ConfigArgs {
     /// Returns the validated configuration.
     pub fn load_config(&self) -> anyhow::Result<Config> {
-        self.load_config_with_defaults(Config::default())
-    }
-
-    /// Like [`Self::load_config`], with `defaults` in place of an absent file.
-    pub fn load_config_with_defaults(&self, defaults: Config) -> anyhow::Result<Config> {
         let mut config = match &self.config {
             Some(path) => read_config(path)?,
-            None => defaults,
+            None => Config::default(),
         };
         for assignment in &self.assignments {
             // The value may be a secret.

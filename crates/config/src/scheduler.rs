@@ -18,12 +18,6 @@ pub struct SchedulerConfig {
     pub worker_removal_timeout: Duration,
     /// How many recent decisions `/requests/<id>` can explain.
     pub decision_history: usize,
-    /// How long the decision thread polls for the next plan request before it sleeps. Its caches
-    /// then stay warm, which shortens the slowest decisions by a quarter or more. It is off because
-    /// it takes up to a whole core; set it to `2ms` if the scheduler has a core to spare
-    /// (`journal/scheduler-cold-decisions.md`).
-    #[serde(with = "kvfleet_model::duration")]
-    pub busy_poll: Duration,
 }
 
 impl Default for SchedulerConfig {
@@ -32,7 +26,6 @@ impl Default for SchedulerConfig {
             worker_timeout: Duration::from_millis(400),
             worker_removal_timeout: Duration::from_secs(30),
             decision_history: 65_536,
-            busy_poll: Duration::ZERO,
         }
     }
 }
@@ -50,12 +43,6 @@ impl SchedulerConfig {
             "scheduler.worker_removal_timeout",
             self.worker_removal_timeout,
             "at least scheduler.worker_timeout",
-        )?;
-        require(
-            self.busy_poll <= Duration::from_millis(100),
-            "scheduler.busy_poll",
-            self.busy_poll,
-            "at most 100ms",
         )?;
         require(
             (1..=1_000_000).contains(&self.decision_history),

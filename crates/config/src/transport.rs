@@ -13,9 +13,10 @@ pub struct TransportConfig {
     pub max_idle_connections: usize,
     /// Workers send blocks of 64 KiB or more without copying them. It applies without TLS.
     pub zero_copy: bool,
-    /// A worker's threads for large transfers yield the CPU to other threads, which keeps small
-    /// transfers fast. Turn it off where other programs keep all cores busy: large transfers then
-    /// get three times the throughput.
+    /// A worker's threads for large transfers yield the CPU to other threads. On a dedicated pool
+    /// machine that large transfers saturate, this cuts the p99 of small ones from 12 ms to 3 ms. It
+    /// is off because large transfers fall to a third beside other busy programs
+    /// (`journal/small-transfers.md`).
     pub deprioritize_bulk: bool,
     /// With blocks of 64 KiB or more, a starting worker touches the memory for this many tokens,
     /// up to its DRAM capacity, so that its first transfers take no page faults. It stops after
@@ -28,7 +29,7 @@ impl Default for TransportConfig {
         Self {
             max_idle_connections: 64,
             zero_copy: true,
-            deprioritize_bulk: true,
+            deprioritize_bulk: false,
             prefault_tokens: 120_000,
         }
     }

@@ -3,6 +3,7 @@
 //! Nodes exchange [`Message`]s over control connections ([`network`]) and blocks over fetch
 //! streams ([`transfer`]). Times in messages are durations from receipt, never timestamps.
 
+pub mod backoff;
 pub mod block;
 pub mod chain;
 pub mod extent;
@@ -21,6 +22,7 @@ pub mod time;
 pub mod traffic;
 pub mod transfer;
 
+pub use backoff::*;
 pub use block::*;
 pub use chain::*;
 pub use extent::*;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_protocol::{NodeId, NodeInfo, Role};
+use kvfleet_protocol::{NodeId, NodeInfo, RedialSchedule, Role};
 use tokio::net::lookup_host;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -13,10 +13,6 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::control::{ControlContext, Origin, spawn_control_task};
 use crate::handshake::{Connector, Purpose, is_mismatch};
 
-/// Bounds the connect and the handshake. A fresh attempt replaces the kernel's SYN backoff.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The timer's resolution makes the actual spacing 1 to 2 ms.
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -54,7 +50,7 @@ pub(crate) struct DialerContext {
 
 /// Keeps one connection to `target` open until the task is aborted.
 pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
-    let mut retry_interval = MIN_RETRY_INTERVAL;
+    let mut schedule = RedialSchedule::default();
     let mut logged_error_kind = None;
     for attempt_index in 0.. {
         let start_time = match target {
@@ -66,13 +62,11 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
             Ok(end) => {
                 logged_error_kind = None;
                 let _ = end.await;
-                if start_time.elapsed() > MAX_RETRY_INTERVAL {
-                    retry_interval = MIN_RETRY_INTERVAL;
-                }
+                schedule.record_connection(start_time.elapsed());
             }
             Err(error) => {
                 // Nodes start in any order, so the first failures to connect are normal.
-                let is_notable = is_mismatch(&error) || retry_interval == MAX_RETRY_INTERVAL;
+                let is_notable = is_mismatch(&error) || schedule.is_at_max_interval();
                 if is_notable && logged_error_kind.replace(error.kind()) != Some(error.kind()) {
                     match &target {
                         Target::Scheduler { address, .. } => {
@@ -85,8 +79,7 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
                 }
             }
         }
-        sleep_until(start_time + retry_interval.mul_f64(rand::random_range(0.5..1.0))).await;
-        retry_interval = (retry_interval * 2).min(MAX_RETRY_INTERVAL);
+        sleep_until(start_time + schedule.take_interval(rand::random())).await;
     }
 }
 
@@ -111,7 +104,7 @@ async fn open_connection(
         let peer = connection.read_welcome().await?.node;
         io::Result::Ok((connection, peer))
     };
-    let (mut connection, peer) = timeout(ATTEMPT_TIMEOUT, handshake).await??;
+    let (mut connection, peer) = timeout(RedialSchedule::ATTEMPT_TIMEOUT, handshake).await??;
     check_identity(target, &peer)?;
     connection.queue_frame(&())?;
     spawn_control_task(&shared.control, connection, peer, origin)

@@ -35,6 +35,6 @@ pub use listener::DataConnection;
 pub use pool_query::{PendingPoolQuery, derive_requested_chain};
 pub use priority::{MAX_INTERACTIVE_BYTES, deprioritize_current_thread};
 pub use run::{ReceivedChecksum, count_leading};
-pub use socket::{bind_listener, select_congestion_control};
+pub use socket::bind_listener;
 pub use timestamp::{ReceiveClock, enable_receive_timestamps};
 pub use tls::{create_provider, load_https_config};

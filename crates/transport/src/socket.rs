@@ -22,17 +22,7 @@ fn create_socket(address: SocketAddr) -> io::Result<Socket> {
         None,
     )?;
     socket.set_tcp_nodelay(true)?;
-    select_congestion_control(&socket);
     Ok(socket)
-}
-
-/// BBR, the default of some distributions, paces with a timer for each burst and so halves the
-/// throughput of a core (journal/bulk-transfer.md). It must be replaced before the socket connects.
-/// Reno is the fallback because every user may select it.
-pub fn select_congestion_control(socket: &Socket) {
-    if socket.set_tcp_congestion(b"cubic").is_err() {
-        let _ = socket.set_tcp_congestion(b"reno");
-    }
 }
 
 /// Listens with `SO_REUSEADDR`, so that a restarted node gets its address back. Accepted sockets

@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use http::{HeaderValue, Method, header};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
-use kvfleet_protocol::{Clock, FinishReason, prefetch_line};
+use kvfleet_protocol::{Clock, FinishReason};
 use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
@@ -173,8 +173,6 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
         let mut decoder = ChunkDecoder::default();
         while let Some(frame) = body.frame().await {
             if let Some(bytes) = frame?.data_ref() {
-                // Appending to the answer misses the cache, which can overlap with parsing.
-                prefetch_line(self.state.get_tokens().as_ptr_range().end);
                 gateway.mark_received();
                 decoder.decode_chunks(bytes, |chunk| self.handle_chunk(chunk, end))?;
             }

@@ -1,7 +1,7 @@
 //! HTTP/1.1 and HTTP/2 connections to a gateway.
 
 use std::convert::Infallible;
-use std::net::Ipv4Addr;
+
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::BufReader;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
@@ -152,20 +152,8 @@ impl Endpoint {
         }
     }
 
-    /// On loopback, a congestion control that paces would only add timers and wake-ups.
-    async fn connect_socket(&self) -> std::io::Result<TcpStream> {
-        match self.host.parse::<Ipv4Addr>() {
-            Ok(ip) if ip.is_loopback() => {
-                let socket = TcpSocket::new_v4()?;
-                kvfleet_transport::select_congestion_control(&SockRef::from(&socket));
-                socket.connect((ip, self.port).into()).await
-            }
-            _ => TcpStream::connect((&*self.host, self.port)).await,
-        }
-    }
-
     pub async fn open_connection(&self) -> anyhow::Result<Connection> {
-        let stream = (self.connect_socket().await)
+        let stream = (TcpStream::connect((&*self.host, self.port)).await)
             .with_context(|| format!("cannot connect to {}:{}", self.host, self.port))?;
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;

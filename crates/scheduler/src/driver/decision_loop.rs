@@ -1,11 +1,9 @@
 //! The loop on the thread that owns the state machine.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    Clock, Message, NetworkCommand, NetworkEvent, Plan, PoolAnswer, PoolQuery, Timestamp,
+    Clock, Message, NetworkCommand, NetworkEvent, PoolAnswer, PoolQuery, Timestamp,
 };
 use kvfleet_transport::Endpoint;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -14,7 +12,6 @@ use tokio_util::sync::CancellationToken;
 use super::metrics::DecisionMetrics;
 use super::relay::{EventBatch, Relay};
 use crate::Scheduler;
-use crate::prefetch::prefetch_value;
 use crate::status::Overview;
 
 /// The time that one iteration gives to gateways. Reports can wait for a burst of plan requests.
@@ -28,9 +25,6 @@ const BACKGROUND_SLICE: Duration = Duration::from_micros(75);
 const BACKLOGGED_REPORT_WAIT: Duration = Duration::from_millis(50);
 /// Reports lag from this wait on. Bookings keep the load view accurate until then.
 const MAX_REPORT_WAIT: Duration = Duration::from_millis(250);
-/// Sent plans stay referenced here until the gateways' thread has encoded them. They are then
-/// freed on the thread that allocated them, which keeps its free lists in its cache.
-const RETAINED_PLAN_COUNT: usize = 128;
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An admin request, which runs between decisions.
@@ -48,9 +42,6 @@ pub(super) struct DecisionLoop {
     /// The wait of the last batch of workers' events, or zero if none is queued.
     report_wait: Duration,
     metrics: DecisionMetrics,
-    sent_plans: VecDeque<Arc<Plan>>,
-    /// The thread polls its queues instead of sleeping until this time.
-    busy_poll_end: Timestamp,
 }
 
 impl DecisionLoop {
@@ -74,8 +65,6 @@ impl DecisionLoop {
             next_overview_at: Timestamp::ZERO,
             report_wait: Duration::ZERO,
             metrics,
-            sent_plans: VecDeque::new(),
-            busy_poll_end: Timestamp::ZERO,
         }
     }
 
@@ -96,7 +85,7 @@ impl DecisionLoop {
             self.workers.send_batch();
             self.metrics
                 .record_background_duration(self.clock.now() - started_at);
-            let is_busy = timeout.is_none() || has_events || started_at < self.busy_poll_end;
+            let is_busy = timeout.is_none() || has_events;
             if let Some(deadline) = timeout.map(|at| self.clock.to_instant(at).into())
                 && deadline != timer.deadline()
             {
@@ -147,7 +136,6 @@ impl DecisionLoop {
         self.scheduler.handle_network_event(started_at, event);
         if is_decision {
             self.metrics.record_duration(self.clock.now() - started_at);
-            self.busy_poll_end = started_at + self.scheduler.get_config().scheduler.busy_poll;
         }
         started_at
     }
@@ -165,7 +153,6 @@ impl DecisionLoop {
     }
 
     fn handle_worker_events(&mut self, (received_at, mut events): EventBatch) {
-        prefetch_value(events.as_slice());
         // An address can pass between a gateway and a worker, whose events have separate queues.
         // The state machine must see one connection at a time, and the newer one wins.
         events.retain(|event| match event {
@@ -212,10 +199,6 @@ impl DecisionLoop {
         while let Some(command) = self.scheduler.poll_output() {
             if let NetworkCommand::Send(_, Message::PlanReply(reply)) = &command {
                 self.metrics.record_reply(reply);
-                self.sent_plans.truncate(RETAINED_PLAN_COUNT);
-                if let Ok(plan) = &reply.result {
-                    self.sent_plans.push_front(plan.clone());
-                }
             }
             match command {
                 NetworkCommand::Send(peer, _) | NetworkCommand::Reset(peer)

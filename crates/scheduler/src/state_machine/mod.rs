@@ -94,10 +94,6 @@ impl Scheduler {
             .for_each(|event| self.dispatch_event(now, event));
     }
 
-    pub(crate) fn get_config(&self) -> &Config {
-        &self.config
-    }
-
     pub(crate) fn get_index(&self) -> &SharedIndex {
         self.index_feed.get_index()
     }
