@@ -11,7 +11,7 @@ const DAMAGED_RANGES_PER_FILE: usize = 200;
 /// Above the size of a worker's logs, and far below that of its block file.
 const FULL_DISK_FILE_BYTES: u64 = 256 << 10;
 
-fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+pub fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     fs::read_dir(directory)?
         .map(|entry| Ok(entry?.path()))
         .collect()

@@ -4,11 +4,11 @@ use std::cell::RefCell;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use kvfleet_bench::Fault;
 use kvfleet_config::Config;
 use kvfleet_protocol::Role;
-use kvfleet_sim::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};
+use kvfleet_sim::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, select_nodes};
 use nix::sys::signal::Signal;
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -18,10 +18,12 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::disk;
 use super::drain::wait_for_drain;
 use super::packet_filter::PacketFilter;
-use super::proxy::{Link, LinkFaults, Proxies};
-use super::schedule::{COOLDOWN_TIME, WORKER_FAULTS};
+use super::proxy::{Link, LinkEffect, Proxies};
+use super::schedule::COOLDOWN_TIME;
+use super::slow_disk::SlowDisk;
 use crate::cluster::{LocalCluster, ProcessEntry};
 
+/// The time between checks of a node that exits or restarts.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a node may take to exit, or to become healthy after a restart.
 const NODE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -79,24 +81,23 @@ impl<'a> Injector<'a> {
         else {
             bail!("--fault {script}: frame triggers and hot-holder need `kvfleet simulate`");
         };
-        let find_nodes = |names: &[String]| -> anyhow::Result<Vec<usize>> {
-            let find_node = |name: &String| {
-                let index = self
-                    .processes
-                    .iter()
-                    .position(|process| process.name == *name);
-                index.with_context(|| format!("--fault {script}: the cluster has no node {name}"))
-            };
-            names.iter().map(find_node).collect()
+        let all_nodes: Vec<_> = (self.processes.iter())
+            .map(|process| (process.name.clone(), process.role))
+            .collect();
+        let find_nodes = |names| {
+            select_nodes(names, &all_nodes).map_err(|error| anyhow!("--fault {script}: {error}"))
         };
         let (nodes, mut peers) = (find_nodes(names)?, find_nodes(peers)?);
         if peers.is_empty() {
             peers.extend(0..self.processes.len());
         }
-        peers.retain(|peer| !nodes.contains(peer));
+        // A degraded link is slow towards every peer.
+        if !matches!(script.level, FaultLevel::Share(_)) {
+            peers.retain(|peer| !nodes.contains(peer));
+        }
         for ProcessEntry { name, role, .. } in nodes.iter().map(|&node| &self.processes[node]) {
             ensure!(
-                role.is_worker() || !WORKER_FAULTS.contains(&script.kind),
+                role.is_worker() || !script.kind.is_for_workers_only(),
                 "--fault {script} applies only to workers, but {name} is a {}",
                 role.as_str()
             );
@@ -143,7 +144,12 @@ impl<'a> Injector<'a> {
         origin: Instant,
         drain_limit: Duration,
     ) -> anyhow::Result<Vec<(usize, Fault)>> {
-        let ScriptedFault { kind, duration, .. } = fault.script;
+        let ScriptedFault {
+            kind,
+            level,
+            duration,
+            ..
+        } = fault.script;
         let mut old_disks = Vec::new();
         if kind == FaultKind::KillOldDisk {
             sleep_until(origin + fault.start / 2).await;
@@ -154,12 +160,15 @@ impl<'a> Injector<'a> {
         sleep_until(origin + fault.start).await;
         tracing::debug!(fault = %fault.script, "fault starts");
         let start = origin.elapsed().as_secs_f64();
-        let links = self.list_links(fault);
+        let effects = self.list_link_effects(fault);
         let mut packet_filter = None;
         match &self.proxies {
-            _ if links.is_empty() => {}
-            Some(proxies) => proxies.modify_faults(|all| select_links(all, kind).extend(&links)),
-            None => packet_filter = Some(PacketFilter::block_links(fault_index, &links)?),
+            _ if effects.is_empty() => {}
+            Some(proxies) => proxies.add_fault(fault_index, &effects),
+            None => {
+                let links: Vec<_> = effects.iter().map(|&(link, _)| link).collect();
+                packet_filter = Some(PacketFilter::block_links(fault_index, &links)?);
+            }
         }
         let mut random = Xoshiro256PlusPlus::seed_from_u64(fault_index as u64);
         for &node in &fault.nodes {
@@ -178,10 +187,25 @@ impl<'a> Injector<'a> {
                 ),
             }
         }
+        match (kind, level) {
+            (_, FaultLevel::Stalls { length, period }) => {
+                let _ =
+                    timeout_at(end_time, self.repeat_stalls(&fault.nodes, length, period)).await;
+            }
+            (FaultKind::SlowDisk, FaultLevel::Share(share)) => {
+                let slow_disks = fault.nodes.iter().map(async |&node| {
+                    let disk = SlowDisk::new(self.get_pid(node)?, self.get_data_directory(node)?);
+                    let task = move || disk.throttle_until(share, end_time.into_std());
+                    tokio::task::spawn_blocking(task).await?
+                });
+                futures::future::try_join_all(slow_disks).await?;
+            }
+            _ => {}
+        }
         sleep_until(end_time).await;
         drop(packet_filter);
         if let Some(proxies) = &self.proxies {
-            proxies.modify_faults(|all| remove_links(select_links(all, kind), &links));
+            proxies.remove_fault(fault_index);
         }
         let heal_tasks =
             fault.nodes.iter().enumerate().map(|(index, &node)| {
@@ -208,26 +232,60 @@ impl<'a> Injector<'a> {
         Ok(fault.nodes.iter().map(create_record).collect())
     }
 
-    /// Returns the directions that `fault` blocks or corrupts.
-    fn list_links(&self, fault: &ResolvedFault) -> Vec<Link> {
-        let mut links = Vec::new();
+    async fn repeat_stalls(&self, nodes: &[usize], length: Duration, period: Duration) {
+        loop {
+            for (signal, delay) in [
+                (Signal::SIGSTOP, length),
+                (Signal::SIGCONT, period - length),
+            ] {
+                for &node in nodes {
+                    self.cluster.borrow().send_signal(node, signal);
+                }
+                sleep(delay).await;
+            }
+        }
+    }
+
+    fn list_link_effects(&self, fault: &ResolvedFault) -> Vec<(Link, LinkEffect)> {
+        let hardware = &self.config.hardware;
+        let link_bytes_per_second = hardware.link_rate.as_u64() as f64
+            * f64::from(self.config.model.bytes_per_token)
+            / f64::from(hardware.full_bytes_per_token);
+        let mut effects = Vec::new();
         for node in fault.nodes.iter().map(|&node| &self.processes[node]) {
             for peer in fault.peers.iter().map(|&peer| &self.processes[peer]) {
                 let (outbound, inbound) = ((node.host, peer.host), (peer.host, node.host));
-                match fault.script.kind {
-                    FaultKind::Partition | FaultKind::PowerLoss => {
-                        links.extend([outbound, inbound])
+                let is_worker = peer.role.is_worker();
+                let (links, effect): (&[Link], _) = match (fault.script.kind, fault.script.level) {
+                    (FaultKind::PartitionWorkers, _) if is_worker => {
+                        (&[outbound, inbound], LinkEffect::Block)
                     }
-                    FaultKind::PartitionOutbound => links.push(outbound),
-                    FaultKind::PartitionInbound => links.push(inbound),
-                    FaultKind::Corrupt if node.role.is_worker() && peer.role.is_worker() => {
-                        links.push(outbound);
+                    (FaultKind::Partition | FaultKind::PowerLoss, _) => {
+                        (&[outbound, inbound], LinkEffect::Block)
                     }
-                    _ => {}
-                }
+                    (FaultKind::PartitionOutbound, _) => (&[outbound], LinkEffect::Block),
+                    (FaultKind::PartitionInbound, _) => (&[inbound], LinkEffect::Block),
+                    (FaultKind::Corrupt, _) if is_worker => (&[outbound], LinkEffect::Corrupt),
+                    (FaultKind::Unreachable, _) => (&[inbound], LinkEffect::RefuseConnections),
+                    (FaultKind::PacketLoss, FaultLevel::Share(share)) => {
+                        (&[outbound], LinkEffect::Lose(share))
+                    }
+                    (FaultKind::SlowLink, FaultLevel::Share(share)) => {
+                        let (host, bytes_per_second) = (node.host, link_bytes_per_second * share);
+                        (
+                            &[outbound, inbound],
+                            LinkEffect::Throttle {
+                                host,
+                                bytes_per_second,
+                            },
+                        )
+                    }
+                    _ => continue,
+                };
+                effects.extend(links.iter().map(|&link| (link, effect)));
             }
         }
-        links
+        effects
     }
 
     fn get_data_directory(&self, node: usize) -> anyhow::Result<PathBuf> {
@@ -244,13 +302,12 @@ impl<'a> Injector<'a> {
         Ok(tokio::task::spawn_blocking(task).await??)
     }
 
+    fn get_pid(&self, node: usize) -> anyhow::Result<u32> {
+        (self.cluster.borrow().get_pid(node)).context("the node is not running")
+    }
+
     fn set_disk_full(&self, node: usize, is_full: bool) -> anyhow::Result<()> {
-        let pid = self
-            .cluster
-            .borrow()
-            .get_pid(node)
-            .context("the node is not running")?;
-        Ok(disk::set_disk_full(pid, is_full)?)
+        Ok(disk::set_disk_full(self.get_pid(node)?, is_full)?)
     }
 
     fn start_node_fault(
@@ -264,7 +321,7 @@ impl<'a> Injector<'a> {
         match (kind, &self.proxies) {
             (FaultKind::Pause, _) => send_signal(Signal::SIGSTOP),
             (FaultKind::Drain, _) => send_signal(Signal::SIGTERM),
-            (FaultKind::Reset, Some(proxies)) => {
+            (FaultKind::Reset | FaultKind::Unreachable, Some(proxies)) => {
                 proxies.reset_connections(self.processes[node].host)
             }
             (FaultKind::FullDisk, _) => self.set_disk_full(node, true)?,
@@ -299,7 +356,9 @@ impl<'a> Injector<'a> {
                 .with_context(|| format!("{name} did not exit"))?;
         }
         match kind {
-            FaultKind::Pause => self.cluster.borrow().send_signal(node, Signal::SIGCONT),
+            FaultKind::Pause | FaultKind::Stalls => {
+                self.cluster.borrow().send_signal(node, Signal::SIGCONT)
+            }
             FaultKind::FullDisk => self.set_disk_full(node, false)?,
             FaultKind::KillDamagedDisk => {
                 disk::damage_files(&self.get_data_directory(node)?, &mut random)?
@@ -331,7 +390,8 @@ impl<'a> Injector<'a> {
 }
 
 pub fn needs_proxies(kind: FaultKind) -> bool {
-    matches!(kind, FaultKind::Reset | FaultKind::Corrupt)
+    use FaultKind::*;
+    matches!(kind, Reset | Corrupt | Unreachable | SlowLink | PacketLoss)
 }
 
 fn ends_process(kind: FaultKind) -> bool {
@@ -340,21 +400,4 @@ fn ends_process(kind: FaultKind) -> bool {
         kind,
         Kill | KillOldDisk | KillEmptyDisk | KillDamagedDisk | PowerLoss | Drain
     )
-}
-
-fn select_links(faults: &mut LinkFaults, kind: FaultKind) -> &mut Vec<Link> {
-    if kind == FaultKind::Corrupt {
-        &mut faults.corrupting
-    } else {
-        &mut faults.blocked
-    }
-}
-
-/// Removes one occurrence of each of `links`.
-fn remove_links(all_links: &mut Vec<Link>, links: &[Link]) {
-    for link in links {
-        if let Some(index) = all_links.iter().position(|other| other == link) {
-            all_links.swap_remove(index);
-        }
-    }
 }

@@ -6,6 +6,7 @@ mod injector;
 mod packet_filter;
 mod proxy;
 mod schedule;
+mod slow_disk;
 
 pub use injector::{Injector, needs_proxies};
 pub use schedule::generate_faults;

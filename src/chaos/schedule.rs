@@ -23,7 +23,7 @@ const NODE_FAULTS: [FaultKind; 8] = [
     FaultKind::PartitionInbound,
     FaultKind::Reset,
 ];
-pub(super) const WORKER_FAULTS: [FaultKind; 6] = [
+const WORKER_FAULTS: [FaultKind; 6] = [
     FaultKind::KillOldDisk,
     FaultKind::KillEmptyDisk,
     FaultKind::KillDamagedDisk,
@@ -84,6 +84,7 @@ pub fn generate_faults(
             faults.push(ScriptedFault {
                 trigger: FaultTrigger::Time(start),
                 kind,
+                level: kind.get_default_level(),
                 target,
                 duration,
             });

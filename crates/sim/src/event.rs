@@ -10,6 +10,7 @@ use kvfleet_store::SsdWrite;
 use kvfleet_worker::{EngineResult, FetchId, ServeId, SsdReadJob};
 
 use crate::clients::ClientEvent;
+use crate::degradation::Direction;
 use crate::topology::NodeIndex;
 
 /// Names a fetch stream among those of one reader, across its restarts.
@@ -52,6 +53,15 @@ pub(crate) enum Event<P> {
     },
     /// The packets that `receiver` holds from `sender` may pass.
     ReleasePackets {
+        sender: NodeIndex,
+        receiver: NodeIndex,
+    },
+    /// One direction of a slow link has ended a transmission.
+    Transmit {
+        node: NodeIndex,
+        direction: Direction,
+    },
+    Retransmit {
         sender: NodeIndex,
         receiver: NodeIndex,
     },

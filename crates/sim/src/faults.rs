@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
 use itertools::Itertools;
 use kvfleet_bench::Fault;
 use kvfleet_protocol::Role;
@@ -15,14 +14,17 @@ use crate::network::Partition;
 use crate::payload_mode::PayloadMode;
 use crate::simulation::{GlobalEvent, Simulation};
 use crate::topology::{NodeIndex, to_node_id};
-use crate::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};
+use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, select_nodes};
 
 /// The silence after which the real client leaves a gateway.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The real transport's `TCP_USER_TIMEOUT`.
 const CONNECTION_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How long a worker of `--restarts-per-minute` is down.
 const RESTART_DOWNTIME: Duration = Duration::from_secs(2);
+/// Bounds the virtual time that a run waits for its last fault to end.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(3600);
+/// The share of a disk's slots that one fault damages.
 const DAMAGED_SLOT_SHARE: f64 = 0.05;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +36,8 @@ pub(crate) enum FaultStage {
     ClientTimeout,
     /// The kernels close connections whose packets are not acknowledged.
     ConnectionTimeout,
+    StallStart,
+    StallEnd,
     End,
 }
 
@@ -49,14 +53,9 @@ pub(crate) struct FaultState<P> {
 impl<E: PayloadMode> Simulation<E> {
     pub(crate) fn schedule_faults(&mut self) -> anyhow::Result<()> {
         let topology = self.setup.scenario.topology;
-        let find_nodes = |names: &[String]| -> anyhow::Result<Vec<_>> {
-            let find_node = |name: &String| {
-                topology.find_node(name).with_context(|| {
-                    format!("--fault names {name}, but the cluster has no such node")
-                })
-            };
-            names.iter().map(find_node).collect()
-        };
+        let all_nodes = (0..topology.get_node_count())
+            .map(|node| (topology.get_name(node), topology.get_role(node)))
+            .collect_vec();
         for script in self.setup.scenario.faults.clone() {
             let end = self.setup.plan.scored_time.end;
             anyhow::ensure!(
@@ -67,7 +66,11 @@ impl<E: PayloadMode> Simulation<E> {
                 script.duration <= MAX_FAULT_DURATION,
                 "--fault {script} lasts longer than the limit of {MAX_FAULT_DURATION:?}"
             );
-            let (nodes, peers) = match &script.target {
+            let find_nodes = |names| {
+                select_nodes(names, &all_nodes)
+                    .map_err(|error| anyhow::anyhow!("--fault {script}: {error}"))
+            };
+            let (nodes, mut peers) = match &script.target {
                 FaultTarget::Nodes { names, peers } => (find_nodes(names)?, find_nodes(peers)?),
                 FaultTarget::HotHolder => {
                     anyhow::ensure!(
@@ -85,6 +88,9 @@ impl<E: PayloadMode> Simulation<E> {
                 "--fault {script} names a node that is not a worker, which {} requires",
                 script.kind
             );
+            if script.kind == FaultKind::PartitionWorkers {
+                peers.extend(topology.get_workers());
+            }
             self.schedule_fault(script, nodes, peers);
         }
         let workers = topology.get_workers();
@@ -99,6 +105,7 @@ impl<E: PayloadMode> Simulation<E> {
             let script = ScriptedFault {
                 trigger: FaultTrigger::Time(self.random.random_range(restart_time.clone())),
                 kind: FaultKind::Kill,
+                level: FaultLevel::None,
                 target: FaultTarget::Nodes {
                     names: vec![topology.get_name(node)],
                     peers: Vec::new(),
@@ -174,6 +181,13 @@ impl<E: PayloadMode> Simulation<E> {
                     faults.is_partitioned(node, peer) || faults.is_partitioned(peer, node)
                 });
             }
+            FaultStage::StallStart => self.start_stall(index),
+            FaultStage::StallEnd => {
+                nodes
+                    .into_iter()
+                    .for_each(|node| self.heal_running_node(node, FaultKind::Pause));
+                self.unblock_traffic();
+            }
             FaultStage::End => self.heal_fault(index),
         }
         for shard in &mut self.shards {
@@ -184,6 +198,7 @@ impl<E: PayloadMode> Simulation<E> {
     fn start_fault(&mut self, index: usize) {
         let ScriptedFault {
             kind,
+            level,
             duration,
             ref target,
             ..
@@ -201,14 +216,13 @@ impl<E: PayloadMode> Simulation<E> {
             self.now + duration,
             GlobalEvent::Fault(index, FaultStage::End),
         );
-        let is_outbound = matches!(
+        let is_two_way = matches!(
             kind,
-            FaultKind::Partition | FaultKind::PowerLoss | FaultKind::PartitionOutbound
+            FaultKind::Partition | FaultKind::PartitionWorkers | FaultKind::PowerLoss
         );
-        let is_inbound = matches!(
-            kind,
-            FaultKind::Partition | FaultKind::PowerLoss | FaultKind::PartitionInbound
-        );
+        let is_outbound = is_two_way || kind == FaultKind::PartitionOutbound;
+        let is_inbound = is_two_way || kind == FaultKind::PartitionInbound;
+        self.start_stall(index);
         if kind == FaultKind::Pause {
             self.schedule_event(
                 self.now + CLIENT_TIMEOUT,
@@ -222,6 +236,9 @@ impl<E: PayloadMode> Simulation<E> {
             self.add_partition(index, is_outbound, is_inbound);
         }
         for node in self.faults[index].nodes.clone() {
+            if let FaultLevel::Share(share) = level {
+                (self.network_faults.degradations).insert((node, kind, index), share);
+            }
             let seed = self.random.random();
             let shard = self.get_shard(node);
             match kind {
@@ -230,8 +247,11 @@ impl<E: PayloadMode> Simulation<E> {
                 | FaultKind::KillEmptyDisk
                 | FaultKind::KillDamagedDisk
                 | FaultKind::PowerLoss => self.kill_node(node),
-                FaultKind::Pause if shard.get_node(node).process.is_some() => {
-                    self.network_faults.paused_nodes.push(node)
+                FaultKind::Pause => self.pause_node(node),
+                FaultKind::Unreachable => {
+                    self.network_faults.unreachable_nodes.push(node);
+                    let schedulers = self.setup.scenario.topology.get_nodes(Role::Scheduler);
+                    self.break_connections(&[node], |_, peer| !schedulers.contains(&peer));
                 }
                 FaultKind::Drain => shard.ready_inputs.push_back((node, Input::Drain)),
                 FaultKind::Reset => self.break_connections(&[node], |_, _| true),
@@ -246,12 +266,35 @@ impl<E: PayloadMode> Simulation<E> {
         }
     }
 
+    /// Starts the next pause of a fault that repeats them.
+    fn start_stall(&mut self, index: usize) {
+        let FaultLevel::Stalls { length, period } = self.faults[index].script.level else {
+            return;
+        };
+        for node in self.faults[index].nodes.clone() {
+            self.pause_node(node);
+        }
+        for (delay, stage) in [
+            (length, FaultStage::StallEnd),
+            (period, FaultStage::StallStart),
+        ] {
+            self.schedule_event(self.now + delay, GlobalEvent::Fault(index, stage));
+        }
+    }
+
+    fn pause_node(&mut self, node: NodeIndex) {
+        if self.get_node(node).process.is_some() {
+            self.network_faults.paused_nodes.push(node);
+        }
+    }
+
     fn heal_fault(&mut self, index: usize) {
         tracing::debug!(time = ?self.now - self.setup.origin, fault = %self.faults[index].script, "fault ends");
         self.faults[index].is_healed = true;
         self.network_faults
             .partitions
             .retain(|partition| partition.fault_index != index);
+        (self.network_faults.degradations).retain(|&(.., fault_index), _| fault_index != index);
         let kind = self.faults[index].script.kind;
         let mut old_disks = std::mem::take(&mut self.faults[index].old_disks).into_iter();
         for node in self.faults[index].nodes.clone() {
@@ -280,7 +323,10 @@ impl<E: PayloadMode> Simulation<E> {
         match kind {
             FaultKind::Corrupt => host.is_corrupting = false,
             FaultKind::FullDisk => host.disk.set_full(false),
-            FaultKind::Pause => {
+            FaultKind::Unreachable => {
+                (self.network_faults.unreachable_nodes).retain(|&other| other != node);
+            }
+            FaultKind::Pause | FaultKind::Stalls => {
                 self.network_faults
                     .paused_nodes
                     .retain(|&paused| paused != node);

@@ -4,6 +4,7 @@
 //! processes. The same scenario always gives the same history, on any number of threads.
 
 mod clients;
+mod degradation;
 mod event;
 mod faults;
 mod monitor;
@@ -23,11 +24,12 @@ mod simulation;
 mod topology;
 mod worker;
 
+pub use degradation::RETRANSMISSION_TIMEOUT;
 pub use network::NetworkConditions;
 pub use parallel::choose_thread_count;
 pub use recovery::check_fault_run;
 pub use scenario::{PlantedBug, Scenario};
-pub use script::{FaultKind, FaultTarget, FaultTrigger, ScriptedFault};
+pub use script::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, select_nodes};
 pub use search::{Objective, RunScenario, find_capacity, find_fleet};
 pub use seeds::{add_random_faults, generate_scenario};
 pub use simulation::run_simulation;

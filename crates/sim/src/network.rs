@@ -1,12 +1,15 @@
 //! A node's connections: latency, FIFO order, and the faults that hold or break them.
 //!
-//! Bandwidth is not modelled here: the workers' own limiters pace every block.
+//! The bandwidth of a healthy link is not modelled here: the workers' own limiters pace every block.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kvfleet_protocol::{NetworkCommand, NetworkEvent, NodeInfo, Role};
 use rand::Rng;
 
+use crate::FaultKind;
+use crate::degradation::Direction;
 use crate::event::{ConnectionId, Event, Input, Packet};
 use crate::node::Process;
 use crate::payload_mode::PayloadMode;
@@ -56,9 +59,22 @@ pub(crate) struct Partition {
 pub(crate) struct NetworkFaults {
     pub partitions: Vec<Partition>,
     pub paused_nodes: Vec<NodeIndex>,
+    pub unreachable_nodes: Vec<NodeIndex>,
+    /// The share of each degradation, by node, kind and fault index.
+    pub degradations: BTreeMap<(NodeIndex, FaultKind, usize), f64>,
 }
 
 impl NetworkFaults {
+    /// Returns the share of the first active degradation of `kind` on `node`.
+    #[inline]
+    pub fn find_share(&self, node: NodeIndex, kind: FaultKind) -> Option<f64> {
+        if self.degradations.is_empty() {
+            return None;
+        }
+        let mut matches = (self.degradations).range((node, kind, 0)..=(node, kind, usize::MAX));
+        matches.next().map(|(_, &share)| share)
+    }
+
     #[inline]
     pub fn is_partitioned(&self, sender: NodeIndex, receiver: NodeIndex) -> bool {
         let mut partitions = self.partitions.iter();
@@ -136,6 +152,19 @@ impl<E: PayloadMode> Shard<E> {
         receiver: NodeIndex,
         packet: Packet<E::Payload>,
     ) {
+        if let Some(packet) = self.queue_on_link(sender, Direction::Egress, receiver, packet) {
+            self.send_over_lossy_link(sender, receiver, packet);
+        }
+    }
+
+    /// Schedules the arrival of a packet that has left `sender`.
+    #[inline]
+    pub(crate) fn post_packet(
+        &mut self,
+        sender: NodeIndex,
+        receiver: NodeIndex,
+        packet: Packet<E::Payload>,
+    ) {
         let (conditions, topology) = (self.setup.scenario.network, self.setup.scenario.topology);
         let mut at = self.now + conditions.get_least_delay(topology, sender, receiver);
         let host = self.get_node_mut(sender);
@@ -162,6 +191,18 @@ impl<E: PayloadMode> Shard<E> {
 
     #[inline]
     pub(crate) fn receive_packet(
+        &mut self,
+        sender: NodeIndex,
+        node: NodeIndex,
+        packet: Packet<E::Payload>,
+    ) {
+        if let Some(packet) = self.queue_on_link(node, Direction::Ingress, sender, packet) {
+            self.hold_or_deliver_packet(sender, node, packet);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn hold_or_deliver_packet(
         &mut self,
         sender: NodeIndex,
         node: NodeIndex,
@@ -226,7 +267,8 @@ impl<E: PayloadMode> Shard<E> {
     #[inline]
     fn deliver_packet(&mut self, peer: NodeIndex, node: NodeIndex, packet: Packet<E::Payload>) {
         let host = self.get_node(node);
-        let (is_running, own_incarnation) = (host.process.is_some(), host.incarnation);
+        let is_listening = host.process.is_some() && !self.faults.unreachable_nodes.contains(&node);
+        let own_incarnation = host.incarnation;
         let open_connection = |shard: &mut Self| shard.get_link(node, peer).connection;
         match packet {
             Packet::Control(connection, message) if open_connection(self) == Some(connection) => {
@@ -236,7 +278,7 @@ impl<E: PayloadMode> Shard<E> {
             Packet::FetchReply(stream, reply) if stream.reader_incarnation == own_incarnation => {
                 self.dispatch_input(node, Input::FetchReply(stream.fetch, reply));
             }
-            Packet::FetchRequest(stream, request) if is_running => {
+            Packet::FetchRequest(stream, request) if is_listening => {
                 self.dispatch_input(node, Input::ServeRequest(peer, stream, request));
             }
             Packet::FetchRequest(stream, _) => {
@@ -255,7 +297,7 @@ impl<E: PayloadMode> Shard<E> {
             Packet::Dial {
                 connection,
                 incarnation,
-            } if is_running => {
+            } if is_listening => {
                 self.close_link(node, peer);
                 self.send_packet(
                     node,

@@ -6,10 +6,16 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use humantime::{format_duration, parse_duration};
+use kvfleet_protocol::Role;
 
+use crate::parse_share;
+
+/// The duration of a fault that names none.
 const DEFAULT_DURATION: Duration = Duration::from_secs(10);
+/// The least share of a degradation. A slower device is a partition or a hang.
+const MIN_SHARE: f64 = 0.0001;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum FaultKind {
     /// The process dies, and restarts with its disk intact.
     Kill,
@@ -34,6 +40,30 @@ pub enum FaultKind {
     FullDisk,
     /// Stored blocks are damaged under the running worker.
     DamageDisk,
+    /// The workers reach schedulers, gateways and each other, but no other worker.
+    PartitionWorkers,
+    /// The workers accept no connection, as with a wrong `--advertise`. Their own connections work.
+    Unreachable,
+    /// Each direction of each node's link has only a share of `hardware.link_rate`.
+    SlowLink,
+    /// A share of the packets that the nodes send is lost, and retransmitted.
+    PacketLoss,
+    /// Each worker's disk has only a share of its speed.
+    SlowDisk,
+    /// The processes pause together, again and again.
+    Stalls,
+}
+
+/// The parameter of a fault, written after `=`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FaultLevel {
+    None,
+    Share(f64),
+    /// A pause of `length` starts each `period`.
+    Stalls {
+        length: Duration,
+        period: Duration,
+    },
 }
 
 impl FaultKind {
@@ -47,14 +77,56 @@ impl FaultKind {
     /// Returns whether the fault affects the process itself. A gateway that is only cut off from
     /// the cluster still owes its clients their outcomes.
     pub fn is_process_fault(self) -> bool {
-        !self.is_partition() && self != Self::Reset
+        !self.is_partition() && !matches!(self, Self::Reset | Self::SlowLink | Self::PacketLoss)
     }
 
-    pub(crate) fn is_for_workers_only(self) -> bool {
+    pub fn get_default_level(self) -> FaultLevel {
+        match self {
+            Self::SlowLink => FaultLevel::Share(0.02),
+            Self::PacketLoss | Self::SlowDisk => FaultLevel::Share(0.05),
+            Self::Stalls => FaultLevel::Stalls {
+                length: Duration::from_millis(70),
+                period: Duration::from_millis(500),
+            },
+            _ => FaultLevel::None,
+        }
+    }
+
+    fn parse_level(self, text: &str) -> Result<FaultLevel, String> {
+        match self.get_default_level() {
+            FaultLevel::None => Err(format!("{self} takes no level, but has ={text}")),
+            FaultLevel::Share(_) => match parse_share(text)? {
+                share if (MIN_SHARE..1.0).contains(&share) => Ok(FaultLevel::Share(share)),
+                _ => Err(format!("{self}={text} is not from 0.01% to below 100%")),
+            },
+            FaultLevel::Stalls { .. } => {
+                let (length, period) = (text.split_once('/')).ok_or_else(|| {
+                    format!("{self}={text} is not LENGTH/PERIOD, as in 70ms/500ms")
+                })?;
+                let (length, period) = (parse_time(length)?, parse_time(period)?);
+                match (Duration::from_millis(1)..period).contains(&length) {
+                    true => Ok(FaultLevel::Stalls { length, period }),
+                    false => Err(format!(
+                        "{self}={text} needs a length from 1ms to below its period"
+                    )),
+                }
+            }
+        }
+    }
+
+    pub fn is_for_workers_only(self) -> bool {
         use FaultKind::*;
         matches!(
             self,
-            KillOldDisk | KillEmptyDisk | KillDamagedDisk | Corrupt | FullDisk | DamageDisk
+            KillOldDisk
+                | KillEmptyDisk
+                | KillDamagedDisk
+                | Corrupt
+                | FullDisk
+                | DamageDisk
+                | PartitionWorkers
+                | Unreachable
+                | SlowDisk
         )
     }
 }
@@ -78,11 +150,50 @@ pub enum FaultTarget {
     HotHolder,
 }
 
-/// Written `WHEN:KIND:TARGET[:DURATION]`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Returns the sorted indices of the `nodes`, each a name and a role, that `selectors` name. A
+/// selector is a name, a range such as `decode-0..15`, or a group: `all`, `workers`, `prefill`,
+/// `decode`, `gateways` or `schedulers`.
+pub fn select_nodes(selectors: &[String], nodes: &[(String, Role)]) -> Result<Vec<usize>, String> {
+    let mut indices = Vec::new();
+    for selector in selectors {
+        let find_index = |name: &str| {
+            let index = nodes.iter().position(|(other, _)| other == name);
+            index.ok_or_else(|| format!("the cluster has no node {name}"))
+        };
+        let is_in_group = |role: Role| match selector.as_str() {
+            "all" => true,
+            "workers" => role.is_worker(),
+            group => group.strip_suffix('s').unwrap_or(group) == role.as_str(),
+        };
+        if nodes.iter().any(|&(_, role)| is_in_group(role)) {
+            indices.extend((0..nodes.len()).filter(|&index| is_in_group(nodes[index].1)));
+        } else if let Some((prefix, numbers)) = selector.rsplit_once('-')
+            && let Some((first, end)) = numbers.split_once("..")
+            && let (Ok(first), Ok(end)) = (first.parse::<u32>(), end.parse())
+            && first < end
+        {
+            for number in first..end {
+                indices.push(find_index(&format!("{prefix}-{number}"))?);
+            }
+        } else {
+            indices.push(find_index(selector)?);
+        }
+    }
+    indices.sort_unstable();
+    indices.dedup();
+    Ok(indices)
+}
+
+fn parse_time(text: &str) -> Result<Duration, String> {
+    parse_duration(text).map_err(|error| format!("{text:?}: {error}"))
+}
+
+/// Written `WHEN:KIND[=LEVEL]:TARGET[:DURATION]`.
+#[derive(Clone, Debug, PartialEq)]
 pub struct ScriptedFault {
     pub trigger: FaultTrigger,
     pub kind: FaultKind,
+    pub level: FaultLevel,
     pub target: FaultTarget,
     pub duration: Duration,
 }
@@ -91,7 +202,6 @@ impl FromStr for ScriptedFault {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let parse_time = |text| parse_duration(text).map_err(|error| format!("{text:?}: {error}"));
         let (when, kind, target, duration) = match text.split(':').collect::<Vec<_>>()[..] {
             [when, kind, target] => (when, kind, target, DEFAULT_DURATION),
             [when, kind, target, duration] => (when, kind, target, parse_time(duration)?),
@@ -105,6 +215,9 @@ impl FromStr for ScriptedFault {
             ),
             None => FaultTrigger::Time(parse_time(when)?),
         };
+        let (kind, level) = kind
+            .split_once('=')
+            .map_or((kind, None), |(kind, level)| (kind, Some(level)));
         let kind = <FaultKind as ValueEnum>::from_str(kind, true).map_err(|_| {
             let kinds: Vec<_> = FaultKind::value_variants()
                 .iter()
@@ -115,6 +228,7 @@ impl FromStr for ScriptedFault {
                 kinds.join(", ")
             )
         })?;
+        let level = level.map_or(Ok(kind.get_default_level()), |text| kind.parse_level(text))?;
         let split_names = |names: &str| names.split_terminator('+').map(str::to_owned).collect();
         let target = match target.split_once('/').unwrap_or((target, "")) {
             ("", _) => return Err("the fault names no node".to_owned()),
@@ -130,6 +244,7 @@ impl FromStr for ScriptedFault {
         Ok(Self {
             trigger,
             kind,
+            level,
             target,
             duration,
         })
@@ -156,9 +271,16 @@ impl fmt::Display for ScriptedFault {
                 format!("{}/{}", names.join("+"), peers.join("+"))
             }
         };
+        let level = match self.level {
+            FaultLevel::None => String::new(),
+            FaultLevel::Share(share) => format!("={share}"),
+            FaultLevel::Stalls { length, period } => {
+                format!("={}/{}", format_time(length), format_time(period))
+            }
+        };
         write!(
             formatter,
-            ":{}:{target}:{}",
+            ":{}{level}:{target}:{}",
             self.kind,
             format_time(self.duration)
         )
@@ -175,6 +297,8 @@ mod tests {
             "1m30s:kill-old-disk:hot-holder:10s",
             "frame-7:pause:gateway-0:1s500ms",
             "5s:partition-inbound:prefill-0+decode-1/scheduler-0:2s",
+            "5s:slow-link=0.01:decode-0..3:1m",
+            "5s:stalls=400ms/2s:workers:20s",
         ] {
             assert_eq!(text.parse::<ScriptedFault>().unwrap().to_string(), text);
         }
@@ -188,5 +312,29 @@ mod tests {
         assert!(get_error("5s:kill").contains("WHEN:KIND:TARGET"));
         assert!(get_error("5s:kill:").contains("no node"));
         assert!(get_error("5s:kill:decode-0/decode-1").contains("only a partition"));
+        assert!(get_error("5s:kill=5%:decode-0").contains("takes no level"));
+        assert!(get_error("5s:slow-link=0:decode-0").contains("0.01%"));
+        assert!(get_error("5s:stalls=70ms:decode-0").contains("LENGTH/PERIOD"));
+        assert!(get_error("5s:stalls=2s/1s:decode-0").contains("below its period"));
+    }
+
+    #[test]
+    fn selectors_name_nodes_ranges_and_groups() {
+        let nodes = [
+            ("gateway-0", Role::Gateway),
+            ("prefill-0", Role::Prefill),
+            ("decode-0", Role::Decode),
+            ("decode-1", Role::Decode),
+        ];
+        let nodes = nodes.map(|(name, role)| (name.to_owned(), role));
+        let select = |text: &str| {
+            let selectors: Vec<_> = text.split('+').map(str::to_owned).collect();
+            select_nodes(&selectors, &nodes)
+        };
+        assert_eq!(select("all"), Ok(vec![0, 1, 2, 3]));
+        assert_eq!(select("workers"), Ok(vec![1, 2, 3]));
+        assert_eq!(select("decode+gateways+decode-1"), Ok(vec![0, 2, 3]));
+        assert_eq!(select("decode-1..2"), Ok(vec![3]));
+        assert!(select("decode-0..3").unwrap_err().contains("decode-2"));
     }
 }

@@ -119,7 +119,10 @@ fn generate_faults(
     fault_count: usize,
 ) -> Vec<ScriptedFault> {
     let mut generate_fault = || {
-        let kind = pick(random, FaultKind::value_variants());
+        let kind = pick(
+            random,
+            &FaultKind::value_variants()[..=FaultKind::DamageDisk as usize],
+        );
         let role = if kind.is_for_workers_only() {
             pick(random, &[Role::Prefill, Role::Decode])
         } else {
@@ -147,6 +150,7 @@ fn generate_faults(
         ScriptedFault {
             trigger: FaultTrigger::Time(round_down(start)),
             kind,
+            level: kind.get_default_level(),
             target: FaultTarget::Nodes {
                 names: get_names(nodes),
                 peers: get_names(peers),

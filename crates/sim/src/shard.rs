@@ -11,6 +11,7 @@ use kvfleet_protocol::{RequestId, Timestamp};
 
 use crate::Scenario;
 use crate::clients::{ClientAction, Clients};
+use crate::degradation::DelayedWork;
 use crate::event::{Event, Input};
 use crate::network::NetworkFaults;
 use crate::node::Node;
@@ -43,6 +44,7 @@ pub(crate) struct Shard<E: PayloadMode> {
     pub index: usize,
     pub now: Timestamp,
     pub faults: NetworkFaults,
+    pub delayed_work: DelayedWork<E::Payload>,
     pub queue: EventQueue<Event<E::Payload>>,
     /// Inputs that are due at once.
     pub ready_inputs: VecDeque<(NodeIndex, Input<E::Payload>)>,
@@ -70,6 +72,7 @@ impl<E: PayloadMode> Shard<E> {
             index: setup.shard_indices[nodes.start].into(),
             now: Timestamp::ZERO,
             faults: NetworkFaults::default(),
+            delayed_work: DelayedWork::default(),
             queue: EventQueue::default(),
             ready_inputs: VecDeque::new(),
             outboxes: (0..shard_count).map(|_| Vec::new()).collect(),
@@ -199,6 +202,8 @@ impl<E: PayloadMode> Shard<E> {
                 packet,
             } => self.receive_packet(sender.into(), receiver.into(), packet),
             Event::ReleasePackets { sender, receiver } => self.release_packets(sender, receiver),
+            Event::Transmit { node, direction } => self.handle_transmission_end(node, direction),
+            Event::Retransmit { sender, receiver } => self.retransmit_packets(sender, receiver),
             Event::Redial { node, peer } => self.dial_peer(node, peer),
             Event::DelayedInput {
                 node,

@@ -51,10 +51,6 @@ impl Topology {
         let role = self.get_role(node);
         format!("{}-{}", role.as_str(), node - self.get_nodes(role).start)
     }
-
-    pub fn find_node(&self, name: &str) -> Option<NodeIndex> {
-        (0..self.get_node_count()).find(|&node| self.get_name(node) == name)
-    }
 }
 
 /// The port carries the index. No socket is ever opened for the address.

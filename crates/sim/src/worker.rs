@@ -201,11 +201,16 @@ impl<E: PayloadMode> Shard<E> {
         input: Input<E::Payload>,
     ) {
         let max_delay = self.setup.scenario.max_job_delay;
-        if max_delay.is_zero() {
+        let disk_delay = match &input {
+            Input::SsdRead(job) => self.queue_disk_access(node, job.read.get_byte_count()),
+            Input::SsdWrite(job) => self.queue_disk_access(node, job.get_byte_count()),
+            _ => Default::default(),
+        };
+        if max_delay.is_zero() && disk_delay.is_zero() {
             self.apply_worker_input(node, process, input);
         } else {
             let delay = max_delay.mul_f64(self.get_node_mut(node).random.random::<f64>().powi(3));
-            self.delay_input(node, delay, input);
+            self.delay_input(node, disk_delay + delay, input);
         }
     }
 
