@@ -5,6 +5,7 @@ mod chaos;
 mod cluster;
 mod commands;
 mod process;
+mod reload;
 
 use std::process::ExitCode;
 

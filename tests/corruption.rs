@@ -38,6 +38,7 @@ impl Addresses {
 
     fn build_options(&mut self, listen: SocketAddr, scheduler: SocketAddr) -> NodeOptions {
         NodeOptions {
+            reloader: Default::default(),
             name: None,
             listen: Some(listen),
             advertise: None,

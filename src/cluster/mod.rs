@@ -59,6 +59,7 @@ impl LocalCluster {
         options: LayoutOptions,
     ) -> anyhow::Result<Self> {
         let mut config = config.clone();
+        config.scheduler.addresses.clear();
         if args.is_large_fleet() && config.gateway.http_threads == 0 {
             config.gateway.http_threads = LARGE_FLEET_HTTP_THREADS;
         }

@@ -6,6 +6,7 @@ use kvfleet_config::{ConfigArgs, NodeOptions};
 
 use crate::allocator::keep_freed_memory;
 use crate::process::watch_shutdown_signals;
+use crate::reload::reload_on_hangup;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,6 +26,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
+        reload_on_hangup(&args.config, &config, &args.node)?;
         kvfleet_gateway::run_gateway(
             config,
             args.node,

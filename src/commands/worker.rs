@@ -5,6 +5,7 @@ use kvfleet_worker::driver::{DriverOptions, run_worker};
 
 use crate::allocator::collect_heap_periodically;
 use crate::process::watch_shutdown_signals;
+use crate::reload::reload_on_hangup;
 
 /// Bounds the concurrent SSD jobs. A thread starts only when the others are busy.
 const MAX_BLOCKING_THREADS: usize = 8;
@@ -29,6 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .build()?;
     runtime.spawn(collect_heap_periodically());
     let result = runtime.block_on(async {
+        reload_on_hangup(&args.config, &config, &args.node)?;
         run_worker(config, args.node, args.worker, watch_shutdown_signals()?).await
     });
     // A hung disk or resolver must not delay the exit.

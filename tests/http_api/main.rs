@@ -8,6 +8,7 @@ mod conventions;
 mod failures;
 mod http2;
 mod limits;
+mod reload;
 mod security;
 
 use client::Client;

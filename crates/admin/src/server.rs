@@ -16,10 +16,15 @@ use http::{HeaderMap, StatusCode, header};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use kvfleet_config::SecurityConfig;
+use kvfleet_config::{Reloader, SecurityConfig};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::registry::Registry;
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -28,14 +33,21 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 const MAX_CONNECTIONS: usize = 128;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
+type CurrentToken = watch::Receiver<Option<String>>;
+
 pub struct AdminServer {
     listener: TcpListener,
-    token: Option<Arc<str>>,
+    token: CurrentToken,
+    reloader: Reloader,
 }
 
 impl AdminServer {
     /// Fails if `address` is beyond loopback and `security` has no admin token.
-    pub async fn bind(address: SocketAddr, security: &SecurityConfig) -> anyhow::Result<Self> {
+    pub async fn bind(
+        address: SocketAddr,
+        security: &SecurityConfig,
+        reloader: &Reloader,
+    ) -> anyhow::Result<Self> {
         ensure!(
             address.ip().to_canonical().is_loopback() || security.admin_token.is_some(),
             "--admin-listen {address} is beyond loopback, which requires security.admin_token"
@@ -43,9 +55,15 @@ impl AdminServer {
         let listener = TcpListener::bind(address)
             .await
             .with_context(|| format!("cannot listen on --admin-listen {address}"))?;
+        let (sender, token) = watch::channel(security.admin_token.clone());
+        reloader.add_hook(move |config| {
+            let (token, sender) = (config.security.admin_token.clone(), sender.clone());
+            Ok(Box::new(move || drop(sender.send_replace(token))))
+        })?;
         Ok(Self {
             listener,
-            token: security.admin_token.as_deref().map(Arc::from),
+            token,
+            reloader: reloader.clone(),
         })
     }
 
@@ -58,14 +76,14 @@ impl AdminServer {
     pub async fn serve(
         self,
         is_healthy: impl Fn() -> bool + Clone + Send + Sync + 'static,
-        registry: Registry,
+        mut registry: Registry,
         routes: Router,
     ) {
+        registry.register_collector(Box::new(ReloadCollector(self.reloader)));
         let registry = Arc::new(registry);
-        let mut router = routes.route("/metrics", get(async move || encode_metrics(&registry)));
-        if let Some(token) = self.token {
-            router = router.layer(middleware::from_fn_with_state(token, require_token));
-        }
+        let router = routes
+            .route("/metrics", get(async move || encode_metrics(&registry)))
+            .layer(middleware::from_fn_with_state(self.token, require_token));
         let get_health = async move || match is_healthy() {
             true => (StatusCode::OK, "ok\n"),
             false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
@@ -94,6 +112,24 @@ async fn serve_connections(mut listener: TcpListener, router: Router) {
     }
 }
 
+#[derive(Debug)]
+struct ReloadCollector(Reloader);
+
+impl Collector for ReloadCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let (name, help) = ("kvfleet_config_reloads", "Reloads on SIGHUP by result.");
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        let counts = self.0.get_counts();
+        for (result, count) in [
+            ("applied", counts.applied_count),
+            ("rejected", counts.rejected_count),
+        ] {
+            ConstCounter::new(count).encode(family.encode_family(&[("result", result)])?)?;
+        }
+        Ok(())
+    }
+}
+
 fn encode_metrics(registry: &Registry) -> Response {
     let mut text = String::new();
     match prometheus_client::encoding::text::encode(&mut text, registry) {
@@ -119,9 +155,16 @@ fn get_credential(headers: &HeaderMap) -> Option<Vec<u8>> {
         .map(Vec::from)
 }
 
-async fn require_token(State(token): State<Arc<str>>, request: Request, next: Next) -> Response {
+async fn require_token(
+    State(token): State<CurrentToken>,
+    request: Request,
+    next: Next,
+) -> Response {
     let credential = get_credential(request.headers());
-    if credential.is_some_and(|credential| credential.ct_eq(token.as_bytes()).into()) {
+    let is_allowed = token.borrow().as_ref().is_none_or(|token| {
+        credential.is_some_and(|credential| credential.ct_eq(token.as_bytes()).into())
+    });
+    if is_allowed {
         return next.run(request).await;
     }
     let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"kvfleet\"")];

@@ -9,9 +9,13 @@ async fn only_health_is_open_without_the_token() {
         admin_token: Some("secret".into()),
         ..Default::default()
     };
-    let server = AdminServer::bind("127.0.0.1:0".parse().unwrap(), &security)
-        .await
-        .unwrap();
+    let server = AdminServer::bind(
+        "127.0.0.1:0".parse().unwrap(),
+        &security,
+        &Default::default(),
+    )
+    .await
+    .unwrap();
     let url = format!("http://{}", server.get_address().unwrap());
     let routes = Router::new().route("/state", get(async || "{}"));
     tokio::spawn(server.serve(|| true, Registry::default(), routes));
@@ -34,7 +38,12 @@ async fn only_health_is_open_without_the_token() {
 
 #[tokio::test]
 async fn listening_beyond_loopback_requires_a_token() {
-    let result = AdminServer::bind("0.0.0.0:0".parse().unwrap(), &SecurityConfig::default()).await;
+    let result = AdminServer::bind(
+        "0.0.0.0:0".parse().unwrap(),
+        &SecurityConfig::default(),
+        &Default::default(),
+    )
+    .await;
     assert!(
         result
             .err()

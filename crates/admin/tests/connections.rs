@@ -9,9 +9,13 @@ use tokio::net::TcpStream;
 
 #[tokio::test]
 async fn the_connection_limit_closes_the_oldest_and_admits_a_probe() {
-    let server = AdminServer::bind("127.0.0.1:0".parse().unwrap(), &SecurityConfig::default())
-        .await
-        .unwrap();
+    let server = AdminServer::bind(
+        "127.0.0.1:0".parse().unwrap(),
+        &SecurityConfig::default(),
+        &Default::default(),
+    )
+    .await
+    .unwrap();
     let address = server.get_address().unwrap();
     tokio::spawn(server.serve(|| true, Registry::default(), Router::new()));
     let mut idle_sockets = Vec::new();

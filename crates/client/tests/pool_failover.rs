@@ -13,6 +13,7 @@ async fn bind_scheduler(api_key: &str) -> Endpoint {
     }];
     let address = "127.0.0.1:0".parse().unwrap();
     let options = NodeOptions {
+        reloader: Default::default(),
         name: None,
         listen: Some(address),
         advertise: None,

@@ -78,7 +78,16 @@ fn read_config(path: &Path) -> anyhow::Result<Config> {
 }
 
 fn parse_config(text: &str) -> anyhow::Result<Config> {
-    let config: Config = toml::from_str(text)?;
+    // The error's own text quotes the line, which may hold a secret.
+    let config: Config = toml::from_str(text).map_err(|mut error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = text[..offset].matches('\n').count() + 1;
+        error.set_input(None);
+        anyhow!(
+            "line {line_number}: {}",
+            error.to_string().trim_end().replace('\n', " ")
+        )
+    })?;
     config
         .validate()
         .map_err(|message| match find_key_line(text, &message) {

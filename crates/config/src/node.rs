@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use crate::Reloader;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
     /// Name in logs and status [default: the role and the advertised address]
@@ -18,7 +20,7 @@ pub struct NodeOptions {
     /// Address for /health, /metrics and /state
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     pub admin_listen: SocketAddr,
-    /// Scheduler addresses in rank order
+    /// Scheduler addresses in rank order, unless the configuration has scheduler.addresses
     #[arg(
         long,
         value_name = "HOST:PORT,...",
@@ -26,4 +28,7 @@ pub struct NodeOptions {
         default_value = "127.0.0.1:7000"
     )]
     pub schedulers: Vec<String>,
+    /// The parts of the node add themselves to it.
+    #[arg(skip)]
+    pub reloader: Reloader,
 }

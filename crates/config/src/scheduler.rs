@@ -9,6 +9,9 @@ use crate::require;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SchedulerConfig {
+    /// The schedulers as `"HOST:PORT"`, in rank order. Unless it is empty, it replaces
+    /// `--schedulers`. SIGHUP reloads it. `kvfleet up` ignores it at start.
+    pub addresses: Vec<String>,
     /// The time without a report after which a worker is suspended: it gets no work until it
     /// reports again.
     #[serde(with = "kvfleet_model::duration")]
@@ -23,6 +26,7 @@ pub struct SchedulerConfig {
 impl Default for SchedulerConfig {
     fn default() -> Self {
         Self {
+            addresses: Vec::new(),
             worker_timeout: Duration::from_millis(400),
             worker_removal_timeout: Duration::from_secs(30),
             decision_history: 65_536,

@@ -4,6 +4,7 @@
 //! and hashing, on `cpu_pool`) and `driver`, which runs the state machine in [`requests`].
 
 mod cpu_pool;
+mod credentials;
 mod driver;
 mod error;
 mod health;

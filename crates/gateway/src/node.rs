@@ -9,12 +9,12 @@ use axum::routing::get;
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions, SecurityConfig};
 use kvfleet_protocol::{GatewayState, Role};
-use kvfleet_transport::{Endpoint, bind_listener, enable_receive_timestamps, load_https_config};
+use kvfleet_transport::{Endpoint, bind_listener, enable_receive_timestamps};
 use prometheus_client::registry::Registry;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::cpu_pool::CpuPool;
+use crate::credentials::watch_credentials;
 use crate::driver::Driver;
 use crate::health::Health;
 use crate::http::{CompletionHandler, HttpThreads, Router, grow_receive_buffer, serve_connections};
@@ -38,15 +38,7 @@ pub async fn run_gateway(
 ) -> anyhow::Result<()> {
     let security = &config.security;
     check_exposure(http_address, security)?;
-    let https_config = security
-        .certificate_directory
-        .as_deref()
-        .map(load_https_config)
-        .transpose()?;
-    let tls_acceptor = https_config.map(|mut config| {
-        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        TlsAcceptor::from(Arc::new(config))
-    });
+    let credentials = watch_credentials(security, &options.reloader)?;
     // Loading blocks, so it precedes everything that peers or clients could wait for.
     let tokenizer = Tokenizer::load(&config)?;
     let listener = bind_listener(http_address)
@@ -55,7 +47,7 @@ pub async fn run_gateway(
     // Before any client connects, since a connection inherits the listener's socket options.
     grow_receive_buffer(&listener).context("cannot set SO_RCVLOWAT on --http-listen")?;
     enable_receive_timestamps(&listener).context("cannot set SO_TIMESTAMP on --http-listen")?;
-    let admin_server = AdminServer::bind(options.admin_listen, security).await?;
+    let admin_server = AdminServer::bind(options.admin_listen, security, &options.reloader).await?;
     let endpoint = Endpoint::bind(&config, &options, Role::Gateway).await?;
     tracing::info!(
         name = endpoint.info().name,
@@ -87,11 +79,17 @@ pub async fn run_gateway(
         submitter,
         metrics.clone(),
     );
-    let router = Router::new(config.clone(), health.clone(), completions, metrics.clone());
+    let router = Router::new(
+        config.clone(),
+        credentials.clone(),
+        health.clone(),
+        completions,
+        metrics.clone(),
+    );
     // The accept loop runs on the first HTTP thread.
     let server = http_threads.handles[0].spawn(serve_connections(
         listener,
-        tls_acceptor,
+        credentials,
         Arc::new(router),
         config,
         metrics.clone(),

@@ -14,6 +14,11 @@ pub enum NetworkEvent {
         peer: Box<NodeInfo>,
         scheduler_rank: Option<u32>,
     },
+    /// A reload has moved a connected scheduler in this node's list.
+    SchedulerRankChanged {
+        peer: NodeId,
+        rank: u32,
+    },
     Received(NodeId, Message),
     /// Messages in either direction may have been lost.
     Disconnected(NodeId),

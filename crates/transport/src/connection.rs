@@ -16,12 +16,12 @@ use serde::de::DeserializeOwned;
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::io::poll_read_buf;
 
 use crate::buffer::MIN_SLOT_BYTES;
+use crate::credentials::PoolGrant;
 use crate::priority::yield_cpu_if_due;
 
 /// The unit of hashing and of socket calls for large blocks: it stays in the L2 cache.
@@ -48,8 +48,7 @@ pub struct Connection {
     /// The bytes of `write_buffer` that the stream has accepted.
     write_offset: usize,
     is_zero_copy: bool,
-    /// Counts an accepted pool connection against its limit until it is dropped.
-    pub(crate) pool_permit: Option<OwnedSemaphorePermit>,
+    pub(crate) pool_grant: Option<Box<PoolGrant>>,
 }
 
 fn create_closed_error() -> io::Error {
@@ -70,7 +69,7 @@ impl Connection {
             write_buffer,
             write_offset: 0,
             is_zero_copy: false,
-            pool_permit: None,
+            pool_grant: None,
         }
     }
 
@@ -181,14 +180,27 @@ impl Connection {
     /// An unknown request is an error, because its sender waits for an answer.
     pub async fn read_request<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<T> {
         // A first request arrives with the handshake, and the welcome then leaves with its answer.
-        if let Some(request) = self.take_required_frame(max_bytes)? {
-            return Ok(request);
-        }
-        let request = async {
-            self.flush().await?;
-            self.read_required_frame(max_bytes).await
+        let request = match self.take_required_frame(max_bytes)? {
+            Some(request) => request,
+            None => {
+                let request = async {
+                    self.flush().await?;
+                    self.read_required_frame(max_bytes).await
+                };
+                tokio::time::timeout(REQUEST_TIMEOUT, request).await??
+            }
         };
-        tokio::time::timeout(REQUEST_TIMEOUT, request).await?
+        match self
+            .pool_grant
+            .as_mut()
+            .is_some_and(|grant| grant.is_revoked())
+        {
+            true => Err(io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                "the API key was revoked",
+            )),
+            false => Ok(request),
+        }
     }
 
     pub(crate) async fn read_preamble(&mut self) -> io::Result<()> {

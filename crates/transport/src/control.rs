@@ -32,7 +32,7 @@ pub(crate) type ConnectionId = u64;
 pub(crate) enum Origin {
     Accepted,
     Dialed,
-    Scheduler { rank: u32 },
+    Scheduler { dialer_id: u32 },
 }
 
 pub(crate) struct OpenedConnection {
@@ -47,6 +47,8 @@ pub(crate) enum ControlEvent {
     Opened(Box<OpenedConnection>),
     Received(NodeId, ConnectionId, Vec<Message>),
     Closed(NodeId, ConnectionId),
+    /// A reload has replaced the list of schedulers.
+    SchedulersChanged,
 }
 
 /// What the tasks of one endpoint share.

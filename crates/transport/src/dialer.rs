@@ -36,7 +36,7 @@ pub(crate) enum Target {
     Node(NodeId),
     /// `address` is resolved again for each attempt.
     Scheduler {
-        rank: u32,
+        dialer_id: u32,
         address: String,
     },
 }
@@ -90,13 +90,18 @@ async fn open_connection(
 ) -> io::Result<oneshot::Receiver<()>> {
     let (address, origin) = match target {
         Target::Node(node) => (node.to_address(), Origin::Dialed),
-        Target::Scheduler { rank, address } => {
+        Target::Scheduler { dialer_id, address } => {
             // Sorted, so that attempts visit every address even if the resolver rotates them.
             let mut addresses: Vec<SocketAddr> = lookup_host(address).await?.collect();
             addresses.sort_unstable();
             let index = attempt_index.checked_rem(addresses.len());
             let index = index.ok_or_else(|| io::Error::other("the host name has no address"))?;
-            (addresses[index], Origin::Scheduler { rank: *rank })
+            (
+                addresses[index],
+                Origin::Scheduler {
+                    dialer_id: *dialer_id,
+                },
+            )
         }
     };
     let handshake = async {

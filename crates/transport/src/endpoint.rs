@@ -12,12 +12,15 @@ use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::control::{ConnectionId, ControlContext, ControlEvent, OpenedConnection, Origin};
+use crate::credentials::Credentials;
 use crate::dialer::{DialerContext, Target, run_dialer};
 use crate::handshake::{Acceptor, Connector, Purpose};
 use crate::listener::{ConnectionLimits, DataConnection, ListenerContext, run_listener};
+use crate::scheduler_list::{SchedulerList, select_scheduler_addresses};
 use crate::socket::{bind_listener, defer_accept};
 
 const DEFAULT_SCHEDULER_PORT: u16 = 7000;
@@ -27,6 +30,7 @@ const MAX_NAME_BYTES: usize = 255;
 
 struct PeerConnection {
     id: ConnectionId,
+    origin: Origin,
     outgoing: mpsc::Sender<Message>,
 }
 
@@ -39,8 +43,9 @@ pub struct Endpoint {
     runtime: Handle,
     listener_context: Arc<ListenerContext>,
     dialer_context: Arc<DialerContext>,
-    /// The listener and the schedulers' dialers.
-    background_tasks: Vec<AbortOnDropHandle<()>>,
+    listener_task: Option<AbortOnDropHandle<()>>,
+    scheduler_addresses: watch::Receiver<Vec<String>>,
+    schedulers: SchedulerList,
     dialers: FxHashMap<NodeId, AbortOnDropHandle<()>>,
     connections: FxHashMap<NodeId, PeerConnection>,
     events: mpsc::Receiver<ControlEvent>,
@@ -51,11 +56,12 @@ pub struct Endpoint {
     // What to yield before the next entry of `events`, in this order.
     received: Option<(NodeId, std::vec::IntoIter<Message>)>,
     closed_peers: Vec<NodeId>,
+    changed_ranks: Vec<(NodeId, u32)>,
     replacement: Option<Box<OpenedConnection>>,
 }
 
 impl Endpoint {
-    /// Starts listening and, unless `role` is `Scheduler`, dials `options.schedulers`.
+    /// Starts listening and, unless `role` is `Scheduler`, dials the schedulers.
     pub async fn bind(config: &Config, options: &NodeOptions, role: Role) -> Result<Self> {
         let default_port = match role {
             Role::Scheduler => DEFAULT_SCHEDULER_PORT,
@@ -69,12 +75,14 @@ impl Endpoint {
             "--listen {address} is beyond loopback, which requires security.certificate_directory \
              (create it with `kvfleet certs`)"
         );
-        let schedulers = match role {
-            Role::Scheduler => &[][..],
-            _ => &options.schedulers,
+        let flag_addresses = options.schedulers.clone();
+        let select_schedulers = move |config: &Config| match role {
+            Role::Scheduler => Ok(Vec::new()),
+            _ => select_scheduler_addresses(config, &flag_addresses),
         };
-        validate_scheduler_addresses(schedulers)?;
-        let connector = Connector::for_node(certificate_directory, address.ip())?;
+        let (address_sender, scheduler_addresses) = watch::channel(select_schedulers(config)?);
+        let (credential_sender, credentials) = watch::channel(Credentials::load(&config.security)?);
+        let connector = Connector::for_node(credentials.clone(), address.ip());
         let listener =
             bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
         defer_accept(&listener)?;
@@ -95,10 +103,11 @@ impl Endpoint {
         let listener_context = Arc::new(ListenerContext {
             acceptor: Acceptor::new(
                 config,
+                credentials,
                 info.clone(),
                 is_loopback,
                 limits.max_pool_connections,
-            )?,
+            ),
             control: control.clone(),
             data_handler: Default::default(),
         });
@@ -111,22 +120,35 @@ impl Endpoint {
             },
             control,
         });
-        let mut tasks = vec![tokio::spawn(run_listener(
+        let (runtime, waker) = (Handle::current(), event_sender.clone());
+        options.reloader.add_hook(move |config| {
+            let (addresses, credentials) = (
+                select_schedulers(config)?,
+                Credentials::load(&config.security)?,
+            );
+            let (address_sender, credential_sender) =
+                (address_sender.clone(), credential_sender.clone());
+            let (runtime, waker) = (runtime.clone(), waker.clone());
+            Ok(Box::new(move || {
+                credential_sender.send_replace(credentials);
+                address_sender.send_replace(addresses);
+                runtime.spawn(async move { waker.send(ControlEvent::SchedulersChanged).await });
+            }))
+        })?;
+        let listener_task = tokio::spawn(run_listener(
             listener,
             listener_context.clone(),
             limits.max_pending_handshakes,
-        ))];
-        for (rank, address) in (0..).zip(schedulers.iter().cloned()) {
-            let target = Target::Scheduler { rank, address };
-            tasks.push(tokio::spawn(run_dialer(target, dialer_context.clone())));
-        }
-        Ok(Self {
+        ));
+        let mut endpoint = Self {
             info,
             listen_address,
             runtime: Handle::current(),
             listener_context,
             dialer_context,
-            background_tasks: tasks.into_iter().map(AbortOnDropHandle::new).collect(),
+            listener_task: Some(AbortOnDropHandle::new(listener_task)),
+            scheduler_addresses,
+            schedulers: SchedulerList::default(),
             dialers: FxHashMap::default(),
             connections: FxHashMap::default(),
             events,
@@ -134,8 +156,11 @@ impl Endpoint {
             gateway_events: Some(gateway_events),
             received: None,
             closed_peers: Vec::new(),
+            changed_ranks: Vec::new(),
             replacement: None,
-        })
+        };
+        endpoint.update_schedulers();
+        Ok(endpoint)
     }
 
     pub fn info(&self) -> &NodeInfo {
@@ -176,7 +201,9 @@ impl Endpoint {
             runtime: self.runtime.clone(),
             listener_context: self.listener_context.clone(),
             dialer_context: self.dialer_context.clone(),
-            background_tasks: Vec::new(),
+            listener_task: None,
+            scheduler_addresses: self.scheduler_addresses.clone(),
+            schedulers: SchedulerList::default(),
             dialers: FxHashMap::default(),
             connections: FxHashMap::default(),
             events: (self.gateway_events.take()).expect("an endpoint is split only once"),
@@ -184,6 +211,7 @@ impl Endpoint {
             gateway_events: None,
             received: None,
             closed_peers: Vec::new(),
+            changed_ranks: Vec::new(),
             replacement: None,
         }
     }
@@ -261,7 +289,8 @@ impl Endpoint {
     pub async fn close(mut self) {
         let tasks = self.dialer_context.control.tasks.clone();
         // Dialers stop first. A new connection would make the peer discard the old one's messages.
-        for task in std::mem::take(&mut self.background_tasks) {
+        self.schedulers = SchedulerList::default();
+        if let Some(task) = self.listener_task.take() {
             task.abort();
             let _ = task.await;
         }
@@ -280,6 +309,9 @@ impl Endpoint {
         if let Some(peer) = self.closed_peers.pop() {
             return Some(NetworkEvent::Disconnected(peer));
         }
+        if let Some((peer, rank)) = self.changed_ranks.pop() {
+            return Some(NetworkEvent::SchedulerRankChanged { peer, rank });
+        }
         let opened = self.replacement.take()?;
         self.handle_control_event(ControlEvent::Opened(opened))
     }
@@ -293,9 +325,30 @@ impl Endpoint {
             ControlEvent::Closed(peer, id) if self.is_current(peer, id) => {
                 self.close_connection(peer);
             }
+            ControlEvent::SchedulersChanged => self.update_schedulers(),
             ControlEvent::Received(..) | ControlEvent::Closed(..) => {}
         }
         None
+    }
+
+    fn update_schedulers(&mut self) {
+        let connected: Vec<_> = (self.connections.iter())
+            .filter_map(|(&peer, connection)| match connection.origin {
+                Origin::Scheduler { dialer_id } => {
+                    Some((peer, dialer_id, self.schedulers.find_rank(dialer_id)))
+                }
+                Origin::Accepted | Origin::Dialed => None,
+            })
+            .collect();
+        let addresses = self.scheduler_addresses.borrow().clone();
+        (self.schedulers).set_addresses(addresses, &self.dialer_context, &self.runtime);
+        for (peer, dialer_id, old_rank) in connected {
+            match self.schedulers.find_rank(dialer_id) {
+                None => self.close_connection(peer),
+                Some(rank) if Some(rank) != old_rank => self.changed_ranks.push((peer, rank)),
+                Some(_) => {}
+            }
+        }
     }
 
     fn is_current(&self, peer: NodeId, id: ConnectionId) -> bool {
@@ -304,25 +357,35 @@ impl Endpoint {
 
     fn add_connection(&mut self, opened: Box<OpenedConnection>) -> Option<NetworkEvent> {
         let peer = opened.peer.id;
-        if opened.origin == Origin::Dialed && !self.dialers.contains_key(&peer) {
-            return None;
-        }
+        let scheduler_rank = match opened.origin {
+            Origin::Scheduler { dialer_id } => Some(self.schedulers.find_rank(dialer_id)?),
+            Origin::Dialed if !self.dialers.contains_key(&peer) => return None,
+            Origin::Accepted | Origin::Dialed => None,
+        };
         if self.connections.contains_key(&peer) {
             // The new connection carries nothing until the owner has seen the old one end.
             self.close_connection(peer);
             self.replacement = Some(opened);
             return None;
         }
-        let OpenedConnection { id, outgoing, .. } = *opened;
-        self.connections
-            .insert(peer, PeerConnection { id, outgoing });
+        let OpenedConnection {
+            id,
+            origin,
+            outgoing,
+            ..
+        } = *opened;
+        self.connections.insert(
+            peer,
+            PeerConnection {
+                id,
+                origin,
+                outgoing,
+            },
+        );
         self.dialer_context.control.metrics.connections.inc();
         Some(NetworkEvent::Connected {
             peer: Box::new(opened.peer),
-            scheduler_rank: match opened.origin {
-                Origin::Scheduler { rank } => Some(rank),
-                Origin::Accepted | Origin::Dialed => None,
-            },
+            scheduler_rank,
         })
     }
 
@@ -338,19 +401,6 @@ impl Endpoint {
             metrics.disconnects.inc();
         }
     }
-}
-
-fn validate_scheduler_addresses(addresses: &[String]) -> Result<()> {
-    for (index, address) in addresses.iter().enumerate() {
-        let is_valid = (address.rsplit_once(':'))
-            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-        ensure!(is_valid, "--schedulers entry {address:?} is not HOST:PORT");
-        ensure!(
-            !addresses[..index].contains(address),
-            "--schedulers lists {address} twice"
-        );
-    }
-    Ok(())
 }
 
 async fn build_node_info(

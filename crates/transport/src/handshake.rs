@@ -7,23 +7,21 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use kvfleet_config::{ApiKey, Config};
+use kvfleet_config::Config;
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::NodeInfo;
 use serde::{Deserialize, Serialize};
-use subtle::ConstantTimeEq;
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio::sync::{Semaphore, watch};
 use tokio_util::either::Either;
 
 use crate::connection::Connection;
+use crate::credentials::{Credentials, CurrentCredentials, PoolGrant, find_tenant};
 use crate::socket::connect_socket;
 use crate::tls;
 
 /// The frame limit before the peer is authenticated.
 pub(crate) const MAX_HANDSHAKE_BYTES: usize = 4096;
-const DEFAULT_TENANT: &str = "default";
 /// The only refusal that a retry can resolve.
 const POOL_LIMIT_REASON: &str = "the node has reached its limit of pool connections";
 
@@ -46,34 +44,35 @@ pub struct Welcome {
 #[derive(Clone)]
 pub struct Connector {
     source_ip: Option<IpAddr>,
-    tls: Option<TlsConnector>,
+    credentials: CurrentCredentials,
 }
 
 impl Connector {
-    pub(crate) fn for_node(
-        certificate_directory: Option<&Path>,
-        listen_ip: IpAddr,
-    ) -> Result<Self> {
-        let config = certificate_directory.map(tls::load_node_client_config);
-        Ok(Self {
+    pub(crate) fn for_node(credentials: CurrentCredentials, listen_ip: IpAddr) -> Self {
+        Self {
             source_ip: Some(listen_ip).filter(|ip| !ip.is_unspecified()),
-            tls: config.transpose()?.map(|config| Arc::new(config).into()),
-        })
+            credentials,
+        }
     }
 
     /// Uses TLS if `certificate_directory` is given, from which it reads only `ca.pem`.
     pub fn for_pool_client(certificate_directory: Option<&Path>) -> Result<Self> {
         let config = certificate_directory.map(tls::load_pool_client_config);
+        let credentials = Credentials {
+            connector: config.transpose()?.map(|config| Arc::new(config).into()),
+            ..Credentials::default()
+        };
         Ok(Self {
             source_ip: None,
-            tls: config.transpose()?.map(|config| Arc::new(config).into()),
+            credentials: watch::channel(credentials).1,
         })
     }
 
     /// Connects and queues `purpose`, so that a first request can share its packet. The first read
     /// must be [`Connection::read_welcome`].
     pub async fn connect(&self, address: SocketAddr, purpose: &Purpose) -> io::Result<Connection> {
-        if self.tls.is_none() {
+        let tls = self.credentials.borrow().connector.clone();
+        if tls.is_none() {
             check_plaintext_destination(address, purpose)?;
         }
         let socket = connect_socket(self.source_ip, address)?;
@@ -81,7 +80,7 @@ impl Connector {
             // Data connections are short-lived, and a reset leaves no socket in TIME_WAIT.
             socket.set_zero_linger()?;
         }
-        let mut connection = Connection::new(match &self.tls {
+        let mut connection = Connection::new(match tls {
             None => Either::Left(socket),
             Some(tls) => {
                 let name = tls::get_node_server_name();
@@ -148,10 +147,9 @@ pub(crate) enum Peer {
 
 /// The listening side of the handshake.
 pub(crate) struct Acceptor {
-    tls: Option<TlsAcceptor>,
+    credentials: CurrentCredentials,
     info: NodeInfo,
     model: ModelConfig,
-    api_keys: Vec<ApiKey>,
     is_loopback: bool,
     pool_permits: Arc<Semaphore>,
 }
@@ -159,25 +157,25 @@ pub(crate) struct Acceptor {
 impl Acceptor {
     pub fn new(
         config: &Config,
+        credentials: CurrentCredentials,
         info: NodeInfo,
         is_loopback: bool,
         max_pool_connections: usize,
-    ) -> Result<Self> {
-        let directory = config.security.certificate_directory.as_deref();
-        let tls = directory.map(tls::load_node_server_config).transpose()?;
-        Ok(Self {
-            tls: tls.map(|config| Arc::new(config).into()),
+    ) -> Self {
+        Self {
+            credentials,
             info,
             model: config.model.clone(),
-            api_keys: config.security.api_keys.clone(),
             is_loopback,
             pool_permits: Arc::new(Semaphore::new(max_pool_connections)),
-        })
+        }
     }
 
     /// Returns the connection with its welcome queued but not flushed.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Connection, Peer)> {
-        let (stream, is_member) = match &self.tls {
+        let mut credentials = self.credentials.clone();
+        let tls = credentials.borrow_and_update().acceptor.clone();
+        let (stream, is_member) = match tls {
             None => (Either::Left(socket), true),
             Some(tls) => {
                 let stream = Box::pin(tls.accept(socket)).await?;
@@ -200,10 +198,19 @@ impl Acceptor {
                 return Err(error);
             }
         };
+        let api_key = match &purpose {
+            Purpose::Pool { api_key } => api_key.clone(),
+            _ => None,
+        };
         let result = self.authorize_peer(purpose, is_member).and_then(|peer| {
-            if matches!(peer, Peer::Pool { .. }) {
+            if let Peer::Pool { tenant } = &peer {
                 let permit = self.pool_permits.clone().try_acquire_owned();
-                connection.pool_permit = Some(permit.map_err(|_| POOL_LIMIT_REASON)?);
+                connection.pool_grant = Some(Box::new(PoolGrant {
+                    _permit: permit.map_err(|_| POOL_LIMIT_REASON)?,
+                    api_key,
+                    tenant: tenant.clone(),
+                    credentials,
+                }));
             }
             Ok(peer)
         });
@@ -226,12 +233,13 @@ impl Acceptor {
     }
 
     fn authorize_peer(&self, purpose: Purpose, is_member: bool) -> Result<Peer, String> {
+        let api_keys = &self.credentials.borrow().api_keys;
         let (peer, model) = match purpose {
-            Purpose::Pool { .. } if self.api_keys.is_empty() && !self.is_loopback => {
+            Purpose::Pool { .. } if api_keys.is_empty() && !self.is_loopback => {
                 return Err("pool access beyond loopback requires security.api_keys".to_owned());
             }
             Purpose::Pool { api_key } => {
-                let tenant = find_tenant(&self.api_keys, api_key.as_deref());
+                let tenant = find_tenant(api_keys, api_key.as_deref());
                 let tenant = tenant
                     .ok_or("the API key is missing or not valid")?
                     .to_owned();
@@ -259,18 +267,6 @@ impl Acceptor {
         }
         Ok(peer)
     }
-}
-
-/// Returns the tenant of the `presented` key, compared in constant time. With no `api_keys`, every
-/// client belongs to the tenant `default`.
-pub fn find_tenant<'a>(api_keys: &'a [ApiKey], presented: Option<&str>) -> Option<&'a str> {
-    if api_keys.is_empty() {
-        return Some(DEFAULT_TENANT);
-    }
-    let presented = presented?.as_bytes();
-    (api_keys.iter())
-        .find(|entry| entry.key.as_bytes().ct_eq(presented).into())
-        .map(|entry| entry.tenant.as_str())
 }
 
 #[cfg(test)]
@@ -305,7 +301,13 @@ mod tests {
             incarnation: 0,
         };
         let config = Config::default();
-        let acceptor = Acceptor::new(&config, info, true, 1).unwrap();
+        let acceptor = Acceptor::new(
+            &config,
+            watch::channel(Credentials::default()).1,
+            info,
+            true,
+            1,
+        );
         let connector = Connector::for_pool_client(None).unwrap();
         // Returns the accepted side, or the dialer's error.
         let open_connection = async |purpose: &Purpose| {

@@ -237,3 +237,41 @@ async fn invalid_options_name_their_cause() {
             .contains("ca.pem")
     );
 }
+
+#[tokio::test]
+async fn a_reload_keeps_the_connection_of_a_scheduler_that_changes_rank() {
+    let initial = Config::default();
+    let mut schedulers = Vec::new();
+    for _ in 0..3 {
+        schedulers.push(bind_endpoint(&initial, Role::Scheduler, &[]).await);
+    }
+    let addresses: Vec<_> = schedulers
+        .iter()
+        .map(Endpoint::get_listen_address)
+        .collect();
+    let options = build_options("127.0.0.1:0", &addresses[..2]);
+    let mut gateway = Endpoint::bind(&initial, &options, Role::Gateway)
+        .await
+        .unwrap();
+    expect_connected(&mut gateway).await;
+    expect_connected(&mut gateway).await;
+
+    let mut config = initial.clone();
+    config.scheduler.addresses = addresses[1..].iter().map(ToString::to_string).collect();
+    options
+        .reloader
+        .reload_config(&initial, Ok(config))
+        .unwrap();
+    expect_disconnected(&mut gateway, schedulers[0].info().id).await;
+    let event = receive_event(&mut gateway).await;
+    let kept_id = schedulers[1].info().id;
+    assert!(
+        matches!(event, NetworkEvent::SchedulerRankChanged { peer, rank: 0 } if peer == kept_id),
+        "{event:?}"
+    );
+    assert_eq!(
+        expect_connected(&mut gateway).await,
+        (schedulers[2].info().clone(), Some(1))
+    );
+    assert!(gateway.is_connected(kept_id));
+}

@@ -136,6 +136,7 @@ impl<E: Engine> Worker<E> {
                     self.handle_scheduler_message(now, node, message);
                 }
             }
+            NetworkEvent::SchedulerRankChanged { .. } => {}
             NetworkEvent::Disconnected(node) => {
                 if let Some(gateway) = self.gateways.find(node) {
                     self.end_attempts(now, |id| id == gateway, None);

@@ -270,6 +270,7 @@ mod tests {
     #[tokio::test]
     async fn a_long_value_that_fails_its_checksum_is_a_miss() {
         let options = NodeOptions {
+            reloader: Default::default(),
             name: None,
             listen: Some("127.0.0.1:0".parse().unwrap()),
             advertise: None,

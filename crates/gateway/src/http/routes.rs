@@ -18,6 +18,7 @@ use super::completion::{CompletionHandler, RequestHead, Response};
 use super::connection_state::ConnectionState;
 use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response, get_unix_time};
+use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
 use crate::health::Health;
 use crate::metrics::Metrics;
@@ -28,6 +29,7 @@ const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
 
 pub(crate) struct Router {
     config: Arc<Config>,
+    credentials: CurrentCredentials,
     health: Arc<Health>,
     completions: Arc<CompletionHandler>,
     metrics: Arc<Metrics>,
@@ -46,12 +48,14 @@ enum Route<'a> {
 impl Router {
     pub fn new(
         config: Arc<Config>,
+        credentials: CurrentCredentials,
         health: Arc<Health>,
         completions: Arc<CompletionHandler>,
         metrics: Arc<Metrics>,
     ) -> Self {
         Self {
             config,
+            credentials,
             health,
             completions,
             metrics,
@@ -140,7 +144,7 @@ impl Router {
         connection: &ConnectionState,
         record: &RequestRecord,
     ) -> Result<RequestHead, ApiError> {
-        let tenant = self.authenticate_tenant(&headers)?.to_owned();
+        let tenant = self.authenticate_tenant(&headers)?;
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
         if !connection.acquire_permit()
@@ -186,16 +190,19 @@ impl Router {
         }
     }
 
-    fn authenticate_tenant(&self, headers: &HeaderMap) -> Result<&str, ApiError> {
+    fn authenticate_tenant(&self, headers: &HeaderMap) -> Result<String, ApiError> {
         let key = headers
             .get(header::AUTHORIZATION)
             .and_then(|value| value.to_str().ok()?.split_once(' '))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
             .map(|(_, key)| key.trim_start());
-        kvfleet_transport::find_tenant(&self.config.security.api_keys, key).ok_or_else(|| {
-            let message = "the `Authorization` header must be `Bearer` and a valid API key";
-            ApiError::reject(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
-        })
+        let credentials = self.credentials.borrow();
+        kvfleet_transport::find_tenant(&credentials.api_keys, key)
+            .map(str::to_owned)
+            .ok_or_else(|| {
+                let message = "the `Authorization` header must be `Bearer` and a valid API key";
+                ApiError::reject(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
+            })
     }
 }
 

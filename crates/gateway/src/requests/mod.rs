@@ -197,6 +197,11 @@ impl<C> RequestManager<C> {
                 Some(rank) => self.schedulers.insert(now, peer.id, rank),
                 None => self.handle_worker_connected(peer.id),
             },
+            NetworkEvent::SchedulerRankChanged { peer, rank } => {
+                if let Some(link) = self.schedulers.get_mut(peer) {
+                    link.rank = rank;
+                }
+            }
             NetworkEvent::Disconnected(peer) => match self.schedulers.remove(peer) {
                 Some(link) => link
                     .members

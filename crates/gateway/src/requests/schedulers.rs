@@ -14,7 +14,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct SchedulerLink {
     pub id: NodeId,
-    rank: u32,
+    pub rank: u32,
     pub heartbeat: SchedulerHeartbeat,
     pub last_received_at: Timestamp,
     /// When a plan request timed out, if no reply has come since. Heartbeats do not clear this,

@@ -35,7 +35,8 @@ pub async fn run_scheduler(
     options: NodeOptions,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
-    let admin = AdminServer::bind(options.admin_listen, &config.security).await?;
+    let admin =
+        AdminServer::bind(options.admin_listen, &config.security, &options.reloader).await?;
     let mut endpoint = Endpoint::bind(&config, &options, Role::Scheduler).await?;
     let socket_threads = SocketThreads::start(&endpoint)?;
     tracing::info!(

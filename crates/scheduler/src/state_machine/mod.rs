@@ -111,6 +111,7 @@ impl Scheduler {
         }
         match event {
             NetworkEvent::Connected { peer, .. } => self.handle_connection(peer),
+            NetworkEvent::SchedulerRankChanged { .. } => {}
             NetworkEvent::Disconnected(peer) => self.handle_disconnection(now, *peer),
             NetworkEvent::Received(peer, Message::Report(report)) => {
                 if let Some(worker) = self.workers.find_index(*peer) {

@@ -14,6 +14,7 @@ pub const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn build_options(listen: &str, schedulers: &[SocketAddr]) -> NodeOptions {
     NodeOptions {
+        reloader: Default::default(),
         name: None,
         listen: Some(listen.parse().unwrap()),
         advertise: None,

@@ -89,7 +89,12 @@ pub async fn run_worker(
     });
     let audit_log = audit_log.transpose()?;
     let (store, disk) = open_store(&config, &options)?;
-    let admin = AdminServer::bind(node_options.admin_listen, &config.security).await?;
+    let admin = AdminServer::bind(
+        node_options.admin_listen,
+        &config.security,
+        &node_options.reloader,
+    )
+    .await?;
     let buffers = memory::create_buffer_pool(&config);
     let endpoint = Endpoint::bind(&config, &node_options, options.role).await?;
     let info = endpoint.info();

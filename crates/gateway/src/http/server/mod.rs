@@ -21,7 +21,6 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use self::connection::Connection;
@@ -29,6 +28,7 @@ use self::excess::ExcessConnections;
 pub(crate) use self::threads::HttpThreads;
 use super::connection_state::ConnectionState;
 use super::routes::Router;
+use crate::credentials::CurrentCredentials;
 use crate::metrics::{GaugeGuard, Metrics};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -39,7 +39,7 @@ const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// connections close, and the open requests finish.
 pub(crate) async fn serve_connections(
     listener: std::net::TcpListener,
-    tls_acceptor: Option<TlsAcceptor>,
+    credentials: CurrentCredentials,
     router: Arc<Router>,
     config: Arc<Config>,
     metrics: Arc<Metrics>,
@@ -64,7 +64,7 @@ pub(crate) async fn serve_connections(
             config: config.clone(),
             state,
         };
-        let (stream, tls_acceptor) = (stream.into_std(), tls_acceptor.clone());
+        let (stream, tls_acceptor) = (stream.into_std(), credentials.borrow().tls_acceptor.clone());
         let serve = async move {
             let _counted = counted;
             tokio::select! {

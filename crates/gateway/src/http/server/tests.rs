@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 
 use super::http2::serve_http2;
 use crate::cpu_pool::CpuPool;
+use crate::credentials::watch_credentials;
 use crate::driver::Driver;
 use crate::health::Health;
 use crate::http::connection_state::ConnectionState;
@@ -28,6 +29,7 @@ use crate::tokenizer::Tokenizer;
 async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
     let config = Arc::new(Config::default());
     let options = NodeOptions {
+        reloader: Default::default(),
         name: None,
         listen: None,
         advertise: None,
@@ -47,7 +49,14 @@ async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
         metrics.clone(),
     );
     let health = Arc::new(Health::new(metrics.ready.clone(), Default::default()));
-    let router = Arc::new(Router::new(config.clone(), health, completions, metrics));
+    let credentials = watch_credentials(&config.security, &options.reloader).unwrap();
+    let router = Arc::new(Router::new(
+        config.clone(),
+        credentials,
+        health,
+        completions,
+        metrics,
+    ));
     let state = Arc::new(ConnectionState::new(
         Arc::new(Semaphore::new(1)),
         Default::default(),

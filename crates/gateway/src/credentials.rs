@@ -1,0 +1,45 @@
+//! The HTTPS certificate and the API keys of a gateway, which a reload replaces.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use kvfleet_config::{ApiKey, Reloader, SecurityConfig};
+use kvfleet_transport::load_https_config;
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+
+pub(crate) struct Credentials {
+    pub tls_acceptor: Option<TlsAcceptor>,
+    pub api_keys: Vec<ApiKey>,
+}
+
+pub(crate) type CurrentCredentials = watch::Receiver<Credentials>;
+
+impl Credentials {
+    fn load(security: &SecurityConfig) -> Result<Self> {
+        let directory = security.certificate_directory.as_deref();
+        let tls_acceptor = directory
+            .map(load_https_config)
+            .transpose()?
+            .map(|mut config| {
+                config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+                TlsAcceptor::from(Arc::new(config))
+            });
+        Ok(Self {
+            tls_acceptor,
+            api_keys: security.api_keys.clone(),
+        })
+    }
+}
+
+pub(crate) fn watch_credentials(
+    security: &SecurityConfig,
+    reloader: &Reloader,
+) -> Result<CurrentCredentials> {
+    let (sender, receiver) = watch::channel(Credentials::load(security)?);
+    reloader.add_hook(move |config| {
+        let (credentials, sender) = (Credentials::load(&config.security)?, sender.clone());
+        Ok(Box::new(move || drop(sender.send_replace(credentials))))
+    })?;
+    Ok(receiver)
+}

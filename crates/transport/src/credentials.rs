@@ -1,0 +1,65 @@
+//! The certificates and API keys of a node, which a reload replaces.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use kvfleet_config::{ApiKey, SecurityConfig};
+use subtle::ConstantTimeEq;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::tls;
+
+const DEFAULT_TENANT: &str = "default";
+
+#[derive(Default)]
+pub(crate) struct Credentials {
+    pub acceptor: Option<TlsAcceptor>,
+    pub connector: Option<TlsConnector>,
+    pub api_keys: Vec<ApiKey>,
+}
+
+pub(crate) type CurrentCredentials = watch::Receiver<Credentials>;
+
+impl Credentials {
+    pub fn load(security: &SecurityConfig) -> Result<Self> {
+        let directory = security.certificate_directory.as_deref();
+        let server_config = directory.map(tls::load_node_server_config).transpose()?;
+        let client_config = directory.map(tls::load_node_client_config).transpose()?;
+        Ok(Self {
+            acceptor: server_config.map(|config| Arc::new(config).into()),
+            connector: client_config.map(|config| Arc::new(config).into()),
+            api_keys: security.api_keys.clone(),
+        })
+    }
+}
+
+/// The right of an accepted pool connection to stay open.
+pub(crate) struct PoolGrant {
+    /// Counts the connection against its limit.
+    pub _permit: OwnedSemaphorePermit,
+    pub api_key: Option<String>,
+    pub tenant: String,
+    pub credentials: CurrentCredentials,
+}
+
+impl PoolGrant {
+    /// Returns whether a reload has removed the key or given it to another tenant.
+    pub fn is_revoked(&mut self) -> bool {
+        let credentials = self.credentials.borrow_and_update();
+        credentials.has_changed()
+            && find_tenant(&credentials.api_keys, self.api_key.as_deref()) != Some(&self.tenant)
+    }
+}
+
+/// Returns the tenant of the `presented` key, compared in constant time. With no `api_keys`, every
+/// client belongs to the tenant `default`.
+pub fn find_tenant<'a>(api_keys: &'a [ApiKey], presented: Option<&str>) -> Option<&'a str> {
+    if api_keys.is_empty() {
+        return Some(DEFAULT_TENANT);
+    }
+    let presented = presented?.as_bytes();
+    (api_keys.iter())
+        .find(|entry| entry.key.as_bytes().ct_eq(presented).into())
+        .map(|entry| entry.tenant.as_str())
+}
