@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, AttemptId, MembershipUpdate, Plan, PlanReply, PlanRequest, PoolOrder,
+    AbortReason, AttemptId, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder,
     RejectionReason, Reservation, SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
 };
 
@@ -71,4 +71,8 @@ pub enum Message {
     /// report needs no credit for [`INITIAL_SNAPSHOT_BLOCKS`]. Credits do not add up.
     SnapshotCredit(u32),
     PoolOrder(Box<PoolOrder>),
+    /// Asks for a fetch of padding from `source`, which the worker reports like any fetch.
+    Probe {
+        source: NodeId,
+    },
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ExtentEvent, OutputLimits};
+use crate::{AttemptId, ExtentEvent, FetchSample, OutputLimits};
 
 /// A worker's capacities and nominal speeds, in scaled bytes. Speeds are only the scheduler's
 /// prior until reports measure them. A rate of `None` is unlimited.
@@ -48,6 +48,10 @@ pub struct WorkerCounters {
     pub remote_ssd_hit_blocks: u64,
     pub checksum_failures: u64,
     pub failed_fetches: u64,
+    /// The time for which the real disk had a read outstanding, without the rate limiter's delays.
+    pub disk_read_time: Duration,
+    /// The bytes of the reads that finished in that time.
+    pub disk_read_bytes: u64,
 }
 
 /// Unfinished compute of one attempt on a prefill worker.
@@ -143,4 +147,5 @@ pub struct WorkerReport {
     pub updates: Vec<AttemptUpdate>,
     #[serde(deserialize_with = "crate::skip_unknown_variants")]
     pub events: Vec<ExtentEvent>,
+    pub fetches: Vec<FetchSample>,
 }

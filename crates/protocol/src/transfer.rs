@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockRange, Chain, Tier};
+use crate::{BlockRange, Chain, NodeId, Tier};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FetchRequest {
@@ -60,4 +60,50 @@ pub enum ReplyFrame {
     Pending {
         hop_count: u32,
     },
+}
+
+/// How one fetch went, as its reader tells the schedulers. It is frequent, so its keys are short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FetchSample {
+    #[serde(rename = "s")]
+    pub source: NodeId,
+    #[serde(rename = "b")]
+    pub byte_count: u32,
+    #[serde(rename = "t")]
+    duration_microseconds: u32,
+    #[serde(rename = "d")]
+    network_delay_microseconds: u32,
+    /// The source was silent or unreachable, or sent a corrupt block. A missing block is no failure.
+    #[serde(rename = "f")]
+    pub is_failed: bool,
+}
+
+impl FetchSample {
+    pub fn new(
+        source: NodeId,
+        byte_count: u64,
+        duration: Duration,
+        network_delay: Duration,
+        is_failed: bool,
+    ) -> Self {
+        let to_microseconds = |time: Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
+        Self {
+            source,
+            byte_count: byte_count.try_into().unwrap_or(u32::MAX),
+            duration_microseconds: to_microseconds(duration),
+            network_delay_microseconds: to_microseconds(network_delay),
+            is_failed,
+        }
+    }
+
+    /// Returns the time from the request to the last of the bytes.
+    pub fn get_duration(&self) -> Duration {
+        Duration::from_micros(self.duration_microseconds.into())
+    }
+
+    /// Returns the longest time that the request and one reply together spent between the two
+    /// workers. It excludes the source's waits for its engine, its SSD and its rate limiter.
+    pub fn get_network_delay(&self) -> Duration {
+        Duration::from_micros(self.network_delay_microseconds.into())
+    }
 }

@@ -2,6 +2,7 @@
 
 mod chain;
 mod driver;
+mod health;
 pub mod index;
 mod planner;
 mod prefetch;

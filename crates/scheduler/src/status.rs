@@ -62,6 +62,8 @@ pub enum WorkerCondition {
     /// Active, but its extents are not all in the index yet.
     Syncing,
     Draining,
+    /// It reports, but its peers cannot use it or its SSD is slow.
+    Degraded,
     Suspended,
     Disconnected,
 }
@@ -78,6 +80,9 @@ pub struct WorkerStatus {
     pub address: std::net::SocketAddr,
     pub role: Role,
     pub condition: WorkerCondition,
+    /// The evidence against a degraded worker, in words.
+    #[serde(default)]
+    pub degradation: Option<String>,
     pub report_age_seconds: f32,
     pub usage: WorkerUsage,
 }

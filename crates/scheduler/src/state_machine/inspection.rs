@@ -9,13 +9,15 @@ use crate::status::{HotPrefix, Overview, SchedulerStatus, WorkerCondition, Worke
 use crate::telemetry::DecisionRecord;
 
 impl Worker {
-    fn get_condition(&self) -> WorkerCondition {
+    fn get_condition(&self, is_degraded: bool) -> WorkerCondition {
         if !self.is_connected {
             WorkerCondition::Disconnected
         } else if !self.is_active {
             WorkerCondition::Suspended
         } else if self.is_draining {
             WorkerCondition::Draining
+        } else if is_degraded {
+            WorkerCondition::Degraded
         } else if !self.stream.is_indexed() {
             WorkerCondition::Syncing
         } else {
@@ -23,12 +25,13 @@ impl Worker {
         }
     }
 
-    fn get_status(&self) -> WorkerStatus {
+    fn get_status(&self, degradation: Option<String>) -> WorkerStatus {
         WorkerStatus {
             name: self.name.clone(),
             address: self.id.to_address(),
             role: self.role,
-            condition: self.get_condition(),
+            condition: self.get_condition(degradation.is_some()),
+            degradation,
             report_age_seconds: self.stream.get_report_age().as_secs_f32(),
             usage: self
                 .meter
@@ -87,7 +90,7 @@ impl Scheduler {
             workers: self
                 .workers
                 .iter()
-                .map(|(_, worker)| worker.get_status())
+                .map(|(index, worker)| worker.get_status(self.health.describe_degradation(index)))
                 .collect(),
             hot_prefixes: self.find_hot_prefixes(now),
             history: self.traffic.samples.iter().copied().collect(),

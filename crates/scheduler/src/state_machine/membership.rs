@@ -90,6 +90,7 @@ impl Scheduler {
             self.totals.suspension_count += 1;
             self.get_index().write().set_suspended(index, true);
             self.planner.set_suspended(now, index, true);
+            self.health.suspend_worker(index);
         }
     }
 
@@ -114,6 +115,7 @@ impl Scheduler {
 
     fn remove_worker(&mut self, index: WorkerIndex, should_notify_gateways: bool) {
         let worker = self.workers.remove(index);
+        self.health.remove_worker(index);
         self.index_feed.remove_worker(index);
         if worker.meter.is_some() {
             self.planner.remove_worker(index);

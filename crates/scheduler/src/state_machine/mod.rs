@@ -2,6 +2,7 @@
 
 mod backlog;
 mod gateways;
+mod health;
 mod index_feed;
 mod inspection;
 mod membership;
@@ -22,6 +23,7 @@ use kvfleet_protocol::{
     RefusalReason, Timestamp,
 };
 
+use crate::health::HealthMonitor;
 use crate::index::{ChainLookup, LiveEvents, SharedIndex};
 use crate::planner::Planner;
 use crate::status::Totals;
@@ -43,6 +45,7 @@ pub struct Scheduler {
     gateways: GatewayTable,
     index_feed: IndexFeed,
     planner: Planner,
+    health: HealthMonitor,
     readiness: Readiness,
     silence_clock: SilenceClock,
     /// A buffer for pool queries.
@@ -66,6 +69,7 @@ impl Scheduler {
             gateways: GatewayTable::default(),
             index_feed: IndexFeed::new(config.pool.stripe_blocks, now),
             planner: Planner::new(config, seed),
+            health: HealthMonitor::new(seed),
             readiness: Readiness::default(),
             silence_clock: SilenceClock::default(),
             lookup: ChainLookup::default(),
@@ -226,6 +230,7 @@ impl Scheduler {
         self.last_tick_at = now;
         self.traffic.handle_tick(now);
         let counts = self.check_workers(now);
+        self.check_health(now);
         if self.readiness.update(now, counts) || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
             self.send_to_gateways(Message::SchedulerHeartbeat(self.readiness.heartbeat));

@@ -63,6 +63,7 @@ impl Scheduler {
             self.activate_worker(now, index);
         }
         self.planner.handle_report(now, index, age, report);
+        self.record_health(now, index, report);
     }
 
     /// If `report` is the first of a stream, replaces all that was known of the worker.
@@ -80,6 +81,8 @@ impl Scheduler {
         worker.stream.restart(self.index_feed.start_stream(index));
         self.planner
             .add_worker(now, index, worker.id, worker.role, profile);
+        (self.health).add_worker(index, worker.role, profile, &report.counters);
+        self.apply_health_actions(now);
     }
 
     fn record_usage(&mut self, now: Timestamp, index: WorkerIndex, report: &WorkerReport) {
