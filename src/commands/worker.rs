@@ -22,10 +22,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
-    let (next_wake, wake_interval) = (args.worker.next_wake.clone(), config.worker.wake_interval);
     let runtime = tokio::runtime::Builder::new_current_thread()
-        .on_thread_park(move || next_wake.sleep_if_within(wake_interval))
         .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .thread_name("disk")
         .enable_all()
         .build()?;
     runtime.spawn(collect_heap_periodically());

@@ -4,7 +4,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::require;
+use crate::{Config, require};
+
+/// The resolution of a worker's failure detection and expiry.
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A shorter `heartbeat_interval` does not make ticks more frequent.
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(2);
+/// The most bytes of one reply on a fetch stream, unless one block is larger.
+const MAX_SLICE_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -24,11 +31,10 @@ pub struct WorkerConfig {
     /// nearly the same transfer times, but on real sockets they are bursts above the link rate.
     #[serde(with = "kvfleet_model::duration")]
     pub transfer_quantum: Duration,
-    /// A worker rounds its timers up to this interval, and leaves messages unread while a timer is
-    /// that near. At 4ms it saves a fifth of the wake-ups. It delays each message by up to the
-    /// interval, so set it only where workers are short of CPU (journal/thousand-processes.md).
+    /// An engine that has work and shows no progress for this long, plus four times the work's
+    /// expected time, is hung. Its requests move to other workers, until it responds again.
     #[serde(with = "kvfleet_model::duration")]
-    pub wake_interval: Duration,
+    pub engine_timeout: Duration,
     /// On SIGTERM, how long a worker finishes requests and writes home copies to SSD before it
     /// hands the remaining requests over to other workers.
     #[serde(with = "kvfleet_model::duration")]
@@ -45,7 +51,7 @@ impl Default for WorkerConfig {
             heartbeat_interval: Duration::from_millis(175),
             prefill_chunk_tokens: 2048,
             transfer_quantum: Duration::from_millis(5),
-            wake_interval: Duration::ZERO,
+            engine_timeout: Duration::from_secs(5),
             drain_timeout: Duration::from_secs(5),
             jitter: 0.0,
         }
@@ -53,8 +59,21 @@ impl Default for WorkerConfig {
 }
 
 impl WorkerConfig {
-    /// With a longer interval, two slices of a transfer would leave together and exceed the burst.
-    pub const MAX_WAKE_INTERVAL: Duration = Duration::from_millis(4);
+    pub fn get_ticks_per_report(&self) -> u32 {
+        let max_interval =
+            MAX_TICK_INTERVAL.min(self.heartbeat_interval.max(MIN_HEARTBEAT_INTERVAL) / 2);
+        (self.report_interval.as_nanos()).div_ceil(max_interval.as_nanos()) as u32
+    }
+
+    /// Returns the time between a worker's periodic checks, which divides `report_interval`.
+    pub fn get_tick_interval(&self) -> Duration {
+        self.report_interval / self.get_ticks_per_report()
+    }
+
+    /// Returns zero if `stream_interval` is shorter than a tick, so that decode steps send the tokens.
+    pub fn get_ticks_per_flush(&self) -> u64 {
+        (self.stream_interval.as_nanos() / self.get_tick_interval().as_nanos()) as u64
+    }
 
     pub(crate) fn validate(&self) -> Result<(), String> {
         require(
@@ -76,10 +95,10 @@ impl WorkerConfig {
             "at most 100ms",
         )?;
         require(
-            self.wake_interval <= Self::MAX_WAKE_INTERVAL,
-            "worker.wake_interval",
-            self.wake_interval,
-            "at most 4ms",
+            !self.engine_timeout.is_zero(),
+            "worker.engine_timeout",
+            self.engine_timeout,
+            "positive",
         )?;
         require(
             self.prefill_chunk_tokens > 0,
@@ -93,5 +112,18 @@ impl WorkerConfig {
             self.jitter,
             "at least 0 and below 1",
         )
+    }
+}
+
+impl Config {
+    /// Returns the bytes that a worker's link sends in `time`, or `u64::MAX` without a limiter.
+    pub fn get_link_bytes(&self, time: Duration) -> u64 {
+        let rate = self.hardware.scale_to(&self.model).link_bytes_per_second;
+        rate.map_or(u64::MAX, |rate| (rate * time.as_secs_f64()) as u64)
+    }
+
+    /// Returns the size of a slice of a transfer that takes at most `time` on the link.
+    pub fn get_slice_bytes(&self, time: Duration) -> u64 {
+        self.get_link_bytes(time).min(MAX_SLICE_BYTES)
     }
 }

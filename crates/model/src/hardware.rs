@@ -17,6 +17,9 @@ pub const SPLIT_OVERHEAD: f64 = 1.1;
 pub struct HardwareProfile {
     /// Uncached tokens that a prefill worker computes in a second.
     pub prefill_tokens_per_second: f64,
+    /// The context at which a prompt token takes twice as long as the first: its time grows
+    /// linearly with the tokens before it. At 0 every token takes the same time.
+    pub prefill_context_tokens: u32,
     /// The time of a decode step with an empty batch.
     #[serde(with = "crate::duration")]
     pub decode_step_base: Duration,
@@ -24,6 +27,9 @@ pub struct HardwareProfile {
     pub decode_step_nanoseconds_per_token: f64,
     /// Context tokens that a decode worker runs at once, output included.
     pub decode_memory_tokens: u64,
+    /// How long a worker computes nothing when it changes between prefill and decode.
+    #[serde(with = "crate::duration")]
+    pub role_switch_time: Duration,
     /// The KV size of a token at which the capacities and rates below apply unscaled.
     pub full_bytes_per_token: u32,
     /// Spare DRAM of one worker.
@@ -57,9 +63,11 @@ impl Default for HardwareProfile {
     fn default() -> Self {
         Self {
             prefill_tokens_per_second: 160_000.0,
+            prefill_context_tokens: 0,
             decode_step_base: Duration::from_millis(12),
             decode_step_nanoseconds_per_token: 4.0,
             decode_memory_tokens: 4_000_000,
+            role_switch_time: Duration::from_secs(10),
             full_bytes_per_token: 35_840,
             dram_capacity: ByteSize::gb(512),
             ssd_capacity: ByteSize::tb(4),
@@ -83,6 +91,7 @@ impl HardwareProfile {
             ssd_bytes: scale_size(self.ssd_capacity) as u64,
             decode_memory_tokens: self.decode_memory_tokens,
             prefill_tokens_per_second: self.prefill_tokens_per_second,
+            prefill_context_tokens: self.prefill_context_tokens,
             decode_step_base: self.decode_step_base,
             decode_step_seconds_per_token: self.decode_step_nanoseconds_per_token * 1e-9,
             link_bytes_per_second: scale_rate(self.link_rate),

@@ -14,6 +14,9 @@ pub struct WorkerProfile {
     pub ssd_bytes: u64,
     pub decode_memory_tokens: u64,
     pub prefill_tokens_per_second: f64,
+    /// The context at which a prompt token takes twice as long as the first, or 0 for none.
+    #[serde(default)]
+    pub prefill_context_tokens: u32,
     pub decode_step_base: Duration,
     pub decode_step_seconds_per_token: f64,
     pub link_bytes_per_second: Option<f64>,
@@ -29,6 +32,9 @@ pub struct WorkerCounters {
     pub prefill_tokens: u64,
     /// With the split overhead: over `busy_time`, this is the prefill speed.
     pub prefill_charged_tokens: u64,
+    /// The sum, over the charged tokens, of the number of tokens before each. It wraps around.
+    #[serde(default)]
+    pub prefill_context_token_products: u64,
     /// Time spent in prefill chunks or decode steps.
     pub busy_time: Duration,
     pub decode_steps: u64,

@@ -7,7 +7,8 @@ use kvfleet_protocol::{
     BlockKey, FetchReply, FetchRequest, Message, NetworkEvent, OutputLimits, Prompt, RequestId,
 };
 use kvfleet_store::SsdWrite;
-use kvfleet_worker::{EngineResult, FetchId, ServeId, SsdReadJob};
+use kvfleet_worker::engine::simulated::JobResult;
+use kvfleet_worker::{FetchId, OutboundId, SsdReadJob};
 
 use crate::clients::ClientEvent;
 use crate::degradation::Direction;
@@ -90,10 +91,10 @@ pub(crate) enum Input<P> {
     FetchReply(FetchId, FetchReply<P>),
     FetchClosed(FetchId),
     ServeRequest(NodeIndex, StreamId, FetchRequest),
-    ServeClosed(ServeId),
+    ServeClosed(OutboundId),
     /// A fault has ended, so readers that were blocked may take their replies.
     FlushServes,
-    EngineResult(EngineResult<P>),
+    EngineResult(JobResult<P>),
     SsdRead(Box<SsdReadJob>),
     SsdWrite(Box<SsdWrite<P>>),
 }

@@ -8,7 +8,6 @@ use kvfleet_model::mix;
 use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp};
 use kvfleet_scheduler::Scheduler;
 use kvfleet_store::MemoryDisk;
-use kvfleet_worker::Worker;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -19,7 +18,7 @@ use crate::payload_mode::PayloadMode;
 use crate::queue::KeySource;
 use crate::shard::Shard;
 use crate::topology::{NodeIndex, to_node_id};
-use crate::worker::WorkerProcess;
+use crate::worker::{SimulatedWorker, WorkerProcess};
 use crate::{PlantedBug, Scenario};
 
 pub(crate) enum Process<E: PayloadMode> {
@@ -93,7 +92,7 @@ impl<E: PayloadMode> Node<E> {
         }
     }
 
-    pub fn get_worker(&self) -> Option<&Worker<E>> {
+    pub fn get_worker(&self) -> Option<&SimulatedWorker<E::Payload>> {
         match &self.process {
             Some(Process::Worker(process)) => Some(&process.worker),
             _ => None,

@@ -10,7 +10,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
-use kvfleet_protocol::Timestamp;
+use kvfleet_protocol::{Payload, Timestamp};
 
 use crate::payload_mode::PayloadMode;
 use crate::shard::{Mailbox, Shard};
@@ -74,7 +74,7 @@ pub(crate) struct ShardRunner<P> {
     threads: Option<rayon::ThreadPool>,
 }
 
-impl<P: Send> ShardRunner<P> {
+impl<P: Payload + Sync> ShardRunner<P> {
     pub fn new(scenario: &Scenario, node_ranges: &[Range<NodeIndex>]) -> anyhow::Result<Self> {
         let shard_count = node_ranges.len();
         // Schedulers come first and workers last, so these two nodes have the least delay.

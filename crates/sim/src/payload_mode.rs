@@ -5,12 +5,12 @@ use std::sync::LazyLock;
 use kvfleet_bench::{Corpus, PromptContent};
 use kvfleet_model::{ModelConfig, build_prompt};
 use kvfleet_protocol::{Block, BlockKey, Namespace, PlaceholderBlock, Prompt};
-use kvfleet_worker::{Engine, PlaceholderEngine, SimulatedEngine};
+use kvfleet_worker::engine::simulated::{BlockModel, PlaceholderBlocks, RealBlocks};
 
 /// Any token is valid in a prompt, so one corpus serves every vocabulary size.
 static CORPUS: LazyLock<Corpus> = LazyLock::new(|| Corpus::new(ModelConfig::default().vocab_size));
 
-pub(crate) trait PayloadMode: Engine<Payload: Sync> + Clone {
+pub(crate) trait PayloadMode: BlockModel<Payload: Sync> + Clone {
     const HAS_BYTES: bool;
 
     fn create_engine(model: &ModelConfig) -> Self;
@@ -22,7 +22,7 @@ pub(crate) trait PayloadMode: Engine<Payload: Sync> + Clone {
     fn verify_block(block: &Self::Payload, key: BlockKey) -> bool;
 }
 
-impl PayloadMode for SimulatedEngine {
+impl PayloadMode for RealBlocks {
     const HAS_BYTES: bool = true;
 
     fn create_engine(model: &ModelConfig) -> Self {
@@ -48,7 +48,7 @@ impl PayloadMode for SimulatedEngine {
     }
 }
 
-impl PayloadMode for PlaceholderEngine {
+impl PayloadMode for PlaceholderBlocks {
     const HAS_BYTES: bool = false;
 
     fn create_engine(model: &ModelConfig) -> Self {

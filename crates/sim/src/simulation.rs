@@ -10,7 +10,7 @@ use anyhow::{bail, ensure};
 use kvfleet_bench::{Fault, Recorder, Report, UsageMeter};
 use kvfleet_model::{derive_namespace, mix};
 use kvfleet_protocol::{Chain, Role, Timestamp};
-use kvfleet_worker::{PlaceholderEngine, SimulatedEngine};
+use kvfleet_worker::engine::simulated::{PlaceholderBlocks, RealBlocks};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -36,9 +36,9 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// Runs `scenario`, and calls `report_progress` after each simulated second.
 pub fn run_simulation(scenario: &Scenario, report_progress: &dyn Fn()) -> anyhow::Result<Report> {
     if scenario.has_real_payloads {
-        Simulation::<SimulatedEngine>::new(scenario)?.run_to_end(report_progress)
+        Simulation::<RealBlocks>::new(scenario)?.run_to_end(report_progress)
     } else {
-        Simulation::<PlaceholderEngine>::new(scenario)?.run_to_end(report_progress)
+        Simulation::<PlaceholderBlocks>::new(scenario)?.run_to_end(report_progress)
     }
 }
 

@@ -5,7 +5,8 @@ use kvfleet_protocol::{
     BlockKey, Chain, FetchReply, Message, NetworkEvent, Reservation, Role, Tier, Timestamp,
 };
 use kvfleet_store::{Store, StoreOptions};
-use kvfleet_worker::{FetchId, Output, ServeId, Worker, WorkerOptions};
+use kvfleet_worker::engine::simulated::SimulatedEngine;
+use kvfleet_worker::{BlockCommand, FetchId, OutboundId, Output, Worker, WorkerOptions};
 use rand::Rng;
 use slotmap::SecondaryMap;
 
@@ -19,42 +20,45 @@ use crate::topology::{NodeIndex, to_node_id, to_node_index};
 /// The share of a corrupting node's replies that have a flipped bit.
 const CORRUPTED_REPLY_SHARE: f64 = 0.2;
 
+pub(crate) type SimulatedWorker<P> = Worker<SimulatedEngine<P>>;
+
 /// The reader's side of a stream. It stays after the stream's end, until its slot is reused.
 struct FetchEnd {
     source: NodeIndex,
     chain: Chain,
-    /// It serves a request, and has delivered nothing from an SSD yet.
+    /// It outbound_streams a request, and has delivered nothing from an SSD yet.
     may_record_ssd_hit: bool,
 }
 
 /// The holder's side of a stream.
 #[derive(Clone)]
-struct ServeEnd {
+struct OutboundEnd {
     reader: NodeIndex,
     stream: StreamId,
     chain: Chain,
 }
 
 pub(crate) struct WorkerProcess<E: PayloadMode> {
-    pub worker: Worker<E>,
+    pub worker: SimulatedWorker<E::Payload>,
     fetches: SecondaryMap<FetchId, FetchEnd>,
-    serves: SecondaryMap<ServeId, ServeEnd>,
+    outbound_streams: SecondaryMap<OutboundId, OutboundEnd>,
     /// Replies that stay in this process while their readers are paused or cut off.
-    blocked_replies: Vec<(ServeId, ServeEnd, FetchReply<E::Payload>)>,
+    blocked_replies: Vec<(OutboundId, OutboundEnd, FetchReply<E::Payload>)>,
 }
 
 impl<E: PayloadMode> WorkerProcess<E> {
-    pub fn find_serve(&self, reader: NodeIndex, stream: StreamId) -> Option<ServeId> {
-        let mut serves = self.serves.iter();
-        serves
+    pub fn find_serve(&self, reader: NodeIndex, stream: StreamId) -> Option<OutboundId> {
+        let mut outbound_streams = self.outbound_streams.iter();
+        outbound_streams
             .find(|(_, end)| end.reader == reader && end.stream == stream)
-            .map(|(serve, _)| serve)
+            .map(|(outbound, _)| outbound)
     }
 
-    fn close_serve(&mut self, now: Timestamp, serve: ServeId) {
-        self.serves.remove(serve);
-        self.blocked_replies.retain(|(other, ..)| *other != serve);
-        self.worker.handle_serve_closed(now, serve);
+    fn close_outbound(&mut self, now: Timestamp, outbound: OutboundId) {
+        self.outbound_streams.remove(outbound);
+        self.blocked_replies
+            .retain(|(other, ..)| *other != outbound);
+        self.worker.handle_outbound_closed(now, outbound);
     }
 }
 
@@ -69,13 +73,13 @@ impl<E: PayloadMode> Shard<E> {
         let options = WorkerOptions {
             id: to_node_id(node),
             role,
-            speed_factor: host.speed_factor,
             seed,
         };
+        let engine = SimulatedEngine::new(config, host.speed_factor, seed);
         WorkerProcess {
-            worker: Worker::new(self.now, config, options, store),
+            worker: Worker::new(self.now, config, options, store, engine),
             fetches: SecondaryMap::new(),
-            serves: SecondaryMap::new(),
+            outbound_streams: SecondaryMap::new(),
             blocked_replies: Vec::new(),
         }
     }
@@ -108,10 +112,13 @@ impl<E: PayloadMode> Shard<E> {
                 };
                 (Packet::CloseFetch(stream), Input::FetchClosed(fetch))
             });
-        let serves = process.serves.iter().filter(|(_, end)| end.reader == peer);
-        let serves =
-            serves.map(|(serve, end)| (Packet::CloseServe(end.stream), Input::ServeClosed(serve)));
-        for (packet, input) in fetches.chain(serves).collect::<Vec<_>>() {
+        let outbound_streams = process
+            .outbound_streams
+            .iter()
+            .filter(|(_, end)| end.reader == peer);
+        let outbound_streams = outbound_streams
+            .map(|(outbound, end)| (Packet::CloseServe(end.stream), Input::ServeClosed(outbound)));
+        for (packet, input) in fetches.chain(outbound_streams).collect::<Vec<_>>() {
             self.send_packet(node, peer, packet);
             self.ready_inputs.push_back((node, input));
         }
@@ -129,68 +136,82 @@ impl<E: PayloadMode> Shard<E> {
         while let Some(output) = process.worker.poll_output() {
             match output {
                 Output::Network(command) => self.execute_command(node, command),
-                Output::OpenFetch {
-                    fetch,
-                    source,
-                    request,
-                } => {
-                    let (source, chain) = (to_node_index(source), request.chain.clone());
-                    process.fetches.insert(
-                        fetch,
-                        FetchEnd {
-                            source,
-                            chain,
-                            may_record_ssd_hit: request.due_after.is_some(),
-                        },
-                    );
-                    let stream = StreamId {
-                        reader_incarnation: self.get_node(node).incarnation,
-                        fetch,
-                    };
-                    self.send_packet(node, source, Packet::FetchRequest(stream, request));
-                }
-                Output::CloseFetch(fetch) => self.close_fetch(node, process, fetch),
-                Output::ServeReply(serve, reply) => {
-                    let Some(end) = process.serves.get(serve) else {
-                        continue;
-                    };
-                    let is_blocked = self.faults.is_blocked(node, end.reader)
-                        || process
-                            .blocked_replies
-                            .iter()
-                            .any(|(other, ..)| *other == serve);
-                    let is_flushed = !is_blocked || self.is_planted(PlantedBug::UnpinBeforeFlush);
-                    if is_flushed && matches!(reply, FetchReply::Blocks { .. }) {
-                        process.worker.handle_serve_flushed(self.now, serve);
-                    }
-                    if is_blocked {
-                        process.blocked_replies.push((serve, end.clone(), reply));
-                    } else {
-                        self.send_serve_reply(node, end, reply);
-                    }
-                }
-                Output::FinishServe(serve) => drop(process.serves.remove(serve)),
-                Output::AbortServe(serve) => {
-                    if let Some(end) = process.serves.get(serve) {
-                        self.send_packet(node, end.reader, Packet::CloseServe(end.stream));
-                    }
-                    process.close_serve(self.now, serve);
-                }
+                Output::Blocks(command) => self.execute_block_command(node, process, command),
                 Output::PrefillStarted(attempt) => self.prefilled_requests.push(attempt.request),
                 Output::Drained => return true,
                 Output::EngineJob(job) => {
                     let result = job.run(&self.setup.engine);
                     self.finish_job(node, process, Input::EngineResult(result));
                 }
-                Output::SsdRead(job) => {
-                    self.finish_job(node, process, Input::SsdRead(Box::new(job)))
-                }
-                Output::SsdWrite(job) => {
-                    self.finish_job(node, process, Input::SsdWrite(Box::new(job)))
-                }
             }
         }
         false
+    }
+
+    #[inline]
+    fn execute_block_command(
+        &mut self,
+        node: NodeIndex,
+        process: &mut WorkerProcess<E>,
+        command: BlockCommand<E::Payload>,
+    ) {
+        match command {
+            BlockCommand::OpenFetch {
+                fetch,
+                source,
+                request,
+            } => {
+                let (source, chain) = (to_node_index(source), request.chain.clone());
+                process.fetches.insert(
+                    fetch,
+                    FetchEnd {
+                        source,
+                        chain,
+                        may_record_ssd_hit: request.due_after.is_some(),
+                    },
+                );
+                let stream = StreamId {
+                    reader_incarnation: self.get_node(node).incarnation,
+                    fetch,
+                };
+                self.send_packet(node, source, Packet::FetchRequest(stream, request));
+            }
+            BlockCommand::CloseFetch(fetch) => self.close_fetch(node, process, fetch),
+            BlockCommand::SendReply(outbound, reply) => {
+                let Some(end) = process.outbound_streams.get(outbound) else {
+                    return;
+                };
+                let is_blocked = self.faults.is_blocked(node, end.reader)
+                    || process
+                        .blocked_replies
+                        .iter()
+                        .any(|(other, ..)| *other == outbound);
+                let is_flushed = !is_blocked || self.is_planted(PlantedBug::UnpinBeforeFlush);
+                if is_flushed && matches!(reply, FetchReply::Blocks { .. }) {
+                    process.worker.handle_outbound_flushed(self.now, outbound);
+                }
+                if is_blocked {
+                    process.blocked_replies.push((outbound, end.clone(), reply));
+                } else {
+                    self.send_reply(node, end, reply);
+                }
+            }
+            BlockCommand::FinishOutbound(outbound) => {
+                drop(process.outbound_streams.remove(outbound))
+            }
+            BlockCommand::AbortOutbound(outbound) => {
+                if let Some(end) = process.outbound_streams.get(outbound) {
+                    self.send_packet(node, end.reader, Packet::CloseServe(end.stream));
+                }
+                process.close_outbound(self.now, outbound);
+            }
+            BlockCommand::ReadSsd(job) => {
+                self.finish_job(node, process, Input::SsdRead(Box::new(job)))
+            }
+            BlockCommand::WriteSsd(job) => {
+                self.finish_job(node, process, Input::SsdWrite(Box::new(job)))
+            }
+        }
     }
 
     #[inline]
@@ -235,16 +256,16 @@ impl<E: PayloadMode> Shard<E> {
             }
             Input::FetchClosed(fetch) => worker.handle_fetch_closed(now, fetch),
             Input::ServeRequest(reader, stream, request) => {
-                let end = ServeEnd {
+                let end = OutboundEnd {
                     reader,
                     stream,
                     chain: request.chain.clone(),
                 };
                 process
-                    .serves
-                    .insert(worker.handle_serve_request(now, request), end);
+                    .outbound_streams
+                    .insert(worker.handle_fetch_request(now, request), end);
             }
-            Input::ServeClosed(serve) => process.close_serve(now, serve),
+            Input::ServeClosed(outbound) => process.close_outbound(now, outbound),
             Input::FlushServes => self.flush_blocked_replies(node, process),
             Input::EngineResult(result) => worker.handle_engine_result(now, result),
             Input::SsdRead(job) => {
@@ -270,10 +291,10 @@ impl<E: PayloadMode> Shard<E> {
     }
 
     #[inline]
-    fn send_serve_reply(
+    fn send_reply(
         &mut self,
         node: NodeIndex,
-        end: &ServeEnd,
+        end: &OutboundEnd,
         mut reply: FetchReply<E::Payload>,
     ) {
         if E::HAS_BYTES
@@ -304,9 +325,9 @@ impl<E: PayloadMode> Shard<E> {
     /// Blocks that have waited for their reader were being read all that time, so P4 requires
     /// that the store still has them.
     fn flush_blocked_replies(&mut self, node: NodeIndex, process: &mut WorkerProcess<E>) {
-        for (serve, end, reply) in std::mem::take(&mut process.blocked_replies) {
+        for (outbound, end, reply) in std::mem::take(&mut process.blocked_replies) {
             if self.faults.is_blocked(node, end.reader) {
-                process.blocked_replies.push((serve, end, reply));
+                process.blocked_replies.push((outbound, end, reply));
                 continue;
             }
             if let FetchReply::Blocks {
@@ -331,10 +352,10 @@ impl<E: PayloadMode> Shard<E> {
                     );
                 }
                 if !self.is_planted(PlantedBug::UnpinBeforeFlush) {
-                    process.worker.handle_serve_flushed(self.now, serve);
+                    process.worker.handle_outbound_flushed(self.now, outbound);
                 }
             }
-            self.send_serve_reply(node, &end, reply);
+            self.send_reply(node, &end, reply);
         }
     }
 
@@ -370,7 +391,7 @@ impl<E: PayloadMode> Shard<E> {
     fn detect_local_ssd_hit(
         &mut self,
         node: NodeIndex,
-        worker: &Worker<E>,
+        worker: &SimulatedWorker<E::Payload>,
         reservation: &Reservation,
     ) {
         let chain = &reservation.prompt.chain;

@@ -1,36 +1,26 @@
-//! The worker state machine: prefill queue, decode batch, block acquisition and serving.
+//! The worker state machine and its driver.
+//!
+//! | Module | Job | Uses |
+//! | --- | --- | --- |
+//! | [`engine`] | Batching, device memory and compute, behind a trait | |
+//! | `blocks` | The store, and transfers into and out of it | |
+//! | `requests` | Admission, time limits and gateways | `engine`, `blocks` |
+//! | `reports`, `lifecycle`, `ticks` | Report streams, drain and engine health, the periodic timer | |
+//! | `worker` | Routes inputs and events | all of the above |
+//! | [`driver`] | Sockets, threads and files | `worker` |
 
-mod accelerator;
-mod acquisition;
-mod admission;
-mod attempts;
-mod batch;
-mod decode;
-mod drain;
+mod blocks;
 pub mod driver;
-mod engine;
-mod fetch;
-mod forwarding;
-mod gateways;
-mod job;
-mod limiter;
-mod output;
-mod prefill;
-mod prefix;
-mod put;
+pub mod engine;
+mod lifecycle;
+mod priority;
 mod range_set;
 mod reports;
-mod serve;
-mod settings;
-mod ssd;
-mod task;
-mod timing;
+mod requests;
+mod ticks;
 mod worker;
 
-pub use engine::{Engine, PlaceholderEngine, SimulatedEngine};
-pub use job::{EngineJob, EngineResult};
-pub use output::{FetchId, Output, ServeId};
-pub use put::{Put, PutError};
-pub use settings::WorkerOptions;
-pub use ssd::SsdReadJob;
-pub use worker::Worker;
+pub use blocks::{BlockCommand, FetchId, OutboundId, Put, PutError, SsdReadJob};
+pub use priority::Priority;
+pub use range_set::RangeSet;
+pub use worker::{Output, Worker, WorkerOptions};

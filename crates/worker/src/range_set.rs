@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 /// Sorted, non-empty ranges that neither overlap nor touch. Nearly always one or two.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct RangeSet(SmallVec<[BlockRange; 2]>);
+pub struct RangeSet(SmallVec<[BlockRange; 2]>);
 
 impl From<BlockRange> for RangeSet {
     fn from(range: BlockRange) -> Self {

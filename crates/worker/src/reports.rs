@@ -1,13 +1,17 @@
 //! The streams of reports to the schedulers.
 
-use kvfleet_protocol::{
-    AttemptUpdate, ExtentEvent, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, PingEcho,
-    Timestamp, WorkerCounters, WorkerLoad, WorkerReport,
-};
-use kvfleet_store::SnapshotCursor;
+use std::collections::VecDeque;
+use std::time::Duration;
 
-use crate::task::Purpose;
-use crate::{Engine, Output, Worker};
+use kvfleet_config::WorkerConfig;
+use kvfleet_protocol::{
+    AttemptUpdate, ExtentEvent, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, Payload,
+    PingEcho, Timestamp, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
+};
+use kvfleet_store::{SnapshotCursor, Store};
+
+/// A tick index at which every stream is due.
+pub(crate) const ALL_STREAMS: u64 = 0;
 
 struct ReportStream {
     scheduler: NodeId,
@@ -18,7 +22,7 @@ struct ReportStream {
     snapshot_credit: u32,
     /// The last ping's value and arrival time.
     ping: Option<(u64, Timestamp)>,
-    /// A multiple of `Settings::ticks_per_report`.
+    /// A multiple of `Reporter::ticks_per_report`.
     ticks_per_report: u64,
     /// What other streams have reported, and this one has not.
     updates: Vec<AttemptUpdate>,
@@ -32,145 +36,121 @@ impl ReportStream {
     }
 }
 
-#[derive(Default)]
+/// What every report of one round has in common.
+pub(crate) struct ReportContents {
+    pub load: WorkerLoad,
+    pub counters: WorkerCounters,
+    /// Since the previous round.
+    pub updates: Vec<AttemptUpdate>,
+}
+
 pub(crate) struct Reporter {
+    profile: WorkerProfile,
+    report_interval: Duration,
+    ticks_per_report: u64,
     streams: Vec<ReportStream>,
-    updates: Vec<AttemptUpdate>,
+    commands: VecDeque<NetworkCommand>,
 }
 
 impl Reporter {
-    pub fn record_update(&mut self, update: AttemptUpdate) {
-        self.updates.push(update);
+    pub fn new(config: &WorkerConfig, profile: WorkerProfile) -> Self {
+        Self {
+            profile,
+            report_interval: config.report_interval,
+            ticks_per_report: config.get_ticks_per_report().into(),
+            streams: Vec::new(),
+            commands: VecDeque::new(),
+        }
     }
 
     pub fn is_connected(&self) -> bool {
         !self.streams.is_empty()
     }
 
+    pub fn has_stream(&self, scheduler: NodeId) -> bool {
+        self.streams
+            .iter()
+            .any(|stream| stream.scheduler == scheduler)
+    }
+
     /// Without a stream, reporting still has to discard the recorded updates and events.
     pub fn is_due(&self, tick_index: u64) -> bool {
-        self.streams.is_empty() || self.streams.iter().any(|stream| stream.is_due(tick_index))
+        tick_index.is_multiple_of(self.ticks_per_report)
+            && (self.streams.is_empty()
+                || self.streams.iter().any(|stream| stream.is_due(tick_index)))
+    }
+
+    /// Replaces the scheduler's stream, if it has one.
+    pub fn start_stream(&mut self, scheduler: NodeId) {
+        let previous = (self.streams.iter())
+            .position(|stream| stream.scheduler == scheduler)
+            .map(|index| self.streams.remove(index));
+        self.streams.push(ReportStream {
+            scheduler,
+            next_sequence_number: 0,
+            snapshot: Some(SnapshotCursor::default()),
+            snapshot_credit: INITIAL_SNAPSHOT_BLOCKS,
+            ping: previous.and_then(|stream| stream.ping),
+            ticks_per_report: self.ticks_per_report,
+            updates: Vec::new(),
+            events: Vec::new(),
+        });
     }
 
     pub fn remove_stream(&mut self, scheduler: NodeId) {
         self.streams.retain(|stream| stream.scheduler != scheduler);
     }
-}
 
-impl<E: Engine> Worker<E> {
-    pub fn get_counters(&self) -> WorkerCounters {
-        let store_counters = self.store.get_counters();
-        WorkerCounters {
-            evicted_dram_blocks: store_counters.evicted_dram_blocks,
-            evicted_ssd_blocks: store_counters.evicted_ssd_blocks,
-            ..self.counters
-        }
-    }
-
-    pub fn get_load(&mut self, now: Timestamp) -> WorkerLoad {
-        let (egress_backlog_bytes, served_ssd_bytes) = self.measure_serve_backlogs();
-        let foreground_tasks = self
-            .acquiring
-            .iter()
-            .map(|id| &self.tasks[id])
-            .filter(|task| !task.priority.is_background);
-        let task_ssd_blocks = foreground_tasks
-            .map(|task| task.ssd_reads.pending.count_blocks())
-            .sum();
-        let mut load = WorkerLoad {
-            is_draining: self.drain.is_some(),
-            prefill_queue: self.list_queued_prefills(now),
-            running_sequences: self.batch.sequences.len() as u32,
-            running_context_tokens: self.batch.context_tokens,
-            reserved_context_tokens: self.decode.reserved_tokens,
-            egress_backlog_bytes,
-            ingress_backlog_bytes: self.ingress.get_foreground_bytes(),
-            ssd_read_backlog_bytes: self.ssd.reads.get_foreground_bytes()
-                + served_ssd_bytes
-                + self.settings.get_byte_count(task_ssd_blocks),
-            ..WorkerLoad::default()
-        };
-        self.store.fill_load(now, &mut load);
-        load
-    }
-
-    pub(crate) fn handle_scheduler_message(
-        &mut self,
-        now: Timestamp,
-        scheduler: NodeId,
-        message: Message,
-    ) {
-        let streams = &mut self.reporter.streams;
-        let Some(stream) = streams
-            .iter_mut()
-            .find(|stream| stream.scheduler == scheduler)
+    /// Ignores a message that does not adjust a stream.
+    pub fn handle_message(&mut self, now: Timestamp, scheduler: NodeId, message: Message) {
+        let Some(stream) = (self.streams.iter_mut()).find(|stream| stream.scheduler == scheduler)
         else {
             return;
         };
         match message {
             Message::Ping(value) => stream.ping = Some((value, now)),
             Message::ReportInterval(interval) => {
-                let report_count = interval.div_duration_f64(self.settings.report_interval) as u32;
-                stream.ticks_per_report =
-                    self.settings.ticks_per_report * u64::from(report_count.max(1));
+                let report_count = interval.div_duration_f64(self.report_interval) as u32;
+                stream.ticks_per_report = self.ticks_per_report * u64::from(report_count.max(1));
             }
             Message::SnapshotCredit(block_count) => stream.snapshot_credit = block_count,
-            Message::Resync => self.start_report_stream(now, scheduler),
-            Message::PoolOrder(order) => self.handle_pool_order(now, *order),
             _ => {}
         }
     }
 
-    pub(crate) fn start_report_stream(&mut self, now: Timestamp, scheduler: NodeId) {
-        let streams = &mut self.reporter.streams;
-        let previous = streams
-            .iter()
-            .position(|stream| stream.scheduler == scheduler)
-            .map(|index| streams.remove(index));
-        streams.push(ReportStream {
-            scheduler,
-            next_sequence_number: 0,
-            snapshot: Some(SnapshotCursor::default()),
-            snapshot_credit: INITIAL_SNAPSHOT_BLOCKS,
-            ping: previous.and_then(|stream| stream.ping),
-            ticks_per_report: self.settings.ticks_per_report,
-            updates: Vec::new(),
-            events: Vec::new(),
-        });
-        self.send_reports(now, 0);
-    }
-
-    /// Reports on the streams that are due at `tick_index`. All are due at 0.
-    pub(crate) fn send_reports(&mut self, now: Timestamp, tick_index: u64) {
-        let (load, counters) = (self.get_load(now), self.get_counters());
-        let changes = (
-            std::mem::take(&mut self.reporter.updates),
-            self.store.take_events(),
-        );
-        let copies = std::iter::repeat_n(changes, self.reporter.streams.len());
-        for (index, (updates, events)) in copies.enumerate() {
-            let stream = &mut self.reporter.streams[index];
+    /// Reports on the streams that are due at `tick_index`. A stream's first report has the updates
+    /// of `replay_attempts`.
+    pub fn send_reports<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        tick_index: u64,
+        contents: ReportContents,
+        store: &mut Store<P>,
+        replay_attempts: impl Fn() -> Vec<AttemptUpdate>,
+    ) {
+        let changes = (contents.updates, store.take_events());
+        let copies = std::iter::repeat_n(changes, self.streams.len());
+        for (stream, (updates, events)) in self.streams.iter_mut().zip(copies) {
             append_items(&mut stream.updates, updates);
             append_items(&mut stream.events, events);
             if !stream.is_due(tick_index) {
                 continue;
             }
             let mut report = Box::new(WorkerReport {
-                load: load.clone(),
-                counters,
+                load: contents.load.clone(),
+                counters: contents.counters,
                 updates: std::mem::take(&mut stream.updates),
                 events: std::mem::take(&mut stream.events),
                 ..WorkerReport::default()
             });
-            if self.reporter.streams[index].next_sequence_number == 0 {
-                report.profile = Some(self.settings.profile.clone());
-                report.updates = self.replay_live_attempts();
+            if stream.next_sequence_number == 0 {
+                report.profile = Some(self.profile.clone());
+                report.updates = replay_attempts();
                 report.events.clear();
             }
-            let stream = &mut self.reporter.streams[index];
             let credit = std::mem::take(&mut stream.snapshot_credit);
-            stream.snapshot.take_if(|cursor| {
-                credit > 0 && self.store.read_snapshot(cursor, credit, &mut report.events)
+            (stream.snapshot).take_if(|cursor| {
+                credit > 0 && store.read_snapshot(cursor, credit, &mut report.events)
             });
             report.is_snapshot_complete = stream.snapshot.is_none();
             report.echo = stream.ping.map(|(value, received_at)| PingEcho {
@@ -179,44 +159,16 @@ impl<E: Engine> Worker<E> {
             });
             report.sequence_number = stream.next_sequence_number;
             stream.next_sequence_number += 1;
-            self.outputs.push_back(Output::Network(NetworkCommand::Send(
+            (self.commands).push_back(NetworkCommand::Send(
                 stream.scheduler,
                 Message::Report(report),
-            )));
+            ));
         }
     }
 
-    fn replay_live_attempts(&self) -> Vec<AttemptUpdate> {
-        let mut updates = Vec::new();
-        for task in self.tasks.values() {
-            if let Some(attempt) = task
-                .get_attempt()
-                .filter(|attempt| attempt.gateway.is_some())
-            {
-                updates.push(AttemptUpdate::Reserved {
-                    attempt: attempt.id,
-                    prompt_tokens: attempt.prompt_tokens,
-                    limits: attempt.limits,
-                });
-                if matches!(&task.purpose, Purpose::Prefill(_, work) if work.is_finished) {
-                    updates.push(AttemptUpdate::PrefillFinished {
-                        attempt: attempt.id,
-                    });
-                }
-            }
-        }
-        for sequence in &self.batch.sequences {
-            updates.push(AttemptUpdate::Reserved {
-                attempt: sequence.attempt,
-                prompt_tokens: sequence.prompt_tokens,
-                limits: sequence.limits,
-            });
-            updates.push(AttemptUpdate::DecodeStarted {
-                attempt: sequence.attempt,
-                at_step: sequence.first_step,
-            });
-        }
-        updates
+    #[inline]
+    pub fn poll_command(&mut self) -> Option<NetworkCommand> {
+        self.commands.pop_front()
     }
 }
 

@@ -1,309 +1,430 @@
-//! The worker's state and its event loop.
-
-use std::collections::VecDeque;
+//! Routes a worker's inputs to its parts, and the events of each part to the others.
 
 use kvfleet_config::Config;
-use kvfleet_model::mix;
 use kvfleet_protocol::{
-    AttemptId, NetworkEvent, Payload, Role, Timestamp, WorkerCounters, WorkerState,
+    AttemptId, Chain, FetchReply, FetchRequest, Message, NetworkCommand, NetworkEvent, NodeId,
+    Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
-use kvfleet_store::Store;
-use rustc_hash::FxHashMap;
-use slotmap::SlotMap;
+use kvfleet_store::{SsdWrite, Store};
 
-use crate::accelerator::Accelerator;
-use crate::attempts::AttemptEntry;
-use crate::batch::Batch;
-use crate::decode::DecodeQueue;
-use crate::drain::Drain;
-use crate::fetch::{Arrival, Fetch};
-use crate::gateways::Gateways;
-use crate::job::WorkResult;
-use crate::limiter::Limiter;
-use crate::prefill::PrefillQueue;
-use crate::prefix::RootIndex;
-use crate::reports::Reporter;
-use crate::serve::{Origin, Serve, Slice};
-use crate::settings::Settings;
-use crate::ssd::Ssd;
-use crate::task::{Task, TaskId};
-use crate::{Engine, EngineResult, FetchId, Output, ServeId, WorkerOptions};
+use crate::blocks::{BlockCommand, BlockManager, FetchId, OutboundId, Put, PutError, SsdReadJob};
+use crate::engine::{Engine, EngineEvent};
+use crate::lifecycle::Lifecycle;
+use crate::reports::{ALL_STREAMS, ReportContents, Reporter};
+use crate::requests::{Context, RequestOutput, Requests};
+use crate::ticks::Ticks;
 
-/// One prefill or decode worker, without I/O. After each `handle_*` call, the driver drains
-/// [`Self::poll_output`] and reads [`Self::poll_timeout`] again.
-pub struct Worker<E: Engine> {
-    pub(crate) settings: Settings,
-    pub(crate) store: Store<E::Payload>,
-    pub(crate) outputs: VecDeque<Output<E::Payload>>,
-    pub(crate) counters: WorkerCounters,
-    pub(crate) reporter: Reporter,
-    pub(crate) gateways: Gateways,
-    pub(crate) attempts: FxHashMap<AttemptId, AttemptEntry>,
-
-    pub(crate) tasks: SlotMap<TaskId, Task>,
-    /// The tasks with missing blocks.
-    pub(crate) acquiring: RootIndex<TaskId>,
-    pub(crate) task_updates: VecDeque<TaskId>,
-    pub(crate) copy_task_count: u32,
-    pub(crate) fetches: SlotMap<FetchId, Fetch>,
-
-    pub(crate) serves: SlotMap<ServeId, Serve<E::Payload>>,
-    /// The serves with awaited blocks.
-    pub(crate) awaiting_serves: RootIndex<ServeId>,
-    pub(crate) serve_updates: Vec<ServeId>,
-
-    pub(crate) egress: Limiter<Slice<E::Payload>>,
-    pub(crate) ingress: Limiter<Arrival<E::Payload>>,
-    pub(crate) ssd: Ssd<E::Payload>,
-
-    pub(crate) accelerator: Accelerator,
-    pub(crate) prefill: PrefillQueue,
-    pub(crate) decode: DecodeQueue,
-    pub(crate) batch: Batch,
-
-    pub(crate) drain: Option<Drain>,
-    /// No task or sequence expires before this time.
-    pub(crate) next_expiry_at: Timestamp,
-    pub(crate) grace_timeout_at: Timestamp,
-    pub(crate) compute_timeout_at: Timestamp,
-    pub(crate) next_tick_at: Timestamp,
-    /// The number of the next tick.
-    tick_index: u64,
+/// The settings that differ from worker to worker.
+#[derive(Clone, Copy, Debug)]
+pub struct WorkerOptions {
+    pub id: NodeId,
+    pub role: Role,
+    /// Sets the phase of reports and the limit on chains of waiting workers.
+    pub seed: u64,
 }
 
+/// What a worker asks its driver to do.
+pub enum Output<E: Engine> {
+    Network(NetworkCommand),
+    Blocks(BlockCommand<E::Payload>),
+    /// The driver passes any result to [`Worker::handle_engine_result`].
+    EngineJob(E::Job),
+    /// The first prefill chunk of the attempt has started. For the audit of refused requests.
+    PrefillStarted(AttemptId),
+    /// The drain has finished, and the process may exit.
+    Drained,
+}
+
+/// One worker, without I/O. After each input, the driver drains [`Self::poll_output`] and reads
+/// [`Self::poll_timeout`] again.
+pub struct Worker<E: Engine> {
+    engine: E,
+    blocks: BlockManager<E::Payload>,
+    requests: Requests,
+    reporter: Reporter,
+    lifecycle: Lifecycle,
+    ticks: Ticks,
+    has_unreported_drain: bool,
+}
+
+/// Inputs.
 impl<E: Engine> Worker<E> {
+    /// # Panics
+    ///
+    /// If the blocks of `engine` do not have the geometry of `config.model`.
     pub fn new(
         now: Timestamp,
         config: &Config,
         options: WorkerOptions,
         store: Store<E::Payload>,
+        engine: E,
     ) -> Self {
-        let settings = Settings::new(config, &options);
-        let profile = &settings.profile;
-
+        let WorkerOptions { id, role, seed } = options;
+        let profile = engine.get_profile();
+        assert_eq!(
+            (profile.block_tokens, profile.block_bytes),
+            (config.model.block_tokens, config.model.get_block_bytes()),
+            "the engine's block tokens and block bytes differ from those of [model]"
+        );
         Self {
-            store,
-            outputs: VecDeque::new(),
-            counters: WorkerCounters::default(),
-            reporter: Reporter::default(),
-            gateways: Gateways::default(),
-            attempts: FxHashMap::default(),
-            tasks: SlotMap::default(),
-            acquiring: RootIndex::default(),
-            task_updates: VecDeque::new(),
-            copy_task_count: 0,
-            fetches: SlotMap::default(),
-            serves: SlotMap::default(),
-            awaiting_serves: RootIndex::default(),
-            serve_updates: Vec::new(),
-
-            egress: Limiter::new(profile.link_bytes_per_second),
-            ingress: Limiter::new(profile.link_bytes_per_second),
-            ssd: Ssd::new(profile),
-            accelerator: Accelerator::new(
-                profile,
-                options.speed_factor,
-                config.worker.jitter,
-                options.seed,
-            ),
-            prefill: PrefillQueue::default(),
-            decode: DecodeQueue::new(config),
-            batch: Batch::default(),
-            drain: None,
-            next_expiry_at: Timestamp::MAX,
-            grace_timeout_at: Timestamp::MAX,
-            next_tick_at: Timestamp(
-                now.0 + mix(options.seed) % settings.tick_interval.as_nanos() as u64,
-            ),
-            tick_index: 0,
-            compute_timeout_at: Timestamp::MAX,
-            settings,
+            engine,
+            blocks: BlockManager::new(config, id, role, seed, store),
+            requests: Requests::new(config, id, role, &profile),
+            reporter: Reporter::new(&config.worker, profile.to_worker_profile(config)),
+            lifecycle: Lifecycle::new(now, config),
+            ticks: Ticks::new(now, &config.worker, seed),
+            has_unreported_drain: false,
         }
     }
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
-        self.replay_accelerator_work(now);
-        match event {
+        self.apply_input(now, |worker| match event {
             NetworkEvent::Connected { peer, .. } => match peer.role {
-                Role::Scheduler => self.start_report_stream(now, peer.id),
-                Role::Gateway => self.gateways.insert(now, peer.id),
-                Role::Prefill | Role::Decode => {}
+                Role::Scheduler => worker.start_report_stream(now, peer.id),
+                Role::Gateway => worker.requests.add_gateway(now, peer.id),
+                _ => {}
             },
-            NetworkEvent::Received(node, message) => {
-                if let Some(gateway) = self.gateways.find(node) {
-                    self.handle_gateway_message(now, gateway, message);
-                } else {
-                    self.handle_scheduler_message(now, node, message);
+            NetworkEvent::Received(node, message) => match worker.requests.find_gateway(node) {
+                Some(gateway) => {
+                    let is_accepting = worker.lifecycle.is_accepting();
+                    let (requests, mut context) = worker.borrow_requests(now);
+                    requests.handle_message(&mut context, gateway, message, is_accepting);
                 }
-            }
+                None => worker.handle_scheduler_message(now, node, message),
+            },
             NetworkEvent::SchedulerRankChanged { .. } => {}
             NetworkEvent::Disconnected(node) => {
-                if let Some(gateway) = self.gateways.find(node) {
-                    self.end_attempts(now, |id| id == gateway, None);
-                    self.gateways.remove(node);
+                worker.reporter.remove_stream(node);
+                if let Some(gateway) = worker.requests.find_gateway(node) {
+                    let (requests, mut context) = worker.borrow_requests(now);
+                    requests.remove_gateway(&mut context, gateway);
                 }
-                self.reporter.remove_stream(node);
             }
-        }
-        self.run_pending_work(now);
-    }
-
-    pub fn handle_engine_result(&mut self, now: Timestamp, result: EngineResult<E::Payload>) {
-        self.replay_accelerator_work(now);
-        match result.0 {
-            WorkResult::Computed {
-                task,
-                first_index,
-                blocks,
-            } => self.store_task_blocks(now, task, first_index, &blocks, Origin::Dram),
-            WorkResult::Digested {
-                task,
-                first_index,
-                digests,
-            } => self.store_digests(task, first_index, digests),
-            WorkResult::Generated {
-                attempt,
-                generation,
-            } => self.store_generation(now, attempt, generation),
-        }
-        self.run_pending_work(now);
+        });
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        self.replay_accelerator_work(now);
-        self.finish_accelerator_work(now);
-        if now >= self.grace_timeout_at {
-            self.handle_grace_timeout();
-        }
-        if now >= self.next_tick_at {
-            self.run_tick(now);
-        }
-        self.run_pending_work(now);
+        self.apply_input(now, |worker| {
+            worker.blocks.handle_timeout(now);
+            if now >= worker.ticks.get_next_time() {
+                worker.run_tick(now);
+            }
+        });
     }
 
+    pub fn handle_engine_result(&mut self, now: Timestamp, result: E::JobResult) {
+        self.apply_input(now, |worker| worker.engine.handle_job_result(now, result));
+    }
+
+    /// Rejects new work, and writes dirty home copies to SSD. Attempts that have not ended after
+    /// `worker.drain_timeout` are handed back to their gateways. Ends with [`Output::Drained`].
+    pub fn start_drain(&mut self, now: Timestamp) {
+        self.apply_input(now, |worker| {
+            if worker.lifecycle.start_drain(now) {
+                worker.blocks.start_drain(now);
+                worker.send_reports(now, ALL_STREAMS);
+            }
+        });
+    }
+
+    pub fn handle_fetch_reply(
+        &mut self,
+        now: Timestamp,
+        fetch: FetchId,
+        reply: FetchReply<E::Payload>,
+    ) {
+        self.apply_input(now, |worker| {
+            worker.blocks.handle_fetch_reply(now, fetch, reply)
+        });
+    }
+
+    /// The stream has failed, or has ended with unanswered blocks.
+    pub fn handle_fetch_closed(&mut self, now: Timestamp, fetch: FetchId) {
+        self.apply_input(now, |worker| {
+            worker.blocks.handle_fetch_failure(fetch, false)
+        });
+    }
+
+    /// Counts a block that failed its checksum, and fails the stream.
+    pub fn handle_fetch_corrupted(&mut self, now: Timestamp, fetch: FetchId) {
+        self.apply_input(now, |worker| {
+            worker.blocks.handle_fetch_failure(fetch, true)
+        });
+    }
+
+    /// Part of a large block has arrived, so the source is not silent.
+    pub fn handle_fetch_progress(&mut self, now: Timestamp, fetch: FetchId) {
+        self.blocks.handle_fetch_progress(now, fetch);
+    }
+
+    /// Opens a stream to another worker.
+    pub fn handle_fetch_request(&mut self, now: Timestamp, request: FetchRequest) -> OutboundId {
+        self.apply_input(now, |worker| {
+            worker.blocks.open_outbound(now, request, true)
+        })
+    }
+
+    /// Opens a stream to a pool client, which gets `Missing` at once for blocks that are not expected.
+    pub fn handle_get(&mut self, now: Timestamp, request: FetchRequest) -> OutboundId {
+        self.apply_input(now, |worker| {
+            worker.blocks.open_outbound(now, request, false)
+        })
+    }
+
+    /// The oldest unconfirmed `Blocks` reply of the stream has left the process.
+    pub fn handle_outbound_flushed(&mut self, now: Timestamp, id: OutboundId) {
+        self.apply_input(now, |worker| worker.blocks.handle_outbound_flushed(now, id));
+    }
+
+    /// The stream is closed, and the driver no longer reads its blocks.
+    pub fn handle_outbound_closed(&mut self, now: Timestamp, id: OutboundId) {
+        self.apply_input(now, |worker| worker.blocks.handle_outbound_closed(now, id));
+    }
+
+    /// `blocks` are the leading blocks of the read that passed their checksums.
+    pub fn handle_ssd_read(&mut self, now: Timestamp, job: SsdReadJob, blocks: Vec<E::Payload>) {
+        self.apply_input(now, |worker| {
+            worker.blocks.handle_ssd_read(now, job, blocks)
+        });
+    }
+
+    pub fn handle_ssd_write(
+        &mut self,
+        now: Timestamp,
+        job: SsdWrite<E::Payload>,
+        is_written: bool,
+    ) {
+        self.apply_input(now, |worker| {
+            worker.blocks.handle_ssd_write(now, job, is_written)
+        });
+    }
+
+    pub fn begin_put(&mut self, now: Timestamp, byte_count: u64) -> Result<Put, PutError> {
+        self.blocks.begin_put(now, byte_count)
+    }
+
+    /// Stores a pool client's verified blocks as home copies.
+    pub fn handle_put(
+        &mut self,
+        now: Timestamp,
+        put: Put,
+        chain: &Chain,
+        first_index: u32,
+        blocks: Vec<E::Payload>,
+    ) -> Result<(), PutError> {
+        self.apply_input(now, |worker| {
+            worker
+                .blocks
+                .handle_put(now, put, chain, first_index, &blocks)
+        })
+    }
+
+    pub fn cancel_put(&mut self, put: Put) {
+        self.blocks.cancel_put(put);
+    }
+}
+
+/// Outputs and state.
+impl<E: Engine> Worker<E> {
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        [
-            self.next_tick_at,
-            self.grace_timeout_at,
-            self.compute_timeout_at,
-            self.egress.get_ready_time(),
-            self.ingress.get_ready_time(),
-            self.ssd.reads.get_ready_time(),
-            self.ssd.writes.get_ready_time(),
-        ]
-        .into_iter()
-        .min()
+        let timeout = self.blocks.poll_timeout().min(self.engine.poll_timeout());
+        Some(timeout.min(self.ticks.get_next_time()))
     }
 
-    pub fn poll_output(&mut self) -> Option<Output<E::Payload>> {
-        self.outputs.pop_front()
+    #[inline]
+    pub fn poll_output(&mut self) -> Option<Output<E>> {
+        match self.requests.poll_output() {
+            Some(RequestOutput::Send(node, message)) => {
+                Some(Output::Network(NetworkCommand::Send(node, message)))
+            }
+            Some(RequestOutput::PrefillStarted(attempt)) => Some(Output::PrefillStarted(attempt)),
+            None => (self.blocks.poll_command().map(Output::Blocks))
+                .or_else(|| self.engine.poll_job().map(Output::EngineJob))
+                .or_else(|| self.reporter.poll_command().map(Output::Network))
+                .or_else(|| {
+                    std::mem::take(&mut self.has_unreported_drain).then_some(Output::Drained)
+                }),
+        }
     }
 
-    /// Returns whether the worker is connected to a scheduler and is not draining.
+    /// Returns whether the worker is connected to a scheduler and takes work.
     pub fn is_ready(&self) -> bool {
-        self.reporter.is_connected() && self.drain.is_none()
-    }
-
-    /// Returns a number that changes with each round of periodic checks.
-    pub fn get_tick_index(&self) -> u64 {
-        self.tick_index
+        self.reporter.is_connected() && self.lifecycle.is_accepting()
     }
 
     pub fn get_store(&self) -> &Store<E::Payload> {
-        &self.store
+        self.blocks.get_store()
     }
 
     pub fn get_state(&self) -> WorkerState {
-        let has_leaked_bytes =
-            self.tasks.is_empty() && self.serves.is_empty() && self.store.get_reserved_bytes() > 0;
-        WorkerState {
-            reservation_count: (self.tasks.len() + self.batch.sequences.len()) as u64
-                + u64::from(has_leaked_bytes),
-            // Demotion continues on an idle worker.
-            pin_count: self.store.get_pin_count() - u64::from(self.ssd.outstanding_write_count),
-            transfer_count: (self.fetches.len() + self.serves.len()) as u64,
-            pin_violation_count: self.store.get_counters().pin_violation_count,
-            store: self.store.get_digest(),
+        let mut state = self.blocks.get_state();
+        state.reservation_count += self.requests.count_running_sequences() as u64;
+        state
+    }
+
+    pub fn get_counters(&self) -> WorkerCounters {
+        let load = self.engine.get_load();
+        WorkerCounters {
+            prefill_tokens: load.prefill_tokens,
+            prefill_charged_tokens: load.charged_prefill.tokens,
+            prefill_context_token_products: load.charged_prefill.context_products,
+            busy_time: load.busy_time,
+            decode_steps: load.decode_steps,
+            decode_context_token_steps: load.decode_context_token_steps,
+            output_tokens: load.output_tokens,
+            ..self.blocks.get_counters()
         }
     }
 
-    pub(crate) fn count_payload_bytes(&self, blocks: &[E::Payload]) -> u64 {
-        blocks
-            .iter()
-            .map(|block| block.get_byte_count(self.settings.block_bytes))
-            .sum()
+    pub fn get_load(&mut self, now: Timestamp) -> WorkerLoad {
+        let engine_load = self.engine.get_load();
+        let mut load = WorkerLoad {
+            is_draining: !self.lifecycle.is_accepting(),
+            running_sequences: engine_load.running_sequences,
+            running_context_tokens: engine_load.running_context_tokens,
+            ..WorkerLoad::default()
+        };
+        self.requests.fill_load(now, &mut load);
+        self.blocks.fill_load(now, &mut load);
+        load
+    }
+}
+
+/// Routing.
+impl<E: Engine> Worker<E> {
+    #[inline]
+    fn borrow_requests(&mut self, now: Timestamp) -> (&mut Requests, Context<'_, E>) {
+        let context = Context {
+            now,
+            blocks: &mut self.blocks,
+            engine: &mut self.engine,
+        };
+        (&mut self.requests, context)
     }
 
-    /// Runs the periodic checks, whose cost is linear in the open streams and connected gateways.
-    fn run_tick(&mut self, now: Timestamp) {
-        let Settings {
-            tick_interval,
-            ticks_per_report,
-            ticks_per_flush,
-            ..
-        } = self.settings;
-        let is_report_tick =
-            |index: u64| index.is_multiple_of(ticks_per_report) && self.reporter.is_due(index);
-        let is_flush_tick =
-            |index: u64| ticks_per_flush > 0 && index.is_multiple_of(ticks_per_flush);
-        let index = self.tick_index;
-        // Unless a request depends on a stream's timeouts, a tick that sends nothing is skipped.
-        let is_next_skipped = !is_report_tick(index + 1)
-            && !is_flush_tick(index + 1)
-            && !self.has_foreground_fetches()
-            && (self.serves.values()).all(|serve| serve.priority.is_background);
-        let is_reporting = is_report_tick(index);
-        let tick_count = 1 + u32::from(is_next_skipped);
-        self.tick_index += u64::from(tick_count);
-        // Time for which this process did not run is excluded from its peers' timeouts.
-        let pause = now - self.next_tick_at;
-        self.next_tick_at =
-            (self.next_tick_at + tick_count * tick_interval).max(now + tick_interval / 2);
-        if is_flush_tick(index) {
-            self.flush_tokens(now);
+    /// Brings the parts up to `now`, applies `input`, and does all the work that it makes possible.
+    #[inline]
+    fn apply_input<T>(&mut self, now: Timestamp, input: impl FnOnce(&mut Self) -> T) -> T {
+        if let Some(pause) = self.ticks.take_pause(now) {
+            self.requests.extend_limits(pause);
         }
-        // A scan reads every slot that was ever used.
-        if !self.fetches.is_empty() {
-            self.check_fetches(now, pause);
+        self.engine.advance_time(now);
+        if let Some(event) = self.engine.poll_event(now) {
+            self.route_engine_event(now, event);
+            self.route_events(now);
         }
-        if !self.serves.is_empty() {
-            self.check_serves(now, pause);
-        }
-        self.expire_attempts(now);
-        self.check_gateways(now, pause);
-        self.queue_demotions(now);
-        self.check_drain(now);
-        if is_reporting {
-            self.send_reports(now, index);
-        }
+        let result = input(self);
+        self.route_events(now);
+        self.requests.send_tokens(now, &mut self.engine);
+        self.blocks.run_limiters(now);
+        result
     }
 
-    /// Does all the work that has become possible. Handlers queue follow-up work and end here, so
-    /// nothing recurses.
-    pub(crate) fn run_pending_work(&mut self, now: Timestamp) {
+    /// Block events come first, so that the engine chooses its next work with every input known.
+    fn route_events(&mut self, now: Timestamp) {
         loop {
-            if let Some(task_id) = self.task_updates.pop_front() {
-                self.update_task(now, task_id);
-            } else if let Some(serve_id) = self.serve_updates.pop() {
-                self.resolve_awaited_blocks(now, serve_id);
-            } else if let Some(arrival) = self.ingress.pop_ready(now) {
-                self.accept_arrival(now, arrival);
-            } else if !self.accelerator.is_idle() {
-                break;
-            } else if self.prefill.may_have_work {
-                self.start_prefill_chunk(now);
-            } else if !self.batch.is_starved
-                && (!self.batch.sequences.is_empty() || self.decode.has_ready_tasks())
-            {
-                self.start_decode_step(now);
+            if let Some(event) = self.blocks.poll_event(now) {
+                let (requests, mut context) = self.borrow_requests(now);
+                requests.handle_block_event(&mut context, event);
+            } else if let Some(event) = self.engine.poll_event(now) {
+                self.route_engine_event(now, event);
             } else {
-                break;
+                return;
             }
         }
-        while let Some(slice) = self.egress.pop_ready(now) {
-            self.send_slice(now, slice);
+    }
+
+    fn route_engine_event(&mut self, now: Timestamp, event: EngineEvent<E::Payload>) {
+        self.lifecycle.record_engine_progress(now);
+        match event {
+            EngineEvent::Unavailable(reason) => self.handle_engine_failure(now, &reason),
+            EngineEvent::Available => {
+                if self.lifecycle.set_engine_available(true) {
+                    tracing::info!("the engine is available again");
+                }
+            }
+            event => {
+                let (requests, mut context) = self.borrow_requests(now);
+                requests.handle_engine_event(&mut context, event);
+            }
         }
-        self.issue_ssd_jobs(now);
-        self.compute_timeout_at = self.predict_compute_timeout();
+    }
+
+    fn handle_engine_failure(&mut self, now: Timestamp, reason: &str) {
+        if self.lifecycle.set_engine_available(false) {
+            tracing::error!(
+                reason,
+                "the engine is unavailable, so the worker takes no requests"
+            );
+            self.hand_over_requests(now);
+            self.send_reports(now, ALL_STREAMS);
+        }
+    }
+
+    fn hand_over_requests(&mut self, now: Timestamp) {
+        let (requests, mut context) = self.borrow_requests(now);
+        requests.hand_over_requests(&mut context);
+    }
+
+    fn handle_scheduler_message(&mut self, now: Timestamp, scheduler: NodeId, message: Message) {
+        match message {
+            _ if !self.reporter.has_stream(scheduler) => {}
+            Message::Resync => self.start_report_stream(now, scheduler),
+            Message::PoolOrder(order) => self.blocks.handle_pool_order(now, *order),
+            message => self.reporter.handle_message(now, scheduler, message),
+        }
+    }
+
+    fn start_report_stream(&mut self, now: Timestamp, scheduler: NodeId) {
+        self.reporter.start_stream(scheduler);
+        self.send_reports(now, ALL_STREAMS);
+    }
+
+    fn send_reports(&mut self, now: Timestamp, tick_index: u64) {
+        let contents = ReportContents {
+            load: self.get_load(now),
+            counters: self.get_counters(),
+            updates: self.requests.take_updates(),
+        };
+        let (store, requests) = (self.blocks.get_store_mut(), &self.requests);
+        (self.reporter).send_reports(now, tick_index, contents, store, || {
+            requests.replay_attempts()
+        });
+    }
+
+    fn run_tick(&mut self, now: Timestamp) {
+        let index = self.ticks.get_next_index();
+        // Unless a request depends on a stream's timeouts, a tick that sends nothing is skipped.
+        let skips_next = !self.reporter.is_due(index + 1)
+            && !self.ticks.is_flush_tick(index + 1)
+            && !self.blocks.has_foreground_streams();
+        let pause = self.ticks.advance(now, skips_next);
+        if self.ticks.is_flush_tick(index) {
+            self.requests.request_flush();
+            self.requests.send_tokens(now, &mut self.engine);
+        }
+        (self.blocks).run_tick(now, pause, || self.requests.estimate_recompute_time(now));
+        let next_tick_at = self.ticks.get_next_time();
+        let (requests, mut context) = self.borrow_requests(now);
+        requests.run_tick(&mut context, pause, next_tick_at);
+
+        let (load, requests) = (self.engine.get_load(), &self.requests);
+        if (self.lifecycle)
+            .check_engine_hang(now, pause, load, || requests.estimate_engine_silence())
+        {
+            self.handle_engine_failure(now, "it showed no progress for worker.engine_timeout");
+            self.engine.probe_health();
+        }
+        if self.lifecycle.is_handover_due(now) {
+            self.hand_over_requests(now);
+        }
+        if (self.lifecycle).check_drain(now, || {
+            !self.requests.has_attempts() && self.blocks.is_idle()
+        }) {
+            self.has_unreported_drain = true;
+            self.send_reports(now, ALL_STREAMS);
+        } else if self.reporter.is_due(index) {
+            self.send_reports(now, index);
+        }
     }
 }

@@ -72,6 +72,7 @@ fn create_profile() -> WorkerProfile {
         ssd_bytes: (hardware.ssd_capacity.0 as f64 * scale) as u64,
         decode_memory_tokens: hardware.decode_memory_tokens,
         prefill_tokens_per_second: hardware.prefill_tokens_per_second,
+        prefill_context_tokens: 0,
         decode_step_base: hardware.decode_step_base,
         decode_step_seconds_per_token: hardware.decode_step_nanoseconds_per_token * 1e-9,
         link_bytes_per_second: Some(hardware.link_rate.0 as f64 * scale),

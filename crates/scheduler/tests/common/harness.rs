@@ -263,6 +263,7 @@ pub fn create_profile() -> WorkerProfile {
         ssd_bytes: 446_000_000,
         decode_memory_tokens: 4_000_000,
         prefill_tokens_per_second: 160_000.0,
+        prefill_context_tokens: 0,
         decode_step_base: Duration::from_millis(12),
         decode_step_seconds_per_token: 4e-9,
         link_bytes_per_second: Some(5_580_000.0),

@@ -10,9 +10,10 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
+use super::engine::ProcessEngine;
 use super::node::Node;
 
-pub(super) fn register_metrics(node: &Arc<Node>, registry: &mut Registry) {
+pub(super) fn register_metrics(node: &Arc<Node<impl ProcessEngine>>, registry: &mut Registry) {
     registry.register(
         "kvfleet_fetch_duration_seconds",
         "Time from opening a fetch stream to its last block",
@@ -21,9 +22,9 @@ pub(super) fn register_metrics(node: &Arc<Node>, registry: &mut Registry) {
     registry.register_collector(Box::new(WorkerCollector(node.clone())));
 }
 
-struct WorkerCollector(Arc<Node>);
+struct WorkerCollector<E: ProcessEngine>(Arc<Node<E>>);
 
-impl fmt::Debug for WorkerCollector {
+impl<E: ProcessEngine> fmt::Debug for WorkerCollector<E> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("WorkerCollector")
     }
@@ -43,7 +44,7 @@ fn encode_metric(
     )?)
 }
 
-impl Collector for WorkerCollector {
+impl<E: ProcessEngine> Collector for WorkerCollector<E> {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let (counters, load, state) = (self.0).inspect_worker(|worker, now| {
             (
@@ -96,7 +97,7 @@ impl Collector for WorkerCollector {
             ("ssd_usable_bytes", "Bytes that the SSD tier can hold", load.ssd_usable_bytes),
             ("buffer_pool_bytes", "Memory mapped for large blocks", self.0.buffers.get_mapped_bytes() as u64),
             ("reservations", "Attempts that hold capacity", state.reservation_count),
-            ("transfers", "Fetches and serves in progress", state.transfer_count),
+            ("transfers", "Fetch streams, in both directions, in progress", state.transfer_count),
             ("draining", "1 while the worker drains", load.is_draining.into()),
         ];
         for (name, help, value) in gauges {

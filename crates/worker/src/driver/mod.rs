@@ -4,74 +4,35 @@
 //! Large blocks and pool clients move to threads that start on first use, so that the caller's
 //! runtime keeps only control messages and timers.
 
+mod engine;
 mod executors;
-mod fetch;
+mod inbound;
 mod memory;
 mod metrics;
 mod node;
-mod serve;
+mod options;
+mod outbound;
 mod timer;
 
 use std::fs::File;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, routing::get};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::{Block, Role};
+use kvfleet_protocol::Block;
 use kvfleet_store::{DiskError, FileDisk, Store, StoreOptions};
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use engine::{EngineResources, JobRunner, ProcessEngine};
 use node::Node;
-pub use timer::NextWake;
+pub use options::DriverOptions;
 
-/// The settings of one worker process.
-#[derive(Clone, Debug, clap::Args)]
-pub struct DriverOptions {
-    /// The work that this worker takes
-    #[arg(long, value_parser = PossibleValuesParser::new(["prefill", "decode"])
-        .map(|name| if name == "prefill" { Role::Prefill } else { Role::Decode }))]
-    pub role: Role,
-    /// Directory of the SSD tier [default: no SSD tier]
-    #[arg(long, value_name = "DIR")]
-    pub data_dir: Option<PathBuf>,
-    /// For tests: compute runs at this multiple of the hardware profile's speed
-    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
-    pub speed_factor: f64,
-    /// Append to this file, unbuffered, the request id of each attempt that starts prefill work
-    /// or, on a decode worker, is admitted
-    #[arg(long, value_name = "FILE")]
-    pub audit_log: Option<PathBuf>,
-    /// The runtime's thread applies `worker.wake_interval` to messages through this.
-    #[arg(skip)]
-    pub next_wake: NextWake,
-    /// Accepts fetched blocks that fail their checksums, which gives wrong answers. Only the test
-    /// of the answer checker sets it: no flag or config key does.
-    #[doc(hidden)]
-    #[arg(skip)]
-    pub ignores_checksums: bool,
-}
-
-impl DriverOptions {
-    pub fn new(role: Role) -> Self {
-        Self {
-            role,
-            data_dir: None,
-            speed_factor: 1.0,
-            audit_log: None,
-            next_wake: NextWake::default(),
-            ignores_checksums: false,
-        }
-    }
-}
-
-/// Runs a worker until `shutdown` is cancelled and the worker has drained.
+/// Runs a worker with the simulated engine until `shutdown` is cancelled and the worker has drained.
 pub async fn run_worker(
     config: Config,
     node_options: NodeOptions,
@@ -83,18 +44,33 @@ pub async fn run_worker(
         "--speed-factor is {}, but must be between 0.001 and 1000000",
         options.speed_factor
     );
+    let (engine_config, speed_factor) = (config.clone(), options.speed_factor);
+    run_worker_with_engine(config, node_options, options, shutdown, move |resources| {
+        engine::create_simulated_engine(&engine_config, speed_factor, resources)
+    })
+    .await
+}
+
+/// Like [`run_worker`] with any engine. `config.model` must have the engine's block geometry.
+pub async fn run_worker_with_engine<E: ProcessEngine>(
+    config: Config,
+    node_options: NodeOptions,
+    options: DriverOptions,
+    shutdown: CancellationToken,
+    create_engine: impl FnOnce(EngineResources<E::JobResult>) -> (E, JobRunner<E>),
+) -> Result<()> {
     let audit_log = options.audit_log.as_ref().map(|path| {
         let file = File::options().create(true).append(true).open(path);
         file.with_context(|| format!("cannot open --audit-log {}", path.display()))
     });
     let audit_log = audit_log.transpose()?;
-    let (store, disk) = open_store(&config, &options)?;
     let admin = AdminServer::bind(
         node_options.admin_listen,
         &config.security,
         &node_options.reloader,
     )
     .await?;
+    let tiers = open_store(&config, &options)?;
     let buffers = memory::create_buffer_pool(&config);
     let endpoint = Endpoint::bind(&config, &node_options, options.role).await?;
     let info = endpoint.info();
@@ -102,7 +78,15 @@ pub async fn run_worker(
 
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
-    let node = Node::start(&config, &options, endpoint, store, disk, buffers, audit_log)?;
+    let node = Node::start(
+        &config,
+        &options,
+        endpoint,
+        tiers,
+        buffers,
+        audit_log,
+        create_engine,
+    )?;
     let _stop_tasks = node.stopped.clone().drop_guard();
     metrics::register_metrics(&node, &mut registry);
     let (health_node, state_node) = (node.clone(), node.clone());

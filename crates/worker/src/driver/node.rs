@@ -23,29 +23,21 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::{AbortHandle, yield_now};
 use tokio_util::sync::CancellationToken;
 
-use super::DriverOptions;
+use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
+use super::options::DriverOptions;
 use super::timer::Timer;
-use super::{fetch, serve};
-use crate::{
-    EngineJob, FetchId, Output, ServeId, SimulatedEngine, SsdReadJob, Worker, WorkerOptions,
-};
+use super::{inbound, outbound};
+use crate::ticks::PAUSE_THRESHOLD;
+use crate::{BlockCommand, FetchId, OutboundId, Output, SsdReadJob, Worker, WorkerOptions};
 
-/// A timer that fires this late means that the process was paused.
-const PAUSE_THRESHOLD: Duration = Duration::from_millis(50);
-/// An engine job of at most this size costs less than a thread switch.
-const MAX_INLINE_JOB_BYTES: u64 = 128 << 10;
-
-type BlockWorker = Worker<SimulatedEngine>;
-
-pub(super) struct Node {
-    core: Mutex<Core>,
+pub(super) struct Node<E: ProcessEngine> {
+    core: Mutex<Core<E>>,
     clock: Clock,
     role: Role,
-    engine: SimulatedEngine,
     disk: Option<FileDisk>,
     audit_log: Option<File>,
-    pub executors: Executors,
+    pub executors: Arc<Executors>,
     pub buffers: BufferPool,
     /// Bulk fetches have their own connections, which stay on the holders' bulk threads.
     pub bulk_fetch_client: DataClient,
@@ -55,60 +47,65 @@ pub(super) struct Node {
     pub is_zero_copy: bool,
     pub fetch_durations: Histogram,
     pub drained: Notify,
-    /// Signalled after each tick of the state machine.
-    pub ticked: Notify,
     /// Ends the tasks of incoming data connections.
     pub stopped: CancellationToken,
 }
 
-struct Core {
-    worker: BlockWorker,
+struct Core<E: ProcessEngine> {
+    worker: Worker<E>,
     /// `None` once the node is closed.
     endpoint: Option<Endpoint>,
     timer: Timer,
+    run_job: JobRunner<E>,
+    job_results: mpsc::UnboundedReceiver<E::JobResult>,
     /// The task of each fetch. An entry of a finished fetch stays until its slot is reused.
     fetches: SecondaryMap<FetchId, AbortHandle>,
-    serves: SecondaryMap<ServeId, ServeSender>,
+    outbound_streams: SecondaryMap<OutboundId, OutboundSender>,
 }
 
-struct ServeSender {
+struct OutboundSender {
     replies: mpsc::UnboundedSender<FetchReply<Block>>,
     abort: oneshot::Sender<()>,
 }
 
-pub(super) struct ServeReceiver {
-    pub id: ServeId,
+pub(super) struct OutboundReceiver {
+    pub id: OutboundId,
     /// Bounded by the state machine's window, and closed when the stream is finished.
     pub replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
     pub abort: oneshot::Receiver<()>,
 }
 
-impl Node {
+impl<E: ProcessEngine> Node<E> {
     pub fn start(
         config: &Config,
         options: &DriverOptions,
         endpoint: Endpoint,
-        store: Store<Block>,
-        disk: Option<FileDisk>,
+        (store, disk): (Store<Block>, Option<FileDisk>),
         buffers: BufferPool,
         audit_log: Option<File>,
+        create_engine: impl FnOnce(EngineResources<E::JobResult>) -> (E, JobRunner<E>),
     ) -> std::io::Result<Arc<Self>> {
         let clock = Clock::start();
         let seed = endpoint.info().incarnation;
-        let mut timer = Timer::new(
-            clock,
-            config.worker.wake_interval,
-            seed,
-            options.next_wake.clone(),
-        )?;
+        let mut timer = Timer::new(clock)?;
         timer.set_deadline(Timestamp::ZERO);
         let worker_options = WorkerOptions {
             id: endpoint.info().id,
             role: options.role,
-            speed_factor: options.speed_factor,
             seed,
         };
         let block_bytes = config.model.get_block_bytes();
+        let executors = Arc::new(Executors::new(
+            block_bytes,
+            config.transport.deprioritize_bulk,
+        ));
+        let (results, job_results) = mpsc::unbounded_channel();
+        let (engine, run_job) = create_engine(EngineResources {
+            results,
+            buffers: buffers.clone(),
+            seed,
+            executors: executors.clone(),
+        });
         let create_fetch_client = || {
             DataClient::new(
                 endpoint.get_connector().clone(),
@@ -123,23 +120,24 @@ impl Node {
             let node = node.clone();
             endpoint.set_data_handler(move |connection| {
                 if let Some(node) = node.upgrade() {
-                    serve::spawn_connection_task(&node, connection);
+                    outbound::spawn_connection_task(&node, connection);
                 }
             });
             Self {
                 core: Mutex::new(Core {
-                    worker: Worker::new(clock.now(), config, worker_options, store),
+                    worker: Worker::new(clock.now(), config, worker_options, store, engine),
                     endpoint: Some(endpoint),
                     timer,
+                    run_job,
+                    job_results,
                     fetches: SecondaryMap::new(),
-                    serves: SecondaryMap::new(),
+                    outbound_streams: SecondaryMap::new(),
                 }),
                 clock,
                 role: options.role,
-                engine: SimulatedEngine::with_buffers(&config.model, buffers.clone()),
                 disk,
                 audit_log,
-                executors: Executors::new(block_bytes, config.transport.deprioritize_bulk),
+                executors,
                 buffers,
                 bulk_fetch_client,
                 fetch_client,
@@ -148,37 +146,37 @@ impl Node {
                 is_zero_copy: config.transport.zero_copy,
                 fetch_durations: Histogram::new(exponential_buckets(0.001, 2.0, 13)),
                 drained: Notify::new(),
-                ticked: Notify::new(),
                 stopped: CancellationToken::new(),
             }
         }))
     }
 
-    pub fn inspect_worker<T>(&self, read: impl FnOnce(&mut BlockWorker, Timestamp) -> T) -> T {
+    pub fn inspect_worker<T>(&self, read: impl FnOnce(&mut Worker<E>, Timestamp) -> T) -> T {
         read(&mut self.core.lock().worker, self.clock.now())
     }
 
     /// Gives the state machine one input and executes the outputs.
     pub fn apply_input<T>(
         self: &Arc<Self>,
-        input: impl FnOnce(&mut BlockWorker, Timestamp) -> T,
+        input: impl FnOnce(&mut Worker<E>, Timestamp) -> T,
     ) -> T {
         self.update_core(|core, now| input(&mut core.worker, now))
     }
 
-    /// Like [`Self::apply_input`] for an input that opens a serve.
-    pub fn open_serve(
+    /// Like [`Self::apply_input`] for an input that opens an outbound stream.
+    pub fn open_outbound(
         self: &Arc<Self>,
-        input: impl FnOnce(&mut BlockWorker, Timestamp) -> ServeId,
-    ) -> ServeReceiver {
+        input: impl FnOnce(&mut Worker<E>, Timestamp) -> OutboundId,
+    ) -> OutboundReceiver {
         let (replies, reply_receiver) = mpsc::unbounded_channel();
         let (abort, abort_receiver) = oneshot::channel();
         let id = self.update_core(|core, now| {
             let id = input(&mut core.worker, now);
-            core.serves.insert(id, ServeSender { replies, abort });
+            core.outbound_streams
+                .insert(id, OutboundSender { replies, abort });
             id
         });
-        ServeReceiver {
+        OutboundReceiver {
             id,
             replies: reply_receiver,
             abort: abort_receiver,
@@ -195,13 +193,7 @@ impl Node {
                 yield_now().await;
                 poll_fn(|context| Poll::Ready(self.poll_events(context).is_ready())).await;
             }
-            self.apply_input(|worker, now| {
-                let tick_index = worker.get_tick_index();
-                worker.handle_timeout(now);
-                if worker.get_tick_index() != tick_index {
-                    self.ticked.notify_waiters();
-                }
-            });
+            self.apply_input(|worker, now| worker.handle_timeout(now));
             // A timer that is always due must not keep the sockets from being polled.
             tokio::task::coop::consume_budget().await;
         }
@@ -220,8 +212,8 @@ impl Node {
         }
     }
 
-    /// Handles the waiting network events. Returns how late the timer is once it has fired, or
-    /// `None` if the node is closed.
+    /// Handles the waiting network events and job results. Returns how late the timer is once it
+    /// has fired, or `None` if the node is closed.
     fn poll_events(self: &Arc<Self>, context: &mut Context<'_>) -> Poll<Option<Duration>> {
         let core = &mut *self.core.lock();
         loop {
@@ -239,58 +231,33 @@ impl Node {
             core.worker.handle_network_event(self.clock.now(), event);
             self.execute_outputs(core);
         }
+        while let Poll::Ready(Some(result)) = core.job_results.poll_recv(context) {
+            core.worker.handle_engine_result(self.clock.now(), result);
+            self.execute_outputs(core);
+        }
         core.timer.poll_expiry(context).map(Some)
     }
 
-    fn update_core<T>(self: &Arc<Self>, update: impl FnOnce(&mut Core, Timestamp) -> T) -> T {
+    fn update_core<T>(self: &Arc<Self>, update: impl FnOnce(&mut Core<E>, Timestamp) -> T) -> T {
         let core = &mut *self.core.lock();
         let result = update(core, self.clock.now());
         self.execute_outputs(core);
         result
     }
 
-    fn execute_outputs(self: &Arc<Self>, core: &mut Core) {
+    fn execute_outputs(self: &Arc<Self>, core: &mut Core<E>) {
         while let Some(output) = core.worker.poll_output() {
             let Some(endpoint) = &mut core.endpoint else {
                 continue;
             };
             match output {
                 Output::Network(command) => endpoint.execute(command),
-                Output::OpenFetch {
-                    fetch,
-                    source,
-                    request,
-                } => {
-                    core.fetches
-                        .insert(fetch, fetch::spawn_fetch_task(self, fetch, source, request));
-                }
-                Output::CloseFetch(fetch) => core
-                    .fetches
-                    .remove(fetch)
-                    .iter()
-                    .for_each(AbortHandle::abort),
-                Output::ServeReply(serve, reply) => {
-                    if let Some(sender) = core.serves.get(serve) {
-                        let _ = sender.replies.send(reply);
+                Output::Blocks(command) => self.execute_block_command(core, command),
+                Output::EngineJob(job) => {
+                    if let Some(result) = (core.run_job)(job) {
+                        core.worker.handle_engine_result(self.clock.now(), result);
                     }
                 }
-                Output::FinishServe(serve) => drop(core.serves.remove(serve)),
-                Output::AbortServe(serve) => {
-                    if let Some(sender) = core.serves.remove(serve) {
-                        let _ = sender.abort.send(());
-                    }
-                }
-                Output::EngineJob(job) => self.run_engine_job(core, job),
-                Output::SsdRead(job) => self.run_ssd_read(core, job),
-                Output::SsdWrite(job) => self.spawn_ssd_job(move |node, disk| {
-                    let result = disk.write(&job);
-                    if let Err(error) = &result {
-                        tracing::warn!(%error, "cannot write to the SSD tier");
-                    }
-                    node.complete_ssd_job(move |worker, now| {
-                        worker.handle_ssd_write(now, job, result.is_ok())
-                    });
-                }),
                 Output::PrefillStarted(attempt) => self.append_audit_line(attempt.request),
                 Output::Drained => self.drained.notify_one(),
             }
@@ -299,20 +266,47 @@ impl Node {
             .set_deadline(core.worker.poll_timeout().unwrap_or(Timestamp::MAX));
     }
 
-    fn run_engine_job(self: &Arc<Self>, core: &mut Core, job: EngineJob<Block>) {
-        if !self.executors.has_large_blocks || job.get_byte_count() <= MAX_INLINE_JOB_BYTES {
-            let result = job.run(&self.engine);
-            return core.worker.handle_engine_result(self.clock.now(), result);
+    fn execute_block_command(self: &Arc<Self>, core: &mut Core<E>, command: BlockCommand<Block>) {
+        match command {
+            BlockCommand::OpenFetch {
+                fetch,
+                source,
+                request,
+            } => {
+                let task = inbound::spawn_fetch_task(self, fetch, source, request);
+                core.fetches.insert(fetch, task);
+            }
+            BlockCommand::CloseFetch(fetch) => {
+                if let Some(task) = core.fetches.remove(fetch) {
+                    task.abort();
+                }
+            }
+            BlockCommand::SendReply(id, reply) => {
+                if let Some(sender) = core.outbound_streams.get(id) {
+                    let _ = sender.replies.send(reply);
+                }
+            }
+            BlockCommand::FinishOutbound(id) => drop(core.outbound_streams.remove(id)),
+            BlockCommand::AbortOutbound(id) => {
+                if let Some(sender) = core.outbound_streams.remove(id) {
+                    let _ = sender.abort.send(());
+                }
+            }
+            BlockCommand::ReadSsd(job) => self.run_ssd_read(core, job),
+            BlockCommand::WriteSsd(job) => self.spawn_ssd_job(move |node, disk| {
+                let result = disk.write(&job);
+                if let Err(error) = &result {
+                    tracing::warn!(%error, "cannot write to the SSD tier");
+                }
+                node.complete_ssd_job(move |worker, now| {
+                    worker.handle_ssd_write(now, job, result.is_ok())
+                });
+            }),
         }
-        let node = self.clone();
-        self.executors.spawn_compute(move || {
-            let result = job.run(&node.engine);
-            node.apply_input(|worker, now| worker.handle_engine_result(now, result));
-        });
     }
 
     /// A small read from the page cache costs less than the two thread switches of a job.
-    fn run_ssd_read(self: &Arc<Self>, core: &mut Core, job: SsdReadJob) {
+    fn run_ssd_read(self: &Arc<Self>, core: &mut Core<E>, job: SsdReadJob) {
         if let Some(blocks) = (self.disk.as_ref()).and_then(|disk| disk.read_cached(&job.read)) {
             return core.worker.handle_ssd_read(self.clock.now(), job, blocks);
         }
@@ -340,7 +334,7 @@ impl Node {
     /// outlives the job, and would pin pages in the heap of each SSD thread (journal/soak.md).
     fn complete_ssd_job(
         self: &Arc<Self>,
-        input: impl FnOnce(&mut BlockWorker, Timestamp) + Send + 'static,
+        input: impl FnOnce(&mut Worker<E>, Timestamp) + Send + 'static,
     ) {
         if self.executors.has_large_blocks {
             return self.apply_input(input);

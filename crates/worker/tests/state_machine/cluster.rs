@@ -8,7 +8,8 @@ use kvfleet_config::Config;
 use kvfleet_model::{build_prompt, generate_reference};
 use kvfleet_protocol::*;
 use kvfleet_store::{MemoryDisk, Store, StoreOptions};
-use kvfleet_worker::{FetchId, Output, ServeId, SimulatedEngine, Worker, WorkerOptions};
+use kvfleet_worker::engine::simulated::{RealBlocks, SimulatedEngine};
+use kvfleet_worker::{BlockCommand, FetchId, OutboundId, Output, Worker, WorkerOptions};
 
 pub use crate::requests::*;
 
@@ -24,13 +25,13 @@ enum Input {
 
 struct Stream {
     holder: usize,
-    serve: ServeId,
+    outbound: OutboundId,
     reader: usize,
     fetch: FetchId,
 }
 
 pub struct Node {
-    pub worker: Worker<SimulatedEngine>,
+    pub worker: Worker<SimulatedEngine<Block>>,
     pub disk: MemoryDisk<Block>,
     /// A paused worker handles nothing and confirms no flush.
     pub is_paused: bool,
@@ -49,7 +50,7 @@ pub struct Cluster {
     pub is_gateway_paused: bool,
     /// Added to every timer of every worker.
     pub timer_lateness: Duration,
-    engine: SimulatedEngine,
+    model: RealBlocks,
     prefill_count: usize,
     requests: BTreeMap<AttemptId, (Request, Record)>,
     streams: Vec<Stream>,
@@ -61,7 +62,7 @@ impl Cluster {
     /// Workers `0..prefill_count` prefill, and the next `decode_count` decode.
     pub fn new(config: Config, prefill_count: usize, decode_count: usize) -> Self {
         let mut cluster = Self {
-            engine: SimulatedEngine::new(&config.model),
+            model: RealBlocks::new(&config.model),
             config,
             now: Timestamp(1_000_000_000),
             nodes: Vec::new(),
@@ -94,7 +95,6 @@ impl Cluster {
             } else {
                 Role::Decode
             },
-            speed_factor: 1.0,
             seed: index as u64,
         };
         let mut worker = Worker::new(
@@ -102,6 +102,7 @@ impl Cluster {
             &self.config,
             options,
             Store::new(store_options, disk.recover()),
+            SimulatedEngine::new(&self.config, 1.0, options.seed),
         );
         for (peer, role) in [(GATEWAY, Role::Gateway), (SCHEDULER, Role::Scheduler)] {
             let peer = Box::new(NodeInfo {
@@ -139,7 +140,7 @@ impl Cluster {
             } else {
                 self.nodes[stream.holder]
                     .worker
-                    .handle_serve_closed(self.now, stream.serve);
+                    .handle_outbound_closed(self.now, stream.outbound);
             }
         }
     }
@@ -321,10 +322,10 @@ impl Cluster {
             Input::Message(sender, message) => worker
                 .handle_network_event(now, NetworkEvent::Received(to_node_id(sender), message)),
             Input::Open(fetch, reader, request) => {
-                let serve = worker.handle_serve_request(now, request);
+                let outbound = worker.handle_fetch_request(now, request);
                 self.streams.push(Stream {
                     holder: index,
-                    serve,
+                    outbound,
                     reader,
                     fetch,
                 });
@@ -333,7 +334,7 @@ impl Cluster {
                 for stream in self.streams.extract_if(.., |stream| {
                     (stream.fetch, stream.reader) == (fetch, reader)
                 }) {
-                    worker.handle_serve_closed(now, stream.serve);
+                    worker.handle_outbound_closed(now, stream.outbound);
                 }
             }
             Input::Reply(fetch, reply) => {
@@ -357,13 +358,8 @@ impl Cluster {
         }
     }
 
-    fn handle_output(&mut self, index: usize, output: Output<Block>) {
+    fn handle_output(&mut self, index: usize, output: Output<SimulatedEngine<Block>>) {
         let (now, node) = (self.now, &mut self.nodes[index]);
-        let find_stream = |serve| {
-            self.streams
-                .iter()
-                .position(|stream| (stream.holder, stream.serve) == (index, serve))
-        };
         match output {
             Output::Network(NetworkCommand::Send(_, Message::Report(report))) => {
                 node.reports.push(*report)
@@ -372,7 +368,28 @@ impl Cluster {
                 self.handle_gateway_message(message)
             }
             Output::Network(_) => {}
-            Output::OpenFetch {
+            Output::Blocks(command) => self.handle_block_command(index, command),
+            Output::EngineJob(job) => node.worker.handle_engine_result(now, job.run(&self.model)),
+            Output::PrefillStarted(attempt) => {
+                self.requests
+                    .get_mut(&attempt)
+                    .unwrap()
+                    .1
+                    .has_prefill_started = true
+            }
+            Output::Drained => node.is_drained = true,
+        }
+    }
+
+    fn handle_block_command(&mut self, index: usize, command: BlockCommand<Block>) {
+        let (now, node) = (self.now, &mut self.nodes[index]);
+        let find_stream = |outbound| {
+            self.streams
+                .iter()
+                .position(|stream| (stream.holder, stream.outbound) == (index, outbound))
+        };
+        match command {
+            BlockCommand::OpenFetch {
                 fetch,
                 source,
                 request,
@@ -381,7 +398,7 @@ impl Cluster {
                     .insert((index, fetch), request.chain.clone());
                 self.deliver_input(to_index(source), Input::Open(fetch, index, request));
             }
-            Output::CloseFetch(fetch) => {
+            BlockCommand::CloseFetch(fetch) => {
                 let is_opened = |node: &Node| {
                     node.inbox.iter().any(|entry| matches!(entry.1, Input::Open(id, reader, _) if (id, reader) == (fetch, index)))
                 };
@@ -396,9 +413,9 @@ impl Cluster {
                     self.deliver_input(holder, Input::Close(fetch, index));
                 }
             }
-            Output::ServeReply(serve, mut reply) => {
+            BlockCommand::SendReply(outbound, mut reply) => {
                 let Some(&Stream { reader, fetch, .. }) =
-                    find_stream(serve).map(|stream| &self.streams[stream])
+                    find_stream(outbound).map(|stream| &self.streams[stream])
                 else {
                     return;
                 };
@@ -409,35 +426,28 @@ impl Cluster {
                         blocks[0].bytes = bytes.into();
                     }
                     if !self.nodes[reader].is_paused {
-                        self.nodes[index].worker.handle_serve_flushed(now, serve);
+                        self.nodes[index]
+                            .worker
+                            .handle_outbound_flushed(now, outbound);
                     }
                 }
                 self.deliver_input(reader, Input::Reply(fetch, reply));
             }
-            Output::FinishServe(serve) | Output::AbortServe(serve) => {
-                node.worker.handle_serve_closed(now, serve);
-                if let Some(stream) = find_stream(serve) {
+            BlockCommand::FinishOutbound(outbound) | BlockCommand::AbortOutbound(outbound) => {
+                node.worker.handle_outbound_closed(now, outbound);
+                if let Some(stream) = find_stream(outbound) {
                     let stream = self.streams.remove(stream);
                     self.deliver_input(stream.reader, Input::Closed(stream.fetch));
                 }
             }
-            Output::EngineJob(job) => node.worker.handle_engine_result(now, job.run(&self.engine)),
-            Output::SsdRead(job) => {
+            BlockCommand::ReadSsd(job) => {
                 let blocks = node.disk.read(&job.read);
                 node.worker.handle_ssd_read(now, job, blocks);
             }
-            Output::SsdWrite(job) => {
+            BlockCommand::WriteSsd(job) => {
                 let is_written = node.disk.write(&job).is_ok();
                 node.worker.handle_ssd_write(now, job, is_written);
             }
-            Output::PrefillStarted(attempt) => {
-                self.requests
-                    .get_mut(&attempt)
-                    .unwrap()
-                    .1
-                    .has_prefill_started = true
-            }
-            Output::Drained => node.is_drained = true,
         }
     }
 

@@ -1,12 +1,11 @@
-//! The boundary between the worker and the accelerator.
+//! The contents of the simulated model's blocks.
 
 use kvfleet_model::{ModelConfig, compute_digest, fill_block, mix};
 use kvfleet_protocol::{Block, BlockKey, Payload, PlaceholderBlock};
 use kvfleet_transport::{Buffer, BufferPool};
 
-/// Produces and consumes block payloads. Only [`crate::EngineJob`]s call it, and the worker issues
-/// those after it has charged their compute time.
-pub trait Engine: Send + Sync + 'static {
+/// Produces and consumes block payloads. Only jobs call it, after their compute time has passed.
+pub trait BlockModel: Send + Sync + 'static {
     type Payload: Payload;
 
     fn get_model(&self) -> &ModelConfig;
@@ -23,12 +22,12 @@ pub trait Engine: Send + Sync + 'static {
 
 /// The simulated model on real bytes.
 #[derive(Clone)]
-pub struct SimulatedEngine {
+pub struct RealBlocks {
     model: ModelConfig,
     buffers: BufferPool,
 }
 
-impl SimulatedEngine {
+impl RealBlocks {
     pub fn new(model: &ModelConfig) -> Self {
         Self::with_buffers(model, BufferPool::default())
     }
@@ -47,7 +46,7 @@ impl SimulatedEngine {
     }
 }
 
-impl Engine for SimulatedEngine {
+impl BlockModel for RealBlocks {
     type Payload = Block;
 
     fn get_model(&self) -> &ModelConfig {
@@ -69,11 +68,11 @@ impl Engine for SimulatedEngine {
 
 /// The simulated model without bytes, for large simulations. A block's digest is `mix(seed)`.
 #[derive(Clone, Debug)]
-pub struct PlaceholderEngine {
+pub struct PlaceholderBlocks {
     model: ModelConfig,
 }
 
-impl PlaceholderEngine {
+impl PlaceholderBlocks {
     pub fn new(model: &ModelConfig) -> Self {
         Self {
             model: model.clone(),
@@ -81,7 +80,7 @@ impl PlaceholderEngine {
     }
 }
 
-impl Engine for PlaceholderEngine {
+impl BlockModel for PlaceholderBlocks {
     type Payload = PlaceholderBlock;
 
     fn get_model(&self) -> &ModelConfig {

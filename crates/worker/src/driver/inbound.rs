@@ -8,6 +8,7 @@ use kvfleet_protocol::{Block, DataRequest, FetchReply, FetchRequest, NodeId, Rep
 use kvfleet_transport::FetchStream;
 use tokio::task::AbortHandle;
 
+use super::engine::ProcessEngine;
 use super::executors::TransferClass;
 use super::node::Node;
 use crate::FetchId;
@@ -27,7 +28,7 @@ impl From<io::Error> for FetchError {
 }
 
 pub(super) fn spawn_fetch_task(
-    node: &Arc<Node>,
+    node: &Arc<Node<impl ProcessEngine>>,
     fetch: FetchId,
     source: NodeId,
     request: FetchRequest,
@@ -51,7 +52,7 @@ pub(super) fn spawn_fetch_task(
 }
 
 async fn read_stream(
-    node: &Arc<Node>,
+    node: &Arc<Node<impl ProcessEngine>>,
     class: TransferClass,
     fetch: FetchId,
     source: NodeId,
@@ -132,19 +133,15 @@ async fn read_stream(
             deliver(reply);
             return Ok(());
         }
-        let block_count = match &reply {
-            FetchReply::Blocks { blocks, .. } if !node.executors.has_large_blocks => blocks.len(),
-            _ => 0,
-        };
-        if block_count > 0 && stream.get_connection().has_buffered_input() {
+        if matches!(reply, FetchReply::Blocks { .. })
+            && !node.executors.has_large_blocks
+            && stream.get_connection().has_buffered_input()
+        {
             // Slices that were read together are stored and reported as one extent.
             undelivered = Some(reply);
             continue;
         }
         deliver(reply);
-        if (1..stream.get_unanswered_count()).contains(&block_count) {
-            wait_for_remaining_blocks(node, fetch, &mut stream).await?;
-        }
     }
 }
 
@@ -169,42 +166,5 @@ fn append_blocks(earlier: &mut FetchReply<Block>, later: &mut FetchReply<Block>)
             true
         }
         _ => false,
-    }
-}
-
-/// Leaves replies in the socket for as long as [`Worker::can_defer_reads`] allows.
-///
-/// [`Worker::can_defer_reads`]: crate::Worker::can_defer_reads
-async fn wait_for_remaining_blocks(
-    node: &Arc<Node>,
-    fetch: FetchId,
-    stream: &mut FetchStream<'_>,
-) -> io::Result<()> {
-    let can_defer_reads = || node.inspect_worker(|worker, _| worker.can_defer_reads(fetch));
-    if !can_defer_reads() {
-        return Ok(());
-    }
-    let byte_count = stream.get_unanswered_count() as u64 * node.block_bytes;
-    let Some(read) = stream.get_connection().defer_reads(byte_count)? else {
-        return Ok(());
-    };
-    let (mut unread_bytes, mut is_first_tick) = (0, true);
-    loop {
-        tokio::select! {
-            biased;
-            result = read.wait_until_readable() => return result,
-            () = node.ticked.notified() => {}
-        }
-        let previous_bytes = std::mem::replace(&mut unread_bytes, read.count_unread_bytes()?);
-        // The first tick may follow the last block closely.
-        let is_expected_silence = std::mem::take(&mut is_first_tick) && unread_bytes == 0;
-        if unread_bytes >= previous_bytes + node.block_bytes {
-            node.apply_input(|worker, now| worker.handle_fetch_progress(now, fetch));
-        } else if !is_expected_silence {
-            return Ok(());
-        }
-        if !can_defer_reads() {
-            return Ok(());
-        }
     }
 }

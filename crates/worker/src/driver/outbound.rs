@@ -14,9 +14,10 @@ use kvfleet_transport::{
 };
 use tokio::sync::{mpsc, oneshot};
 
+use super::engine::ProcessEngine;
 use super::executors::TransferClass;
-use super::node::{Node, ServeReceiver};
-use crate::ServeId;
+use super::node::{Node, OutboundReceiver};
+use crate::OutboundId;
 
 /// A put's bytes must arrive within this time plus their time at the minimum rate, because they
 /// hold a reservation of DRAM.
@@ -44,15 +45,18 @@ impl BulkMigration {
     }
 }
 
-/// A serve that the state machine has not finished.
-struct OpenServe {
-    id: ServeId,
+/// An outbound stream that the state machine has not finished.
+struct OpenOutbound {
+    id: OutboundId,
     /// For each `Blocks` reply that does not count as flushed yet, oldest first: the blocks from
     /// whose memory the kernel sends it, or none if it was copied.
     unconfirmed: VecDeque<Vec<Block>>,
 }
 
-pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) {
+pub(super) fn spawn_connection_task(
+    node: &Arc<Node<impl ProcessEngine>>,
+    incoming: DataConnection,
+) {
     let (mut connection, tenant) = match incoming {
         DataConnection::Fetch(connection) => (connection, None),
         DataConnection::Pool { connection, tenant } => (connection, Some(tenant)),
@@ -66,7 +70,7 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
         .unzip();
     let task_node = node.clone();
     let task = async move {
-        let mut open_serve = None;
+        let mut open_outbound = None;
         connection.set_zero_copy(task_node.is_zero_copy);
         let requests = async {
             if class != TransferClass::Control {
@@ -76,7 +80,7 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
                 &task_node,
                 &mut connection,
                 tenant.as_deref(),
-                &mut open_serve,
+                &mut open_outbound,
                 &mut BulkMigration(migration_sender),
             )
             .await
@@ -88,16 +92,16 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
             }
         }
         // The reader is disconnected first, and its blocks are unpinned after.
-        if let Some(OpenServe {
-            id: serve,
+        if let Some(OpenOutbound {
+            id: outbound,
             unconfirmed,
-        }) = open_serve
+        }) = open_outbound
         {
             connection.abort();
             for block in unconfirmed.into_iter().flatten() {
                 task_node.buffers.retire_pages(&block.bytes);
             }
-            task_node.apply_input(|worker, now| worker.handle_serve_closed(now, serve));
+            task_node.apply_input(|worker, now| worker.handle_outbound_closed(now, outbound));
         }
     };
     let task = node.stopped.clone().run_until_cancelled_owned(task);
@@ -119,12 +123,12 @@ pub(super) fn spawn_connection_task(node: &Arc<Node>, incoming: DataConnection) 
     });
 }
 
-/// Answers requests until the last one or an error, which leaves an unfinished serve in `open_serve`.
+/// Answers requests until the last one or an error, which leaves an unfinished stream in `open_outbound`.
 async fn serve_requests(
-    node: &Arc<Node>,
+    node: &Arc<Node<impl ProcessEngine>>,
     connection: &mut Connection,
     tenant: Option<&str>,
-    open_serve: &mut Option<OpenServe>,
+    open_outbound: &mut Option<OpenOutbound>,
     migration: &mut BulkMigration,
 ) -> io::Result<()> {
     let mut is_last_request = false;
@@ -134,7 +138,7 @@ async fn serve_requests(
                 let DataRequest { request, is_last } =
                     connection.read_request(MAX_FRAME_BYTES).await?;
                 is_last_request = is_last;
-                node.open_serve(|worker, now| worker.handle_serve_request(now, request))
+                node.open_outbound(|worker, now| worker.handle_fetch_request(now, request))
             }
             Some(tenant) => match connection.read_request(MAX_POOL_FRAME_BYTES).await? {
                 PoolRequest::Get { keys, first_index } => {
@@ -145,7 +149,7 @@ async fn serve_requests(
                         blocks,
                         due_after: Some(Duration::ZERO),
                     };
-                    node.open_serve(|worker, now| worker.handle_get(now, request))
+                    node.open_outbound(|worker, now| worker.handle_get(now, request))
                 }
                 PoolRequest::Put { keys, lengths } => {
                     let chain = derive_requested_chain(tenant, &keys, lengths.len())?;
@@ -157,33 +161,33 @@ async fn serve_requests(
                 }
             },
         };
-        let ServeReceiver {
+        let OutboundReceiver {
             id,
             replies,
             mut abort,
         } = receiver;
-        let serve = open_serve.insert(OpenServe {
+        let outbound = open_outbound.insert(OpenOutbound {
             id,
             unconfirmed: VecDeque::new(),
         });
         let is_aborted = tokio::select! {
             biased;
-            result = write_replies(node, connection, serve, replies, migration) => result.map(|()| false)?,
+            result = write_replies(node, connection, outbound, replies, migration) => result.map(|()| false)?,
             Ok(()) = &mut abort => true,
         };
         // An abort closes the channel of replies too.
         if is_aborted || abort.try_recv().is_ok() {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        *open_serve = None;
+        *open_outbound = None;
     }
     connection.flush_last_answer().await
 }
 
 async fn write_replies(
-    node: &Arc<Node>,
+    node: &Arc<Node<impl ProcessEngine>>,
     connection: &mut Connection,
-    serve: &mut OpenServe,
+    outbound: &mut OpenOutbound,
     mut replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
     migration: &mut BulkMigration,
 ) -> io::Result<()> {
@@ -198,7 +202,7 @@ async fn write_replies(
                     migration.migrate_if_large(connection, byte_count).await?;
                     // Recorded before the write, which an abort may interrupt.
                     let is_referenced = connection.needs_confirmation(&reply);
-                    serve.unconfirmed.push_back(if is_referenced { blocks.clone() } else { Vec::new() });
+                    outbound.unconfirmed.push_back(if is_referenced { blocks.clone() } else { Vec::new() });
                 }
                 connection.write_reply(&reply).await?;
                 if replies.is_empty() {
@@ -215,22 +219,22 @@ async fn write_replies(
                     return Ok(());
                 }
                 result?;
-                serve.unconfirmed.front_mut().ok_or(io::ErrorKind::InvalidData)?.clear();
+                outbound.unconfirmed.front_mut().ok_or(io::ErrorKind::InvalidData)?.clear();
             }
         }
-        while serve
+        while outbound
             .unconfirmed
             .pop_front_if(|blocks| blocks.is_empty())
             .is_some()
         {
-            node.apply_input(|worker, now| worker.handle_serve_flushed(now, serve.id));
+            node.apply_input(|worker, now| worker.handle_outbound_flushed(now, outbound.id));
         }
     }
 }
 
 /// Reads the run of the last `lengths.len()` blocks of `chain` and stores it.
 async fn receive_put(
-    node: &Arc<Node>,
+    node: &Arc<Node<impl ProcessEngine>>,
     connection: &mut Connection,
     chain: Chain,
     lengths: Vec<u32>,

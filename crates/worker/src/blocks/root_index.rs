@@ -4,10 +4,10 @@ use kvfleet_protocol::{BlockKey, BlockRange};
 use kvfleet_store::count_common_keys;
 use smallvec::SmallVec;
 
-/// Tasks or serves by the first key of their chains. They are few, so a scan is cheaper than an
+/// Acquisitions or outbound streams by the first key of their chains. They are few, so a scan is cheaper than an
 /// index with an entry for each block.
 #[derive(Default)]
-pub(crate) struct RootIndex<Id>(Vec<(u64, Id)>);
+pub(super) struct RootIndex<Id>(Vec<(u64, Id)>);
 
 impl<Id: Copy + PartialEq> RootIndex<Id> {
     pub fn insert(&mut self, chain: &[BlockKey], id: Id) {
@@ -37,9 +37,13 @@ fn get_root_fingerprint(chain: &[BlockKey]) -> u64 {
 }
 
 /// Returns the block indices at which the two chains have equal keys.
-pub(crate) fn find_shared_blocks(left: &[BlockKey], right: &[BlockKey]) -> BlockRange {
+pub(super) fn find_shared_blocks(left: &[BlockKey], right: &[BlockKey]) -> BlockRange {
     if std::ptr::eq(left, right) {
         return 0..left.len() as u32;
     }
     0..count_common_keys(left, right)
+}
+
+pub(crate) fn is_within_chain(blocks: &BlockRange, chain: &[BlockKey]) -> bool {
+    blocks.start <= blocks.end && blocks.end as usize <= chain.len()
 }

@@ -5,32 +5,13 @@ use std::time::Duration;
 
 use kvfleet_protocol::Timestamp;
 
+use crate::priority::Priority;
+
 /// The most credit that an idle limiter accumulates.
-pub(crate) const BURST: Duration = Duration::from_millis(5);
+pub(super) const BURST: Duration = Duration::from_millis(5);
 
 /// On a saturated limiter, one item in this many is a background one.
 const BACKGROUND_PERIOD: u32 = 16;
-
-/// Lower values are served first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Priority {
-    pub is_background: bool,
-    pub due_at: Timestamp,
-}
-
-impl Priority {
-    /// `None` is background priority, in FIFO order.
-    pub fn new(now: Timestamp, due_after: Option<Duration>) -> Self {
-        Self {
-            is_background: due_after.is_none(),
-            due_at: now + due_after.unwrap_or_default(),
-        }
-    }
-
-    pub fn get_due_after(self, now: Timestamp) -> Option<Duration> {
-        (!self.is_background).then(|| self.due_at - now)
-    }
-}
 
 struct Entry<T> {
     due_at: Timestamp,
@@ -42,7 +23,7 @@ struct Entry<T> {
 
 /// An item leaves once all of its bytes are paid for, so the output is never more than [`BURST`]
 /// ahead of a device of that rate, whatever the item's size.
-pub(crate) struct Limiter<T> {
+pub(super) struct Limiter<T> {
     /// Zero is unlimited.
     nanoseconds_per_byte: f64,
     /// The device's time up to here is spent on items that have left, or was idle.

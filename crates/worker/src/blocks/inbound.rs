@@ -1,0 +1,280 @@
+//! The reading side of fetch streams, and the ingress limiter.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    BlockRange, Chain, FetchReply, FetchRequest, NodeId, Payload, Tier, Timestamp,
+};
+use slotmap::SlotMap;
+
+use super::command::{AcquisitionId, BlockCommand, FetchId};
+use super::limiter::Limiter;
+use super::settings::Settings;
+use crate::priority::Priority;
+use crate::range_set::RangeSet;
+
+/// A source that sends nothing for this long has failed. A live one sends every 120 ms at least.
+const SOURCE_TIMEOUT: Duration = Duration::from_millis(200);
+/// The silence after which a decode request's last source has failed, which costs a new plan.
+const LAST_SOURCE_TIMEOUT: Duration = Duration::from_millis(400);
+/// The silence after which the source of a copy has failed. A live one sends every 600 ms at least.
+const BACKGROUND_SOURCE_TIMEOUT: Duration = Duration::from_millis(800);
+/// One TCP stream moves a few GB/s, so a range is split into streams of at least this size.
+const MIN_STREAM_BYTES: u64 = 32 << 20;
+/// The most streams for one range of one source.
+const MAX_PARALLEL_STREAMS: u64 = 8;
+
+/// What it would take to compute blocks instead of fetching them.
+#[derive(Clone, Copy)]
+pub(crate) struct RecomputeTime {
+    pub queue_time: Duration,
+    pub time_per_block: Duration,
+}
+
+/// What the reader of a stream can do without it.
+pub(super) struct StreamUrgency {
+    pub priority: Priority,
+    pub is_last_source: bool,
+    /// The reader has a deadline and another way to get the blocks.
+    pub is_replaceable: bool,
+}
+
+pub(super) struct InboundStream {
+    pub owner: AcquisitionId,
+    pub source: NodeId,
+    pub unanswered: RangeSet,
+    /// The source's last `Pending` value.
+    pub hop_count: u32,
+    last_received_at: Timestamp,
+    /// The start of the interval over which the source's throughput is measured.
+    measured_since: Timestamp,
+    measured_blocks: u32,
+}
+
+/// Verified blocks that wait for the ingress limiter.
+pub(super) struct ReceivedSlice<P> {
+    pub owner: AcquisitionId,
+    pub first_index: u32,
+    pub blocks: Vec<P>,
+    pub byte_count: u64,
+    pub tier: Tier,
+}
+
+/// What a reply means for the stream's owner.
+pub(super) enum ReplyEffect {
+    None,
+    Missing(RangeSet),
+    HopCountChanged,
+    /// The reply is invalid, or shows a cycle of waits.
+    StreamFailed,
+}
+
+pub(super) struct InboundStreams<P> {
+    streams: SlotMap<FetchId, InboundStream>,
+    limiter: Limiter<ReceivedSlice<P>>,
+    commands: VecDeque<BlockCommand<P>>,
+}
+
+impl<P: Payload> InboundStreams<P> {
+    pub fn new(bytes_per_second: Option<f64>) -> Self {
+        Self {
+            streams: SlotMap::default(),
+            limiter: Limiter::new(bytes_per_second),
+            commands: VecDeque::new(),
+        }
+    }
+
+    pub fn count_streams(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn get_stream(&self, id: FetchId) -> Option<&InboundStream> {
+        self.streams.get(id)
+    }
+
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.limiter.get_foreground_bytes()
+    }
+
+    /// Returns the ranges of the streams that fetch `blocks` from one source.
+    pub fn split_range(
+        settings: &Settings,
+        blocks: BlockRange,
+    ) -> impl Iterator<Item = BlockRange> + use<P> {
+        let block_count = blocks.end - blocks.start;
+        let stream_count = (settings.get_byte_count(block_count) / MIN_STREAM_BYTES)
+            .clamp(1, MAX_PARALLEL_STREAMS);
+        let stream_blocks = block_count.div_ceil(stream_count as u32);
+        (blocks.clone().step_by(stream_blocks as usize))
+            .map(move |start| start..blocks.end.min(start + stream_blocks))
+    }
+
+    pub fn open_stream(
+        &mut self,
+        now: Timestamp,
+        owner: AcquisitionId,
+        source: NodeId,
+        chain: Chain,
+        blocks: BlockRange,
+        priority: Priority,
+    ) -> FetchId {
+        let fetch = self.streams.insert(InboundStream {
+            owner,
+            source,
+            unanswered: blocks.clone().into(),
+            hop_count: 0,
+            last_received_at: now,
+            measured_since: now,
+            measured_blocks: 0,
+        });
+        let request = FetchRequest {
+            chain,
+            blocks,
+            due_after: priority.get_due_after(now),
+        };
+        self.commands.push_back(BlockCommand::OpenFetch {
+            fetch,
+            source,
+            request,
+        });
+        fetch
+    }
+
+    pub fn close_stream(&mut self, id: FetchId) -> Option<InboundStream> {
+        let stream = self.streams.remove(id)?;
+        self.commands.push_back(BlockCommand::CloseFetch(id));
+        Some(stream)
+    }
+
+    /// Drops the owner's slices that wait for the limiter.
+    pub fn discard_slices(&mut self, now: Timestamp, owner: AcquisitionId) {
+        self.limiter.cancel(now, |slice| slice.owner == owner);
+    }
+
+    pub fn record_progress(&mut self, now: Timestamp, id: FetchId) {
+        if let Some(stream) = self.streams.get_mut(id) {
+            stream.last_received_at = now;
+        }
+    }
+
+    /// Applies a reply to the open stream `id`, which ends if every block is then answered.
+    pub fn handle_reply(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        id: FetchId,
+        priority: Priority,
+        reply: FetchReply<P>,
+    ) -> ReplyEffect {
+        let stream = &mut self.streams[id];
+        stream.last_received_at = now;
+        let effect = match reply {
+            FetchReply::Blocks {
+                first_index,
+                blocks,
+                tier,
+            } => {
+                let range = first_index..first_index.saturating_add(blocks.len() as u32);
+                if !stream.unanswered.contains_range(&range) {
+                    return ReplyEffect::StreamFailed;
+                }
+                stream.unanswered.remove(range);
+                stream.measured_blocks += blocks.len() as u32;
+                let byte_count = settings.count_payload_bytes(&blocks);
+                let slice = ReceivedSlice {
+                    owner: stream.owner,
+                    first_index,
+                    blocks,
+                    byte_count,
+                    tier,
+                };
+                (self.limiter).push_streamed(now, Timestamp::ZERO, priority, byte_count, slice);
+                ReplyEffect::None
+            }
+            FetchReply::Missing(range) => ReplyEffect::Missing(stream.unanswered.take_range(range)),
+            FetchReply::Pending { hop_count } => {
+                if settings.can_compute && hop_count >= settings.get_max_hop_count() {
+                    return ReplyEffect::StreamFailed;
+                }
+                if hop_count < stream.hop_count {
+                    // A worker upstream has changed its source, so the measurement restarts.
+                    (stream.measured_since, stream.measured_blocks) = (now, 0);
+                }
+                match std::mem::replace(&mut stream.hop_count, hop_count) == hop_count {
+                    true => ReplyEffect::None,
+                    false => ReplyEffect::HopCountChanged,
+                }
+            }
+        };
+        if stream.unanswered.is_empty() {
+            self.streams.remove(id);
+        }
+        effect
+    }
+
+    /// Returns the streams of silent and far too slow sources. `pause` is the time for which this
+    /// process has not run, which does not count against them.
+    pub fn find_failed_streams(
+        &mut self,
+        now: Timestamp,
+        pause: Duration,
+        recompute: RecomputeTime,
+        get_urgency: impl Fn(&InboundStream) -> StreamUrgency,
+    ) -> Vec<FetchId> {
+        let mut failed = Vec::new();
+        for (id, stream) in &mut self.streams {
+            stream.last_received_at = now.min(stream.last_received_at + pause);
+            stream.measured_since = now.min(stream.measured_since + pause);
+            let urgency = get_urgency(stream);
+            let timeout = if urgency.is_last_source {
+                LAST_SOURCE_TIMEOUT
+            } else if urgency.priority.is_background {
+                BACKGROUND_SOURCE_TIMEOUT
+            } else {
+                SOURCE_TIMEOUT
+            };
+            if now - stream.last_received_at >= timeout {
+                failed.push(id);
+                continue;
+            }
+            if !urgency.is_replaceable {
+                continue;
+            }
+            // An overdue source gets as long as recomputation would take, queue included, and must
+            // deliver a third of the blocks in that time. A worker nearer to the cause decides first,
+            // and the next tick sees what one decision has added to the queue.
+            if now <= urgency.priority.due_at {
+                (stream.measured_since, stream.measured_blocks) = (now, 0);
+                continue;
+            }
+            let block_count = stream.unanswered.count_blocks() + stream.measured_blocks;
+            let interval = (recompute.time_per_block.saturating_mul(block_count))
+                .max(SOURCE_TIMEOUT)
+                + SOURCE_TIMEOUT.saturating_mul(stream.hop_count)
+                + recompute.queue_time;
+            if now - stream.measured_since >= interval && failed.is_empty() {
+                if 3 * stream.measured_blocks < block_count {
+                    failed.push(id);
+                }
+                (stream.measured_since, stream.measured_blocks) = (now, 0);
+            }
+        }
+        failed
+    }
+
+    #[inline]
+    pub fn poll_timeout(&self) -> Timestamp {
+        self.limiter.get_ready_time()
+    }
+
+    #[inline]
+    pub fn poll_slice(&mut self, now: Timestamp) -> Option<ReceivedSlice<P>> {
+        self.limiter.pop_ready(now)
+    }
+
+    #[inline]
+    pub fn poll_command(&mut self) -> Option<BlockCommand<P>> {
+        self.commands.pop_front()
+    }
+}

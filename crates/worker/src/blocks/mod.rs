@@ -1,0 +1,565 @@
+//! A worker's share of the pool: its store, and every transfer into and out of it.
+//!
+//! A request states the blocks that it needs as an acquisition, and learns from [`BlockEvent`]s
+//! which have arrived and which it must compute. Nothing here knows of requests or of the engine.
+
+mod acquirer;
+mod acquisition;
+mod command;
+mod copies;
+mod inbound;
+mod limiter;
+mod outbound;
+mod outbound_stream;
+mod root_index;
+mod settings;
+mod storage;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::{
+    AbortReason, BlockRange, Chain, FetchReply, FetchRequest, NodeId, Payload, PoolOrder,
+    Retention, Role, Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+};
+use kvfleet_store::{ReservedBytes, SsdWrite, Store, StoreFull};
+
+use acquirer::Acquirer;
+pub(crate) use acquirer::Shortfall;
+use acquisition::Acquisition;
+pub(crate) use acquisition::{AcquisitionOptions, AcquisitionStatus, Fallback};
+pub(crate) use command::AcquisitionId;
+use command::SsdReader;
+pub use command::{BlockCommand, FetchId, OutboundId, SsdReadJob};
+use copies::Copies;
+pub(crate) use inbound::RecomputeTime;
+use outbound::OutboundStreams;
+use outbound_stream::BlockOrigin;
+pub(crate) use root_index::is_within_chain;
+use settings::Settings;
+use storage::Storage;
+
+use crate::range_set::RangeSet;
+
+/// How long another worker's fetch waits for a reservation that it may have overtaken.
+const RESERVATION_GRACE: Duration = Duration::from_millis(15);
+
+/// News of a started acquisition of a request.
+pub(crate) enum BlockEvent {
+    /// Its status may have changed.
+    Changed(AcquisitionId),
+    /// It cannot complete, and its owner must release it.
+    Failed(AcquisitionId, AbortReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PutError {
+    #[error("the worker cannot evict enough DRAM for the blocks")]
+    OutOfMemory,
+    #[error("the worker is draining")]
+    Draining,
+    #[error("the blocks extend past the end of their chain")]
+    OutsideChain,
+}
+
+/// DRAM for a pool client's values in flight, until `handle_put` or `cancel_put`.
+#[derive(Debug, Default)]
+#[must_use]
+pub struct Put(ReservedBytes);
+
+pub(crate) struct BlockManager<P: Payload> {
+    settings: Settings,
+    storage: Storage<P>,
+    acquirer: Acquirer<P>,
+    outbound: OutboundStreams<P>,
+    copies: Copies,
+    ssd_commands: VecDeque<BlockCommand<P>>,
+    /// Only the fields that no part counts itself.
+    counters: WorkerCounters,
+    is_draining: bool,
+}
+
+/// Acquisitions of requests.
+impl<P: Payload> BlockManager<P> {
+    /// Pins the blocks that the store holds. Nothing else happens before [`Self::start_acquisition`].
+    pub fn open_acquisition(
+        &mut self,
+        now: Timestamp,
+        options: AcquisitionOptions,
+    ) -> (AcquisitionId, Shortfall) {
+        (self.acquirer).insert_entry(now, &mut self.storage, options, true)
+    }
+
+    /// Reserves DRAM for `block_count` blocks, and returns whether it was available.
+    pub fn reserve_dram(&mut self, now: Timestamp, id: AcquisitionId, block_count: u32) -> bool {
+        let byte_count = self.settings.get_byte_count(block_count);
+        (self.acquirer).reserve_dram(now, &mut self.storage, id, byte_count)
+    }
+
+    /// Counts the blocks that an accepted request has found in DRAM.
+    pub fn record_dram_hits(&mut self, id: AcquisitionId) {
+        let entry = self.get_entry(id);
+        let hit_count = entry.options.blocks.len() as u32 - entry.missing.count_blocks();
+        self.counters.dram_hit_blocks += u64::from(hit_count);
+    }
+
+    /// With `is_prefill_finished`, the handoff source holds every block.
+    pub fn start_acquisition(&mut self, id: AcquisitionId, is_prefill_finished: bool) {
+        self.acquirer.start_entry(id, is_prefill_finished);
+    }
+
+    pub fn release_acquisition(&mut self, now: Timestamp, id: AcquisitionId) {
+        self.acquirer.remove_entry(now, &mut self.storage, id);
+    }
+
+    fn get_entry(&self, id: AcquisitionId) -> &Acquisition {
+        let entry = self.acquirer.get_entry(id);
+        entry.expect("the owner of an acquisition has not released it")
+    }
+
+    pub fn get_status(&self, id: AcquisitionId) -> AcquisitionStatus<'_> {
+        self.get_entry(id).get_status()
+    }
+
+    /// Returns the other acquisitions that miss blocks that `id` misses, with those blocks.
+    pub fn list_overlapping(
+        &self,
+        id: AcquisitionId,
+    ) -> impl Iterator<Item = (AcquisitionId, RangeSet)> {
+        self.acquirer.list_overlapping(id)
+    }
+
+    /// Returns blocks of the acquisition that are not missing.
+    pub fn read_blocks(&self, id: AcquisitionId, blocks: BlockRange) -> Vec<P> {
+        (self.storage.store).get_blocks(&self.get_entry(id).options.chain, blocks)
+    }
+
+    pub fn store_computed_blocks(
+        &mut self,
+        now: Timestamp,
+        id: AcquisitionId,
+        first_index: u32,
+        blocks: &[P],
+    ) {
+        self.store_acquired_blocks(now, id, first_index, blocks, BlockOrigin::Dram);
+    }
+
+    /// Stores blocks that no acquisition has asked for as home copies, if DRAM can take them.
+    pub fn store_home_blocks(
+        &mut self,
+        now: Timestamp,
+        chain: &Chain,
+        first_index: u32,
+        blocks: &[P],
+    ) {
+        _ = self.insert_home_blocks(now, ReservedBytes::default(), chain, first_index, blocks);
+    }
+
+    /// Keeps the acquisition's blocks under its retention, including those that it did not insert
+    /// itself, and `home_ranges` as home copies.
+    pub fn apply_retention(
+        &mut self,
+        now: Timestamp,
+        id: AcquisitionId,
+        home_ranges: &[BlockRange],
+    ) {
+        let Some(Acquisition { options, .. }) = self.acquirer.get_entry(id) else {
+            return;
+        };
+        let store = &mut self.storage.store;
+        store.retain(
+            now,
+            &options.chain,
+            options.blocks.clone(),
+            options.retention,
+        );
+        for range in home_ranges {
+            store.retain(now, &options.chain, range.clone(), Retention::Home);
+        }
+    }
+
+    /// For an acquisition whose request has ended: keeps only the `finished` blocks and those up
+    /// to the last that another worker awaits. Returns false if none is left.
+    pub fn trim_acquisition(&mut self, id: AcquisitionId, finished: &RangeSet) -> bool {
+        let entry = self.get_entry(id);
+        let awaited =
+            (self.outbound.find_awaited_blocks(&entry.options.chain)).intersect(&entry.missing);
+        let mut unneeded =
+            (entry.missing).intersect_range(awaited.get_end().unwrap_or(0)..u32::MAX);
+        unneeded.remove_all(finished);
+        let is_needed = unneeded != entry.missing;
+        if is_needed && !unneeded.is_empty() {
+            (self.acquirer).abandon_blocks(&mut self.storage, id, &unneeded);
+        }
+        is_needed
+    }
+
+    fn store_acquired_blocks(
+        &mut self,
+        now: Timestamp,
+        id: AcquisitionId,
+        first_index: u32,
+        blocks: &[P],
+        origin: BlockOrigin,
+    ) {
+        let Some(entry) = self.acquirer.get_entry_mut(id) else {
+            return;
+        };
+        let (chain, retention) = (entry.options.chain.clone(), entry.options.retention);
+        let (storage, reserved) = (&mut self.storage, &mut entry.reserved_bytes);
+        if storage
+            .insert_blocks(now, &chain, first_index, blocks, retention, reserved)
+            .is_ok()
+        {
+            self.distribute_blocks(now, &chain, first_index, blocks, origin);
+        } else {
+            entry.failure = Some(AbortReason::OutOfMemory);
+            self.acquirer.queue_update(id);
+        }
+    }
+
+    fn insert_home_blocks(
+        &mut self,
+        now: Timestamp,
+        mut reserved: ReservedBytes,
+        chain: &Chain,
+        first_index: u32,
+        blocks: &[P],
+    ) -> Result<(), StoreFull> {
+        let storage = &mut self.storage;
+        let result = storage.insert_blocks(
+            now,
+            chain,
+            first_index,
+            blocks,
+            Retention::Home,
+            &mut reserved,
+        );
+        storage.store.release(reserved);
+        result?;
+        self.distribute_blocks(now, chain, first_index, blocks, BlockOrigin::Dram);
+        Ok(())
+    }
+
+    /// Pins `blocks`, which have just entered DRAM, for every acquisition and stream that waits.
+    fn distribute_blocks(
+        &mut self,
+        now: Timestamp,
+        chain: &Chain,
+        first_index: u32,
+        blocks: &[P],
+        origin: BlockOrigin,
+    ) {
+        let (settings, storage) = (&self.settings, &mut self.storage);
+        let range = first_index..first_index + blocks.len() as u32;
+        (self.acquirer).distribute_blocks(now, storage, chain, range.clone());
+        (self.outbound).forward_blocks(now, settings, storage, chain, range, origin);
+    }
+}
+
+/// Inputs from the driver and the schedulers. `Worker` documents them.
+impl<P: Payload> BlockManager<P> {
+    pub fn handle_fetch_reply(&mut self, now: Timestamp, fetch: FetchId, reply: FetchReply<P>) {
+        (self.acquirer).handle_fetch_reply(now, &self.settings, fetch, reply);
+    }
+
+    pub fn handle_fetch_failure(&mut self, fetch: FetchId, is_corrupted: bool) {
+        self.counters.checksum_failures += u64::from(is_corrupted);
+        self.acquirer.fail_fetch(fetch);
+    }
+
+    pub fn handle_fetch_progress(&mut self, now: Timestamp, fetch: FetchId) {
+        self.acquirer.streams.record_progress(now, fetch);
+    }
+
+    pub fn open_outbound(
+        &mut self,
+        now: Timestamp,
+        request: FetchRequest,
+        is_worker: bool,
+    ) -> OutboundId {
+        let grace = if is_worker {
+            RESERVATION_GRACE
+        } else {
+            Duration::ZERO
+        };
+        (self.outbound).open_stream(now, &self.settings, &mut self.storage, request, grace)
+    }
+
+    pub fn handle_outbound_flushed(&mut self, now: Timestamp, id: OutboundId) {
+        (self.outbound).handle_flush(now, &self.settings, &mut self.storage, id);
+    }
+
+    pub fn handle_outbound_closed(&mut self, now: Timestamp, id: OutboundId) {
+        // An acquisition may have continued only for this reader.
+        if let Some(chain) = self.outbound.close_stream(now, &mut self.storage, id) {
+            self.acquirer.queue_related_updates(&chain);
+        }
+    }
+
+    pub fn handle_ssd_read(&mut self, now: Timestamp, job: SsdReadJob, blocks: Vec<P>) {
+        let (reader, first_index) = (job.reader, job.read.get_blocks().start);
+        let failed = self.storage.finish_read(job, blocks.len() as u32);
+        match reader {
+            SsdReader::Acquisition(id) => {
+                let Some(entry) = self.acquirer.get_entry_mut(id) else {
+                    return;
+                };
+                entry.ssd_reads.outstanding_count -= 1;
+                if !failed.is_empty() {
+                    entry.record_failure(self.settings.id, &failed);
+                }
+                if entry.options.request.is_some() {
+                    self.counters.ssd_hit_blocks += blocks.len() as u64;
+                }
+                self.acquirer.queue_update(id);
+                self.store_acquired_blocks(now, id, first_index, &blocks, BlockOrigin::Forwarded);
+            }
+            SsdReader::Outbound(id) => {
+                let (settings, storage) = (&self.settings, &mut self.storage);
+                let verified = (first_index, blocks);
+                (self.outbound).handle_ssd_read(now, settings, storage, id, verified, &failed);
+            }
+        }
+    }
+
+    pub fn handle_ssd_write(&mut self, now: Timestamp, job: SsdWrite<P>, is_written: bool) {
+        self.storage.finish_write(now, job, is_written);
+        self.storage.queue_demotions(now, self.is_draining);
+    }
+
+    pub fn begin_put(&mut self, now: Timestamp, byte_count: u64) -> Result<Put, PutError> {
+        if self.is_draining {
+            return Err(PutError::Draining);
+        }
+        let mut put = Put::default();
+        let result = self.storage.store.reserve(now, byte_count, &mut put.0);
+        result.map(|()| put).map_err(|_| PutError::OutOfMemory)
+    }
+
+    pub fn handle_put(
+        &mut self,
+        now: Timestamp,
+        put: Put,
+        chain: &Chain,
+        first_index: u32,
+        blocks: &[P],
+    ) -> Result<(), PutError> {
+        if first_index as usize + blocks.len() > chain.len() {
+            self.cancel_put(put);
+            return Err(PutError::OutsideChain);
+        }
+        self.insert_home_blocks(now, put.0, chain, first_index, blocks)
+            .map_err(|_| PutError::OutOfMemory)?;
+        self.counters.received_bytes += self.settings.count_payload_bytes(blocks);
+        Ok(())
+    }
+
+    pub fn cancel_put(&mut self, put: Put) {
+        self.storage.store.release(put.0);
+    }
+
+    pub fn handle_pool_order(&mut self, now: Timestamp, order: PoolOrder) {
+        let (storage, acquirer) = (&mut self.storage, &mut self.acquirer);
+        (self.copies).handle_order(
+            now,
+            &self.settings,
+            storage,
+            acquirer,
+            order,
+            !self.is_draining,
+        );
+    }
+}
+
+/// The life cycle, the event loop and the load.
+impl<P: Payload> BlockManager<P> {
+    pub fn new(config: &Config, id: NodeId, role: Role, seed: u64, store: Store<P>) -> Self {
+        let link_rate = config
+            .hardware
+            .scale_to(&config.model)
+            .link_bytes_per_second;
+        let block_bytes = config.model.get_block_bytes();
+        Self {
+            settings: Settings::new(config, id, role, block_bytes, seed),
+            storage: Storage::new(config, block_bytes, store),
+            acquirer: Acquirer::new(link_rate),
+            outbound: OutboundStreams::new(link_rate),
+            copies: Copies::default(),
+            ssd_commands: VecDeque::new(),
+            counters: WorkerCounters::default(),
+            is_draining: false,
+        }
+    }
+
+    /// Refuses new copies and puts, and writes every home copy to SSD.
+    pub fn start_drain(&mut self, now: Timestamp) {
+        self.is_draining = true;
+        self.storage.queue_demotions(now, true);
+    }
+
+    /// Returns whether no reader and no SSD write would lose by an exit.
+    pub fn is_idle(&self) -> bool {
+        self.outbound.count_streams() == 0 && self.storage.get_outstanding_write_count() == 0
+    }
+
+    /// Returns whether a request depends on the timeouts of a stream.
+    pub fn has_foreground_streams(&self) -> bool {
+        let is_fetching = |entry: &Acquisition| {
+            !entry.options.priority.is_background && !entry.fetches.is_empty()
+        };
+        self.acquirer.list_incomplete().any(is_fetching) || self.outbound.has_foreground_streams()
+    }
+
+    /// Runs the periodic checks. `pause` is the time for which this process has not run.
+    pub fn run_tick(
+        &mut self,
+        now: Timestamp,
+        pause: Duration,
+        estimate_recompute_time: impl FnOnce() -> RecomputeTime,
+    ) {
+        if self.acquirer.streams.count_streams() > 0 {
+            let recompute = estimate_recompute_time();
+            self.acquirer.check_fetches(now, pause, recompute);
+        }
+        (self.outbound).check_streams(now, pause, &self.settings, &self.acquirer);
+        while let Some(id) = self.copies.find_expired(now) {
+            self.end_copy(now, id);
+        }
+        self.storage.queue_demotions(now, self.is_draining);
+    }
+
+    fn end_copy(&mut self, now: Timestamp, id: AcquisitionId) {
+        self.copies.remove_copy(id);
+        self.release_acquisition(now, id);
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.outbound.handle_timeout(now);
+    }
+
+    #[inline]
+    pub fn poll_timeout(&self) -> Timestamp {
+        (self.outbound.poll_timeout())
+            .min(self.acquirer.streams.poll_timeout())
+            .min(self.storage.poll_timeout())
+    }
+
+    /// Does the work that has become possible, up to the next event. Other calls only queue
+    /// follow-up work, so nothing recurses.
+    #[inline]
+    pub fn poll_event(&mut self, now: Timestamp) -> Option<BlockEvent> {
+        loop {
+            let (settings, storage) = (&self.settings, &mut self.storage);
+            if let Some(id) = self.acquirer.poll_updated(now, settings, storage) {
+                if let Some(event) = self.handle_updated_acquisition(now, id) {
+                    return Some(event);
+                }
+            } else if let Some(chain) = self.acquirer.poll_changed_chain() {
+                self.outbound.queue_related_updates(&chain);
+            } else if !(self.outbound).run_update(now, settings, storage, &self.acquirer) {
+                let slice = self.acquirer.streams.poll_slice(now)?;
+                let (id, block_count) = (slice.owner, slice.blocks.len() as u64);
+                self.counters.received_bytes += slice.byte_count;
+                if (self.acquirer.get_entry(id))
+                    .is_some_and(|entry| entry.options.request.is_some())
+                {
+                    *match slice.tier {
+                        Tier::Dram => &mut self.counters.remote_dram_hit_blocks,
+                        Tier::Ssd => &mut self.counters.remote_ssd_hit_blocks,
+                    } += block_count;
+                }
+                let origin = BlockOrigin::Forwarded;
+                self.store_acquired_blocks(now, id, slice.first_index, &slice.blocks, origin);
+            }
+        }
+    }
+
+    fn handle_updated_acquisition(
+        &mut self,
+        now: Timestamp,
+        id: AcquisitionId,
+    ) -> Option<BlockEvent> {
+        let entry = self.get_entry(id);
+        match (entry.options.request, entry.failure) {
+            (Some(_), Some(reason)) => return Some(BlockEvent::Failed(id, reason)),
+            (Some(_), None) => return Some(BlockEvent::Changed(id)),
+            (None, Some(_)) => self.end_copy(now, id),
+            (None, None) if entry.missing.is_empty() => {
+                self.apply_retention(now, id, &[]);
+                self.end_copy(now, id);
+            }
+            (None, None) => {}
+        }
+        None
+    }
+
+    /// Releases what the egress and SSD limiters allow. It comes after all events of an input, so
+    /// that the most urgent of the input's transfers goes first.
+    #[inline]
+    pub fn run_limiters(&mut self, now: Timestamp) {
+        self.outbound.send_ready_slices(now);
+        while let Some(command) = self.storage.poll_command(now) {
+            self.ssd_commands.push_back(command);
+        }
+    }
+
+    #[inline]
+    pub fn poll_command(&mut self) -> Option<BlockCommand<P>> {
+        (self.acquirer.streams.poll_command())
+            .or_else(|| self.outbound.poll_command())
+            .or_else(|| self.ssd_commands.pop_front())
+    }
+
+    pub fn get_store(&self) -> &Store<P> {
+        &self.storage.store
+    }
+
+    /// For reading the store's events and snapshots.
+    pub fn get_store_mut(&mut self) -> &mut Store<P> {
+        &mut self.storage.store
+    }
+
+    /// Returns the counters of transfers and tiers. Those of compute are zero.
+    pub fn get_counters(&self) -> WorkerCounters {
+        let mut counters = WorkerCounters {
+            sent_bytes: self.outbound.get_sent_bytes(),
+            failed_fetches: self.acquirer.get_failed_fetch_count(),
+            ..self.counters
+        };
+        self.storage.fill_counters(&mut counters);
+        counters
+    }
+
+    pub fn fill_load(&mut self, now: Timestamp, load: &mut WorkerLoad) {
+        let (egress_bytes, mut ssd_blocks) = self.outbound.measure_backlogs();
+        for entry in self.acquirer.list_incomplete() {
+            if !entry.options.priority.is_background {
+                ssd_blocks += entry.ssd_reads.pending.count_blocks();
+            }
+        }
+        load.egress_backlog_bytes = egress_bytes;
+        load.ingress_backlog_bytes = self.acquirer.streams.get_backlog_bytes();
+        load.ssd_read_backlog_bytes =
+            self.storage.get_read_backlog_bytes() + self.settings.get_byte_count(ssd_blocks);
+        self.storage.store.fill_load(now, load);
+    }
+
+    /// Its `reservation_count` counts acquisitions, and DRAM that is reserved for nothing.
+    pub fn get_state(&self) -> WorkerState {
+        let (store, acquisition_count) = (&self.storage.store, self.acquirer.count_entries());
+        let outbound_count = self.outbound.count_streams();
+        let has_leaked_bytes =
+            acquisition_count + outbound_count == 0 && store.get_reserved_bytes() > 0;
+        WorkerState {
+            reservation_count: acquisition_count as u64 + u64::from(has_leaked_bytes),
+            // Demotion continues on an idle worker.
+            pin_count: store.get_pin_count()
+                - u64::from(self.storage.get_outstanding_write_count()),
+            transfer_count: (self.acquirer.streams.count_streams() + outbound_count) as u64,
+            pin_violation_count: store.get_counters().pin_violation_count,
+            store: store.get_digest(),
+        }
+    }
+}

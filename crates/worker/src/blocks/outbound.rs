@@ -1,0 +1,470 @@
+//! The sending side of fetch streams, and the egress limiter.
+//!
+//! A block that is not in DRAM is read from SSD, forwarded when an acquisition brings it in, or
+//! answered with `Missing`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfleet_protocol::{BlockRange, Chain, FetchReply, FetchRequest, Payload, Tier, Timestamp};
+use slotmap::SlotMap;
+
+use super::acquirer::Acquirer;
+use super::command::{BlockCommand, OutboundId, SsdReader};
+use super::limiter::Limiter;
+use super::outbound_stream::{BlockOrigin, MIN_WINDOW_SLICES, OutboundStream, Slice};
+use super::root_index::{RootIndex, find_shared_blocks, is_within_chain};
+use super::settings::Settings;
+use super::storage::{MAX_OUTSTANDING_READS, Storage};
+use crate::priority::Priority;
+use crate::range_set::RangeSet;
+
+/// A copy usually waits for a decode worker, a prefill worker and a holder. Up to this hop count,
+/// a change is no sign of a cycle and waits for the next periodic `Pending`.
+const MAX_USUAL_COPY_HOP_COUNT: u32 = 3;
+
+pub(super) struct OutboundStreams<P> {
+    streams: SlotMap<OutboundId, OutboundStream<P>>,
+    /// The streams with awaited blocks.
+    awaiting: RootIndex<OutboundId>,
+    /// Streams whose awaited blocks may no longer be expected.
+    updates: Vec<OutboundId>,
+    /// The earliest `grace_until` that delays a `Missing`.
+    grace_timeout_at: Timestamp,
+    limiter: Limiter<Slice<P>>,
+    commands: VecDeque<BlockCommand<P>>,
+    sent_bytes: u64,
+}
+
+impl<P: Payload> OutboundStreams<P> {
+    pub fn new(bytes_per_second: Option<f64>) -> Self {
+        Self {
+            streams: SlotMap::default(),
+            awaiting: RootIndex::default(),
+            updates: Vec::new(),
+            grace_timeout_at: Timestamp::MAX,
+            limiter: Limiter::new(bytes_per_second),
+            commands: VecDeque::new(),
+            sent_bytes: 0,
+        }
+    }
+
+    pub fn count_streams(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    fn list_foreground_streams(&self) -> impl Iterator<Item = &OutboundStream<P>> {
+        // A scan reads every slot that was ever used.
+        let streams = self.streams.values().take(self.streams.len());
+        streams.filter(|stream| !stream.priority.is_background)
+    }
+
+    pub fn has_foreground_streams(&self) -> bool {
+        self.list_foreground_streams().next().is_some()
+    }
+
+    /// Returns the foreground bytes that wait for the link, and the blocks that wait for the SSD.
+    pub fn measure_backlogs(&self) -> (u64, u32) {
+        let (mut link_bytes, mut ssd_blocks) = (self.limiter.get_foreground_bytes(), 0);
+        for stream in self.list_foreground_streams() {
+            link_bytes += stream.count_waiting_bytes();
+            ssd_blocks += stream.ssd_reads.pending.count_blocks();
+        }
+        (link_bytes, ssd_blocks)
+    }
+
+    /// Returns the blocks of `chain` that other workers wait for.
+    pub fn find_awaited_blocks(&self, chain: &Chain) -> RangeSet {
+        let mut awaited = RangeSet::default();
+        for id in self.awaiting.find_related(chain) {
+            let stream = &self.streams[id];
+            awaited.insert_all(
+                &(stream.awaited).intersect_range(find_shared_blocks(chain, &stream.chain)),
+            );
+        }
+        awaited
+    }
+
+    /// For `grace`, a block that the worker does not expect is not answered with `Missing`.
+    pub fn open_stream(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        request: FetchRequest,
+        grace: Duration,
+    ) -> OutboundId {
+        let FetchRequest {
+            chain,
+            blocks,
+            due_after,
+        } = request;
+        let mut priority = Priority::new(now, due_after);
+        if settings.get_byte_count(blocks.len() as u32) <= settings.small_fetch_bytes {
+            // A small fetch delays a bulk transfer far less than the reverse.
+            priority.due_at = Timestamp::ZERO;
+        }
+        let is_valid = is_within_chain(&blocks, &chain);
+        let id = (self.streams)
+            .insert_with_key(|id| OutboundStream::new(now, id, chain, priority, grace));
+        if is_valid {
+            self.streams[id].on_ssd = self.locate_blocks(now, settings, storage, id, blocks);
+        } else {
+            (self.commands).push_back(BlockCommand::SendReply(id, FetchReply::Missing(blocks)));
+        }
+        self.updates.push(id);
+        id
+    }
+
+    /// Returns the chain of the stream, if it was open.
+    pub fn close_stream(
+        &mut self,
+        now: Timestamp,
+        storage: &mut Storage<P>,
+        id: OutboundId,
+    ) -> Option<Chain> {
+        let stream = self.streams.remove(id)?;
+        if !stream.is_finished() {
+            self.awaiting.remove(id);
+            self.limiter.cancel(now, |slice| slice.stream == id);
+        }
+        storage.store.unpin(now, stream.pin);
+        storage.store.release(stream.reserved_bytes);
+        storage.cancel_reads(now, SsdReader::Outbound(id), &stream.ssd_reads);
+        Some(stream.chain)
+    }
+
+    pub fn handle_flush(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        id: OutboundId,
+    ) {
+        if (self.streams.get_mut(id)).is_some_and(|stream| stream.record_flush(now)) {
+            self.advance_stream(now, settings, storage, id);
+        }
+    }
+
+    /// `blocks` start at `first_index` and passed their checksums, and `failed` did not.
+    pub fn handle_ssd_read(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        id: OutboundId,
+        (first_index, blocks): (u32, Vec<P>),
+        failed: &RangeSet,
+    ) {
+        if let Some(stream) = self.streams.get_mut(id) {
+            stream.ssd_reads.outstanding_count -= 1;
+            stream.queue_blocks(settings, first_index, blocks, BlockOrigin::Ssd);
+            self.relocate_blocks(now, settings, storage, id, failed);
+            self.advance_stream(now, settings, storage, id);
+        }
+    }
+
+    /// Pins `blocks`, queues those in DRAM and awaits the rest. Returns those that are only on SSD.
+    fn locate_blocks(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        id: OutboundId,
+        blocks: BlockRange,
+    ) -> RangeSet {
+        let stream = &mut self.streams[id];
+        let (mut awaited, mut on_ssd) = (RangeSet::from(blocks.clone()), RangeSet::default());
+        for location in (storage.store).pin(now, &stream.chain, blocks, &mut stream.pin) {
+            match location.tier {
+                Tier::Dram => {
+                    awaited.remove(location.blocks.clone());
+                    queue_dram_blocks(
+                        settings,
+                        storage,
+                        stream,
+                        location.blocks,
+                        BlockOrigin::Dram,
+                    );
+                }
+                Tier::Ssd => on_ssd.insert(location.blocks),
+            }
+        }
+        if stream.awaited.is_empty() && !awaited.is_empty() {
+            self.awaiting.insert(&stream.chain, id);
+        }
+        stream.awaited.insert_all(&awaited);
+        on_ssd
+    }
+
+    /// Blocks that the SSD did not deliver may be in DRAM by now, or a request may recompute them.
+    fn relocate_blocks(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        id: OutboundId,
+        blocks: &RangeSet,
+    ) {
+        if !blocks.is_empty() && !self.streams[id].is_aborted {
+            self.streams[id].on_ssd.remove_all(blocks);
+            for range in blocks.iter() {
+                self.locate_blocks(now, settings, storage, id, range);
+            }
+            self.updates.push(id);
+        }
+    }
+
+    /// Queues `blocks`, which have just entered DRAM, on the streams that await them.
+    pub fn forward_blocks(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        chain: &Chain,
+        blocks: BlockRange,
+        origin: BlockOrigin,
+    ) {
+        for id in self.awaiting.find_related(chain) {
+            let stream = &mut self.streams[id];
+            let shared_end = find_shared_blocks(chain, &stream.chain).end;
+            let arrived = (stream.awaited).take_range(blocks.start..blocks.end.min(shared_end));
+            if arrived.is_empty() {
+                continue;
+            }
+            if stream.awaited.is_empty() {
+                self.awaiting.remove(id);
+            }
+            for range in arrived.iter() {
+                storage
+                    .store
+                    .pin(now, chain, range.clone(), &mut stream.pin);
+                queue_dram_blocks(settings, storage, stream, range, origin);
+            }
+            self.advance_stream(now, settings, storage, id);
+        }
+    }
+
+    /// Fills the stream's window, and ends the stream once everything is answered and flushed.
+    fn advance_stream(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        id: OutboundId,
+    ) {
+        let stream = &mut self.streams[id];
+        if stream.is_aborted || !stream.fill_window(now, &mut self.limiter) {
+            return;
+        }
+        if !stream.ssd_reads.is_finished() {
+            let (reader, reads) = (SsdReader::Outbound(id), &mut stream.ssd_reads);
+            let unreadable =
+                storage.queue_reads(now, reader, &stream.chain, stream.priority, reads);
+            self.relocate_blocks(now, settings, storage, id, &unreadable);
+        }
+        if self.streams[id].is_finished() {
+            self.close_stream(now, storage, id);
+            self.commands.push_back(BlockCommand::FinishOutbound(id));
+        }
+    }
+
+    /// What the worker expects of `chain`, or from where, has changed.
+    pub fn queue_related_updates(&mut self, chain: &Chain) {
+        self.updates.extend(self.awaiting.find_related(chain));
+    }
+
+    /// Updates one stream that needs it, and returns false if none does.
+    #[inline]
+    pub fn run_update(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        acquirer: &Acquirer<P>,
+    ) -> bool {
+        let Some(id) = self.updates.pop() else {
+            return false;
+        };
+        if let Some(stream) = self.streams.get_mut(id) {
+            if !stream.awaited.is_empty() {
+                if !stream.on_ssd.is_empty() {
+                    claim_ssd_blocks(now, settings, storage, acquirer, stream);
+                }
+                self.resolve_awaited_blocks(now, settings, acquirer, id);
+            }
+            self.advance_stream(now, settings, storage, id);
+        }
+        true
+    }
+
+    /// Answers `Missing` for awaited blocks that will not come, and passes on a grown hop count.
+    /// In a cycle of waits the count grows at network speed until it passes a worker's limit.
+    fn resolve_awaited_blocks(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        acquirer: &Acquirer<P>,
+        id: OutboundId,
+    ) {
+        let stream = &mut self.streams[id];
+        let mut missing = acquirer.find_unexpected_blocks(&stream.chain, &stream.awaited);
+        if !missing.is_empty() && now < stream.grace_until {
+            self.grace_timeout_at = self.grace_timeout_at.min(stream.grace_until);
+            missing = RangeSet::default();
+        }
+        let (hop_count, cyclic) = measure_hop_count(settings, acquirer, stream);
+        missing.insert_all(&cyclic);
+        stream.awaited.remove_all(&missing);
+        if stream.awaited.is_empty() {
+            self.awaiting.remove(id);
+        } else if hop_count != stream.sent_hop_count
+            && !(stream.priority.is_background && hop_count <= MAX_USUAL_COPY_HOP_COUNT)
+        {
+            // Only growth is sent at once, which bounds the replies between two ticks by the
+            // limit. A prefill worker that forwards one fetch is the usual case, and waits too.
+            stream.has_unsent_hop_count = true;
+            if hop_count > stream.sent_hop_count.max(settings.can_compute.into()) {
+                stream.record_sent_hop_count(now, hop_count);
+                let reply = FetchReply::Pending { hop_count };
+                self.commands.push_back(BlockCommand::SendReply(id, reply));
+            }
+        }
+        let replies = missing.iter().map(FetchReply::Missing);
+        (self.commands).extend(replies.map(|reply| BlockCommand::SendReply(id, reply)));
+    }
+
+    /// Keeps waiting readers from timing out, and disconnects stalled ones.
+    pub fn check_streams(
+        &mut self,
+        now: Timestamp,
+        pause: Duration,
+        settings: &Settings,
+        acquirer: &Acquirer<P>,
+    ) {
+        let stream_count = self.streams.len();
+        for (id, stream) in self.streams.iter_mut().take(stream_count) {
+            if stream.is_aborted {
+                continue;
+            }
+            if stream.check_reader_stall(now, pause) {
+                stream.is_aborted = true;
+                stream.awaited = RangeSet::default();
+                self.awaiting.remove(id);
+                self.limiter.cancel(now, |slice| slice.stream == id);
+                self.commands.push_back(BlockCommand::AbortOutbound(id));
+            } else if stream.is_pending_due(now) {
+                let (hop_count, _) = measure_hop_count(settings, acquirer, stream);
+                stream.record_sent_hop_count(now, hop_count);
+                let reply = FetchReply::Pending { hop_count };
+                self.commands.push_back(BlockCommand::SendReply(id, reply));
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        if now >= self.grace_timeout_at {
+            self.grace_timeout_at = Timestamp::MAX;
+            self.updates.extend(self.awaiting.iter());
+        }
+    }
+
+    #[inline]
+    pub fn poll_timeout(&self) -> Timestamp {
+        self.grace_timeout_at.min(self.limiter.get_ready_time())
+    }
+
+    /// Sends the slices whose time on the link is paid for.
+    #[inline]
+    pub fn send_ready_slices(&mut self, now: Timestamp) {
+        while let Some(slice) = self.limiter.pop_ready(now) {
+            self.streams[slice.stream].record_sent_slice(now);
+            self.sent_bytes += slice.byte_count;
+            let reply = FetchReply::Blocks {
+                first_index: slice.first_index,
+                blocks: slice.blocks,
+                tier: match slice.origin {
+                    BlockOrigin::Ssd => Tier::Ssd,
+                    _ => Tier::Dram,
+                },
+            };
+            (self.commands).push_back(BlockCommand::SendReply(slice.stream, reply));
+        }
+    }
+
+    #[inline]
+    pub fn poll_command(&mut self) -> Option<BlockCommand<P>> {
+        self.commands.pop_front()
+    }
+}
+
+fn queue_dram_blocks<P: Payload>(
+    settings: &Settings,
+    storage: &Storage<P>,
+    stream: &mut OutboundStream<P>,
+    range: BlockRange,
+    origin: BlockOrigin,
+) {
+    let blocks = storage.store.get_blocks(&stream.chain, range.clone());
+    debug_assert_eq!(blocks.len(), range.len(), "pinned blocks stay in DRAM");
+    stream.queue_blocks(settings, range.start, blocks, origin);
+}
+
+/// Reads the awaited blocks that are on SSD, except those that a request will read anyway.
+fn claim_ssd_blocks<P: Payload>(
+    now: Timestamp,
+    settings: &Settings,
+    storage: &mut Storage<P>,
+    acquirer: &Acquirer<P>,
+    stream: &mut OutboundStream<P>,
+) {
+    let mut blocks = stream.awaited.intersect(&stream.on_ssd);
+    for (_, entry) in acquirer.list_related(&stream.chain) {
+        if !entry.options.priority.is_background {
+            let mut read_by_request = entry.find_shared_missing(&stream.chain);
+            for fetch in acquirer.list_streams(entry) {
+                read_by_request.remove_all(&fetch.unanswered);
+            }
+            blocks.remove_all(&read_by_request);
+        }
+    }
+    let buffered_reads = MAX_OUTSTANDING_READS + MIN_WINDOW_SLICES as u32;
+    let buffer_blocks = (blocks.count_blocks()).min(buffered_reads * storage.get_read_blocks());
+    let shortfall = (settings.get_byte_count(buffer_blocks))
+        .saturating_sub(stream.reserved_bytes.get_byte_count());
+    if (storage
+        .store
+        .reserve(now, shortfall, &mut stream.reserved_bytes))
+    .is_ok()
+    {
+        stream.awaited.remove_all(&blocks);
+        stream.ssd_reads.pending.insert_all(&blocks);
+    }
+}
+
+/// Returns the longest chain of fetches that the stream waits for, and the awaited blocks whose
+/// chain is over the limit.
+fn measure_hop_count<P: Payload>(
+    settings: &Settings,
+    acquirer: &Acquirer<P>,
+    stream: &OutboundStream<P>,
+) -> (u32, RangeSet) {
+    let (mut hop_count, mut cyclic) = (0, RangeSet::default());
+    for (_, entry) in acquirer.list_related(&stream.chain) {
+        let shared = find_shared_blocks(&stream.chain, &entry.options.chain);
+        let awaited = stream.awaited.intersect_range(shared);
+        for fetch in acquirer.list_streams(entry) {
+            let blocks = awaited.intersect(&fetch.unanswered);
+            if fetch.hop_count >= settings.get_max_hop_count() {
+                cyclic.insert_all(&blocks);
+            } else if !blocks.is_empty() {
+                hop_count = hop_count.max(fetch.hop_count + 1);
+            }
+        }
+    }
+    (hop_count, cyclic)
+}

@@ -1,0 +1,60 @@
+//! The constants of a worker's transfers.
+
+use kvfleet_config::Config;
+use kvfleet_model::mix;
+use kvfleet_protocol::{NodeId, Payload, Role};
+
+use super::limiter::BURST;
+
+/// On a decode worker, a longer chain of waiting workers is taken for a cycle and answered with
+/// `Missing`. It is below the limit of prefill workers, so that decode workers keep their last source.
+const MAX_DECODE_HOP_COUNT: u32 = 32;
+/// On a prefill worker, a longer chain of waiting workers is taken for a cycle, and its source is
+/// dropped.
+const MAX_PREFILL_HOP_COUNT: u32 = 64;
+/// The range of a random addition to the hop limit, so that one worker of a cycle reaches its limit
+/// before the others.
+const HOP_COUNT_SPREAD: u64 = 32;
+
+#[derive(Clone, Copy)]
+pub(super) struct Settings {
+    pub id: NodeId,
+    /// Whether the worker has the prefill role, and so can compute a block instead of waiting.
+    pub can_compute: bool,
+    pub block_bytes: u64,
+    pub slice_bytes: u64,
+    /// A fetch of at most this size goes before larger ones.
+    pub small_fetch_bytes: u64,
+    extra_hop_count: u32,
+}
+
+impl Settings {
+    pub fn new(config: &Config, id: NodeId, role: Role, block_bytes: u64, seed: u64) -> Self {
+        Self {
+            id,
+            can_compute: role == Role::Prefill,
+            block_bytes,
+            slice_bytes: config.get_slice_bytes(config.worker.transfer_quantum),
+            small_fetch_bytes: config.get_slice_bytes(BURST).max(block_bytes),
+            extra_hop_count: (mix(!seed) % HOP_COUNT_SPREAD) as u32,
+        }
+    }
+
+    pub fn get_max_hop_count(&self) -> u32 {
+        self.extra_hop_count
+            + match self.can_compute {
+                true => MAX_PREFILL_HOP_COUNT,
+                false => MAX_DECODE_HOP_COUNT,
+            }
+    }
+
+    pub fn get_byte_count(&self, block_count: u32) -> u64 {
+        u64::from(block_count) * self.block_bytes
+    }
+
+    pub fn count_payload_bytes(&self, blocks: &[impl Payload]) -> u64 {
+        (blocks.iter())
+            .map(|block| block.get_byte_count(self.block_bytes))
+            .sum()
+    }
+}

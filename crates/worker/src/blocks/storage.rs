@@ -1,0 +1,171 @@
+//! The store, with its SSD reads and writes paced at the device's rates.
+
+use kvfleet_config::Config;
+use kvfleet_protocol::{BlockKey, Payload, Retention, Timestamp, WorkerCounters};
+use kvfleet_store::{ReservedBytes, SsdWrite, Store, StoreFull};
+
+use super::command::{BlockCommand, SsdReadJob, SsdReader};
+use super::limiter::Limiter;
+use crate::priority::Priority;
+use crate::range_set::RangeSet;
+
+/// Outstanding SSD writes. The second keeps the device busy while the first completes.
+const MAX_OUTSTANDING_WRITES: u32 = 2;
+/// Outstanding SSD reads of one reader.
+pub(super) const MAX_OUTSTANDING_READS: u32 = 3;
+/// The most bytes of one SSD job, unless one block is larger.
+const MAX_JOB_BYTES: u64 = 16 << 20;
+
+/// The SSD reads of one reader.
+#[derive(Default)]
+pub(super) struct SsdReads {
+    /// Blocks for which no read has begun.
+    pub pending: RangeSet,
+    pub outstanding_count: u32,
+}
+
+impl SsdReads {
+    pub fn is_finished(&self) -> bool {
+        self.pending.is_empty() && self.outstanding_count == 0
+    }
+}
+
+pub(super) struct Storage<P: Payload> {
+    pub store: Store<P>,
+    reads: Limiter<SsdReadJob>,
+    writes: Limiter<SsdWrite<P>>,
+    outstanding_write_count: u32,
+    read_blocks: u32,
+    write_blocks: u32,
+    read_bytes: u64,
+    written_bytes: u64,
+    checksum_failures: u64,
+}
+
+impl<P: Payload> Storage<P> {
+    pub fn new(config: &Config, block_bytes: u64, store: Store<P>) -> Self {
+        let profile = config.hardware.scale_to(&config.model);
+        let count_job_blocks = |bytes: u64| (bytes.min(MAX_JOB_BYTES) / block_bytes).max(1) as u32;
+        Self {
+            store,
+            reads: Limiter::new(profile.ssd_read_bytes_per_second),
+            writes: Limiter::new(profile.ssd_write_bytes_per_second),
+            outstanding_write_count: 0,
+            // A read fills one slice of the link, or one job where no limiter applies.
+            read_blocks: count_job_blocks(config.get_link_bytes(config.worker.transfer_quantum)),
+            write_blocks: count_job_blocks(profile.dram_bytes / 32).min(config.pool.stripe_blocks),
+            read_bytes: 0,
+            written_bytes: 0,
+            checksum_failures: 0,
+        }
+    }
+
+    /// Returns the most blocks of one read.
+    pub fn get_read_blocks(&self) -> u32 {
+        self.read_blocks
+    }
+
+    pub fn get_outstanding_write_count(&self) -> u32 {
+        self.outstanding_write_count
+    }
+
+    pub fn get_read_backlog_bytes(&self) -> u64 {
+        self.reads.get_foreground_bytes()
+    }
+
+    pub fn fill_counters(&self, counters: &mut WorkerCounters) {
+        let store_counters = self.store.get_counters();
+        counters.evicted_dram_blocks = store_counters.evicted_dram_blocks;
+        counters.evicted_ssd_blocks = store_counters.evicted_ssd_blocks;
+        counters.ssd_read_bytes = self.read_bytes;
+        counters.ssd_written_bytes = self.written_bytes;
+        counters.checksum_failures += self.checksum_failures;
+    }
+
+    /// The only way for blocks to enter the store.
+    pub fn insert_blocks(
+        &mut self,
+        now: Timestamp,
+        chain: &[BlockKey],
+        first_index: u32,
+        blocks: &[P],
+        retention: Retention,
+        reserved: &mut ReservedBytes,
+    ) -> Result<(), StoreFull> {
+        (self.store).insert(now, chain, first_index, blocks, retention, reserved)
+    }
+
+    /// Begins the reader's next reads. Returns the pending blocks that have left the SSD tier.
+    pub fn queue_reads(
+        &mut self,
+        now: Timestamp,
+        reader: SsdReader,
+        chain: &[BlockKey],
+        priority: Priority,
+        reads: &mut SsdReads,
+    ) -> RangeSet {
+        let mut unreadable = RangeSet::default();
+        while reads.outstanding_count < MAX_OUTSTANDING_READS
+            && let Some(range) = reads.pending.get_front(self.read_blocks)
+        {
+            if let Some(read) = self.store.begin_ssd_read(now, chain, range.clone()) {
+                reads.pending.remove(read.get_blocks());
+                reads.outstanding_count += 1;
+                let byte_count = read.get_byte_count();
+                (self.reads).push(now, priority, byte_count, SsdReadJob { read, reader });
+            } else {
+                unreadable.insert_all(&reads.pending.take_range(range.start..range.start + 1));
+            }
+        }
+        unreadable
+    }
+
+    /// Cancels the reader's reads that the driver has not received.
+    pub fn cancel_reads(&mut self, now: Timestamp, reader: SsdReader, reads: &SsdReads) {
+        if reads.outstanding_count > 0 {
+            for job in self.reads.cancel(now, |job| job.reader == reader) {
+                self.store.cancel_ssd_read(job.read);
+            }
+        }
+    }
+
+    /// Ends a read whose first `verified_count` blocks passed their checksums, and returns the others.
+    pub fn finish_read(&mut self, job: SsdReadJob, verified_count: u32) -> RangeSet {
+        let range = job.read.get_blocks();
+        let failed = RangeSet::from(range.start + verified_count..range.end);
+        self.read_bytes += job.read.get_byte_count();
+        self.checksum_failures += u64::from(!failed.is_empty());
+        self.store.finish_ssd_read(job.read, verified_count);
+        failed
+    }
+
+    pub fn queue_demotions(&mut self, now: Timestamp, is_draining: bool) {
+        while self.outstanding_write_count < MAX_OUTSTANDING_WRITES
+            && let Some(job) = (self.store).begin_demotion(now, self.write_blocks, is_draining)
+        {
+            self.outstanding_write_count += 1;
+            (self.writes).push(now, Priority::new(now, None), job.get_byte_count(), job);
+        }
+    }
+
+    pub fn finish_write(&mut self, now: Timestamp, job: SsdWrite<P>, is_written: bool) {
+        if is_written {
+            self.written_bytes += job.get_byte_count();
+        }
+        self.store.finish_demotion(now, job, is_written);
+        self.outstanding_write_count -= 1;
+    }
+
+    #[inline]
+    pub fn poll_timeout(&self) -> Timestamp {
+        self.reads
+            .get_ready_time()
+            .min(self.writes.get_ready_time())
+    }
+
+    #[inline]
+    pub fn poll_command(&mut self, now: Timestamp) -> Option<BlockCommand<P>> {
+        (self.reads.pop_ready(now).map(BlockCommand::ReadSsd))
+            .or_else(|| self.writes.pop_ready(now).map(BlockCommand::WriteSsd))
+    }
+}

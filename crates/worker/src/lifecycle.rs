@@ -1,0 +1,107 @@
+//! Whether a worker takes work: its drain before an exit, and the health of its engine.
+
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::Timestamp;
+
+use crate::engine::EngineLoad;
+
+/// The shortest drain. Plans that were made before the schedulers knew of it still name this
+/// worker as a source.
+const MIN_DRAIN_TIME: Duration = Duration::from_millis(100);
+/// After the handover of a drain, other workers get this long to finish their fetches.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Work may take this many times its expected time, plus `worker.engine_timeout`, before the
+/// engine counts as hung.
+const ENGINE_SLOWDOWN_LIMIT: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DrainState {
+    Serving,
+    Draining { started_at: Timestamp },
+    Drained,
+}
+
+pub(crate) struct Lifecycle {
+    drain_timeout: Duration,
+    engine_timeout: Duration,
+    drain: DrainState,
+    is_engine_available: bool,
+    /// The engine's load when it last showed progress or had no work.
+    engine_load: EngineLoad,
+    engine_progress_at: Timestamp,
+}
+
+impl Lifecycle {
+    pub fn new(now: Timestamp, config: &Config) -> Self {
+        Self {
+            drain_timeout: config.worker.drain_timeout,
+            engine_timeout: config.worker.engine_timeout,
+            drain: DrainState::Serving,
+            is_engine_available: true,
+            engine_load: EngineLoad::default(),
+            engine_progress_at: now,
+        }
+    }
+
+    pub fn is_accepting(&self) -> bool {
+        self.drain == DrainState::Serving && self.is_engine_available
+    }
+
+    /// Returns false if a drain has started before.
+    pub fn start_drain(&mut self, now: Timestamp) -> bool {
+        let is_first = self.drain == DrainState::Serving;
+        if is_first {
+            self.drain = DrainState::Draining { started_at: now };
+        }
+        is_first
+    }
+
+    /// Returns whether the remaining requests must move to other workers.
+    pub fn is_handover_due(&self, now: Timestamp) -> bool {
+        matches!(self.drain, DrainState::Draining { started_at } if now >= started_at + self.drain_timeout)
+    }
+
+    /// Returns true once, when the process may exit. `is_idle` says that nothing would be lost.
+    pub fn check_drain(&mut self, now: Timestamp, is_idle: impl FnOnce() -> bool) -> bool {
+        let DrainState::Draining { started_at } = self.drain else {
+            return false;
+        };
+        let is_drained = (now >= started_at + MIN_DRAIN_TIME && is_idle())
+            || now >= started_at + self.drain_timeout + HANDOVER_TIMEOUT;
+        if is_drained {
+            self.drain = DrainState::Drained;
+        }
+        is_drained
+    }
+
+    /// Returns whether that is a change.
+    pub fn set_engine_available(&mut self, is_available: bool) -> bool {
+        std::mem::replace(&mut self.is_engine_available, is_available) != is_available
+    }
+
+    #[inline]
+    pub fn record_engine_progress(&mut self, now: Timestamp) {
+        self.engine_progress_at = now;
+    }
+
+    /// Returns whether the engine is hung. `estimate_silence` returns how long its work should take
+    /// to show progress, if it has any, and `pause` is the time for which this process has not run.
+    pub fn check_engine_hang(
+        &mut self,
+        now: Timestamp,
+        pause: Duration,
+        load: EngineLoad,
+        estimate_silence: impl FnOnce() -> Option<Duration>,
+    ) -> bool {
+        let is_unchanged = std::mem::replace(&mut self.engine_load, load) == load;
+        let Some(silence) = is_unchanged.then(estimate_silence).flatten() else {
+            self.engine_progress_at = now;
+            return false;
+        };
+        self.engine_progress_at = now.min(self.engine_progress_at + pause);
+        now - self.engine_progress_at
+            > (self.engine_timeout).saturating_add(silence.saturating_mul(ENGINE_SLOWDOWN_LIMIT))
+    }
+}

@@ -1,0 +1,333 @@
+//! The decode requests of a worker, from their reservation to their last token.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    AttemptId, AttemptUpdate, FinishReason, RejectionReason, Timestamp, TokenRun,
+};
+use slotmap::{SecondaryMap, SlotMap};
+
+use super::attempt::{Attempt, Phase};
+use super::context::Context;
+use super::estimator::Estimator;
+use super::gateways::{AttemptEnd, GatewayId, Gateways};
+use crate::blocks::AcquisitionId;
+use crate::engine::{DecodeId, DecodeInput, Engine};
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Waiting {
+        acquisition: AcquisitionId,
+        is_activated: bool,
+        has_all_blocks: bool,
+    },
+    /// In the batch since the engine's step count was `at_step`.
+    Running { at_step: u64 },
+}
+
+/// Each flush of tokens reads every running request, so the rarely used part is boxed.
+struct DecodeRequest {
+    attempt_id: AttemptId,
+    gateway: GatewayId,
+    sent_count: u32,
+    stage: Stage,
+    attempt: Box<Attempt>,
+}
+
+impl DecodeRequest {
+    #[inline]
+    fn send_tokens(
+        &mut self,
+        gateways: &mut Gateways,
+        tokens: &[u32],
+        finish_reason: Option<FinishReason>,
+    ) {
+        if !tokens.is_empty() {
+            let run = TokenRun {
+                attempt: self.attempt_id,
+                offset: self.sent_count,
+                token_count: tokens.len() as u32,
+                finish_reason,
+            };
+            gateways.queue_tokens(self.gateway, run, tokens);
+            self.sent_count += run.token_count;
+        }
+    }
+}
+
+pub(super) struct DecodeRequests {
+    memory_tokens: u64,
+    token_interval_target: Duration,
+    requests: SlotMap<DecodeId, DecodeRequest>,
+    /// Has the waiting requests only.
+    owners: SecondaryMap<AcquisitionId, DecodeId>,
+    /// The prompt tokens of the waiting requests.
+    reserved_tokens: u64,
+    /// No request expires before this time.
+    next_expiry_at: Timestamp,
+}
+
+impl DecodeRequests {
+    pub fn new(memory_tokens: u64, token_interval_target: Duration) -> Self {
+        Self {
+            memory_tokens,
+            token_interval_target,
+            requests: SlotMap::default(),
+            owners: SecondaryMap::new(),
+            reserved_tokens: 0,
+            next_expiry_at: Timestamp::MAX,
+        }
+    }
+
+    pub fn find_owner(&self, acquisition: AcquisitionId) -> Option<DecodeId> {
+        self.owners.get(acquisition).copied()
+    }
+
+    pub fn get_reserved_tokens(&self) -> u64 {
+        self.reserved_tokens
+    }
+
+    pub fn count_running(&self) -> usize {
+        self.requests.len() - self.owners.len()
+    }
+
+    /// Returns whether the engine has a sequence that it can run.
+    pub fn has_runnable_requests(&self) -> bool {
+        self.count_running() > 0
+            || self.owners.values().any(|&id| {
+                matches!(
+                    self.requests[id].stage,
+                    Stage::Waiting {
+                        is_activated: true,
+                        has_all_blocks: true,
+                        ..
+                    }
+                )
+            })
+    }
+
+    /// Reservations may exceed the memory by what running sequences are expected to free before
+    /// the new one is late. An idle worker takes any prompt that fits.
+    fn check_admission(
+        &self,
+        now: Timestamp,
+        estimator: &Estimator,
+        running_tokens: u64,
+        attempt: &Attempt,
+    ) -> Result<(), RejectionReason> {
+        let prompt_tokens = u64::from(attempt.prompt_tokens);
+        if prompt_tokens >= self.memory_tokens {
+            return Err(RejectionReason::OutOfMemory);
+        }
+        let committed_tokens = running_tokens + self.reserved_tokens;
+        if !attempt.is_rejectable() || committed_tokens == 0 {
+            return Ok(());
+        }
+        let demand_tokens = committed_tokens + prompt_tokens;
+        let step_time =
+            (estimator.get_decode_cost()).get_decode_time(1, demand_tokens.min(self.memory_tokens));
+        if step_time > self.token_interval_target {
+            return Err(RejectionReason::WouldBeLate);
+        }
+        let step_count = (attempt.late_at - now).div_duration_f64(step_time);
+        let freed_share = (step_count / estimator.get_mean_output_tokens()).min(1.0);
+        let freed_tokens = (committed_tokens.min(self.memory_tokens) as f64 * freed_share) as u64;
+        if demand_tokens > self.memory_tokens + freed_tokens {
+            return Err(RejectionReason::OutOfMemory);
+        }
+        Ok(())
+    }
+
+    pub fn reserve_request<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        estimator: &Estimator,
+        gateway: GatewayId,
+        attempt: Attempt,
+    ) -> Result<DecodeId, RejectionReason> {
+        let (now, blocks) = (context.now, &mut *context.blocks);
+        let running_tokens = context.engine.get_load().running_context_tokens;
+        self.check_admission(now, estimator, running_tokens, &attempt)?;
+        let (acquisition, shortfall) =
+            blocks.open_acquisition(now, attempt.create_acquisition_options(now));
+        if attempt.is_admission_checked()
+            && !blocks.reserve_dram(now, acquisition, shortfall.unexpected.count_blocks())
+        {
+            blocks.release_acquisition(now, acquisition);
+            return Err(RejectionReason::OutOfMemory);
+        }
+        blocks.record_dram_hits(acquisition);
+        self.reserved_tokens += u64::from(attempt.prompt_tokens);
+        self.next_expiry_at = self.next_expiry_at.min(attempt.get_expiry_time());
+        let id = self.requests.insert(DecodeRequest {
+            attempt_id: attempt.get_id(),
+            gateway,
+            sent_count: 0,
+            stage: Stage::Waiting {
+                acquisition,
+                is_activated: false,
+                has_all_blocks: false,
+            },
+            attempt: Box::new(attempt),
+        });
+        self.owners.insert(acquisition, id);
+        Ok(id)
+    }
+
+    /// With `is_activation`, every prefill segment has finished.
+    pub fn start_request<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        id: DecodeId,
+        is_activation: bool,
+    ) {
+        let request = &mut self.requests[id];
+        if let Stage::Waiting {
+            acquisition,
+            is_activated,
+            ..
+        } = &mut request.stage
+        {
+            *is_activated |= is_activation;
+            request.attempt.phase = Phase::Started;
+            self.next_expiry_at = self.next_expiry_at.min(request.attempt.get_expiry_time());
+            context
+                .blocks
+                .start_acquisition(*acquisition, is_activation);
+        }
+    }
+
+    /// Passes the state of the request's blocks to the engine.
+    pub fn update_request<E: Engine>(&mut self, context: &mut Context<E>, id: DecodeId) {
+        let request = &mut self.requests[id];
+        let Stage::Waiting {
+            acquisition,
+            is_activated,
+            ref mut has_all_blocks,
+        } = request.stage
+        else {
+            return;
+        };
+        let blocks = &*context.blocks;
+        let status = blocks.get_status(acquisition);
+        let input = DecodeInput {
+            reservation: &request.attempt.reservation,
+            priority: status.priority,
+            missing: status.missing,
+            is_activated,
+        };
+        let read_blocks = |range| blocks.read_blocks(acquisition, range);
+        (context.engine).submit_decode(context.now, id, input, read_blocks);
+        if status.missing.is_empty() && !std::mem::replace(has_all_blocks, true) {
+            let home_ranges = &request.attempt.get_assignment().home_ranges;
+            (context.blocks).apply_retention(context.now, acquisition, home_ranges);
+        }
+    }
+
+    pub fn handle_decode_start<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        gateways: &mut Gateways,
+        id: DecodeId,
+        at_step: u64,
+    ) {
+        if self.requests.contains_key(id) {
+            self.release_blocks(context, id);
+            let request = &mut self.requests[id];
+            (request.stage, request.attempt.phase) =
+                (Stage::Running { at_step }, Phase::PastFirstToken);
+            let attempt = request.attempt_id;
+            gateways.record_update(AttemptUpdate::DecodeStarted { attempt, at_step });
+        }
+    }
+
+    fn release_blocks<E: Engine>(&mut self, context: &mut Context<E>, id: DecodeId) {
+        let request = &self.requests[id];
+        if let Stage::Waiting { acquisition, .. } = request.stage {
+            self.owners.remove(acquisition);
+            self.reserved_tokens -= u64::from(request.attempt.prompt_tokens);
+            context.blocks.release_acquisition(context.now, acquisition);
+        }
+    }
+
+    pub fn send_tokens(&mut self, gateways: &mut Gateways, id: DecodeId, tokens: &[u32]) {
+        if let Some(request) = self.requests.get_mut(id) {
+            request.send_tokens(gateways, tokens, None);
+        }
+    }
+
+    /// Ends a request that the engine no longer has, after its last `tokens`.
+    pub fn end_request<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        gateways: &mut Gateways,
+        id: DecodeId,
+        tokens: &[u32],
+        end: AttemptEnd,
+    ) {
+        let Some(request) = self.requests.get_mut(id) else {
+            return;
+        };
+        let (attempt, output_tokens) =
+            (request.attempt_id, request.sent_count + tokens.len() as u32);
+        match end {
+            AttemptEnd::Finished(reason) => request.send_tokens(gateways, tokens, Some(reason)),
+            AttemptEnd::Aborted(_) => request.send_tokens(gateways, tokens, None),
+            AttemptEnd::Released => {}
+        }
+        self.release_blocks(context, id);
+        self.requests.remove(id);
+        gateways.unregister_attempt(context.now, attempt, output_tokens, end);
+    }
+
+    pub fn cancel_request<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        gateways: &mut Gateways,
+        id: DecodeId,
+        end: AttemptEnd,
+    ) {
+        let tokens = context.engine.cancel_decode(id);
+        self.end_request(context, gateways, id, &tokens, end);
+    }
+
+    pub fn expire_requests<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        gateways: &mut Gateways,
+    ) {
+        if context.now < self.next_expiry_at {
+            return;
+        }
+        let mut expired = Vec::new();
+        self.next_expiry_at = Timestamp::MAX;
+        for (id, request) in &self.requests {
+            match request.attempt.check_expiry(context.now) {
+                Some(reason) => expired.push((id, reason)),
+                None => {
+                    self.next_expiry_at = self.next_expiry_at.min(request.attempt.get_expiry_time())
+                }
+            }
+        }
+        for (id, reason) in expired {
+            self.cancel_request(context, gateways, id, AttemptEnd::Aborted(reason));
+        }
+    }
+
+    pub fn extend_limits(&mut self, pause: Duration) {
+        for request in self.requests.values_mut() {
+            request.attempt.extend_limits(pause);
+        }
+    }
+
+    /// Appends the updates that describe the live attempts.
+    pub fn replay_attempts(&self, updates: &mut Vec<AttemptUpdate>) {
+        for request in self.requests.values() {
+            updates.push(request.attempt.create_reserved_update());
+            if let Stage::Running { at_step } = request.stage {
+                let attempt = request.attempt_id;
+                updates.push(AttemptUpdate::DecodeStarted { attempt, at_step });
+            }
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The connected gateways, their attempts and all that is sent to them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    AbortReason, AttemptId, AttemptUpdate, FinishReason, GATEWAY_HEARTBEAT_INTERVAL, Message,
+    NodeId, Timestamp, TokenBatch, TokenRun,
+};
+use rustc_hash::FxHashMap;
+use slotmap::SlotMap;
+
+use crate::engine::{DecodeId, PrefillId};
+
+/// The silence after which a gateway's attempts are freed.
+const GATEWAY_TIMEOUT: Duration =
+    Duration::from_millis(GATEWAY_HEARTBEAT_INTERVAL.as_millis() as u64 * 5 / 2);
+
+slotmap::new_key_type! {
+    pub(crate) struct GatewayId;
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum RequestKey {
+    Prefill(PrefillId),
+    Decode(DecodeId),
+}
+
+pub(crate) enum RequestOutput {
+    Send(NodeId, Message),
+    /// The attempt's first prefill chunk has started.
+    PrefillStarted(AttemptId),
+}
+
+/// How an attempt ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum AttemptEnd {
+    Finished(FinishReason),
+    /// By its gateway, which needs no message.
+    Released,
+    Aborted(AbortReason),
+}
+
+struct Gateway {
+    node: NodeId,
+    attempt_count: u32,
+    last_received_at: Timestamp,
+    last_sent_at: Timestamp,
+    /// Filled and sent within one input of the worker.
+    batch: TokenBatch,
+}
+
+#[derive(Default)]
+pub(super) struct Gateways {
+    entries: SlotMap<GatewayId, Gateway>,
+    ids: FxHashMap<NodeId, GatewayId>,
+    attempts: FxHashMap<AttemptId, (GatewayId, RequestKey)>,
+    /// The gateways whose batches have tokens.
+    unsent: Vec<GatewayId>,
+    /// For the schedulers.
+    updates: Vec<AttemptUpdate>,
+    outputs: VecDeque<RequestOutput>,
+}
+
+impl Gateways {
+    pub fn insert_gateway(&mut self, now: Timestamp, node: NodeId) {
+        self.ids.entry(node).or_insert_with(|| {
+            self.entries.insert(Gateway {
+                node,
+                attempt_count: 0,
+                last_received_at: now,
+                last_sent_at: now,
+                batch: TokenBatch::default(),
+            })
+        });
+    }
+
+    pub fn find_gateway(&self, node: NodeId) -> Option<GatewayId> {
+        self.ids.get(&node).copied()
+    }
+
+    /// The gateway must have no attempt.
+    pub fn remove_gateway(&mut self, id: GatewayId) {
+        if let Some(gateway) = self.entries.remove(id) {
+            self.ids.remove(&gateway.node);
+        }
+    }
+
+    pub fn record_receipt(&mut self, now: Timestamp, id: GatewayId) {
+        self.entries[id].last_received_at = now;
+    }
+
+    pub fn has_attempts(&self) -> bool {
+        !self.attempts.is_empty()
+    }
+
+    pub fn find_attempt(&self, attempt: AttemptId) -> Option<RequestKey> {
+        self.attempts.get(&attempt).map(|entry| entry.1)
+    }
+
+    pub fn list_attempts(&self, is_selected: impl Fn(GatewayId) -> bool) -> Vec<RequestKey> {
+        let selected = self.attempts.values().filter(|entry| is_selected(entry.0));
+        selected.map(|entry| entry.1).collect()
+    }
+
+    /// `reserved` is the attempt's `Reserved` update.
+    pub fn register_attempt(
+        &mut self,
+        gateway: GatewayId,
+        key: RequestKey,
+        reserved: AttemptUpdate,
+    ) {
+        self.attempts.insert(reserved.get_attempt(), (gateway, key));
+        self.entries[gateway].attempt_count += 1;
+        self.updates.push(reserved);
+    }
+
+    pub fn unregister_attempt(
+        &mut self,
+        now: Timestamp,
+        attempt: AttemptId,
+        output_tokens: u32,
+        end: AttemptEnd,
+    ) {
+        let Some((gateway, _)) = self.attempts.remove(&attempt) else {
+            return;
+        };
+        self.entries[gateway].attempt_count -= 1;
+        self.updates.push(AttemptUpdate::Ended {
+            attempt,
+            output_tokens,
+            is_end_of_sequence: end == AttemptEnd::Finished(FinishReason::Stop),
+        });
+        if let AttemptEnd::Aborted(reason) = end {
+            tracing::debug!(request_id = %attempt.request, ?reason, "aborted an attempt");
+            self.send_token_batches(now);
+            self.send_message(now, gateway, Message::Aborted(attempt, reason));
+        }
+    }
+
+    pub fn record_update(&mut self, update: AttemptUpdate) {
+        self.updates.push(update);
+    }
+
+    pub fn take_updates(&mut self) -> Vec<AttemptUpdate> {
+        std::mem::take(&mut self.updates)
+    }
+
+    pub fn record_prefill_start(&mut self, attempt: AttemptId) {
+        self.outputs
+            .push_back(RequestOutput::PrefillStarted(attempt));
+    }
+
+    pub fn send_message(&mut self, now: Timestamp, id: GatewayId, message: Message) {
+        let gateway = &mut self.entries[id];
+        gateway.last_sent_at = now;
+        (self.outputs).push_back(RequestOutput::Send(gateway.node, message));
+    }
+
+    /// Adds `run` and its `tokens` to the gateway's next batch.
+    #[inline]
+    pub fn queue_tokens(&mut self, id: GatewayId, run: TokenRun, tokens: &[u32]) {
+        let batch = &mut self.entries[id].batch;
+        if batch.runs.is_empty() {
+            self.unsent.push(id);
+        }
+        batch.runs.push(run);
+        batch.tokens.extend_from_slice(tokens);
+    }
+
+    #[inline]
+    pub fn send_token_batches(&mut self, now: Timestamp) {
+        while let Some(id) = self.unsent.pop() {
+            if let Some(Gateway { batch, .. }) = self.entries.get_mut(id) {
+                // A copy has the exact size, and the batch keeps its capacity.
+                let message = Message::Tokens(batch.clone());
+                batch.runs.clear();
+                batch.tokens.clear();
+                self.send_message(now, id, message);
+            }
+        }
+    }
+
+    /// Sends a heartbeat to each gateway with attempts that got nothing since `sent_since`, and
+    /// returns the silent ones. `pause` is the time for which this process has not run.
+    pub fn check_liveness(
+        &mut self,
+        now: Timestamp,
+        pause: Duration,
+        sent_since: Timestamp,
+    ) -> Vec<GatewayId> {
+        let mut silent = Vec::new();
+        for (id, gateway) in &mut self.entries {
+            if gateway.attempt_count == 0 {
+                continue;
+            }
+            gateway.last_received_at = now.min(gateway.last_received_at + pause);
+            if now - gateway.last_received_at >= GATEWAY_TIMEOUT {
+                silent.push(id);
+            } else if gateway.last_sent_at < sent_since {
+                gateway.last_sent_at = now;
+                (self.outputs).push_back(RequestOutput::Send(gateway.node, Message::Heartbeat));
+            }
+        }
+        silent
+    }
+
+    #[inline]
+    pub fn poll_output(&mut self) -> Option<RequestOutput> {
+        self.outputs.pop_front()
+    }
+}

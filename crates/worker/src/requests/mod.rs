@@ -1,0 +1,370 @@
+//! The attempts on a worker: admission, time limits, and all that gateways send and receive.
+//!
+//! A request gets its blocks from the block manager and its compute from the engine, and reacts to
+//! the events of both. It sees no true speed and no answer's length, only what the engine reports.
+
+mod attempt;
+mod context;
+mod decode;
+mod estimator;
+mod gateways;
+mod prefill;
+mod prefill_order;
+mod prefill_request;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::{
+    AbortReason, AttemptUpdate, Message, NodeId, RejectionReason, Reservation, Role, Timestamp,
+    WorkerLoad,
+};
+
+use attempt::{Attempt, AttemptSettings};
+pub(crate) use context::Context;
+use decode::DecodeRequests;
+use estimator::Estimator;
+use gateways::{AttemptEnd, Gateways, RequestKey};
+pub(crate) use gateways::{GatewayId, RequestOutput};
+use prefill::PrefillRequests;
+
+use crate::blocks::{BlockEvent, RecomputeTime};
+use crate::engine::{Engine, EngineEvent, EngineProfile};
+
+pub(crate) struct Requests {
+    settings: AttemptSettings,
+    /// The most blocks of one assignment that fit in DRAM.
+    max_block_count: u64,
+    heartbeat_interval: Duration,
+    /// The least time between two flushes of tokens at the end of a step, or `None` if ticks flush.
+    step_flush_interval: Option<Duration>,
+    next_step_flush_at: Timestamp,
+    is_flush_due: bool,
+    gateways: Gateways,
+    estimator: Estimator,
+    prefill: PrefillRequests,
+    decode: DecodeRequests,
+}
+
+impl Requests {
+    pub fn new(config: &Config, worker: NodeId, role: Role, engine: &EngineProfile) -> Self {
+        let first_token_target = config.requests.first_token_target;
+        Self {
+            settings: AttemptSettings {
+                worker,
+                role,
+                block_tokens: engine.block_tokens,
+                first_token_target,
+            },
+            max_block_count: config.hardware.scale_to(&config.model).dram_bytes
+                / engine.block_bytes,
+            heartbeat_interval: config.worker.heartbeat_interval,
+            step_flush_interval: (config.worker.get_ticks_per_flush() == 0)
+                .then_some(config.worker.stream_interval),
+            next_step_flush_at: Timestamp::ZERO,
+            is_flush_due: false,
+            gateways: Gateways::default(),
+            estimator: Estimator::new(engine.cost),
+            prefill: PrefillRequests::new(engine.block_tokens, first_token_target, engine.cost),
+            decode: DecodeRequests::new(
+                engine.memory_tokens,
+                config.requests.token_interval_target,
+            ),
+        }
+    }
+
+    pub fn add_gateway(&mut self, now: Timestamp, node: NodeId) {
+        self.gateways.insert_gateway(now, node);
+    }
+
+    pub fn find_gateway(&self, node: NodeId) -> Option<GatewayId> {
+        self.gateways.find_gateway(node)
+    }
+
+    pub fn remove_gateway<E: Engine>(&mut self, context: &mut Context<E>, gateway: GatewayId) {
+        for key in self.gateways.list_attempts(|id| id == gateway) {
+            self.cancel_request(context, key, AttemptEnd::Released);
+        }
+        self.gateways.remove_gateway(gateway);
+    }
+
+    /// Without `is_accepting`, every reservation is rejected.
+    pub fn handle_message<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        gateway: GatewayId,
+        message: Message,
+        is_accepting: bool,
+    ) {
+        let now = context.now;
+        self.gateways.record_receipt(now, gateway);
+        match message {
+            Message::Reserve(reservation) => {
+                let attempt = reservation.attempt;
+                let result = match is_accepting {
+                    true => self.reserve_attempt(context, gateway, reservation.into()),
+                    false => Err(RejectionReason::Draining),
+                };
+                if let Err(reason) = result {
+                    tracing::debug!(request_id = %attempt.request, ?reason, "rejected a reservation");
+                }
+                (self.gateways).send_message(now, gateway, Message::ReserveReply(attempt, result));
+            }
+            Message::Start(attempt) | Message::Activate(attempt) => {
+                let is_activation = matches!(message, Message::Activate(_));
+                match self.gateways.find_attempt(attempt) {
+                    Some(RequestKey::Prefill(id)) => self.prefill.start_request(context, id),
+                    Some(RequestKey::Decode(id)) => {
+                        self.decode.start_request(context, id, is_activation)
+                    }
+                    None => {
+                        let message = Message::Aborted(attempt, AbortReason::Expired);
+                        self.gateways.send_message(now, gateway, message);
+                    }
+                }
+            }
+            Message::Release(attempt) => {
+                if let Some(key) = self.gateways.find_attempt(attempt) {
+                    self.cancel_request(context, key, AttemptEnd::Released);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn reserve_attempt<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        gateway: GatewayId,
+        reservation: Arc<Reservation>,
+    ) -> Result<(), RejectionReason> {
+        let min_step_time = self.estimator.get_decode_cost().get_decode_time(1, 0);
+        let attempt = Attempt::parse(context.now, &self.settings, min_step_time, reservation)
+            .filter(|attempt| self.gateways.find_attempt(attempt.get_id()).is_none())
+            .ok_or(RejectionReason::InvalidPlan)?;
+        if u64::from(attempt.get_assignment().block_count) > self.max_block_count {
+            return Err(RejectionReason::OutOfMemory);
+        }
+        let update = attempt.create_reserved_update();
+        let key = match self.settings.role {
+            Role::Prefill => {
+                RequestKey::Prefill(self.prefill.reserve_request(context, gateway, attempt)?)
+            }
+            _ => RequestKey::Decode((self.decode).reserve_request(
+                context,
+                &self.estimator,
+                gateway,
+                attempt,
+            )?),
+        };
+        self.gateways.register_attempt(gateway, key, update);
+        Ok(())
+    }
+
+    fn cancel_request<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        key: RequestKey,
+        end: AttemptEnd,
+    ) {
+        match key {
+            RequestKey::Prefill(id) => {
+                self.prefill
+                    .end_request(context, &mut self.gateways, id, end)
+            }
+            RequestKey::Decode(id) => {
+                self.decode
+                    .cancel_request(context, &mut self.gateways, id, end)
+            }
+        }
+    }
+
+    /// Hands every attempt back to its gateway, and ends the work that has outlived its attempt.
+    pub fn hand_over_requests<E: Engine>(&mut self, context: &mut Context<E>) {
+        let end = AttemptEnd::Aborted(AbortReason::Draining);
+        for key in self.gateways.list_attempts(|_| true) {
+            self.cancel_request(context, key, end);
+        }
+        for id in self.prefill.list_requests() {
+            self.cancel_request(context, RequestKey::Prefill(id), end);
+        }
+    }
+
+    #[inline]
+    pub fn handle_block_event<E: Engine>(&mut self, context: &mut Context<E>, event: BlockEvent) {
+        let (BlockEvent::Changed(acquisition) | BlockEvent::Failed(acquisition, _)) = event;
+        let prefill_key = self
+            .prefill
+            .find_owner(acquisition)
+            .map(RequestKey::Prefill);
+        let key =
+            prefill_key.or_else(|| self.decode.find_owner(acquisition).map(RequestKey::Decode));
+        match (
+            key.expect("a request releases its acquisition when it ends"),
+            event,
+        ) {
+            (key, BlockEvent::Failed(_, reason)) => {
+                self.cancel_request(context, key, AttemptEnd::Aborted(reason))
+            }
+            (RequestKey::Prefill(id), _) => {
+                self.prefill.update_request(context, &mut self.gateways, id)
+            }
+            (RequestKey::Decode(id), _) => self.decode.update_request(context, id),
+        }
+    }
+
+    /// Ignores the events that concern the engine as a whole.
+    #[inline]
+    pub fn handle_engine_event<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        event: EngineEvent<E::Payload>,
+    ) {
+        let (now, gateways) = (context.now, &mut self.gateways);
+        let failure = AttemptEnd::Aborted(AbortReason::OutOfMemory);
+        match event {
+            EngineEvent::ChunkStarted {
+                id,
+                blocks,
+                started_at,
+            } => (self.prefill).handle_chunk_start(gateways, id, blocks, started_at),
+            EngineEvent::ChunkFinished {
+                id,
+                blocks,
+                tail_tokens,
+            } => (self.prefill).handle_chunk_end(context, gateways, id, blocks, tail_tokens),
+            EngineEvent::PromptBlocks {
+                id,
+                first_index,
+                blocks,
+            } => self.prefill.store_blocks(context, id, first_index, &blocks),
+            EngineEvent::PrefillFailed(id) => {
+                self.prefill.end_request(context, gateways, id, failure)
+            }
+            EngineEvent::DecodeStarted { id, at_step } => {
+                (self.decode).handle_decode_start(context, gateways, id, at_step)
+            }
+            EngineEvent::Tokens {
+                id,
+                tokens,
+                finish_reason: None,
+            } => self.decode.send_tokens(gateways, id, &tokens),
+            EngineEvent::Tokens {
+                id,
+                tokens,
+                finish_reason: Some(reason),
+            } => {
+                self.estimator.record_finished_answer();
+                (self.decode).end_request(
+                    context,
+                    gateways,
+                    id,
+                    &tokens,
+                    AttemptEnd::Finished(reason),
+                );
+            }
+            EngineEvent::StepFinished => {
+                if let Some(interval) = self
+                    .step_flush_interval
+                    .filter(|_| now >= self.next_step_flush_at)
+                {
+                    (self.next_step_flush_at, self.is_flush_due) = (now + interval, true);
+                }
+            }
+            EngineEvent::AnswerBlocks {
+                chain,
+                first_index,
+                blocks,
+            } => (context.blocks).store_home_blocks(now, &chain, first_index, &blocks),
+            EngineEvent::DecodeFailed { id, tokens } => {
+                (self.decode).end_request(context, gateways, id, &tokens, failure)
+            }
+            EngineEvent::RoleSwitched | EngineEvent::Unavailable(_) | EngineEvent::Available => {}
+        }
+    }
+
+    /// Makes the next [`Self::send_tokens`] send those of every sequence.
+    pub fn request_flush(&mut self) {
+        self.is_flush_due = true;
+    }
+
+    /// Sends one message to each gateway that has new tokens. The engine must have no event.
+    #[inline]
+    pub fn send_tokens(&mut self, now: Timestamp, engine: &mut impl Engine) {
+        if std::mem::take(&mut self.is_flush_due) {
+            engine
+                .take_tokens(|id, tokens| self.decode.send_tokens(&mut self.gateways, id, tokens));
+        }
+        self.gateways.send_token_batches(now);
+    }
+
+    /// Learns, ends expired attempts and sends the heartbeats that cannot wait for `next_tick_at`.
+    /// `pause` is the time for which this process has not run.
+    pub fn run_tick<E: Engine>(
+        &mut self,
+        context: &mut Context<E>,
+        pause: Duration,
+        next_tick_at: Timestamp,
+    ) {
+        self.estimator.record_load(context.engine.get_load());
+        self.prefill.cost = self.estimator.get_prefill_cost();
+        self.prefill.run_tick(context, &mut self.gateways);
+        self.decode.expire_requests(context, &mut self.gateways);
+        let sent_since = next_tick_at - self.heartbeat_interval;
+        let silent = self.gateways.check_liveness(context.now, pause, sent_since);
+        if !silent.is_empty() {
+            for key in self.gateways.list_attempts(|id| silent.contains(&id)) {
+                self.cancel_request(context, key, AttemptEnd::Aborted(AbortReason::Expired));
+            }
+        }
+    }
+
+    /// Excludes a `pause` of this process from every time limit but the deadlines.
+    pub fn extend_limits(&mut self, pause: Duration) {
+        self.prefill.extend_limits(pause);
+        self.decode.extend_limits(pause);
+    }
+
+    #[inline]
+    pub fn poll_output(&mut self) -> Option<RequestOutput> {
+        self.gateways.poll_output()
+    }
+
+    pub fn has_attempts(&self) -> bool {
+        self.gateways.has_attempts()
+    }
+
+    pub fn count_running_sequences(&self) -> usize {
+        self.decode.count_running()
+    }
+
+    pub fn estimate_recompute_time(&self, now: Timestamp) -> RecomputeTime {
+        self.prefill.estimate_recompute_time(now)
+    }
+
+    /// Returns how long the engine is expected to show no progress, or `None` if it has no work.
+    pub fn estimate_engine_silence(&self) -> Option<Duration> {
+        let decode_silence = (self.decode.has_runnable_requests())
+            .then(|| self.estimator.get_decode_cost().get_decode_time(1, 0));
+        decode_silence.or_else(|| self.prefill.estimate_engine_silence())
+    }
+
+    pub fn fill_load(&self, now: Timestamp, load: &mut WorkerLoad) {
+        load.prefill_queue = self.prefill.list_queued(now);
+        load.reserved_context_tokens = self.decode.get_reserved_tokens();
+    }
+
+    /// Returns the changes to the attempts since the last call.
+    pub fn take_updates(&mut self) -> Vec<AttemptUpdate> {
+        self.gateways.take_updates()
+    }
+
+    /// Returns the updates that describe the live attempts.
+    pub fn replay_attempts(&self) -> Vec<AttemptUpdate> {
+        let mut updates = Vec::new();
+        self.prefill.replay_attempts(&mut updates);
+        self.decode.replay_attempts(&mut updates);
+        updates
+    }
+}
