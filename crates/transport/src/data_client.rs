@@ -68,7 +68,7 @@ impl DataClient {
         peer: NodeId,
         request: &(impl Serialize + Sync),
         keys: &[BlockKey],
-        values: &[&[u8]],
+        values: &[&[&[u8]]],
     ) -> io::Result<(Connection, T)> {
         let mut idle_connection = self.take_idle(peer);
         loop {

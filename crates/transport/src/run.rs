@@ -22,6 +22,39 @@ pub struct ReceivedChecksum {
     pub is_valid: bool,
 }
 
+/// Computes a value's checksum from its chunks. A value of one chunk avoids the setup of a
+/// streaming hasher, which costs more than hashing a small block.
+struct ValueHasher {
+    key: BlockKey,
+    streaming: Option<ChecksumHasher>,
+    only_chunk_checksum: Option<u64>,
+}
+
+impl ValueHasher {
+    fn new(key: BlockKey, segment_lengths: impl Iterator<Item = usize>) -> Self {
+        let chunk_count: usize = (segment_lengths.map(|length| length.div_ceil(CHUNK_BYTES))).sum();
+        Self {
+            key,
+            streaming: (chunk_count > 1).then(ChecksumHasher::default),
+            only_chunk_checksum: None,
+        }
+    }
+
+    fn update(&mut self, chunk: &[u8]) {
+        match &mut self.streaming {
+            Some(hasher) => hasher.update(chunk),
+            None => self.only_chunk_checksum = Some(compute_checksum(self.key, chunk)),
+        }
+    }
+
+    fn finish(self) -> u64 {
+        match self.streaming {
+            Some(hasher) => hasher.finish(self.key),
+            None => (self.only_chunk_checksum).unwrap_or_else(|| compute_checksum(self.key, &[])),
+        }
+    }
+}
+
 impl Connection {
     /// Returns whether the kernel would send `reply` from the blocks' own memory. They must then
     /// stay unchanged until [`Self::read_confirmation`], or else be retired from their pool.
@@ -69,26 +102,28 @@ impl Connection {
         Ok(())
     }
 
-    /// Writes a run of `values` and seals each for its key. The checksums stay queued until the
-    /// next flush. A value that changes before the peer has read it fails its checksum.
-    pub async fn write_values(&mut self, keys: &[BlockKey], values: &[&[u8]]) -> io::Result<()> {
+    /// Writes a run of `values`, each a list of segments, and seals each for its key. The checksums
+    /// stay queued until the next flush. A value that changes before the peer has read it fails
+    /// its checksum.
+    pub async fn write_values(&mut self, keys: &[BlockKey], values: &[&[&[u8]]]) -> io::Result<()> {
         let mut checksums = Vec::with_capacity(values.len());
-        while let remaining @ [first, ..] = &values[checksums.len()..] {
-            let keys = &keys[checksums.len()..];
-            if first.len() > CHUNK_BYTES {
-                let mut hasher = ChecksumHasher::default();
-                for chunk in first.chunks(CHUNK_BYTES) {
-                    hasher.update(chunk);
-                    self.write_payload(&[chunk]).await?;
+        let (mut hashed_chunks, mut hashed_bytes) = (Vec::new(), 0);
+        for (&key, &segments) in keys.iter().zip(values) {
+            let mut hasher = ValueHasher::new(key, segments.iter().map(|segment| segment.len()));
+            for chunk in (segments.iter()).flat_map(|segment| segment.chunks(CHUNK_BYTES)) {
+                if hashed_bytes + chunk.len() > CHUNK_BYTES {
+                    self.write_payload(&hashed_chunks).await?;
+                    hashed_chunks.clear();
+                    hashed_bytes = 0;
                 }
-                checksums.push(hasher.finish(keys[0]).to_le_bytes());
-            } else {
-                let count = count_leading(remaining.iter().map(|value| value.len()), CHUNK_BYTES);
-                for (&key, value) in keys.iter().zip(&remaining[..count]) {
-                    checksums.push(compute_checksum(key, value).to_le_bytes());
-                }
-                self.write_payload(&remaining[..count]).await?;
+                hasher.update(chunk);
+                hashed_chunks.push(chunk);
+                hashed_bytes += chunk.len();
             }
+            checksums.push(hasher.finish().to_le_bytes());
+        }
+        if !hashed_chunks.is_empty() {
+            self.write_payload(&hashed_chunks).await?;
         }
         self.queue_bytes(checksums.as_flattened());
         Ok(())
@@ -104,7 +139,8 @@ impl Connection {
         on_progress: impl FnMut(),
     ) -> io::Result<(Vec<Block>, Option<usize>)> {
         let mut buffers = pool.allocate_run(lengths);
-        let checksums = self.read_run(keys, &mut buffers, on_progress).await?;
+        let destinations = buffers.as_chunks_mut::<1>().0;
+        let checksums = self.read_run(keys, destinations, on_progress).await?;
         let invalid_offset = checksums.iter().position(|checksum| !checksum.is_valid);
         let blocks = (buffers.into_iter().zip(checksums)).map(|(buffer, checksum)| Block {
             bytes: buffer.freeze(),
@@ -123,31 +159,30 @@ impl Connection {
         .await
     }
 
-    /// Reads a run into `destinations`, which have the blocks' exact lengths, and checks each
-    /// block against its key. Calls `on_progress` after each chunk of a large block.
-    pub async fn read_run(
+    /// Reads a run into `destinations`, each a list of segments with its block's exact length, and
+    /// checks each whole block against its key. Calls `on_progress` after each chunk of a large block.
+    pub async fn read_run<S: AsMut<[u8]>>(
         &mut self,
         keys: &[BlockKey],
-        destinations: &mut [impl AsMut<[u8]>],
+        destinations: &mut [impl AsMut<[S]>],
         mut on_progress: impl FnMut(),
     ) -> io::Result<Vec<ReceivedChecksum>> {
         let mut computed = Vec::with_capacity(destinations.len());
-        for (index, destination) in destinations.iter_mut().enumerate() {
-            let destination = destination.as_mut();
-            if destination.len() > CHUNK_BYTES {
-                let mut hasher = ChecksumHasher::default();
-                for chunk in destination.chunks_mut(CHUNK_BYTES) {
+        for (&key, destination) in keys.iter().zip(destinations) {
+            let segments = destination.as_mut();
+            let lengths = segments.iter_mut().map(|segment| segment.as_mut().len());
+            let mut hasher = ValueHasher::new(key, lengths);
+            for segment in segments {
+                for chunk in segment.as_mut().chunks_mut(CHUNK_BYTES) {
                     touch_huge_pages(chunk);
                     self.read_exact(chunk).await?;
                     hasher.update(chunk);
-                    on_progress();
+                    if hasher.streaming.is_some() {
+                        on_progress();
+                    }
                 }
-                computed.push(hasher.finish(keys[index]));
-            } else {
-                touch_huge_pages(destination);
-                self.read_exact(destination).await?;
-                computed.push(compute_checksum(keys[index], destination));
             }
+            computed.push(hasher.finish());
         }
         let mut stated = vec![[0; 8]; computed.len()];
         self.read_exact(stated.as_flattened_mut()).await?;

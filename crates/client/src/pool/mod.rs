@@ -33,8 +33,9 @@ pub struct PoolClientOptions {
     pub timeout: Duration,
     /// Sends values of 64 KiB or more without copying them. It applies without TLS.
     pub zero_copy: bool,
-    /// The threads for calls of more than 1 MiB yield the CPU to other threads. Turn it off where
-    /// other threads keep all cores busy.
+    /// The threads for calls of more than 1 MiB yield the CPU to other threads. It is off because
+    /// such calls fall to a third of their speed beside busy threads. Turn it on where small calls
+    /// must stay fast beside large ones (journal/small-transfers.md).
     pub deprioritize_bulk: bool,
 }
 
@@ -49,7 +50,7 @@ impl PoolClientOptions {
                 .unwrap_or(NonZeroUsize::MIN),
             timeout: Duration::from_secs(1),
             zero_copy: true,
-            deprioritize_bulk: true,
+            deprioritize_bulk: false,
         }
     }
 }
@@ -98,6 +99,10 @@ struct HashedKeys {
     chain: Chain,
 }
 
+fn count_bytes(segments: &[impl AsRef<[u8]>]) -> usize {
+    segments.iter().map(|segment| segment.as_ref().len()).sum()
+}
+
 impl PoolClient {
     /// Authenticates with the first scheduler that answers.
     pub fn connect(options: PoolClientOptions) -> Result<Self, PoolError> {
@@ -134,26 +139,37 @@ impl PoolClient {
         })
     }
 
-    /// Stores `values` for the keys from `first_index`. All puts of one key must have the same
-    /// value, because a `get` may return any of them. The pool is a cache, so any value may be evicted at any time.
+    /// Stores `values` for the keys from `first_index`. After several puts of one key, a `get`
+    /// returns any one of their values, whole. Any value may be evicted at any time.
     pub fn put(
         &self,
         keys: &[impl AsRef<[u8]>],
         first_index: usize,
         values: &[impl AsRef<[u8]>],
     ) -> Result<(), PoolError> {
+        let values: Vec<_> = values.iter().map(|value| [value.as_ref()]).collect();
+        self.put_vectored(keys, first_index, &values)
+    }
+
+    /// Like [`put`](Self::put), where each value is the concatenation of its segments.
+    pub fn put_vectored<'a>(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        first_index: usize,
+        values: &[impl AsRef<[&'a [u8]]>],
+    ) -> Result<(), PoolError> {
         let hashed = self.hash_keys(keys, first_index, values.len())?;
-        let values: Vec<&[u8]> = values.iter().map(AsRef::as_ref).collect();
+        let values: Vec<_> = values.iter().map(AsRef::as_ref).collect();
         if let Some(offset) = values
             .iter()
-            .position(|value| value.len() > MAX_POOL_VALUE_BYTES)
+            .position(|value| count_bytes(value) > MAX_POOL_VALUE_BYTES)
         {
             return Err(PoolError::InvalidArgument(format!(
                 "values[{offset}] has {} bytes, but the limit is {MAX_POOL_VALUE_BYTES}",
-                values[offset].len()
+                count_bytes(values[offset])
             )));
         }
-        let threads = self.select_threads(values.iter().map(|value| value.len()).sum());
+        let threads = self.select_threads(values.iter().map(|value| count_bytes(value)).sum());
         threads.install(|| self.put_values(threads, &hashed, first_index, &values))
     }
 
@@ -179,9 +195,20 @@ impl PoolClient {
         first_index: usize,
         buffers: &mut [impl AsMut<[u8]>],
     ) -> Result<Vec<Option<usize>>, PoolError> {
+        let mut buffers: Vec<_> = (buffers.iter_mut().map(|buffer| [buffer.as_mut()])).collect();
+        self.get_vectored(keys, first_index, &mut buffers)
+    }
+
+    /// Like [`get`](Self::get), where each value fills the segments of its buffer in order.
+    pub fn get_vectored<'a>(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        first_index: usize,
+        buffers: &mut [impl AsMut<[&'a mut [u8]]>],
+    ) -> Result<Vec<Option<usize>>, PoolError> {
         let hashed = self.hash_keys(keys, first_index, buffers.len())?;
         let buffers: Vec<_> = buffers.iter_mut().map(AsMut::as_mut).collect();
-        let threads = self.select_threads(buffers.iter().map(|buffer| buffer.len()).sum());
+        let threads = self.select_threads(buffers.iter().map(|buffer| count_bytes(buffer)).sum());
         threads.install(|| self.get_values(threads, &hashed, first_index, buffers))
     }
 

@@ -8,10 +8,11 @@ use kvfleet_protocol::{
 };
 use kvfleet_transport::{DataClient, FetchStream, count_leading};
 use parking_lot::Mutex;
+use smallvec::{SmallVec, smallvec};
 use tokio::time::timeout;
 
 use super::threads::TransferThreads;
-use super::{HashedKeys, PoolClient, PoolError};
+use super::{HashedKeys, PoolClient, PoolError, count_bytes};
 
 /// A call is divided evenly among the threads, within these bounds for a batch.
 const MIN_BATCH_BYTES: usize = 512 << 10;
@@ -28,9 +29,23 @@ struct Batch<'a, T> {
 }
 
 /// The caller's buffer for one value, and the value's length once it has been verified.
-struct Destination<'a> {
-    buffer: &'a mut [u8],
+/// Each attempt overwrites the value from its start, so no result joins parts of two copies.
+struct Destination<'a, 'b> {
+    segments: &'a mut [&'b mut [u8]],
     length: Option<usize>,
+}
+
+impl Destination<'_, '_> {
+    /// Returns the first `length` bytes, or `None` if there are fewer.
+    fn get_prefix(&mut self, mut length: usize) -> Option<SmallVec<[&mut [u8]; 1]>> {
+        let mut prefix = SmallVec::new();
+        for segment in self.segments.iter_mut() {
+            let byte_count = segment.len().min(length);
+            length -= byte_count;
+            prefix.push(&mut segment[..byte_count]);
+        }
+        (length == 0).then_some(prefix)
+    }
 }
 
 impl PoolClient {
@@ -39,13 +54,13 @@ impl PoolClient {
         threads: &TransferThreads,
         keys: &HashedKeys,
         first_index: usize,
-        values: &[&[u8]],
+        values: &[&[&[u8]]],
     ) -> Result<(), PoolError> {
         if values.is_empty() {
             return Ok(());
         }
         let blocks = first_index as u32..keys.wire.len() as u32;
-        let byte_count = values.iter().map(|value| value.len() as u64).sum();
+        let byte_count = values.iter().map(|value| count_bytes(value) as u64).sum();
         let workers = threads.run_operation(async |client| {
             self.directory
                 .place_values(client, keys, blocks, byte_count)
@@ -54,7 +69,7 @@ impl PoolClient {
         let routes: Vec<_> = workers
             .into_iter()
             .zip(values)
-            .map(|(worker, value)| (Some(worker), value.len()))
+            .map(|(worker, value)| (Some(worker), count_bytes(value)))
             .collect();
         let mut values = values.to_vec();
         let batches = self.split_into_batches(
@@ -90,14 +105,14 @@ impl PoolClient {
         threads: &TransferThreads,
         keys: &HashedKeys,
         first_index: usize,
-        buffers: Vec<&mut [u8]>,
+        buffers: Vec<&mut [&mut [u8]]>,
     ) -> Result<Vec<Option<usize>>, PoolError> {
         let holders = threads
             .run_operation(async |client| self.directory.locate_values(client, keys).await)?;
         let mut destinations: Vec<_> = buffers
             .into_iter()
-            .map(|buffer| Destination {
-                buffer,
+            .map(|segments| Destination {
+                segments,
                 length: None,
             })
             .collect();
@@ -112,7 +127,7 @@ impl PoolClient {
                         let holder = holders
                             .get(holder_rank)
                             .filter(|_| destination.length.is_none());
-                        (holder.copied(), destination.buffer.len())
+                        (holder.copied(), count_bytes(destination.segments))
                     });
             let routes: Vec<_> = routes.collect();
             let batches = self.split_into_batches(
@@ -185,11 +200,15 @@ impl PoolClient {
 async fn put_batch(
     client: &DataClient,
     keys: &HashedKeys,
-    batch: &Batch<'_, &[u8]>,
+    batch: &Batch<'_, &[&[u8]]>,
 ) -> io::Result<PutReply> {
     let request = PoolRequest::Put {
         keys: keys.wire[..batch.blocks.end as usize].to_vec(),
-        lengths: batch.items.iter().map(|value| value.len() as u32).collect(),
+        lengths: batch
+            .items
+            .iter()
+            .map(|value| count_bytes(value) as u32)
+            .collect(),
     };
     let storage_keys = &keys.chain[batch.blocks.start as usize..];
     let (connection, reply) = client
@@ -203,7 +222,7 @@ async fn put_batch(
 async fn get_batch(
     client: &DataClient,
     keys: &HashedKeys,
-    batch: &mut Batch<'_, Destination<'_>>,
+    batch: &mut Batch<'_, Destination<'_, '_>>,
 ) -> io::Result<Result<(), PoolError>> {
     let request = PoolRequest::Get {
         keys: keys.wire[..batch.blocks.end as usize].to_vec(),
@@ -231,9 +250,9 @@ async fn get_batch(
         let mut slices: Vec<_> = (destinations.iter_mut().zip(&mut overflow_buffers))
             .zip(&lengths)
             .map(|((destination, overflow), &length)| {
-                (destination.buffer.get_mut(..length as usize)).unwrap_or_else(|| {
+                destination.get_prefix(length as usize).unwrap_or_else(|| {
                     *overflow = vec![0; length as usize];
-                    overflow
+                    smallvec![&mut overflow[..]]
                 })
             })
             .collect();
@@ -242,9 +261,10 @@ async fn get_batch(
             .get_connection()
             .read_run(storage_keys, &mut slices, || {})
             .await?;
+        drop(slices);
         let values = destinations.iter_mut().zip(lengths).zip(checksums);
         for (index, ((destination, length), checksum)) in (first_index as usize..).zip(values) {
-            let (value_bytes, buffer_bytes) = (length as usize, destination.buffer.len());
+            let (value_bytes, buffer_bytes) = (length as usize, count_bytes(destination.segments));
             if checksum.is_valid && value_bytes > buffer_bytes {
                 return Ok(Err(PoolError::BufferTooSmall {
                     index,
@@ -310,7 +330,7 @@ mod tests {
             worker: holder.info().id,
             blocks: 0..1,
             items: &mut [Destination {
-                buffer: &mut [0; 8],
+                segments: &mut [&mut [0; 8]],
                 length: None,
             }],
             timeout: Duration::MAX,

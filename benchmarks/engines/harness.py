@@ -1,0 +1,273 @@
+"""Starts clusters and vLLM servers on this machine, for the benchmarks and for tests/engines.
+
+KVFLEET_BINARY names the binary; the default is the debug build of this checkout.
+"""
+
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = os.environ.get("KVFLEET_BINARY", str(REPOSITORY / "target/debug/kvfleet"))
+MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
+BLOCK_TOKENS = 128
+BLOCK_BYTES = 5_898_240
+# In float32, the engines' results differ by less than this in log probability.
+LOG_PROBABILITY_TOLERANCE = 1e-4
+ENGINE_FLAGS = ["--dtype", "float32", "--enforce-eager"]
+START_TIMEOUT_SECONDS = 600
+
+
+def wait_until(
+    description: str, condition: Callable[[], object], seconds: float = 60
+) -> None:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {seconds} s until {description}")
+        time.sleep(0.05)
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+@dataclass
+class Process:
+    child: subprocess.Popen[bytes]
+    log_path: Path
+
+    def wait_until_ready(self, condition: Callable[[], object]) -> None:
+        def is_ready() -> object:
+            if self.child.poll() is not None:
+                raise RuntimeError(
+                    f"a process exited:\n{self.log_path.read_text()[-4000:]}"
+                )
+            return condition()
+
+        wait_until(
+            f"the process of {self.log_path} is ready", is_ready, START_TIMEOUT_SECONDS
+        )
+
+
+@contextmanager
+def start_process(
+    command: Sequence[object],
+    log_path: Path,
+    environment: Mapping[str, str] | None = None,
+) -> Iterator[Process]:
+    with log_path.open("ab") as log:
+        child = subprocess.Popen(
+            [str(argument) for argument in command],
+            stdout=log,
+            stderr=log,
+            env={**os.environ, **(environment or {})},
+            process_group=0,
+        )
+    try:
+        yield Process(child, log_path)
+    finally:
+        child.terminate()
+        with suppress(subprocess.TimeoutExpired):
+            child.wait(20)
+        with suppress(ProcessLookupError):
+            os.killpg(child.pid, signal.SIGKILL)
+        child.wait()
+
+
+@dataclass
+class Cluster:
+    directory: Path
+
+    def read_manifest(self) -> Any:
+        return json.loads((self.directory / "cluster.json").read_text())
+
+    def get_url(self) -> str:
+        return str(self.read_manifest()["gateway_urls"][0])
+
+    def get_nodes(self, *roles: str) -> list[Any]:
+        return [
+            node for node in self.read_manifest()["processes"] if node["role"] in roles
+        ]
+
+    def get_schedulers(self) -> list[str]:
+        return [node["address"] for node in self.get_nodes("scheduler")]
+
+    def count_blocks(self) -> int:
+        """Return the number of copies in the first scheduler's index."""
+        state = json.loads(
+            get_text(self.get_nodes("scheduler")[0]["admin_url"] + "/state")
+        )
+        return sum(store["dram"]["block_count"] for store in state["index"].values())
+
+
+@contextmanager
+def start_cluster(directory: Path, *flags: object) -> Iterator[Cluster]:
+    directory.mkdir(parents=True, exist_ok=True)
+    state_directory = directory / "cluster"
+    command = [BINARY, "up", "--port", 0, "--state-dir", state_directory, *flags]
+    with start_process(command, directory / "up.log") as process:
+        process.wait_until_ready((state_directory / "cluster.json").exists)
+        yield Cluster(state_directory)
+
+
+@contextmanager
+def start_pool(
+    directory: Path, dram_capacity: object = "1GiB", *flags: str
+) -> Iterator[Cluster]:
+    """Start two workers that have `dram_capacity` each, and no SSD tier."""
+    with start_cluster(
+        directory,
+        *("--prefill", 1, "--decode", 1, "--schedulers", 1),
+        *("--dram-capacity", dram_capacity, "--ssd-capacity", 0),
+        *(
+            "--set",
+            "hardware.full_bytes_per_token=4",
+            "--set",
+            "hardware.rate_limiters=false",
+        ),
+        *flags,
+    ) as cluster:
+        yield cluster
+
+
+def build_pool_connector_config(cluster: Cluster) -> dict[str, Any]:
+    return {
+        "kv_connector": "KvfleetPoolConnector",
+        "kv_connector_module_path": "kvfleet.vllm",
+        "kv_role": "kv_both",
+        "kv_load_failure_policy": "recompute",
+        "kv_connector_extra_config": {"schedulers": cluster.get_schedulers()},
+    }
+
+
+@dataclass
+class Engine:
+    url: str
+    process: Process
+
+
+def get_text(url: str) -> str:
+    with urllib.request.urlopen(url, timeout=10) as response:
+        return str(response.read().decode())
+
+
+def is_healthy(url: str) -> bool:
+    try:
+        get_text(f"{url}/health")
+    except OSError:
+        return False
+    return True
+
+
+def read_metric(url: str, name: str) -> float:
+    """Return the sum over the metric's labels."""
+    samples = re.findall(
+        rf"^{name}(?:{{.*}})? (\S+)$", get_text(f"{url}/metrics"), re.MULTILINE
+    )
+    return sum(map(float, samples))
+
+
+@contextmanager
+def pause_processes(process_ids: Sequence[int]) -> Iterator[None]:
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+
+
+def divide_cores(part_count: int, reserved_count: int = 0) -> list[list[int]]:
+    """Divide this process's cores, after the first `reserved_count`, into equal parts."""
+    cores = sorted(os.sched_getaffinity(0))[reserved_count:]
+    size = max(1, len(cores) // part_count)
+    return [
+        [cores[(index * size + offset) % len(cores)] for offset in range(size)]
+        for index in range(part_count)
+    ]
+
+
+@contextmanager
+def start_engines(
+    directory: Path,
+    connector_configs: Sequence[Mapping[str, Any] | None],
+    core_sets: Sequence[Sequence[int]],
+    cache_blocks: int = 256,
+    flags: Sequence[object] = (),
+    environment: Mapping[str, str] | None = None,
+) -> Iterator[list[Engine]]:
+    """Start one vLLM server for each of `connector_configs`, where None is no connector."""
+    with ExitStack() as stack:
+        engines = []
+        for config, cores in zip(connector_configs, core_sets, strict=True):
+            port = find_free_port()
+            command = [
+                *(
+                    "vllm",
+                    "serve",
+                    MODEL,
+                    "--host",
+                    "127.0.0.1",
+                    "--port",
+                    port,
+                    *ENGINE_FLAGS,
+                ),
+                *("--kv-cache-memory-bytes", cache_blocks * BLOCK_BYTES),
+                *("--enable-prompt-tokens-details", *flags),
+                *(("--kv-transfer-config", json.dumps(config)) if config else ()),
+            ]
+            binding = {"VLLM_CPU_OMP_THREADS_BIND": ",".join(map(str, cores))}
+            process = stack.enter_context(
+                start_process(
+                    command,
+                    directory / f"vllm-{port}.log",
+                    {**binding, **(environment or {})},
+                )
+            )
+            engines.append(Engine(f"http://127.0.0.1:{port}", process))
+        for engine in engines:
+            engine.process.wait_until_ready(lambda: is_healthy(engine.url))  # noqa: B023
+        yield engines
+
+
+def open_request(url: str, body: Mapping[str, Any]) -> Any:
+    request = urllib.request.Request(
+        url,
+        json.dumps({"model": MODEL, **body}).encode(),
+        {"content-type": "application/json"},
+    )
+    try:
+        return urllib.request.urlopen(request, timeout=600)
+    except urllib.error.HTTPError as error:
+        error.add_note(error.read().decode())
+        raise
+
+
+def post_json(url: str, body: Mapping[str, Any]) -> Any:
+    with open_request(url, body) as response:
+        return json.load(response)
+
+
+def read_documents() -> list[str]:
+    """Return the project's own documentation and journal, longest first."""
+    paths = sorted([*REPOSITORY.glob("docs/*.md"), *REPOSITORY.glob("journal/*.md")])
+    return sorted((path.read_text() for path in paths), key=len, reverse=True)
+
+
+def tokenize_documents(engine_url: str) -> list[int]:
+    text = "\n\n".join(read_documents())
+    return list(post_json(f"{engine_url}/tokenize", {"prompt": text})["tokens"])

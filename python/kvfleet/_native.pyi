@@ -1,0 +1,70 @@
+from collections.abc import Iterable, Sequence
+from os import PathLike
+from typing import Any, Protocol, TypeAlias, final
+
+from typing_extensions import Buffer
+
+__all__ = [
+    "NotStoredError",
+    "PoolClient",
+    "PoolError",
+    "RejectedError",
+    "UnavailableError",
+]
+
+class _Array(Protocol):
+    """A NumPy array, or a PyTorch tensor in host memory."""
+
+    def __array__(self) -> Any: ...
+
+_Memory: TypeAlias = Buffer | _Array
+_Value: TypeAlias = _Memory | Sequence[_Memory]
+
+class PoolError(Exception):
+    """The base class of failures of the pool. Invalid arguments raise ValueError or TypeError."""
+
+class RejectedError(PoolError):
+    """The API key, certificate or protocol version is wrong."""
+
+class UnavailableError(PoolError):
+    """No scheduler answers, or none can place a put."""
+
+class NotStoredError(PoolError):
+    """A worker did not store some values. Others of the same call may be stored."""
+
+@final
+class PoolClient:
+    """Stores and reads chains of values. A value is identified by its key and all earlier keys.
+
+    Calls block with the GIL released, and threads may share a client. A value is a buffer, a
+    tensor, or a list of those, with any strides. Its bytes are its elements in row-major order.
+    """
+
+    def __new__(
+        cls,
+        schedulers: str | Sequence[str],
+        *,
+        api_key: str | None = None,
+        certificate_directory: str | PathLike[str] | None = None,
+        thread_count: int | None = None,
+        timeout: float | None = None,
+        zero_copy: bool | None = None,
+        deprioritize_bulk: bool | None = None,
+    ) -> PoolClient:
+        """Connect to the first of `schedulers` (HOST:PORT) that answers. `timeout` is in seconds."""
+
+    def put(
+        self, keys: Sequence[bytes | str], first_index: int, values: Iterable[_Value]
+    ) -> None:
+        """Store `values` for the keys from `first_index`."""
+
+    def lookup(self, keys: Sequence[bytes | str]) -> int:
+        """Return the number of leading `keys` that are cached now."""
+
+    def get(
+        self, keys: Sequence[bytes | str], first_index: int, buffers: Iterable[_Value]
+    ) -> list[int | None]:
+        """Read the values of the keys from `first_index`, and return each one's length in bytes.
+
+        A miss is None, and leaves unspecified contents in its buffer.
+        """

@@ -1,0 +1,192 @@
+"""The connector for an engine beside `kvfleet worker --engine vllm`.
+
+The worker names a job in each request's `kv_transfer_params`. A transfer connects to the worker's
+Unix socket, passes it shared memory for one block, and exchanges one message for each block. The
+other side is `crates/worker/src/engine/vllm/exchange.rs`.
+"""
+
+import mmap
+import os
+import queue
+import socket
+import struct
+from collections.abc import Iterator
+from concurrent import futures
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from vllm.config import VllmConfig
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.kv_cache_interface import KVCacheConfig
+from vllm.v1.request import Request
+
+from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor
+from kvfleet.vllm.paged_cache import BlockView
+
+_PROTOCOL_VERSION = 1
+# The job's secret, whether to save, the rank and the block's index.
+_MESSAGE = struct.Struct("<16sIII")
+_SUCCESS = b"\1"
+_TIMEOUT_SECONDS = 2.0
+# The connections among which one load is divided.
+_LOAD_STRIPES = 4
+
+
+@dataclass(frozen=True)
+class _Job:
+    socket: str
+    secret: str
+    stored_blocks: int
+    saved_blocks: int
+
+
+def _get_parameters(request: Request) -> Any:
+    return (request.kv_transfer_params or {}).get("kvfleet")
+
+
+def _get_job(request: Request) -> _Job | None:
+    """An exception in vLLM's scheduler would stop the engine, so other values count as no job."""
+    match _get_parameters(request):
+        case {
+            "socket": str(name),
+            "secret": str(secret),
+            "stored_blocks": int(stored_count),
+            "saved_blocks": int(saved_count),
+        }:
+            return _Job(name, secret, stored_count, saved_count)
+    return None
+
+
+class _SharedBlock:
+    def __init__(self, byte_count: int) -> None:
+        self.file = open(os.memfd_create("kvfleet-block"), "r+b")  # noqa: SIM115
+        self.file.truncate(byte_count)
+        self._bytes = np.frombuffer(mmap.mmap(self.file.fileno(), byte_count), np.uint8)
+
+    def split_like(self, view: BlockView) -> BlockView:
+        parts = np.split(
+            self._bytes, np.cumsum([array.size for array in view[:-1]], dtype=int)
+        )
+        return [
+            part.reshape(array.shape) for part, array in zip(parts, view, strict=True)
+        ]
+
+
+class KvfleetWorkerConnector(BlockConnector):
+    """Needs no settings. A request without a job is served as by a plain engine."""
+
+    def __init__(
+        self,
+        vllm_config: VllmConfig,
+        role: KVConnectorRole,
+        kv_cache_config: KVCacheConfig,
+    ) -> None:
+        super().__init__(vllm_config, role, kv_cache_config)
+        self._stripe_executor = create_executor("kvfleet-stripe", _LOAD_STRIPES)
+        self._idle_memory: queue.SimpleQueue[_SharedBlock] = queue.SimpleQueue()
+
+    def count_stored_blocks(self, request: Request) -> int:
+        job = _get_job(request)
+        return (
+            min(job.stored_blocks, request.num_tokens // self.block_tokens)
+            if job
+            else 0
+        )
+
+    def get_savable_blocks(self, request: Request) -> range:
+        job = _get_job(request)
+        return (
+            range(job.stored_blocks, job.stored_blocks + job.saved_blocks)
+            if job
+            else range(0)
+        )
+
+    def build_locator(self, request: Request, block_count: int) -> _Job | None:
+        return _get_job(request)
+
+    def request_finished(
+        self, request: Request, block_ids: list[int]
+    ) -> tuple[bool, dict[str, Any] | None]:
+        has_saves, _ = super().request_finished(request, block_ids)
+        return has_saves, self._describe_engine() if _get_parameters(
+            request
+        ) == "describe" else None
+
+    def _describe_engine(self) -> dict[str, Any]:
+        model = self._vllm_config.model_config
+        return {
+            "protocol_version": _PROTOCOL_VERSION,
+            "fingerprint": self.fingerprint,
+            "block_tokens": self.block_tokens,
+            "rank_count": len(self.rank_layouts),
+            "rank_block_bytes": self.rank_layouts[0].block_bytes,
+            # vLLM reserves one block.
+            "block_count": self._kv_cache_config.num_blocks - 1,
+            "vocab_size": model.get_vocab_size(),
+            "context_limit": model.max_model_len,
+            "tokenizer": model.tokenizer,
+        }
+
+    def load_blocks(self, transfer: Transfer, views: list[BlockView]) -> int:
+        def load_stripe(offsets: range) -> int:
+            """Return the first offset that failed, or the number of blocks."""
+            with self._connect(transfer.locator) as (connection, memory):
+                for offset in offsets:
+                    if not self._send_message(
+                        connection, transfer, offset, is_save=False
+                    ):
+                        return offset
+                    _copy_block(memory.split_like(views[offset]), views[offset])
+            return len(views)
+
+        stripes = [
+            self._stripe_executor.submit(
+                load_stripe, range(first, len(views), _LOAD_STRIPES)
+            )
+            for first in range(min(len(views), _LOAD_STRIPES))
+        ]
+        # No stripe may write to the blocks after this call, even if another one raises.
+        futures.wait(stripes)
+        return min(stripe.result() for stripe in stripes)
+
+    def save_blocks(self, transfer: Transfer, views: list[BlockView]) -> None:
+        with self._connect(transfer.locator) as (connection, memory):
+            for offset, view in enumerate(views):
+                _copy_block(view, memory.split_like(view))
+                if not self._send_message(connection, transfer, offset, is_save=True):
+                    return
+
+    @contextmanager
+    def _connect(self, job: _Job) -> Iterator[tuple[socket.socket, _SharedBlock]]:
+        try:
+            memory = self._idle_memory.get_nowait()
+        except queue.Empty:
+            memory = _SharedBlock(self.cache.block_bytes)
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.settimeout(_TIMEOUT_SECONDS)
+            connection.connect(f"\0kvfleet-{job.socket}")
+            socket.send_fds(connection, [b"\0"], [memory.file.fileno()])
+            yield connection, memory
+        # After an exception the memory is dropped, because a paused worker may still write to it.
+        self._idle_memory.put(memory)
+
+    def _send_message(
+        self,
+        connection: socket.socket,
+        transfer: Transfer,
+        offset: int,
+        *,
+        is_save: bool,
+    ) -> bool:
+        secret = bytes.fromhex(transfer.locator.secret)
+        connection.sendall(
+            _MESSAGE.pack(secret, is_save, self.rank, transfer.first_index + offset)
+        )
+        return connection.recv(1) == _SUCCESS
+
+
+def _copy_block(source: BlockView, destination: BlockView) -> None:
+    for source_array, destination_array in zip(source, destination, strict=True):
+        np.copyto(destination_array, source_array)

@@ -1,0 +1,167 @@
+//! `kvfleet.PoolClient` and its exceptions.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use kvfleet_client::PoolClientOptions;
+use pyo3::create_exception;
+use pyo3::exceptions::{PyException, PyRuntimeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
+
+use crate::memory::BorrowedValues;
+
+create_exception!(kvfleet, PoolError, PyException);
+create_exception!(kvfleet, RejectedError, PoolError);
+create_exception!(kvfleet, UnavailableError, PoolError);
+create_exception!(kvfleet, NotStoredError, PoolError);
+
+fn convert_error(error: kvfleet_client::PoolError) -> PyErr {
+    use kvfleet_client::PoolError::*;
+    let message = error.to_string();
+    match error {
+        InvalidArgument(_) | BufferTooSmall { .. } => PyValueError::new_err(message),
+        Setup(_) => PoolError::new_err(message),
+        Rejected { .. } => RejectedError::new_err(message),
+        Unavailable(_) => UnavailableError::new_err(message),
+        NotStored { .. } => NotStoredError::new_err(message),
+    }
+}
+
+#[derive(FromPyObject)]
+enum Key {
+    #[pyo3(annotation = "bytes")]
+    Bytes(PyBackedBytes),
+    #[pyo3(annotation = "str")]
+    Text(PyBackedStr),
+}
+
+impl AsRef<[u8]> for Key {
+    fn as_ref(&self) -> &[u8] {
+        match self {
+            Self::Bytes(bytes) => bytes,
+            Self::Text(text) => text.as_bytes(),
+        }
+    }
+}
+
+#[derive(FromPyObject)]
+enum Schedulers {
+    #[pyo3(annotation = "str")]
+    CommaSeparated(String),
+    #[pyo3(annotation = "Sequence[str]")]
+    List(Vec<String>),
+}
+
+#[pyclass(module = "kvfleet", frozen)]
+pub struct PoolClient {
+    /// `None` only while the object is dropped.
+    client: Option<kvfleet_client::PoolClient>,
+    /// The process that has the client's threads.
+    process_id: u32,
+}
+
+#[pymethods]
+impl PoolClient {
+    #[new]
+    #[pyo3(signature = (schedulers, *, api_key=None, certificate_directory=None, thread_count=None,
+        timeout=None, zero_copy=None, deprioritize_bulk=None))]
+    #[expect(clippy::too_many_arguments, reason = "these are keyword arguments")]
+    fn new(
+        python: Python<'_>,
+        schedulers: Schedulers,
+        api_key: Option<String>,
+        certificate_directory: Option<PathBuf>,
+        thread_count: Option<NonZeroUsize>,
+        timeout: Option<f64>,
+        zero_copy: Option<bool>,
+        deprioritize_bulk: Option<bool>,
+    ) -> PyResult<Self> {
+        let defaults = match schedulers {
+            Schedulers::CommaSeparated(text) => {
+                PoolClientOptions::new(text.split(',').map(str::trim))
+            }
+            Schedulers::List(addresses) => PoolClientOptions::new(addresses),
+        };
+        let options = PoolClientOptions {
+            api_key,
+            certificate_directory,
+            thread_count: thread_count.unwrap_or(defaults.thread_count),
+            timeout: timeout.map_or(Ok(defaults.timeout), convert_timeout)?,
+            zero_copy: zero_copy.unwrap_or(defaults.zero_copy),
+            deprioritize_bulk: deprioritize_bulk.unwrap_or(defaults.deprioritize_bulk),
+            ..defaults
+        };
+        let client = python.detach(|| kvfleet_client::PoolClient::connect(options));
+        Ok(Self {
+            client: Some(client.map_err(convert_error)?),
+            process_id: std::process::id(),
+        })
+    }
+
+    fn put(&self, keys: Vec<Key>, first_index: usize, values: &Bound<'_, PyAny>) -> PyResult<()> {
+        let client = self.get_client()?;
+        let borrowed = BorrowedValues::borrow("values", values)?;
+        let segments = borrowed.get_segments();
+        (values
+            .py()
+            .detach(|| client.put_vectored(&keys, first_index, &segments)))
+        .map_err(convert_error)
+    }
+
+    fn lookup(&self, python: Python<'_>, keys: Vec<Key>) -> PyResult<usize> {
+        let client = self.get_client()?;
+        python
+            .detach(|| client.lookup(&keys))
+            .map_err(convert_error)
+    }
+
+    fn get(
+        &self,
+        keys: Vec<Key>,
+        first_index: usize,
+        buffers: &Bound<'_, PyAny>,
+    ) -> PyResult<Vec<Option<usize>>> {
+        let client = self.get_client()?;
+        let mut borrowed = BorrowedValues::borrow("buffers", buffers)?;
+        let mut segments = borrowed.get_writable_segments()?;
+        (buffers
+            .py()
+            .detach(|| client.get_vectored(&keys, first_index, &mut segments)))
+        .map_err(convert_error)
+    }
+}
+
+fn convert_timeout(seconds: f64) -> PyResult<Duration> {
+    const MAX_SECONDS: f64 = 86_400.0;
+    if seconds > 0.0 && seconds <= MAX_SECONDS {
+        return Ok(Duration::from_secs_f64(seconds));
+    }
+    Err(PyValueError::new_err(format!(
+        "timeout is {seconds}, but must be positive and at most {MAX_SECONDS} seconds"
+    )))
+}
+
+impl PoolClient {
+    fn get_client(&self) -> PyResult<&kvfleet_client::PoolClient> {
+        let client = self.client.as_ref();
+        client
+            .filter(|_| self.process_id == std::process::id())
+            .ok_or_else(|| {
+                PyRuntimeError::new_err(format!(
+                    "this PoolClient belongs to process {}; create a new one after fork",
+                    self.process_id
+                ))
+            })
+    }
+}
+
+impl Drop for PoolClient {
+    fn drop(&mut self) {
+        // A forked child shares the epoll instances, and would deregister the parent's sockets.
+        if self.process_id != std::process::id() {
+            std::mem::forget(self.client.take());
+        }
+    }
+}

@@ -1,0 +1,132 @@
+"""`kvfleet.PoolClient` against real processes."""
+
+import array
+import ctypes
+import mmap
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import kvfleet
+import numpy as np
+import pytest
+import torch
+from harness import Cluster, find_free_port
+
+
+@pytest.fixture(scope="module")
+def client(pool: Cluster) -> kvfleet.PoolClient:
+    return kvfleet.PoolClient(pool.get_schedulers(), thread_count=4, timeout=30)
+
+
+def test_any_buffer_round_trips(client: kvfleet.PoolClient) -> None:
+    values = [
+        b"",
+        os.urandom(3_000_001),
+        array.array("d", [1.5, 2.5]),
+        (ctypes.c_int16 * 3)(1, 2, 3),
+        np.array(7, np.int32),
+        memoryview(b"abcdef")[::2],
+    ]
+    keys = ["buffers", b"1", b"2", b"3", b"4", b"5"]
+    assert client.lookup(keys) == 0
+    client.put(keys, 0, values)
+    assert client.lookup([*keys, "absent"]) == len(keys)
+    buffers = [mmap.mmap(-1, 1 << 22) for _ in range(len(keys) + 1)]
+    *lengths, absent = client.get([*keys, "absent"], 0, buffers)
+    assert absent is None
+    assert [
+        buffer[:length] for buffer, length in zip(buffers, lengths, strict=False)
+    ] == [memoryview(value).tobytes() for value in values]
+
+
+@pytest.mark.parametrize("page_elements", [3, 5_000, 300_000])
+def test_strided_arrays_are_gathered_and_scattered(
+    client: kvfleet.PoolClient, page_elements: int
+) -> None:
+    source = np.random.default_rng(1).random((5, 4, page_elements), np.float32)
+    keys = [f"strided-{page_elements}", "second"]
+    client.put(keys, 0, [source[:, 2], [layer[3] for layer in source[::-1]]])
+    destination = np.zeros_like(source)
+    lengths = client.get(keys, 0, [tuple(destination[:, 0]), destination[::-1, 1]])
+    assert lengths == [source[:, 0].nbytes] * 2
+    assert np.array_equal(destination[:, :2], source[:, 2:])
+    assert not destination[:, 2:].any()
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float8_e4m3fn, torch.float32])
+def test_tensors_are_read_and_written_in_place(
+    client: kvfleet.PoolClient, dtype: torch.dtype
+) -> None:
+    source = torch.rand(6, 3, 40, requires_grad=True).to(dtype)
+    destination = torch.zeros(3, 40, 6, dtype=dtype)
+    client.put([str(dtype)], 0, [source[:, 1]])
+    assert client.get([str(dtype)], 0, [destination[2].T]) == [240 * dtype.itemsize]
+    assert torch.equal(destination[2].T.float(), source[:, 1].float())
+    assert not destination[:2].float().any()
+
+
+def test_a_value_is_one_writers_whole_copy(pool: Cluster) -> None:
+    keys = [f"contested-{index}" for index in range(50)]
+
+    def write_and_read(writer: int) -> None:
+        client = kvfleet.PoolClient(pool.get_schedulers(), thread_count=3, timeout=30)
+        source = np.full((8, len(keys), 70_000), writer, np.uint8)
+        for round_index in range(4):
+            chain = [f"round-{round_index}", *keys[1:]]
+            client.put(chain, 0, source.swapaxes(0, 1))
+            destination = np.zeros_like(source)
+            assert None not in client.get(chain, 0, destination.swapaxes(0, 1))
+            assert np.array_equal(destination.min((0, 2)), destination.max((0, 2)))
+            assert destination.all()
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(write_and_read, [1, 2, 3]))
+
+
+def test_invalid_arguments_name_the_cause(client: kvfleet.PoolClient) -> None:
+    client.put(["invalid"], 0, [b"12345678"])
+    memory = memoryview(bytearray(16))
+    for error, message, buffers in [
+        (TypeError, r"buffers\[0\] is read-only", [b"12345678"]),
+        (TypeError, r"buffers\[1\].*'str'", [memory, "text"]),
+        (TypeError, "pointers", [np.array([None])]),
+        (TypeError, "meta", [torch.empty(8, device="meta")]),
+        (ValueError, r"buffers\[0\] overlaps buffers\[1\]", [memory[:9], memory[8:]]),
+        (ValueError, "has 8 bytes, but its buffer has 7", [memory[:7]]),
+        (ValueError, "need 3 keys", [bytearray(8) for _ in range(3)]),
+        (ValueError, "make it contiguous", [np.zeros(1 << 18, np.uint8)[::2]]),
+    ]:
+        with pytest.raises(error, match=message):
+            client.get(["invalid", "second"], 0, buffers)
+    with pytest.raises(kvfleet.UnavailableError, match="refused"):
+        kvfleet.PoolClient(f"127.0.0.1:{find_free_port()}")
+    with pytest.raises(ValueError, match="timeout is -1"):
+        kvfleet.PoolClient("127.0.0.1:1", timeout=-1)
+
+
+def test_a_blocked_call_releases_the_gil() -> None:
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        ThreadPoolExecutor() as executor,
+    ):
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        call = executor.submit(kvfleet.PoolClient, address, timeout=20)
+        with listener.accept()[0] as connection:
+            assert connection.recv(1)
+            assert not call.done()
+        assert isinstance(call.exception(), kvfleet.UnavailableError)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_gets_an_error(client: kvfleet.PoolClient) -> None:
+    child_id = os.fork()
+    if child_id == 0:
+        try:
+            client.lookup(["fork"])
+        except RuntimeError:
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(child_id, 0)[1] == 0
+    assert client.lookup(["fork"]) == 0

@@ -1,0 +1,87 @@
+"""The HiCache back end with SGLang's own factory and host pool."""
+
+import sys
+from unittest.mock import MagicMock
+
+import pytest
+import torch
+import transformers  # noqa: F401 (it must find no torchvision before the mock exists)
+from harness import Cluster, wait_until
+
+# SGLang imports this for images, and conda-forge has no build of it for this PyTorch.
+for name in ["", ".io", ".transforms", ".transforms.functional"]:
+    sys.modules.setdefault(f"torchvision{name}", MagicMock())
+
+from sglang.srt.mem_cache.hicache_storage import (
+    HiCacheStorageConfig,
+    HiCacheStorageExtraInfo,
+)
+from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool
+from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
+from sglang.srt.mem_cache.storage.backend_factory import StorageBackendFactory
+
+PAGE_TOKENS = 16
+LAYER_COUNT = 4
+
+
+def create_backend(pool: Cluster, layout: str, dtype=torch.bfloat16, rank=0):
+    device_pool = MHATokenToKVPool(
+        256, PAGE_TOKENS, dtype, 3, 64, LAYER_COUNT, "cpu", False
+    )
+    host_pool = MHATokenToKVPoolHost(
+        device_pool._mha_buffer_info(),
+        *(2, 0, PAGE_TOKENS, layout),
+        pin_memory=False,
+        device_capacity_tokens=device_pool.size,
+        start_layer=0,
+        end_layer=LAYER_COUNT,
+    )
+    extra_config = {
+        "backend_name": "kvfleet",
+        "module_path": "kvfleet.sglang",
+        "class_name": "KvfleetHiCacheStorage",
+        "interface_v1": 1,
+        "kvfleet": {"schedulers": pool.get_schedulers(), "namespace": "test"},
+    }
+    config = HiCacheStorageConfig(
+        *(rank, 2, 0, 1, 0, 1, False, False, layout == "page_first", "model"),
+        extra_config=extra_config,
+    )
+    backend = StorageBackendFactory.create_backend("dynamic", config, host_pool)
+    backend.register_mem_pool_host(host_pool)
+    return backend, host_pool
+
+
+def get_token_indices(*pages: int) -> torch.Tensor:
+    return torch.cat([torch.arange(PAGE_TOKENS) + page * PAGE_TOKENS for page in pages])
+
+
+@pytest.mark.parametrize("layout", ["layer_first", "page_first", "page_first_direct"])
+def test_pages_round_trip_between_host_pools(pool: Cluster, layout: str) -> None:
+    (writer, source), (reader, destination) = (
+        create_backend(pool, layout) for _ in range(2)
+    )
+    source.kv_buffer.normal_()
+    destination.kv_buffer.zero_()
+    at_root, after_first = HiCacheStorageExtraInfo([]), HiCacheStorageExtraInfo(["a"])
+    assert reader.batch_exists(["a", "b"], at_root) == 0
+    assert writer.batch_set_v1(["a"], get_token_indices(5), at_root) == [True]
+    assert (
+        writer.batch_set_v1(["b", "c"], get_token_indices(2, 9), after_first)
+        == [True] * 2
+    )
+    wait_until(
+        "the pages are indexed", lambda: reader.batch_exists(list("abcd"), at_root) == 3
+    )
+    assert reader.batch_exists(list("bcd"), after_first) == 2
+    results = reader.batch_get_v1(list("abcd"), get_token_indices(1, 7, 3, 4), at_root)
+    assert results == [True, True, True, False]
+    for source_page, destination_page in [(5, 1), (2, 7), (9, 3)]:
+        expected = source.get_data_page(source_page * PAGE_TOKENS)
+        assert torch.equal(
+            destination.get_data_page(destination_page * PAGE_TOKENS), expected
+        )
+    for other in [{"dtype": torch.float16}, {"rank": 1}]:
+        assert (
+            create_backend(pool, layout, **other)[0].batch_exists(["a"], at_root) == 0
+        )

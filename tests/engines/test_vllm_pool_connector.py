@@ -1,0 +1,171 @@
+"""The pool connector in real vLLM servers."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from harness import (
+    BLOCK_TOKENS,
+    LOG_PROBABILITY_TOLERANCE,
+    Cluster,
+    Engine,
+    build_pool_connector_config,
+    divide_cores,
+    pause_processes,
+    post_json,
+    read_metric,
+    start_engines,
+    tokenize_documents,
+    wait_until,
+)
+
+
+@dataclass
+class Engines:
+    guarded: Engine
+    staged: Engine
+    unguarded: Engine
+    failure_flag: Path
+    tokens: list[int]
+
+
+@dataclass
+class Answer:
+    cached_tokens: int
+    token_ids: list[int]
+    log_probabilities: list[float]
+
+    def measure_error(self, expected: "Answer") -> float:
+        pairs = zip(self.log_probabilities, expected.log_probabilities, strict=True)
+        return max(abs(left - right) for left, right in pairs)
+
+    def assert_matches(self, expected: "Answer") -> None:
+        assert self.token_ids == expected.token_ids
+        assert self.measure_error(expected) < LOG_PROBABILITY_TOLERANCE
+
+
+@pytest.fixture(scope="module")
+def engines(
+    pool: Cluster, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[Engines]:
+    directory = tmp_path_factory.mktemp("engines")
+    configs = [
+        build_pool_connector_config(pool)
+        | {"kv_connector": name, "kv_connector_module_path": "faulty_connectors"}
+        for name in ["LossyConnector", "StagedConnector", "UnguardedConnector"]
+    ]
+    failure_flag = directory / "fail"
+    environment = {
+        "PYTHONPATH": str(Path(__file__).parent),
+        "FAILING_LOADS": str(failure_flag),
+    }
+    # Without vLLM's own prefix cache, every hit comes from the pool.
+    flags = ["--no-enable-prefix-caching", "--max-model-len", 1024]
+    with start_engines(
+        directory, configs, divide_cores(3), 12, flags, environment
+    ) as started:
+        yield Engines(*started, failure_flag, tokenize_documents(started[0].url))
+
+
+def complete(
+    engine: Engine, prompt: list[int], salt: str, max_tokens: int = 4
+) -> Answer:
+    options = {
+        "temperature": 0,
+        "logprobs": 0,
+        "return_token_ids": True,
+        "ignore_eos": True,
+    }
+    body = {"prompt": prompt, "cache_salt": salt, "max_tokens": max_tokens, **options}
+    response = post_json(f"{engine.url}/v1/completions", body)
+    (choice,) = response["choices"]
+    cached_tokens = response["usage"]["prompt_tokens_details"]["cached_tokens"]
+    return Answer(
+        cached_tokens, choice["token_ids"], choice["logprobs"]["token_logprobs"]
+    )
+
+
+@contextmanager
+def wait_for_saves(pool: Cluster, block_count: int) -> Iterator[None]:
+    expected_count = pool.count_blocks() + block_count
+    yield
+    wait_until(
+        "the blocks are in the pool", lambda: pool.count_blocks() >= expected_count
+    )
+
+
+@pytest.mark.parametrize("tail_tokens", [0, 9])
+def test_another_engine_continues_from_the_pool(
+    pool: Cluster, engines: Engines, tail_tokens: int
+) -> None:
+    prompt = engines.tokens[tail_tokens:][: 2 * BLOCK_TOKENS + tail_tokens]
+    for writer, reader in [
+        (engines.guarded, engines.staged),
+        (engines.staged, engines.guarded),
+    ]:
+        with wait_for_saves(pool, 2):
+            expected = complete(writer, prompt, salt=writer.process.log_path.stem)
+        assert expected.cached_tokens == 0
+        answer = complete(reader, prompt, salt=writer.process.log_path.stem)
+        assert answer.cached_tokens >= 2 * BLOCK_TOKENS - 1
+        answer.assert_matches(expected)
+
+
+def test_a_failed_load_poisons_the_pool_only_without_the_guard(
+    pool: Cluster, engines: Engines
+) -> None:
+    prompt = engines.tokens[5000:][: 3 * BLOCK_TOKENS + 9]
+    with wait_for_saves(pool, 3):
+        expected = complete(engines.staged, prompt, salt="reference")
+
+    def read_after_failed_load(writer: Engine) -> Answer:
+        with wait_for_saves(pool, 2):
+            complete(
+                engines.staged,
+                prompt[: 2 * BLOCK_TOKENS],
+                salt=writer.process.log_path.stem,
+            )
+        engines.failure_flag.touch()
+        with wait_for_saves(pool, 1):
+            complete(writer, prompt, salt=writer.process.log_path.stem).assert_matches(
+                expected
+            )
+        engines.failure_flag.unlink()
+        assert "Loaded 1 of 2 blocks" in writer.process.log_path.read_text()
+        answer = complete(engines.staged, prompt, salt=writer.process.log_path.stem)
+        assert answer.cached_tokens == 3 * BLOCK_TOKENS
+        return answer
+
+    poisoned = read_after_failed_load(engines.unguarded)
+    assert poisoned.measure_error(expected) > 10 * LOG_PROBABILITY_TOLERANCE
+    read_after_failed_load(engines.guarded).assert_matches(expected)
+
+
+def test_preempted_requests_keep_their_answers(engines: Engines) -> None:
+    """Four prompts fill the engine's 11 blocks, and each answer needs another block."""
+    prompts = [
+        engines.tokens[1000 * index :][: 3 * BLOCK_TOKENS - 8] for index in range(3)
+    ]
+    prompts.append(engines.tokens[7000:][: 2 * BLOCK_TOKENS - 8])
+    expected = [complete(engines.staged, prompt, "serial", 16) for prompt in prompts]
+    with ThreadPoolExecutor(len(prompts)) as executor:
+        answers = executor.map(
+            lambda prompt: complete(engines.guarded, prompt, "batch", 16), prompts
+        )
+        for answer, expected_answer in zip(answers, expected, strict=True):
+            answer.assert_matches(expected_answer)
+    assert read_metric(engines.guarded.url, "vllm:num_preemptions_total") > 0
+
+
+def test_a_paused_pool_costs_only_recomputation(
+    pool: Cluster, engines: Engines
+) -> None:
+    prompt = engines.tokens[9000:][: BLOCK_TOKENS + 9]
+    with wait_for_saves(pool, 1):
+        expected = complete(engines.staged, prompt, salt="paused")
+    for roles in [("prefill", "decode"), ("scheduler",)]:
+        with pause_processes([node["pid"] for node in pool.get_nodes(*roles)]):
+            complete(engines.guarded, prompt, salt="paused").assert_matches(expected)
