@@ -64,6 +64,7 @@ impl PromptContent {
             block_seeds,
             last_prefix_hash,
             tail,
+            engine_input: None,
         }
     }
 }

@@ -1,98 +1,196 @@
-//! Threads for CPU work, behind a queue that is bounded by waiting time.
+//! Threads for CPU work, shared equally among the tenants that have any. A tenant's backlog delays
+//! and refuses only its own requests.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use kvfleet_protocol::TenantId;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
-/// New jobs are refused while the first one has waited this long. A wait starts at the arrival of the
-/// job's request.
-const CONGESTED_WAIT: Duration = Duration::from_millis(10);
-/// A job that has waited this long is dropped if others wait behind it, since they can still be
-/// admitted in time.
-const MAX_WAIT: Duration = Duration::from_millis(15);
+/// A tenant's speed until it is measured: between that of prose and that of random letters.
+const INITIAL_SECONDS_PER_BYTE: f64 = 20e-9;
+/// A tenant's measured speed is an average over about this much of its latest text.
+const SPEED_WINDOW_BYTES: f64 = 4e6;
 
-type Job = Box<dyn FnOnce() + Send>;
+/// Work that advances in steps.
+pub(crate) trait Job: Send {
+    fn get_remaining_bytes(&self) -> usize;
+    /// The next step decides whether the request is admitted in time, so it passes the tenant's others.
+    fn is_urgent(&self) -> bool;
+    /// The next step takes much time and memory. Only one such step runs at a time.
+    fn is_long(&self) -> bool;
+    /// Returns the rest of the job.
+    fn run_step(self: Box<Self>) -> Option<Box<dyn Job>>;
+}
+
+struct TenantQueue {
+    jobs: VecDeque<Box<dyn Job>>,
+    /// Of the waiting jobs and the running ones.
+    remaining_bytes: usize,
+    /// The tenant with the least goes next.
+    used_time: Duration,
+    seconds_per_byte: f64,
+}
+
+impl TenantQueue {
+    fn predict_seconds(&self) -> f64 {
+        self.remaining_bytes as f64 * self.seconds_per_byte
+    }
+
+    fn record_step(&mut self, byte_count: usize, duration: Duration) {
+        self.remaining_bytes -= byte_count;
+        self.used_time += duration;
+        self.seconds_per_byte = (self.seconds_per_byte * SPEED_WINDOW_BYTES
+            + duration.as_secs_f64())
+            / (SPEED_WINDOW_BYTES + byte_count as f64);
+    }
+}
 
 #[derive(Default)]
-struct Queue {
-    jobs: VecDeque<(Instant, Job)>,
+struct Queues {
+    /// The tenants with jobs, and those that had some. API keys bound their number.
+    tenants: BTreeMap<TenantId, TenantQueue>,
+    /// The highest `used_time` at which a step has started. An idle tenant saves no time below it.
+    virtual_time: Duration,
+    waiting_count: usize,
+    has_long_step: bool,
     is_closed: bool,
+}
+
+impl Queues {
+    fn take_job(&mut self) -> Option<(TenantId, Box<dyn Job>)> {
+        let candidates = self.tenants.iter_mut().filter_map(|(&tenant, queue)| {
+            let index =
+                (queue.jobs.iter()).position(|job| !(self.has_long_step && job.is_long()))?;
+            Some((tenant, queue, index))
+        });
+        let (tenant, queue, index) = candidates.min_by_key(|(_, queue, _)| queue.used_time)?;
+        self.virtual_time = self.virtual_time.max(queue.used_time);
+        self.waiting_count -= 1;
+        Some((tenant, queue.jobs.remove(index)?))
+    }
+
+    fn get_queue(&mut self, tenant: TenantId) -> &mut TenantQueue {
+        self.tenants.entry(tenant).or_insert_with(|| TenantQueue {
+            jobs: VecDeque::new(),
+            remaining_bytes: 0,
+            used_time: Duration::ZERO,
+            seconds_per_byte: INITIAL_SECONDS_PER_BYTE,
+        })
+    }
 }
 
 #[derive(Default)]
 struct Shared {
-    queue: Mutex<Queue>,
+    queues: Mutex<Queues>,
     has_work: Condvar,
+}
+
+/// Why a tenant's new job would wait too long.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Backlog {
+    /// The tenant has the largest backlog, and others have work too.
+    pub is_over_share: bool,
 }
 
 pub(crate) struct CpuPool {
     shared: Arc<Shared>,
+    /// The longest predicted wait of a new job, as CPU time of all threads.
+    max_backlog_seconds: f64,
 }
 
 impl CpuPool {
-    pub fn start(thread_count: usize) -> std::io::Result<Self> {
+    /// `thread_count` must be at least 2, so that a long step blocks no other.
+    pub fn start(thread_count: usize, max_wait: Duration) -> std::io::Result<Self> {
         let pool = Self {
             shared: Arc::default(),
+            max_backlog_seconds: max_wait.as_secs_f64() * thread_count as f64,
         };
         for _ in 0..thread_count {
             let shared = pool.shared.clone();
             std::thread::Builder::new()
                 .name("prepare".into())
-                .spawn(move || {
-                    while let Some(job) = shared.wait_for_job() {
-                        job();
-                    }
-                })?;
+                .spawn(move || shared.run_jobs())?;
         }
         Ok(pool)
     }
 
     pub fn has_waiting_jobs(&self) -> bool {
-        !self.shared.queue.lock().jobs.is_empty()
+        self.shared.queues.lock().waiting_count > 0
     }
 
-    pub fn is_congested(&self) -> bool {
-        let queue = self.shared.queue.lock();
-        queue
-            .jobs
-            .front()
-            .is_some_and(|(arrived_at, _)| arrived_at.elapsed() > CONGESTED_WAIT)
-    }
-
-    /// Runs `job`, or drops it if the pool is overloaded.
-    pub fn submit(&self, arrived_at: Instant, job: impl FnOnce() + Send + 'static) {
-        if !self.is_congested() {
-            self.shared
-                .queue
-                .lock()
-                .jobs
-                .push_back((arrived_at, Box::new(job)));
-            self.shared.has_work.notify_one();
+    /// Fails if a new job of `tenant` would wait too long. While its backlog is worked off, every
+    /// other tenant gets at most as much time.
+    pub fn check_backlog(&self, tenant: TenantId) -> Result<(), Backlog> {
+        let queues = self.shared.queues.lock();
+        let own_seconds = (queues.tenants.get(&tenant)).map_or(0.0, TenantQueue::predict_seconds);
+        let backlogs = || queues.tenants.values().map(TenantQueue::predict_seconds);
+        if backlogs()
+            .map(|seconds| seconds.min(own_seconds))
+            .sum::<f64>()
+            <= self.max_backlog_seconds
+        {
+            return Ok(());
         }
+        Err(Backlog {
+            is_over_share: queues.tenants.len() > 1
+                && backlogs().all(|seconds| seconds <= own_seconds),
+        })
+    }
+
+    pub fn submit(&self, tenant: TenantId, job: Box<dyn Job>) {
+        let mut queues = self.shared.queues.lock();
+        queues.waiting_count += 1;
+        let virtual_time = queues.virtual_time;
+        let queue = queues.get_queue(tenant);
+        if queue.remaining_bytes == 0 {
+            queue.used_time = queue.used_time.max(virtual_time);
+        }
+        queue.remaining_bytes += job.get_remaining_bytes();
+        let index = match job.is_urgent() {
+            true => queue.jobs.iter().take_while(|job| job.is_urgent()).count(),
+            false => queue.jobs.len(),
+        };
+        queue.jobs.insert(index, job);
+        self.shared.has_work.notify_one();
     }
 }
 
 impl Drop for CpuPool {
     fn drop(&mut self) {
-        self.shared.queue.lock().is_closed = true;
+        self.shared.queues.lock().is_closed = true;
         self.shared.has_work.notify_all();
     }
 }
 
 impl Shared {
-    fn wait_for_job(&self) -> Option<Job> {
-        loop {
-            let mut queue = self.queue.lock();
-            self.has_work.wait_while(&mut queue, |queue| {
-                queue.jobs.is_empty() && !queue.is_closed
+    fn run_jobs(&self) {
+        let mut queues = self.queues.lock();
+        while !queues.is_closed {
+            let Some((tenant, job)) = queues.take_job() else {
+                self.has_work.wait(&mut queues);
+                continue;
+            };
+            let (is_long, old_bytes) = (job.is_long(), job.get_remaining_bytes());
+            queues.has_long_step |= is_long;
+            let (rest, duration) = MutexGuard::unlocked(&mut queues, || {
+                let started_at = Instant::now();
+                (job.run_step(), started_at.elapsed())
             });
-            let (arrived_at, job) = queue.jobs.pop_front()?;
-            let is_last = queue.jobs.is_empty();
-            drop(queue);
-            if is_last || arrived_at.elapsed() <= MAX_WAIT {
-                return Some(job);
+            queues.has_long_step &= !is_long;
+            queues.waiting_count += usize::from(rest.is_some());
+            let new_bytes = rest.as_ref().map_or(0, |job| job.get_remaining_bytes());
+            let queue = queues.get_queue(tenant);
+            // Rendering can lengthen a text.
+            queue.remaining_bytes += new_bytes.saturating_sub(old_bytes);
+            queue.record_step(old_bytes.saturating_sub(new_bytes), duration);
+            if let Some(job) = rest {
+                let index = queue.jobs.iter().take_while(|job| job.is_urgent()).count();
+                queue.jobs.insert(index, job);
+            }
+            if is_long {
+                self.has_work.notify_one();
             }
         }
     }
@@ -104,26 +202,77 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn overload_drops_new_jobs_and_stale_ones() {
-        let pool = CpuPool::start(1).unwrap();
-        let (started_sender, started) = mpsc::channel();
-        let (release, released) = mpsc::channel::<()>();
-        pool.submit(Instant::now(), move || {
-            started_sender.send(()).unwrap();
-            released.recv().unwrap();
-        });
-        started.recv().unwrap();
-        let (sender, results) = mpsc::channel();
-        let stale_time = Instant::now() - 2 * MAX_WAIT;
-        for name in ["stale", "stale but last"] {
-            let sender = sender.clone();
-            let job = Box::new(move || sender.send(name).unwrap());
-            pool.shared.queue.lock().jobs.push_back((stale_time, job));
+    /// One step, which reports its start and then waits for `release`.
+    struct TestJob {
+        name: &'static str,
+        byte_count: usize,
+        started: mpsc::Sender<&'static str>,
+        release: mpsc::Receiver<()>,
+    }
+
+    impl Job for TestJob {
+        fn get_remaining_bytes(&self) -> usize {
+            self.byte_count
         }
-        pool.submit(Instant::now(), move || sender.send("new").unwrap());
-        release.send(()).unwrap();
-        assert_eq!(results.iter().collect::<Vec<_>>(), ["stale but last"]);
-        assert!(!pool.is_congested());
+
+        fn is_urgent(&self) -> bool {
+            self.name == "urgent"
+        }
+
+        fn is_long(&self) -> bool {
+            self.name == "long"
+        }
+
+        fn run_step(self: Box<Self>) -> Option<Box<dyn Job>> {
+            self.started.send(self.name).unwrap();
+            let _ = self.release.recv();
+            None
+        }
+    }
+
+    #[test]
+    fn backlog_of_one_tenant_neither_delays_nor_refuses_another() {
+        let pool = CpuPool::start(2, Duration::from_millis(500)).unwrap();
+        let [heavy, light] = ["heavy", "light"].map(TenantId::from_name);
+        let (started_sender, started) = mpsc::channel();
+        // The job ends when the result is dropped.
+        let submit_job = |tenant, name, byte_count| {
+            let (release_sender, release) = mpsc::channel();
+            let started = started_sender.clone();
+            pool.submit(
+                tenant,
+                Box::new(TestJob {
+                    name,
+                    byte_count,
+                    started,
+                    release,
+                }),
+            );
+            release_sender
+        };
+        let first_long = submit_job(heavy, "long", 30_000_000);
+        assert_eq!(started.recv(), Ok("long"));
+        assert_eq!(pool.check_backlog(heavy), Ok(()));
+        submit_job(heavy, "long", 30_000_000);
+        let blocker = submit_job(heavy, "ordinary", 1);
+        assert_eq!(started.recv(), Ok("ordinary"));
+        submit_job(heavy, "ordinary", 1);
+        submit_job(heavy, "urgent", 1);
+        submit_job(light, "light", 1_000_000);
+        assert_eq!(
+            pool.check_backlog(heavy),
+            Err(Backlog {
+                is_over_share: true
+            })
+        );
+        assert_eq!(pool.check_backlog(light), Ok(()));
+
+        drop(blocker);
+        assert_eq!(
+            started.iter().take(3).collect::<Vec<_>>(),
+            ["light", "urgent", "ordinary"]
+        );
+        drop(first_long);
+        assert_eq!(started.recv(), Ok("long"));
     }
 }

@@ -10,6 +10,7 @@ use kvfleet_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
+use crate::answer_text::AnswerText;
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
 use crate::metrics::Metrics;
@@ -22,6 +23,8 @@ const BATCH_SIZE: usize = 256;
 pub(crate) struct Completion {
     pub finish_reason: FinishReason,
     pub cached_tokens: u32,
+    /// The last token met a stop condition of the client.
+    pub is_stopped_by_client: bool,
 }
 
 pub(crate) type Outcome = Result<Completion, ApiError>;
@@ -49,9 +52,23 @@ enum Destination {
     Mailbox(MailboxAddress),
 }
 
+/// What the driver keeps for one request.
+struct RequestContext {
+    destination: Destination,
+    stop_filter: Option<Box<StopFilter>>,
+}
+
+/// Ends an answer at the client's stop condition. It runs in the driver, so that the work ends
+/// even while the client is not reading.
+struct StopFilter {
+    text: AnswerText,
+    /// The tokens up to the stop, which wait for the terminal event.
+    last_tokens: Vec<u32>,
+}
+
 enum Command {
     /// With a token count, the prompt is a placeholder until `ProvidePrompt`.
-    Submit(Submission, Option<u32>, SharedProgress),
+    Submit(Submission, Option<u32>, RequestContext),
     ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits),
     Cancel(RequestId),
 }
@@ -64,11 +81,13 @@ pub(crate) struct Submitter {
 }
 
 impl Submitter {
+    /// `stop_text` is needed if the request has a stop condition.
     pub fn submit(
         &self,
         submission: Submission,
         estimated_tokens: Option<u32>,
         is_streaming: bool,
+        stop_text: Option<AnswerText>,
     ) -> OpenRequest {
         let progress = Arc::new(Mutex::new(Progress {
             is_streaming,
@@ -82,7 +101,15 @@ impl Submitter {
         request.send(Command::Submit(
             submission,
             estimated_tokens,
-            request.progress.clone(),
+            RequestContext {
+                destination: Destination::Progress(request.progress.clone()),
+                stop_filter: stop_text.map(|text| {
+                    Box::new(StopFilter {
+                        text,
+                        last_tokens: Vec::new(),
+                    })
+                }),
+            },
         ));
         request
     }
@@ -159,14 +186,15 @@ fn append_update(mut progress: MutexGuard<'_, Progress>, tokens: &[u32], outcome
     }
 }
 
-impl Destination {
-    fn deliver_event(&mut self, now: Timestamp, id: RequestId, event: RequestEvent<'_>) {
+impl RequestContext {
+    /// Returns whether `event` met a stop condition, so that the work must end.
+    fn deliver_event(&mut self, now: Timestamp, id: RequestId, event: RequestEvent<'_>) -> bool {
         let (tokens, outcome) = match event {
             RequestEvent::Admitted { after } => {
-                if let Self::Progress(progress) = self {
+                if let Destination::Progress(progress) = &self.destination {
                     progress.lock().admitted_after = Some(after);
                 }
-                return;
+                return false;
             }
             RequestEvent::Tokens(tokens) => (tokens, None),
             RequestEvent::Completed {
@@ -178,12 +206,45 @@ impl Destination {
                 let completion = Completion {
                     finish_reason,
                     cached_tokens,
+                    is_stopped_by_client: false,
                 };
                 (tokens, Some(Ok(completion)))
             }
             RequestEvent::Refused(refusal) => (&[][..], Some(Err(refusal.into()))),
             RequestEvent::Failed(failure) => (&[][..], Some(Err(failure.into()))),
         };
+        if let Some(filter) = &mut self.stop_filter {
+            let token_count = filter.text.append_tokens(tokens);
+            if filter.text.get_stop_reason().is_some() {
+                filter.last_tokens.extend_from_slice(&tokens[..token_count]);
+                let Some(outcome) = outcome else {
+                    return true;
+                };
+                // A failure after the stop does not concern the answer.
+                let completion = Completion {
+                    finish_reason: FinishReason::Stop,
+                    cached_tokens: outcome.map_or(0, |completion| completion.cached_tokens),
+                    is_stopped_by_client: true,
+                };
+                self.destination
+                    .deliver_update(now, id, &filter.last_tokens, Some(Ok(completion)));
+                return false;
+            }
+            filter.text.take_text(false, |_| ());
+        }
+        self.destination.deliver_update(now, id, tokens, outcome);
+        false
+    }
+}
+
+impl Destination {
+    fn deliver_update(
+        &mut self,
+        now: Timestamp,
+        id: RequestId,
+        tokens: &[u32],
+        outcome: Option<Outcome>,
+    ) {
         let mut progress = match self {
             Self::Mailbox(address) => return address.send_update(id, tokens, outcome),
             Self::Progress(progress) => progress.lock(),
@@ -202,7 +263,7 @@ impl Destination {
 }
 
 pub(crate) struct Driver {
-    manager: RequestManager<Destination>,
+    manager: RequestManager<RequestContext>,
     endpoint: Endpoint,
     commands: mpsc::UnboundedReceiver<Command>,
     clock: Clock,
@@ -277,17 +338,12 @@ impl Driver {
     fn handle_command(&mut self, command: Command) {
         let now = self.clock.now();
         match command {
-            Command::Submit(submission, None, progress) => {
-                self.manager
-                    .submit(now, submission, Destination::Progress(progress))
+            Command::Submit(submission, None, context) => {
+                self.manager.submit(now, submission, context)
             }
-            Command::Submit(submission, Some(token_count), progress) => {
-                self.manager.submit_estimate(
-                    now,
-                    submission,
-                    token_count,
-                    Destination::Progress(progress),
-                );
+            Command::Submit(submission, Some(token_count), context) => {
+                self.manager
+                    .submit_estimate(now, submission, token_count, context);
             }
             Command::ProvidePrompt(id, prompt, limits) => {
                 self.manager.provide_prompt(now, id, prompt, limits)
@@ -300,7 +356,11 @@ impl Driver {
         while let Some(output) = self.manager.poll_output() {
             match output {
                 Output::Network(command) => self.endpoint.execute(command),
-                Output::Request { id, context, event } => context.deliver_event(now, id, event),
+                Output::Request { id, context, event } => {
+                    if context.deliver_event(now, id, event) {
+                        self.manager.complete_early(now, id);
+                    }
+                }
             }
         }
     }

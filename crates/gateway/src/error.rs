@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use http::StatusCode;
+use kvfleet_protocol::RefusalReason;
 
 use crate::requests::{Failure, Refusal};
 
@@ -58,6 +59,13 @@ impl ApiError {
         Self::reject(StatusCode::BAD_REQUEST, "context_length_exceeded", message)
     }
 
+    /// LiteLLM and agent frameworks recognize this error by OpenAI's wording.
+    pub fn reject_context(context_limit: u32, cause: impl Display) -> Self {
+        Self::reject_length(format!(
+            "This model's maximum context length is {context_limit} tokens, but {cause}"
+        ))
+    }
+
     pub fn reject_model(name: &str, served_name: &str) -> Self {
         let message = format!("model {name:?} does not exist; this cluster serves {served_name:?}");
         Self::reject(StatusCode::NOT_FOUND, "model_not_found", message)
@@ -68,6 +76,16 @@ impl ApiError {
         Self {
             message: format!("the request was refused: {cause}"),
             ..Refusal::GatewayOverload.into()
+        }
+    }
+
+    /// Refuses a request because its tenant has used its share of this gateway's `resource`.
+    pub fn refuse_over_share(resource: &str) -> Self {
+        Self {
+            message: format!(
+                "the request was refused: the tenant has used its share of {resource}"
+            ),
+            ..Refusal::Scheduler(RefusalReason::OverFairShare).into()
         }
     }
 

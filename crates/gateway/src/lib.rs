@@ -3,6 +3,7 @@
 //! A request passes through `http` (limits and authentication), `preparation` (parsing, tokenizing
 //! and hashing, on `cpu_pool`) and `driver`, which runs the state machine in [`requests`].
 
+mod answer_text;
 mod cpu_pool;
 mod credentials;
 mod driver;

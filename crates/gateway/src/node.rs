@@ -24,6 +24,8 @@ use crate::tokenizer::Tokenizer;
 
 /// The most threads for HTTP, and for preparing prompts.
 const MAX_THREAD_COUNT: usize = 8;
+/// A prompt may wait for the tokenizer for the TTFT target divided by this.
+const TOKENIZER_WAIT_DIVISOR: u32 = 4;
 
 /// Serves the HTTP API on `http_address`. When `shutdown` is cancelled, it finishes the open
 /// requests and returns.
@@ -63,7 +65,10 @@ pub async fn run_gateway(
     let driver = tokio::spawn(driver.run());
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     // With two threads or more, one long prompt does not block the rest.
-    let cpu_pool = CpuPool::start((core_count - 1).clamp(2, MAX_THREAD_COUNT))?;
+    let cpu_pool = CpuPool::start(
+        (core_count - 1).clamp(2, MAX_THREAD_COUNT),
+        config.requests.first_token_target / TOKENIZER_WAIT_DIVISOR,
+    )?;
     // After the pool has started, since tokenizing must not delay other processes.
     raise_thread_priority();
     let http_threads = HttpThreads::start(match config.gateway.http_threads {

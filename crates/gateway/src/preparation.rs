@@ -1,37 +1,45 @@
 //! The CPU work between a request's last byte and its submission: parsing, tokenizing and hashing.
-//! It advances in stages, so that the short ones can run on the thread that read the body.
+//! It advances in steps, so that short ones can run on the thread that read the body, and tenants
+//! can take turns at the others.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use kvfleet_model::{ModelConfig, derive_namespace};
-use kvfleet_protocol::Prompt;
+use kvfleet_model::{EngineKind, ModelConfig, derive_namespace};
+use kvfleet_protocol::{EngineInput, OutputLimits, Prompt};
 
 use crate::error::ApiError;
+use crate::json::write_token_ids;
 use crate::parsing::{
-    Api, ParsedRequest, PromptInput, RequestOptions, ScannedBody, TYPICAL_TEXT_BYTES_PER_TOKEN,
-    parse_request, reject_empty,
+    Api, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids, parse_request,
+    reject_empty,
 };
-use crate::tokenizer::{TextPrompt, Tokenizer};
+use crate::tokenizer::{TextKind, TextPrompt, Tokenizer};
 
-/// A stage within these limits typically takes under 0.2 ms, which is less than two thread
-/// wake-ups and reading its data from another core's cache.
-const SHORT_STRUCTURE_BYTES: usize = 16 << 10;
-const SHORT_TEXT_BYTES: usize = 1 << 20;
-const SHORT_UNCACHED_TEXT_BYTES: usize = 40 << 10;
-/// The last limit on a busy gateway, whose HTTP threads must stay free to refuse in time.
+/// An HTTP thread parses this much JSON in under 0.5 ms.
+const SHORT_STRUCTURE_BYTES: usize = 64 << 10;
+/// An HTTP thread decodes, renders and looks up this much text in about 1 ms.
+const SHORT_TEXT_BYTES: usize = 512 << 10;
+/// One step tokenizes this much text, unless a segment is longer. Prose takes 0.4 ms.
+const STEP_BYTES: usize = 40 << 10;
+/// The most text that an HTTP thread tokenizes on a busy gateway, where it must stay free to refuse.
 const BUSY_UNCACHED_TEXT_BYTES: usize = 1 << 10;
+/// Tokenizing a longer segment takes over 25 MB, and up to a second without interruption.
+const LONG_SEGMENT_BYTES: usize = 1 << 20;
+/// Predicts the length of a text before any of it is tokenized.
+const TYPICAL_BYTES_PER_TOKEN: usize = 4;
 
 /// What is known of a request whose prompt is not hashed yet.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone)]
 pub(crate) struct Estimate {
-    pub options: RequestOptions,
+    pub options: Arc<RequestOptions>,
     /// At least 1, and within the context limit.
     pub prompt_tokens: u32,
 }
 
 pub(crate) struct PreparedRequest {
-    pub options: RequestOptions,
+    pub options: Arc<RequestOptions>,
+    pub limits: OutputLimits,
     pub prompt: Arc<Prompt>,
     /// The JSON array of a text prompt's ids, if the client asked for them.
     pub prompt_token_ids: Option<Vec<u8>>,
@@ -39,22 +47,26 @@ pub(crate) struct PreparedRequest {
 
 /// The next piece of work on a request.
 pub(crate) enum Stage {
-    /// Parse the options, render a chat and look up the text in the tokenizer's cache.
+    /// Parse and validate everything but the long strings.
     Parse(ScannedBody),
-    Tokenize(RequestOptions, TextPrompt),
+    /// Decode the long strings, render a chat and look up the text in the tokenizer's cache.
+    Render(Box<ParsedRequest>),
+    Tokenize(Arc<RequestOptions>, TextPrompt),
 }
 
 impl Stage {
-    /// Returns whether to run this stage on the HTTP thread.
+    /// Returns whether to run the next step on the HTTP thread.
     pub fn is_short(&self, is_busy: bool) -> bool {
         let max_uncached_bytes = match is_busy {
             true => BUSY_UNCACHED_TEXT_BYTES,
-            false => SHORT_UNCACHED_TEXT_BYTES,
+            false => STEP_BYTES,
         };
         match self {
-            Self::Parse(body) => {
-                body.get_structure_bytes() <= SHORT_STRUCTURE_BYTES
-                    && body.get_text_bytes() <= SHORT_TEXT_BYTES
+            Self::Parse(body) => body.get_structure_bytes() <= SHORT_STRUCTURE_BYTES,
+            Self::Render(request) => {
+                request.body.token_ids.is_some()
+                    || (request.body.get_structure_bytes() <= SHORT_STRUCTURE_BYTES
+                        && request.body.get_text_bytes() <= SHORT_TEXT_BYTES)
             }
             // Writing the ids as JSON takes about as long as tokenizing.
             Self::Tokenize(options, text) if options.returns_token_ids => {
@@ -63,170 +75,271 @@ impl Stage {
             Self::Tokenize(_, text) => text.get_remaining_bytes() <= max_uncached_bytes,
         }
     }
+
+    pub fn is_long(&self) -> bool {
+        matches!(self, Self::Tokenize(_, text) if text.get_next_segment().len() > LONG_SEGMENT_BYTES)
+    }
+
+    pub fn get_remaining_bytes(&self) -> usize {
+        match self {
+            Self::Parse(body) => body.get_total_bytes(),
+            Self::Render(request) => request.body.get_total_bytes(),
+            Self::Tokenize(_, text) => text.get_remaining_bytes(),
+        }
+    }
+
+    /// Returns `None` until the options are parsed.
+    pub fn get_estimate(&self) -> Option<Estimate> {
+        let typical_tokens = self.get_remaining_bytes() / TYPICAL_BYTES_PER_TOKEN;
+        let (options, token_count) = match self {
+            Self::Parse(_) => return None,
+            Self::Render(request) => (&request.options, typical_tokens),
+            Self::Tokenize(options, text) => (
+                options,
+                text.extrapolate_id_count().unwrap_or(typical_tokens),
+            ),
+        };
+        Some(Estimate {
+            options: options.clone(),
+            prompt_tokens: token_count.clamp(1, options.get_max_prompt_tokens()) as u32,
+        })
+    }
 }
+
+type Step = Result<ControlFlow<PreparedRequest, Stage>, ApiError>;
 
 pub(crate) struct Preparer<'a> {
     pub api: Api,
     pub tenant: &'a str,
     pub model: &'a ModelConfig,
+    /// The most tokens in a prompt and its answer.
+    pub context_limit: u32,
     pub tokenizer: &'a Tokenizer,
-    /// Called once the options are parsed and again as tokenizing advances. An error from it ends
-    /// the work.
-    pub report_estimate: &'a dyn Fn(Estimate) -> Result<(), ApiError>,
 }
 
 impl Preparer<'_> {
-    pub fn run_stage(&self, stage: Stage) -> Result<ControlFlow<PreparedRequest, Stage>, ApiError> {
+    pub fn run_step(&self, stage: Stage) -> Step {
         match stage {
-            Stage::Parse(body) => self.parse_body(body),
-            Stage::Tokenize(options, text) => {
-                self.tokenize_text(options, text).map(ControlFlow::Break)
+            Stage::Parse(body) => {
+                let request = parse_request(body, self.api, self.model, self.context_limit)?;
+                Ok(ControlFlow::Continue(Stage::Render(Box::new(request))))
             }
+            Stage::Render(request) => self.render_prompt(*request),
+            Stage::Tokenize(options, text) => self.tokenize_text(options, text),
         }
     }
 
-    pub fn run_to_end(&self, mut stage: Stage) -> Result<PreparedRequest, ApiError> {
-        loop {
-            match self.run_stage(stage)? {
-                ControlFlow::Break(prepared) => return Ok(prepared),
-                ControlFlow::Continue(next_stage) => stage = next_stage,
+    fn render_prompt(&self, request: ParsedRequest) -> Step {
+        let options = request.options.clone();
+        let namespace = derive_namespace(self.model, self.tenant, request.get_cache_salt());
+        let adds_special_tokens = request.adds_special_tokens();
+        let (text, kind) = match request.into_input(self.model)? {
+            PromptInput::TokenIds(token_ids) => {
+                let prompt = token_ids.hasher.into_prompt(namespace);
+                return self.finish_request(options, prompt, || token_ids.ids, None);
             }
-        }
-    }
-
-    fn parse_body(
-        &self,
-        body: ScannedBody,
-    ) -> Result<ControlFlow<PreparedRequest, Stage>, ApiError> {
-        let report_length = |options, token_count| self.report_length(options, token_count);
-        let ParsedRequest {
-            options,
-            cache_salt,
-            input,
-        } = parse_request(body, self.api, self.model, report_length)?;
-        let namespace = derive_namespace(self.model, self.tenant, cache_salt.as_deref());
-        let text = match input {
-            PromptInput::TokenIds(hasher) => {
-                self.check_length(options, hasher.get_token_count(), "")?;
-                return Ok(ControlFlow::Break(PreparedRequest {
-                    options,
-                    prompt: Arc::new(hasher.into_prompt(namespace)),
-                    prompt_token_ids: None,
-                }));
+            PromptInput::Text(text) => (text, TextKind::Raw),
+            PromptInput::Chat(conversation) => {
+                (self.tokenizer.render_chat(conversation)?, TextKind::Chat)
             }
-            PromptInput::Text(text) => text,
-            PromptInput::Chat(conversation) => self.tokenizer.chat_template.render(conversation)?,
         };
-        // A chat template writes the special tokens itself.
-        let adds_special_tokens = self.api == Api::Completions;
-        let text =
-            (self.tokenizer.prompt_builder).start_prompt(text, adds_special_tokens, namespace);
+        let builder = &self.tokenizer.prompt_builder;
+        let text = builder.start_prompt(text, kind, adds_special_tokens, namespace);
+        self.continue_tokenizing(options, text)
+    }
+
+    fn continue_tokenizing(&self, options: Arc<RequestOptions>, text: TextPrompt) -> Step {
+        let mut min_tokens = text.get_id_count();
+        let room = options.get_max_prompt_tokens().saturating_sub(min_tokens);
+        // Shorter segments end the work soon enough by themselves.
+        if text.get_next_segment().len() > STEP_BYTES.max(room) {
+            min_tokens += self
+                .tokenizer
+                .count_min_tokens(text.get_next_segment(), room);
+        }
+        options.check_prompt_length(min_tokens, false)?;
         Ok(ControlFlow::Continue(Stage::Tokenize(options, text)))
     }
 
-    fn tokenize_text(
-        &self,
-        options: RequestOptions,
-        mut text: TextPrompt,
-    ) -> Result<PreparedRequest, ApiError> {
-        let total_bytes = text.get_total_bytes();
-        // The first segment can be the whole text.
-        self.report_length(options, total_bytes / TYPICAL_TEXT_BYTES_PER_TOKEN)?;
-        let check_progress = |byte_count, id_count| {
-            let qualifier = if byte_count < total_bytes {
-                "at least "
-            } else {
-                ""
-            };
-            self.check_length(options, id_count, qualifier)?;
-            self.report_length(options, id_count * total_bytes / byte_count)
+    fn tokenize_text(&self, options: Arc<RequestOptions>, mut text: TextPrompt) -> Step {
+        let Some(prompt) = self
+            .tokenizer
+            .prompt_builder
+            .advance_prompt(&mut text, STEP_BYTES)?
+        else {
+            return self.continue_tokenizing(options, text);
         };
-        let prompt = (self.tokenizer.prompt_builder).finish_prompt(&mut text, check_progress)?;
-        let token_count = prompt.get_token_count(self.model.block_tokens) as usize;
-        if token_count == 0 {
-            return Err(reject_empty(self.api.get_prompt_field()));
-        }
-        self.check_length(options, token_count, "")?;
         let prompt_token_ids = options.returns_token_ids.then(|| {
-            let mut json = Vec::with_capacity(token_count * 6);
-            crate::json::write_token_ids(text.get_token_ids(), &mut json);
+            let mut json = Vec::with_capacity(text.get_id_count() * 6);
+            write_token_ids(text.get_token_ids(), &mut json);
             json
         });
-        Ok(PreparedRequest {
+        self.finish_request(
+            options,
+            prompt,
+            || text.get_token_ids().collect(),
+            prompt_token_ids,
+        )
+    }
+
+    fn finish_request(
+        &self,
+        options: Arc<RequestOptions>,
+        mut prompt: Prompt,
+        get_token_ids: impl FnOnce() -> Vec<u32>,
+        prompt_token_ids: Option<Vec<u8>>,
+    ) -> Step {
+        let (field, token_count) = (
+            self.api.get_prompt_field(),
+            prompt.get_token_count(self.model.block_tokens),
+        );
+        if token_count == 0 {
+            return Err(reject_empty(field));
+        }
+        options.check_prompt_length(token_count as usize, true)?;
+        if self.model.engine != EngineKind::Simulated {
+            let token_ids = get_token_ids();
+            check_token_ids(field, &token_ids, self.model)?;
+            prompt.engine_input = Some(Box::new(EngineInput {
+                token_ids,
+                prompt_token_count: token_count,
+                sampling: options.sampling.clone(),
+            }));
+        }
+        Ok(ControlFlow::Break(PreparedRequest {
+            limits: options.get_limits(token_count),
             options,
             prompt: Arc::new(prompt),
             prompt_token_ids,
-        })
-    }
-
-    fn get_max_prompt_tokens(&self, options: RequestOptions) -> usize {
-        (self.model.context_limit - options.limits.max_tokens) as usize
-    }
-
-    fn report_length(&self, options: RequestOptions, token_count: usize) -> Result<(), ApiError> {
-        let prompt_tokens = token_count.clamp(1, self.get_max_prompt_tokens(options)) as u32;
-        (self.report_estimate)(Estimate {
-            options,
-            prompt_tokens,
-        })
-    }
-
-    fn check_length(
-        &self,
-        options: RequestOptions,
-        token_count: usize,
-        qualifier: &str,
-    ) -> Result<(), ApiError> {
-        if token_count <= self.get_max_prompt_tokens(options) {
-            return Ok(());
-        }
-        Err(ApiError::reject_length(format!(
-            "`{}` has {qualifier}{token_count} tokens and `max_tokens` is {}, but their sum must be \
-             at most the context limit of {}",
-            self.api.get_prompt_field(),
-            options.limits.max_tokens,
-            self.model.context_limit
-        )))
+        }))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kvfleet_config::Config;
-    use serde_json::json;
+    use serde_json::{Value, json};
 
     use super::*;
     use crate::parsing::BodyScanner;
+    use crate::tokenizer::tests::BUILT_IN;
+
+    /// Runs the steps of `body` while `is_running` accepts them.
+    fn run_steps(model: &ModelConfig, body: Value, is_running: impl Fn(&Stage) -> bool) -> Step {
+        let preparer = Preparer {
+            api: if body["prompt"].is_null() {
+                Api::Chat
+            } else {
+                Api::Completions
+            },
+            tenant: "tenant",
+            model,
+            context_limit: model.context_limit,
+            tokenizer: &BUILT_IN,
+        };
+        let mut scanner = BodyScanner::new(model, 0);
+        scanner.scan_frame(body.to_string().as_bytes())?;
+        let mut step = ControlFlow::Continue(Stage::Parse(scanner.finish()));
+        loop {
+            match step {
+                ControlFlow::Continue(stage) if is_running(&stage) => {
+                    step = preparer.run_step(stage)?
+                }
+                _ => return Ok(step),
+            }
+        }
+    }
+
+    fn prepare_request(model: &ModelConfig, body: Value) -> Result<PreparedRequest, ApiError> {
+        Ok(run_steps(model, body, |_| true)?.break_value().unwrap())
+    }
 
     #[test]
-    fn only_uncached_text_leaves_the_http_thread_and_it_starts_with_an_estimate() {
-        let config = Config::default();
-        let preparer = Preparer {
-            api: Api::Completions,
-            tenant: "tenant",
-            model: &config.model,
-            tokenizer: &Tokenizer::load(&config).unwrap(),
-            report_estimate: &|_| Ok(()),
-        };
-        let parse_text = |text: &str| {
-            let mut scanner = BodyScanner::new(&config.model, 0);
-            let body = json!({"prompt": text}).to_string();
-            scanner.scan_frame(body.as_bytes()).unwrap();
-            let stage = Stage::Parse(scanner.finish());
-            assert!(stage.is_short(true));
-            preparer.run_stage(stage).unwrap().continue_value().unwrap()
+    fn only_uncached_text_leaves_the_http_thread_and_it_leaves_with_an_estimate() {
+        let model = ModelConfig::default();
+        let run_short_steps = |text: &str, is_busy| {
+            let step = run_steps(&model, json!({"prompt": text}), |stage| {
+                stage.is_short(is_busy)
+            });
+            Some(
+                step.unwrap()
+                    .continue_value()?
+                    .get_estimate()
+                    .unwrap()
+                    .prompt_tokens,
+            )
         };
         let document = "some words ".repeat(20_000);
-        assert!(!parse_text(&document).is_short(false));
-        preparer.run_to_end(parse_text(&document)).unwrap();
-        let follow_up = parse_text(&(document + &"more ".repeat(1000)));
-        assert!(follow_up.is_short(false) && !follow_up.is_short(true));
+        assert_eq!(run_short_steps(&document, false), Some(55_000));
+        assert_eq!(run_short_steps(&document.repeat(10), false), Some(550_012));
+        prepare_request(&model, json!({"prompt": document})).unwrap();
+        let follow_up = document + &"more ".repeat(1000);
+        assert!((40_000..42_000).contains(&run_short_steps(&follow_up, true).unwrap()));
+        assert_eq!(run_short_steps(&follow_up, false), None);
+    }
 
-        let stopping_preparer = Preparer {
-            report_estimate: &|estimate| Err(ApiError::reject_value(estimate.prompt_tokens)),
-            ..preparer
+    #[test]
+    fn overlong_word_is_rejected_before_tokenizing() {
+        let body = json!({"prompt": "a".repeat(8_000_000)});
+        let result = run_steps(&ModelConfig::default(), body, |stage| {
+            !matches!(stage, Stage::Tokenize(..))
+        });
+        assert_eq!(result.err().unwrap().code, "context_length_exceeded");
+    }
+
+    #[test]
+    fn default_max_tokens_shrinks_to_the_rest_of_the_context() {
+        let model = ModelConfig {
+            context_limit: 2048,
+            ..ModelConfig::default()
         };
-        let result = stopping_preparer.run_to_end(parse_text(&"1a".repeat(50_000)));
-        assert_eq!(result.err().unwrap().message, "25000");
+        let chat = prepare_request(
+            &model,
+            json!({"messages": [{"role": "user", "content": "hi"}]}),
+        )
+        .unwrap();
+        assert_eq!(
+            chat.limits.max_tokens + chat.prompt.get_token_count(model.block_tokens),
+            2048
+        );
+        let get_max_tokens =
+            |body| prepare_request(&model, body).map(|request| request.limits.max_tokens);
+        assert_eq!(get_max_tokens(json!({"prompt": vec![1; 2047]})), Ok(1));
+        for body in [
+            json!({"prompt": vec![1; 2048]}),
+            json!({"prompt": vec![1; 2047], "min_tokens": 2}),
+            json!({"prompt": vec![1; 2047], "max_tokens": 2}),
+            json!({"prompt": "a", "max_tokens": 2048}),
+        ] {
+            let message = get_max_tokens(body).unwrap_err().message;
+            assert!(
+                message.contains("maximum context length is 2048"),
+                "{message}"
+            );
+        }
+    }
+
+    #[test]
+    fn real_engine_receives_the_ids_and_the_sampling_parameters() {
+        let model = ModelConfig {
+            engine: EngineKind::Vllm,
+            ..ModelConfig::default()
+        };
+        for prompt in [json!("Hello, world"), json!([15496, 11, 995])] {
+            let body = json!({"prompt": prompt, "temperature": 0.5, "top_k": -1, "logit_bias": {"7": -100}});
+            let request = prepare_request(&model, body).unwrap();
+            let input = request.prompt.engine_input.as_ref().unwrap();
+            assert_eq!(input.token_ids, [15496, 11, 995]);
+            let sampling = &input.sampling;
+            assert_eq!((sampling.temperature, sampling.top_k), (Some(0.5), Some(0)));
+            assert_eq!(sampling.logit_bias, [(7, -100.0)]);
+        }
+        let error = prepare_request(&model, json!({"prompt": [model.vocab_size]}))
+            .err()
+            .unwrap();
+        assert!(
+            error.message.contains("vocabulary size"),
+            "{}",
+            error.message
+        );
     }
 }

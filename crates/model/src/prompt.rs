@@ -113,6 +113,7 @@ impl PrefixHasher {
     pub fn into_prompt(self, namespace: Namespace) -> Prompt {
         let hashes = self.prefix_hashes.iter();
         Prompt {
+            engine_input: None,
             namespace,
             chain: (hashes.clone().map(|hash| derive_key(&namespace, hash))).collect(),
             block_seeds: hashes.map(get_block_seed).collect(),
@@ -134,7 +135,12 @@ pub fn extend_prompt(prompt: &Prompt, tokens: &[u32], block_tokens: u32) -> Prom
     let mut hasher = PrefixHasher::resume(prompt, block_tokens);
     hasher.append_tokens(tokens);
     let extension = hasher.into_prompt(prompt.namespace);
+    let mut engine_input = prompt.engine_input.clone();
+    if let Some(input) = &mut engine_input {
+        input.token_ids.extend_from_slice(tokens);
+    }
     Prompt {
+        engine_input,
         chain: [&prompt.chain[..], &extension.chain[..]].concat().into(),
         block_seeds: [&prompt.block_seeds[..], &extension.block_seeds[..]].concat(),
         ..extension

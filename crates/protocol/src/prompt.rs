@@ -10,7 +10,7 @@ pub struct Namespace(#[serde(with = "serde_bytes")] pub [u8; 32]);
 
 /// Everything the simulated engine needs of a prompt: 24 bytes for each full block, where its
 /// tokens take 2 KB. A gateway keeps this for the life of a request, to be able to replan it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prompt {
     pub namespace: Namespace,
     /// One key for each full block.
@@ -22,6 +22,40 @@ pub struct Prompt {
     pub last_prefix_hash: [u8; 32],
     /// The tokens after the last full block.
     pub tail: Vec<u32>,
+    /// `None` for the simulated engine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub engine_input: Option<Box<EngineInput>>,
+}
+
+/// What a real engine needs beyond the hashes of a prompt.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct EngineInput {
+    /// The client's prompt and, after a migration, the answer so far.
+    pub token_ids: Vec<u32>,
+    /// The length of the client's prompt. Penalties treat the later tokens as output.
+    pub prompt_token_count: u32,
+    pub sampling: SamplingParameters,
+}
+
+/// The request fields of these names, validated by the gateway. `None` selects the model's default.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SamplingParameters {
+    pub temperature: Option<f32>,
+    pub top_p: Option<f32>,
+    /// 0 keeps all tokens.
+    pub top_k: Option<u32>,
+    pub min_p: Option<f32>,
+    pub seed: Option<i64>,
+    pub presence_penalty: Option<f32>,
+    pub frequency_penalty: Option<f32>,
+    pub repetition_penalty: Option<f32>,
+    pub logit_bias: Vec<(u32, f32)>,
+    /// Empty allows all tokens.
+    pub allowed_token_ids: Vec<u32>,
+    /// The gateway ends the answer at these. An engine must avoid them before `min_tokens`.
+    pub stop_token_ids: Vec<u32>,
 }
 
 impl Prompt {

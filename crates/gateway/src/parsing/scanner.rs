@@ -6,10 +6,10 @@
 use std::mem::{replace, take};
 
 use http::StatusCode;
-use kvfleet_model::{ModelConfig, PrefixHasher};
+use kvfleet_model::ModelConfig;
 
 use super::bulk::BulkStrings;
-use super::token_ids::{TokenIdParser, is_json_whitespace};
+use super::token_ids::{TokenIdParser, TokenIds, is_json_whitespace};
 use crate::error::ApiError;
 
 pub(super) const MAX_DEPTH: usize = 64;
@@ -58,7 +58,7 @@ pub(crate) struct ScannedBody {
     /// The JSON without its bulk.
     pub(super) structure: Vec<u8>,
     /// The content of the first array in `prompt`, which is left empty.
-    pub(super) token_ids: Option<PrefixHasher>,
+    pub token_ids: Option<TokenIds>,
     pub(super) strings: BulkStrings,
 }
 
@@ -70,22 +70,25 @@ impl ScannedBody {
     pub fn get_text_bytes(&self) -> usize {
         self.strings.literals.len()
     }
+
+    pub fn get_total_bytes(&self) -> usize {
+        self.get_structure_bytes() + self.get_text_bytes()
+    }
 }
 
-pub(crate) struct BodyScanner {
+pub(crate) struct BodyScanner<'a> {
     body: ScannedBody,
     state: State,
     context: Context,
     depth: usize,
     value_count: usize,
     expected_bytes: usize,
-    block_tokens: u32,
-    context_limit: u32,
+    model: &'a ModelConfig,
 }
 
-impl BodyScanner {
+impl<'a> BodyScanner<'a> {
     /// A buffer of `expected_bytes` is allocated if the body has a long string.
-    pub fn new(model: &ModelConfig, expected_bytes: usize) -> Self {
+    pub fn new(model: &'a ModelConfig, expected_bytes: usize) -> Self {
         Self {
             body: ScannedBody::default(),
             state: State::Structure,
@@ -93,8 +96,7 @@ impl BodyScanner {
             depth: 0,
             value_count: 0,
             expected_bytes,
-            block_tokens: model.block_tokens,
-            context_limit: model.context_limit,
+            model,
         }
     }
 
@@ -109,15 +111,13 @@ impl BodyScanner {
                 &mut State::LongString { is_escaped } => self.scan_long_string(input, is_escaped),
                 State::TokenIds(parser) => {
                     let batch = &input[..input.len().min(ID_BATCH_BYTES)];
-                    let hasher = (self.body.token_ids)
-                        .get_or_insert_with(|| PrefixHasher::new(self.block_tokens));
+                    let token_ids =
+                        (self.body.token_ids).get_or_insert_with(|| TokenIds::new(self.model));
                     let (ids, end) = parser.parse(batch)?;
-                    hasher.append_tokens(ids);
-                    if hasher.get_token_count() > self.context_limit as usize {
-                        return Err(ApiError::reject_length(format!(
-                            "`prompt` has more tokens than the context limit of {}",
-                            self.context_limit
-                        )));
+                    token_ids.append_ids(ids);
+                    let context_limit = self.model.context_limit;
+                    if token_ids.hasher.get_token_count() > context_limit as usize {
+                        return Err(ApiError::reject_context(context_limit, "`prompt` has more"));
                     }
                     if end.is_some() {
                         self.state = State::Structure;

@@ -28,20 +28,35 @@ fn scan_frames(frames: &[&[u8]], model: &ModelConfig) -> Result<ScannedBody, Api
     Ok(scanner.finish())
 }
 
-fn parse_request(body: &[u8], api: Api, model: &ModelConfig) -> Result<ParsedRequest, ApiError> {
-    super::parse_request(scan_frames(&[body], model)?, api, model, |_, _| Ok(()))
+fn parse_frames(frames: &[&[u8]], api: Api) -> Result<ParsedRequest, ApiError> {
+    let model = ModelConfig::default();
+    parse_request(
+        scan_frames(frames, &model)?,
+        api,
+        &model,
+        model.context_limit,
+    )
+}
+
+fn parse_input(frames: &[&[u8]], api: Api) -> Result<PromptInput, ApiError> {
+    parse_frames(frames, api)?.into_input(&ModelConfig::default())
 }
 
 fn parse_prompt(frames: &[&[u8]]) -> Result<PromptInput, ApiError> {
-    let model = ModelConfig::default();
-    let body = scan_frames(frames, &model)?;
-    Ok(super::parse_request(body, Api::Completions, &model, |_, _| Ok(()))?.input)
+    parse_input(frames, Api::Completions)
+}
+
+pub(crate) fn parse_conversation(body: &Value) -> Conversation {
+    match parse_input(&[body.to_string().as_bytes()], Api::Chat).unwrap() {
+        PromptInput::Chat(conversation) => conversation,
+        input => panic!("expected a conversation, not {input:?}"),
+    }
 }
 
 fn hash_ids(ids: &[u32]) -> PromptInput {
-    let mut hasher = PrefixHasher::new(ModelConfig::default().block_tokens);
-    hasher.append_tokens(ids);
-    PromptInput::TokenIds(hasher)
+    let mut token_ids = TokenIds::new(&ModelConfig::default());
+    token_ids.append_ids(ids);
+    PromptInput::TokenIds(token_ids)
 }
 
 /// Returns the ids up to the closing bracket.
@@ -64,7 +79,7 @@ fn parse_first_value<T: serde::de::DeserializeOwned>(json: &[u8]) -> Option<T> {
 }
 
 fn get_error(api: Api, body: &str) -> ApiError {
-    parse_request(body.as_bytes(), api, &ModelConfig::default()).unwrap_err()
+    parse_input(&[body.as_bytes()], api).unwrap_err()
 }
 
 fn generate_id_list(random: &mut impl Rng) -> String {
@@ -137,21 +152,26 @@ fn fuzzed_bodies_yield_the_top_level_prompt_or_an_error() {
         #[derive(serde::Deserialize)]
         struct Reference {
             prompt: Value,
+            #[serde(flatten)]
+            _other_fields: Message,
         }
-        let expected = serde_json::from_slice(&body)
-            .ok()
-            .and_then(|Reference { prompt }| {
-                let prompt = match serde_json::from_value::<[Value; 1]>(prompt.clone()) {
-                    Ok([first]) if !first.is_number() => first,
-                    _ => prompt,
-                };
-                match prompt {
-                    Value::String(text) => (!text.is_empty()).then_some(PromptInput::Text(text)),
-                    ids => (serde_json::from_value::<Vec<u32>>(ids).ok())
-                        .filter(|ids| !ids.is_empty())
-                        .map(|ids| hash_ids(&ids)),
-                }
-            });
+        let expected =
+            serde_json::from_slice(&body)
+                .ok()
+                .and_then(|Reference { prompt, .. }| {
+                    let prompt = match serde_json::from_value::<[Value; 1]>(prompt.clone()) {
+                        Ok([first]) if !first.is_number() => first,
+                        _ => prompt,
+                    };
+                    match prompt {
+                        Value::String(text) => {
+                            (!text.is_empty()).then_some(PromptInput::Text(text))
+                        }
+                        ids => (serde_json::from_value::<Vec<u32>>(ids).ok())
+                            .filter(|ids| !ids.is_empty())
+                            .map(|ids| hash_ids(&ids)),
+                    }
+                });
         let actual = parse_prompt(&split_frames(&body, &mut random)).ok();
         assert_eq!(actual, expected, "{}", body.escape_ascii());
     }
@@ -183,38 +203,39 @@ fn generate_string_content(random: &mut impl Rng) -> String {
 #[test]
 fn long_strings_return_to_their_positions() {
     let [a, b, c, d] = ["a\n", "b\"", "c\\", "d"].map(|text| text.repeat(MIN_LONG_STRING_BYTES));
-    let tools = json!([{"a": "text", &a: 1, "text": d}]);
+    let documents = json!([{"a": "text", &a: 1, "text": d}]);
+    let tools = json!([{"type": "function", "function": {"name": "f", "description": null, "parameters": {"text": c}}}]);
     let messages = json!([
         {"role": "user", "content": a},
         {"role": "user", "content": [{"type": "text", "text": b}, {"type": "text", "text": c}]},
     ]);
-    let body = json!({"prompt": [d], "messages": messages, "tools": tools}).to_string();
-    let parse_input = |api| {
-        parse_request(body.as_bytes(), api, &ModelConfig::default())
-            .unwrap()
-            .input
-    };
-    assert_eq!(parse_input(Api::Completions), PromptInput::Text(d));
-    let PromptInput::Chat(conversation) = parse_input(Api::Chat) else {
-        panic!("expected a conversation")
-    };
-    assert_eq!(conversation.messages[0]["content"], a);
-    assert_eq!(conversation.messages[1]["content"], format!("{b}\n{c}"));
-    assert_eq!(conversation.tools, Some(tools));
+    let body = json!({"prompt": [d], "messages": messages, "tools": tools, "documents": documents, "chat_template_kwargs": {"text": b}});
+    assert_eq!(
+        parse_prompt(&[body.to_string().as_bytes()]),
+        Ok(PromptInput::Text(d))
+    );
+    let conversation = parse_conversation(&body);
+    assert_eq!(conversation.messages[0]["content"][0]["text"], a);
+    assert_eq!(conversation.messages[1]["content"], messages[1]["content"]);
+    for (name, expected) in [
+        ("tools", tools),
+        ("documents", documents),
+        ("text", b.into()),
+    ] {
+        assert_eq!(conversation.variables[name], expected);
+    }
 }
 
 #[test]
-fn length_is_estimated_before_the_text_is_validated() {
+fn options_are_parsed_before_the_text_is_validated() {
     let frames = [&br#"{"prompt":""#[..], &b"word".repeat(100_000), b"\xff\"}"];
-    let model = ModelConfig::default();
-    let body = scan_frames(&frames, &model).unwrap();
-    let mut estimate = 0;
-    let result = super::parse_request(body, Api::Completions, &model, |_, token_count| {
-        estimate = token_count;
-        Ok(())
-    });
-    assert!((98_000..102_000).contains(&estimate), "{estimate}");
-    assert!(result.unwrap_err().message.contains("invalid unicode"));
+    assert!(parse_frames(&frames, Api::Completions).is_ok());
+    assert!(
+        parse_prompt(&frames)
+            .unwrap_err()
+            .message
+            .contains("invalid unicode")
+    );
 }
 
 #[test]
@@ -250,6 +271,7 @@ fn errors_name_the_field_or_the_limit() {
     let long_value = json!({"prompt": "a", "max_tokens": "é".repeat(100_000)}).to_string();
     let late_error = format!(r#"{{"prompt":[{}oops]}}"#, "4000000000, 1,".repeat(50_000));
     let bad_escape = format!(r#"{{"prompt":"{}\x"}}"#, "word".repeat(1000));
+    let many_stops = json!({"prompt": "a", "stop": vec!["x"; 33]}).to_string();
     let cases = [
         ("", "JSON object"),
         (&late_error, "`prompt[100000]`"),
@@ -268,7 +290,25 @@ fn errors_name_the_field_or_the_limit() {
         (r#"{"prompt":[[1],[2]]}"#, "batch of 2"),
         (r#"{"prompt":[1],"prompt":[2]}"#, "duplicate field `prompt`"),
         (r#"{"prompt":"a","n":2}"#, "`n`"),
-        (r#"{"prompt":"a","stop":["x"]}"#, "`stop`"),
+        (r#"{"prompt":"a","stop":[1]}"#, "`stop`"),
+        (&many_stops, "at most 32 strings"),
+        (r#"{"prompt":"a","temperature":-1}"#, "`temperature` is -1"),
+        (r#"{"prompt":"a","top_p":0}"#, "`top_p` is 0"),
+        (r#"{"prompt":"a","top_k":-2}"#, "`top_k` is -2"),
+        (r#"{"prompt":"a","logit_bias":{"1":5}}"#, "`logit_bias`"),
+        (
+            r#"{"prompt":"a","allowed_token_ids":[1]}"#,
+            "`allowed_token_ids`",
+        ),
+        (r#"{"prompt":"a","bad_words":["x"]}"#, "`bad_words`"),
+        (
+            r#"{"prompt":"a","truncate_prompt_tokens":1}"#,
+            "`truncate_prompt_tokens`",
+        ),
+        (
+            r#"{"prompt":"a","structured_outputs":{"regex":"x"}}"#,
+            "`structured_outputs`",
+        ),
         (r#"{"prompt":"a","logprobs":0}"#, "`logprobs`"),
         (r#"{"prompt":"a","max_tokens":0}"#, "`max_tokens` is 0"),
         (r#"{"prompt":"a","max_tokens":-1}"#, "`max_tokens`"),
@@ -293,6 +333,22 @@ fn errors_name_the_field_or_the_limit() {
     }
     for (body, expected) in [
         (r#"{"messages":[]}"#, "`messages`"),
+        (
+            r#"{"messages":[{"role":"user"}],"tools":[7]}"#,
+            "`tools[0].function.name`",
+        ),
+        (
+            r#"{"messages":[{"role":"assistant","tool_calls":[7]}]}"#,
+            "`messages[0].tool_calls[0]`",
+        ),
+        (
+            r#"{"messages":[{"role":"user"}],"chat_template":"x"}"#,
+            "`chat_template`",
+        ),
+        (
+            r#"{"messages":[{"role":"user"}],"functions":[{}]}"#,
+            "`functions`",
+        ),
         (r#"{"messages":[{"role":"user"},7]}"#, "`messages[1]`"),
         (r#"{"messages":[{"content":"a"}]}"#, "`messages[0].role`"),
         (
@@ -335,22 +391,17 @@ fn nulls_and_unknown_fields_leave_the_defaults() {
         "temperature": 0.7, "unknown": {"a": [1]}, "tool_choice": "auto",
         "messages": [{"role": "user", "content": [{"type": "text", "text": "a"}, {"type": "text", "text": "b"}]}],
     });
-    let model = ModelConfig::default();
     let body = fields.to_string().into_bytes();
-    let request = parse_request(&body, Api::Completions, &model).unwrap();
-    assert_eq!(request.input, PromptInput::Text("a".into()));
-    assert_eq!(
-        request.options.limits,
-        OutputLimits {
-            max_tokens: 16,
+    assert_eq!(parse_prompt(&[&body]), Ok(PromptInput::Text("a".into())));
+    for (api, max_tokens) in [(Api::Completions, 16), (Api::Chat, 2048)] {
+        let expected = kvfleet_protocol::OutputLimits {
+            max_tokens,
             min_tokens: 0,
-            ignore_eos: false
-        }
-    );
-    let request = parse_request(&body, Api::Chat, &model).unwrap();
-    assert_eq!(request.options.limits.max_tokens, 2048);
-    let PromptInput::Chat(conversation) = request.input else {
-        panic!("expected a conversation")
-    };
-    assert_eq!(conversation.messages[0]["content"], "a\nb");
+            ignore_eos: false,
+        };
+        assert_eq!(
+            parse_frames(&[&body], api).unwrap().options.get_limits(1),
+            expected
+        );
+    }
 }

@@ -1,10 +1,38 @@
 //! Parses a JSON array of token ids, the bulk of most bodies. See `journal/request-parsing.md`.
 
+use kvfleet_model::{EngineKind, ModelConfig, PrefixHasher};
+
 use super::masks::{WINDOW_BYTES, find_bytes};
 use crate::error::ApiError;
 
 /// The longest element that the fast path converts.
 const WORD_BYTES: usize = 8;
+
+/// A prompt of token ids, hashed as it arrives.
+#[derive(Debug, PartialEq)]
+pub(crate) struct TokenIds {
+    pub hasher: PrefixHasher,
+    /// Empty for the simulated engine, which needs only the hashes.
+    pub ids: Vec<u32>,
+    keeps_ids: bool,
+}
+
+impl TokenIds {
+    pub(super) fn new(model: &ModelConfig) -> Self {
+        Self {
+            hasher: PrefixHasher::new(model.block_tokens),
+            ids: Vec::new(),
+            keeps_ids: model.engine != EngineKind::Simulated,
+        }
+    }
+
+    pub(super) fn append_ids(&mut self, ids: &[u32]) {
+        self.hasher.append_tokens(ids);
+        if self.keeps_ids {
+            self.ids.extend_from_slice(ids);
+        }
+    }
+}
 
 /// The part of an element that was read so far.
 #[derive(Clone, Copy, PartialEq)]

@@ -90,7 +90,7 @@ pub enum RequestEvent<'a> {
     /// At least one token, and not the last.
     Tokens(&'a [u32]),
     Completed {
-        /// At least one token, ending with the last.
+        /// Ends with the last token. Empty only after `complete_early`.
         tokens: &'a [u32],
         finish_reason: FinishReason,
         /// Prompt tokens minus those computed for this request.

@@ -155,6 +155,7 @@ impl<C> RequestManager<C> {
             block_seeds: vec![0; block_count as usize],
             last_prefix_hash: [0; 32],
             tail: vec![0; (token_count % self.block_tokens) as usize],
+            engine_input: None,
         });
         self.open_request(now, Request::new(submission, true, context));
     }
@@ -185,6 +186,15 @@ impl<C> RequestManager<C> {
         if let Some(&slot) = self.slots.get(&id) {
             self.finish_request(now, slot, QueuedEvent::Cancelled);
             self.requests[slot].phase = Phase::Cancelled;
+        }
+    }
+
+    /// Cancels the work on an answer that has met the client's stop condition. Unless it has ended
+    /// already, the request yields `Completed` without tokens.
+    pub fn complete_early(&mut self, now: Timestamp, id: RequestId) {
+        if let Some(&slot) = self.slots.get(&id) {
+            let end = self.requests[slot].output.len();
+            self.finish_request(now, slot, QueuedEvent::Completed(end, FinishReason::Stop));
         }
     }
 

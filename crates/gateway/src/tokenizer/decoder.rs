@@ -1,20 +1,15 @@
-//! Turns generated ids into JSON string content, with one table lookup for most tokens.
+//! Turns generated ids into text, with one table lookup for most tokens.
 
 use anyhow::Context;
 use tokenizers::DecodeOptions;
 
-/// With its length and tag, a short text fills 16 bytes.
-const SHORT_TEXT_BYTES: usize = 14;
+/// A run of tokens with parts of characters is decoded after each token up to this length. A longer
+/// one waits for a whole token, so that invalid UTF-8 takes linear time.
+const MAX_EAGER_RUN_TOKENS: usize = 32;
 
-/// The JSON-escaped text of a token. Generated ids are spread over the whole table, so each costs a
-/// cache miss, and a pointer to the text would cost a second one.
-#[derive(Clone, Copy)]
-#[repr(align(16))]
 enum TokenText {
-    Empty,
-    Short([u8; SHORT_TEXT_BYTES], u8),
-    /// An index in `Decoder::long_texts`.
-    Long(u32),
+    Whole(Box<str>),
+    Special(Box<str>),
     /// The token holds part of a character.
     Partial,
 }
@@ -26,18 +21,17 @@ pub(crate) struct Decoder {
     anchor: (u32, String),
     /// By id.
     texts: Vec<TokenText>,
-    long_texts: Vec<Vec<u8>>,
 }
 
-/// The tokens of one answer that wait for the rest of their character.
+/// The state of decoding one answer.
 #[derive(Default)]
 pub(crate) struct DecoderState {
+    /// The tokens that wait for the rest of their character.
     pending_ids: Vec<u32>,
 }
 
 impl Decoder {
-    /// Covers the ids below `vocab_size`. Special tokens and ids that the tokenizer lacks have no text.
-    pub(super) fn new(tokenizer: tokenizers::Tokenizer, vocab_size: u32) -> anyhow::Result<Self> {
+    pub(super) fn new(tokenizer: tokenizers::Tokenizer) -> anyhow::Result<Self> {
         let id_count = tokenizer
             .get_vocab(true)
             .map(|(_, id)| id + 1)
@@ -51,80 +45,75 @@ impl Decoder {
             tokenizer,
             anchor,
             texts: Vec::new(),
-            long_texts: Vec::new(),
         };
-        for id in 0..id_count.min(vocab_size) {
-            let text = decoder.decode_continuation(&[id]);
-            let mut escaped = Vec::new();
-            write_escaped(&text, &mut escaped);
-            decoder.texts.push(match escaped.len() {
-                _ if text.contains(char::REPLACEMENT_CHARACTER) => TokenText::Partial,
-                0 => TokenText::Empty,
-                length @ ..=SHORT_TEXT_BYTES => {
-                    let mut bytes = [0; SHORT_TEXT_BYTES];
-                    bytes[..length].copy_from_slice(&escaped);
-                    TokenText::Short(bytes, length as u8)
-                }
-                _ => {
-                    decoder.long_texts.push(escaped);
-                    TokenText::Long(decoder.long_texts.len() as u32 - 1)
-                }
-            });
-        }
+        let texts = (0..id_count).map(|id| {
+            match decoder.decode_continuation(&[id], &DecodeOptions::default()) {
+                text if text.contains(char::REPLACEMENT_CHARACTER) => TokenText::Partial,
+                text if text.is_empty() => TokenText::Special(
+                    decoder
+                        .decode_continuation(&[id], &DecodeOptions::keep_specials())
+                        .into(),
+                ),
+                text => TokenText::Whole(text.into()),
+            }
+        });
+        decoder.texts = texts.collect();
         Ok(decoder)
     }
 
-    fn decode_continuation(&self, ids: &[u32]) -> String {
+    fn decode_continuation(&self, ids: &[u32], options: &DecodeOptions) -> String {
         let (anchor_id, anchor_text) = &self.anchor;
         let text = self
             .tokenizer
-            .decode(&[&[*anchor_id], ids].concat(), &DecodeOptions::default());
+            .decode(&[&[*anchor_id], ids].concat(), options);
         let text = text.unwrap_or_else(|_| char::REPLACEMENT_CHARACTER.into());
         text.strip_prefix(anchor_text).unwrap_or(&text).to_owned()
     }
 
-    /// Appends the text of `ids` to `output`. The text of an answer does not depend on how its
-    /// ids are divided among calls.
-    pub fn write_text(
+    /// Returns the text of every token, with U+FFFD for a part of a character.
+    pub(super) fn list_token_texts(&self) -> Vec<String> {
+        let texts = self.texts.iter().zip(0..).map(|(text, id)| match text {
+            TokenText::Whole(text) | TokenText::Special(text) => text.to_string(),
+            TokenText::Partial => self.decode_continuation(&[id], &DecodeOptions::default()),
+        });
+        texts.collect()
+    }
+
+    /// Appends the characters that `id` completes. An id that the tokenizer lacks has no text.
+    pub fn append_token(
         &self,
         state: &mut DecoderState,
-        ids: &[u32],
-        is_last: bool,
-        output: &mut Vec<u8>,
+        id: u32,
+        skips_special_tokens: bool,
+        output: &mut String,
     ) {
-        for &id in ids {
-            match self.texts.get(id as usize) {
-                Some(TokenText::Short(bytes, length)) => {
-                    self.flush_pending(state, output);
-                    // A copy of fixed length does not branch on the entry, so the misses overlap.
-                    let output_length = output.len() + usize::from(*length);
-                    output.extend_from_slice(bytes);
-                    output.truncate(output_length);
-                }
-                Some(&TokenText::Long(index)) => {
-                    self.flush_pending(state, output);
-                    output.extend_from_slice(&self.long_texts[index as usize]);
-                }
-                Some(TokenText::Partial) => state.pending_ids.push(id),
-                Some(TokenText::Empty) | None => {}
+        match self.texts.get(id as usize) {
+            Some(TokenText::Special(_)) if skips_special_tokens => {}
+            Some(TokenText::Whole(text) | TokenText::Special(text)) => {
+                self.flush_pending(state, output);
+                output.push_str(text);
             }
-        }
-        if is_last {
-            self.flush_pending(state, output);
+            Some(TokenText::Partial) => {
+                state.pending_ids.push(id);
+                if (2..=MAX_EAGER_RUN_TOKENS).contains(&state.pending_ids.len())
+                    && let text =
+                        self.decode_continuation(&state.pending_ids, &DecodeOptions::default())
+                    && !text.ends_with(char::REPLACEMENT_CHARACTER)
+                {
+                    output.push_str(&text);
+                    state.pending_ids.clear();
+                }
+            }
+            None => {}
         }
     }
 
-    #[inline]
-    fn flush_pending(&self, state: &mut DecoderState, output: &mut Vec<u8>) {
+    /// Appends the tokens that still wait, with U+FFFD for an incomplete character.
+    pub fn flush_pending(&self, state: &mut DecoderState, output: &mut String) {
         if !state.pending_ids.is_empty() {
-            write_escaped(&self.decode_continuation(&state.pending_ids), output);
+            output
+                .push_str(&self.decode_continuation(&state.pending_ids, &DecodeOptions::default()));
             state.pending_ids.clear();
         }
     }
-}
-
-/// Appends `text` as the content of a JSON string, without the quotes.
-fn write_escaped(text: &str, output: &mut Vec<u8>) {
-    let quoted = serde_json::Value::from(text).to_string();
-    output.extend_from_slice(&quoted.as_bytes()[1..quoted.len() - 1]);
 }

@@ -1,8 +1,9 @@
 //! Tokenizes text in segments whose ids, joined, equal those of the whole text.
 
 use tokenizers::pipeline::PreTokenize;
-use tokenizers::{EncodeOptions, Token};
+use tokenizers::{DecodeOptions, EncodeOptions, Token};
 
+use super::control_tokens::{ControlTokens, Piece};
 use crate::error::ApiError;
 
 pub(super) const SEGMENT_BYTES: usize = 8 << 10;
@@ -17,15 +18,25 @@ const SEPARATORS: [char; 6] = [' ', ',', '"', '，', '。', '、'];
 const PROBE_TEXT: &str = "It_is 1_or_22_and_4444_of the same__words,_isn't_it?_A_(b)_c_'d_e_'s_f\n\
     g_\n h_\t i_ _j_été_日本_語_かな_カナ_한글_1_000_x_\u{301}y_Z_.5_-_k_<l>_m";
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum TextKind {
+    /// A completion's prompt, where the client writes the control tokens.
+    Raw,
+    /// A rendered chat, where the client's control tokens are marked as text.
+    Chat,
+}
+
 pub(super) struct Encoder {
+    control_tokens: ControlTokens,
     tokenizer: tokenizers::Tokenizer,
     /// Those of `SEPARATORS` that are safe for this tokenizer.
     separators: Vec<char>,
 }
 
 impl Encoder {
-    pub fn new(tokenizer: tokenizers::Tokenizer) -> Self {
+    pub fn new(tokenizer: tokenizers::Tokenizer, control_tokens: ControlTokens) -> Self {
         let mut encoder = Self {
+            control_tokens,
             tokenizer,
             separators: Vec::new(),
         };
@@ -51,7 +62,7 @@ impl Encoder {
             })
     }
 
-    fn probe_segmenting(&self, separator: char) -> Result<bool, ApiError> {
+    fn build_probe_text(&self, separator: char) -> String {
         let mut text = PROBE_TEXT.replace('_', &separator.to_string());
         for (_, token) in self
             .tokenizer
@@ -60,10 +71,29 @@ impl Encoder {
         {
             text += &format!("{1}a{1}{0}{1}a{0}a", token.content, separator);
         }
+        text
+    }
+
+    /// Returns whether the tokens of ASCII text spell it out, with its case and all its whitespace.
+    pub fn preserves_ascii_text(&self) -> bool {
+        let ascii_text: String = (0..128).flat_map(|byte| [char::from(byte); 3]).collect();
+        let text = self.build_probe_text(' ').replace(' ', "   ") + &ascii_text;
+        let keep_ascii = |text: &str| text.replace(|character: char| !character.is_ascii(), "");
+        (self.encode_text(&text, false).ok())
+            .and_then(|ids| {
+                self.tokenizer
+                    .decode(&ids, &DecodeOptions::keep_specials())
+                    .ok()
+            })
+            .is_some_and(|decoded| keep_ascii(&decoded).ends_with(&keep_ascii(&text)))
+    }
+
+    fn probe_segmenting(&self, separator: char) -> Result<bool, ApiError> {
+        let text = self.build_probe_text(separator);
         let segments: Result<Vec<_>, _> = split_segments(&text, 1, &[separator])
-            .map(|segment| self.encode_segment(segment))
+            .map(|segment| self.encode_text(segment, false))
             .collect();
-        Ok(segments?.concat() == self.encode_segment(&text)?)
+        Ok(segments?.concat() == self.encode_text(&text, false)?)
     }
 
     /// Returns the ids that the tokenizer puts before a text, and those after it.
@@ -77,7 +107,7 @@ impl Encoder {
         (split_segments(text, SEGMENT_BYTES, &self.separators).next()).unwrap_or_default()
     }
 
-    pub fn encode_segment(&self, segment: &str) -> Result<Vec<u32>, ApiError> {
+    pub fn encode_segment(&self, segment: &str, kind: TextKind) -> Result<Vec<u32>, ApiError> {
         if segment.len() > MAX_SEGMENT_BYTES {
             return Err(ApiError::reject_length(format!(
                 "the prompt has {} bytes of text without a word boundary, but the limit is \
@@ -85,17 +115,51 @@ impl Encoder {
                 segment.len()
             )));
         }
-        self.encode_with_library(segment).map_err(|error| {
-            ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
-        })
+        if kind == TextKind::Raw {
+            return self.encode_text(segment, false);
+        }
+        let pieces = self
+            .control_tokens
+            .split_pieces(segment)
+            .into_iter()
+            .enumerate();
+        let ids = pieces.map(|(index, piece)| match piece {
+            Piece::Unmarked(text) if index == 0 || text.is_empty() => self.encode_text(text, false),
+            Piece::Unmarked(text) => self.encode_continuation(text, false),
+            Piece::Marked(token) => self.encode_marked_token(token),
+        });
+        Ok(ids.collect::<Result<Vec<_>, _>>()?.concat())
     }
 
-    fn encode_with_library(&self, text: &str) -> tokenizers::Result<Vec<u32>> {
+    fn encode_marked_token(&self, token: &str) -> Result<Vec<u32>, ApiError> {
+        let ids = self.encode_continuation(token, true)?;
+        match self.tokenizer.token_to_id(token) {
+            Some(id) if ids.contains(&id) => Err(ApiError::reject_value(format!(
+                "`messages` contains {token:?}, which this tokenizer cannot encode as text"
+            ))),
+            _ => Ok(ids),
+        }
+    }
+
+    /// Encodes after a line break, which takes the space that some tokenizers put before a text.
+    fn encode_continuation(&self, text: &str, is_plain: bool) -> Result<Vec<u32>, ApiError> {
+        let ids = self.encode_text(&format!("\n{text}"), is_plain)?;
+        match ids.strip_prefix(self.encode_text("\n", false)?.as_slice()) {
+            Some(ids) => Ok(ids.to_vec()),
+            None => self.encode_text(text, is_plain),
+        }
+    }
+
+    /// With `is_plain`, control tokens are encoded like any other text.
+    fn encode_text(&self, text: &str, is_plain: bool) -> Result<Vec<u32>, ApiError> {
         let options = EncodeOptions::no_specials()
+            .with_encode_special_tokens(is_plain)
             .without_truncation()
             .without_padding();
         let mut tokens = Vec::with_capacity(text.len() / 3);
-        self.tokenizer.encode_into(text, &options, &mut tokens)?;
+        (self.tokenizer.encode_into(text, &options, &mut tokens)).map_err(|error| {
+            ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
+        })?;
         // A copy without spare capacity, since the ids are cached.
         Ok(tokens.iter().copied().map(Token::id).collect())
     }

@@ -1,10 +1,12 @@
 //! Finds the files of a Hugging Face tokenizer.
 
+use std::collections::BTreeMap;
 use std::io::{ErrorKind, read_to_string};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use serde_json::Value;
 use ureq::tls::{RootCerts, TlsConfig};
 
 const BUILT_IN_TOKENIZER: &[u8] = include_bytes!("../../assets/gpt2-tokenizer.json.gz");
@@ -15,10 +17,11 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 pub(super) struct TokenizerFiles {
     /// `tokenizer.json`
     pub tokenizer: String,
-    /// `tokenizer_config.json`
-    pub config: Option<String>,
-    /// `chat_template.jinja`
-    pub chat_template: Option<String>,
+    /// The text of `bos_token`, `eos_token` and their like, by name.
+    pub named_tokens: BTreeMap<String, String>,
+    pub default_template: Option<String>,
+    /// The template named `tool_use`.
+    pub tool_template: Option<String>,
 }
 
 impl TokenizerFiles {
@@ -50,12 +53,64 @@ impl TokenizerFiles {
     fn load_with(
         get_file: impl Fn(&str) -> anyhow::Result<Option<String>>,
     ) -> anyhow::Result<Self> {
+        let tokenizer = get_file(TOKENIZER_FILE)?.context("tokenizer.json was not found")?;
+        let get_json = |name| {
+            serde_json::from_str::<Value>(get_file(name)?.as_deref().unwrap_or("{}"))
+                .with_context(|| format!("{name} is not valid JSON"))
+        };
+        let config = get_json("tokenizer_config.json")?;
+        let token_maps = [
+            &get_json("special_tokens_map.json")?,
+            &config["extra_special_tokens"],
+            &config,
+        ];
+        let named_tokens = (token_maps
+            .into_iter()
+            .filter_map(Value::as_object)
+            .flatten())
+        .filter(|(name, _)| name.ends_with("_token"))
+        // A token is a string, or an object with its matching options.
+        .filter_map(|(name, token)| {
+            Some((
+                name.clone(),
+                token.as_str().or(token["content"].as_str())?.to_owned(),
+            ))
+        })
+        .collect();
+        let [default_template, tool_template] = match get_file("chat_template.jinja")? {
+            Some(template) => [
+                Some(template),
+                get_file("additional_chat_templates/tool_use.jinja")?,
+            ],
+            None => match &get_json("chat_template.json")?["chat_template"] {
+                Value::Null => select_templates(&config["chat_template"])?,
+                field => select_templates(field)?,
+            },
+        };
         Ok(Self {
-            tokenizer: get_file(TOKENIZER_FILE)?.context("tokenizer.json was not found")?,
-            config: get_file("tokenizer_config.json")?,
-            chat_template: get_file("chat_template.jinja")?,
+            tokenizer,
+            named_tokens,
+            default_template,
+            tool_template,
         })
     }
+}
+
+/// Returns the templates named `default` and `tool_use`. `field` is one template, or named ones in
+/// an array or an object.
+fn select_templates(field: &Value) -> anyhow::Result<[Option<String>; 2]> {
+    let templates = ["default", "tool_use"].map(|name| match field {
+        Value::String(template) => (name == "default").then(|| template.clone()),
+        Value::Array(entries) => (entries.iter().find(|entry| entry["name"] == name)?["template"]
+            .as_str())
+        .map(String::from),
+        _ => field[name].as_str().map(String::from),
+    });
+    ensure!(
+        field.is_null() || templates[0].is_some(),
+        "`chat_template` has no template named \"default\""
+    );
+    Ok(templates)
 }
 
 fn read_file(path: &Path) -> anyhow::Result<Option<String>> {

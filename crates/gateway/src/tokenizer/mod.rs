@@ -1,25 +1,36 @@
 //! Text to token ids and back.
 
-mod chat_template;
+mod chat;
+mod control_tokens;
 mod decoder;
 mod encoder;
 mod files;
+mod length_bound;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod text_prompt;
 
 use anyhow::{Context, anyhow};
 use kvfleet_config::Config;
+use serde_json::Value;
 
-pub(crate) use self::chat_template::ChatTemplate;
+use self::chat::ChatTemplate;
+use self::control_tokens::ControlTokens;
 pub(crate) use self::decoder::{Decoder, DecoderState};
 use self::encoder::Encoder;
+pub(crate) use self::encoder::TextKind;
 use self::files::TokenizerFiles;
+use self::length_bound::LengthBound;
 pub(crate) use self::text_prompt::TextPrompt;
 use self::text_prompt::TextPromptBuilder;
+use crate::error::ApiError;
+use crate::parsing::Conversation;
 
 pub(crate) struct Tokenizer {
-    pub chat_template: ChatTemplate,
+    chat_template: ChatTemplate,
+    control_tokens: ControlTokens,
+    /// `None` if the tokenizer changes or drops text.
+    length_bound: Option<LengthBound>,
     pub prompt_builder: TextPromptBuilder,
     pub decoder: Decoder,
 }
@@ -39,16 +50,66 @@ impl Tokenizer {
     }
 
     fn from_files(files: &TokenizerFiles, config: &Config) -> anyhow::Result<Self> {
-        let tokenizer = tokenizers::from_str(&files.tokenizer)
-            .map_err(|error| anyhow!("tokenizer.json is not valid: {error}"))?;
+        let tokenizer = parse_tokenizer(&files.tokenizer)?;
+        let (mut special_tokens, mut template_tokens) = (Vec::new(), Vec::new());
+        for (_, token) in tokenizer.get_added_vocabulary().get_added_tokens_decoder() {
+            let mut templates = files.default_template.iter().chain(&files.tool_template);
+            if token.special {
+                special_tokens.push(token.content.clone());
+            } else if !token.content.trim().is_empty()
+                && templates.any(|template| template.contains(&token.content))
+            {
+                template_tokens.push(token.content.clone());
+            }
+        }
+        let control_tokens = ControlTokens::new(&special_tokens, &template_tokens)?;
+        let encoding_tokenizer = match template_tokens.is_empty() {
+            true => tokenizer.clone(),
+            false => parse_tokenizer(&declare_special_tokens(&files.tokenizer, &template_tokens)?)?,
+        };
+        let encoder = Encoder::new(encoding_tokenizer, control_tokens.clone());
+        let decoder = Decoder::new(tokenizer)?;
         Ok(Self {
             chat_template: ChatTemplate::new(files)?,
+            control_tokens,
+            length_bound: (encoder.preserves_ascii_text())
+                .then(|| LengthBound::new(decoder.list_token_texts().iter().map(String::as_str))),
             prompt_builder: TextPromptBuilder::new(
-                Encoder::new(tokenizer.clone()),
+                encoder,
                 config.model.block_tokens,
                 config.gateway.tokenizer_cache_size.as_u64(),
             ),
-            decoder: Decoder::new(tokenizer, config.model.vocab_size)?,
+            decoder,
         })
     }
+
+    /// Returns a text of [`TextKind::Chat`].
+    pub fn render_chat(&self, conversation: Conversation) -> Result<String, ApiError> {
+        self.chat_template
+            .render(conversation, &self.control_tokens)
+    }
+
+    /// Returns a lower bound on the tokens of `text`. The count stops above `limit`.
+    pub fn count_min_tokens(&self, text: &str, limit: usize) -> usize {
+        (self.length_bound.as_ref()).map_or(0, |bound| bound.count_min_tokens(text, limit))
+    }
+}
+
+fn parse_tokenizer(json: &str) -> anyhow::Result<tokenizers::Tokenizer> {
+    tokenizers::from_str(json).map_err(|error| anyhow!("tokenizer.json is not valid: {error}"))
+}
+
+/// The library can encode only special tokens as text. Being special changes no other encoding.
+fn declare_special_tokens(tokenizer_json: &str, tokens: &[String]) -> anyhow::Result<String> {
+    let mut tokenizer: Value = serde_json::from_str(tokenizer_json)?;
+    for token in tokenizer["added_tokens"]
+        .as_array_mut()
+        .into_iter()
+        .flatten()
+    {
+        if tokens.iter().any(|text| token["content"] == *text) {
+            token["special"] = true.into();
+        }
+    }
+    Ok(tokenizer.to_string())
 }

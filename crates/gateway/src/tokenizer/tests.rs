@@ -1,4 +1,4 @@
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use kvfleet_protocol::Namespace;
 use rand::seq::IndexedRandom;
@@ -9,19 +9,21 @@ use tokenizers::{DecodeOptions, EncodeOptions};
 
 use super::encoder::MAX_SEGMENT_BYTES;
 use super::*;
-use crate::error::ApiError;
-use crate::parsing::Conversation;
+use crate::parsing::tests::parse_conversation;
 
-static BUILT_IN: LazyLock<Tokenizer> =
-    LazyLock::new(|| Tokenizer::load(&Config::default()).unwrap());
+pub(crate) static BUILT_IN: LazyLock<Arc<Tokenizer>> =
+    LazyLock::new(|| Arc::new(Tokenizer::load(&Config::default()).unwrap()));
 static REFERENCE: LazyLock<tokenizers::Tokenizer> =
     LazyLock::new(|| tokenizers::from_str(&TokenizerFiles::load(None).unwrap().tokenizer).unwrap());
 
-fn encode_text(tokenizer: &Tokenizer, text: &str, namespace: u8) -> Vec<u32> {
+pub(crate) fn encode_text(tokenizer: &Tokenizer, text: &str, namespace: u8) -> Vec<u32> {
     let namespace = Namespace([namespace; 32]);
     let builder = &tokenizer.prompt_builder;
-    let mut text = builder.start_prompt(text.into(), true, namespace);
-    let prompt = builder.finish_prompt(&mut text, |_, _| Ok(())).unwrap();
+    let mut text = builder.start_prompt(text.into(), TextKind::Raw, true, namespace);
+    let prompt = builder
+        .advance_prompt(&mut text, usize::MAX)
+        .unwrap()
+        .unwrap();
     let ids: Vec<_> = text.get_token_ids().collect();
     assert_eq!(prompt, kvfleet_model::build_prompt(namespace, &ids, 512));
     ids
@@ -64,18 +66,12 @@ fn generate_text(seed: u64, byte_count: usize) -> String {
     text
 }
 
-fn decode_pieces<'a>(
-    decoder: &Decoder,
-    pieces: impl ExactSizeIterator<Item = &'a [u32]>,
-) -> String {
-    let (mut state, piece_count) = (DecoderState::default(), pieces.len());
-    let texts = pieces.enumerate().map(|(index, ids)| {
-        let mut json = vec![b'"'];
-        decoder.write_text(&mut state, ids, index + 1 == piece_count, &mut json);
-        json.push(b'"');
-        serde_json::from_slice::<String>(&json).unwrap()
-    });
-    texts.collect()
+fn decode_ids(decoder: &Decoder, ids: &[u32]) -> String {
+    let (mut state, mut text) = (DecoderState::default(), String::new());
+    ids.iter()
+        .for_each(|&id| decoder.append_token(&mut state, id, true, &mut text));
+    decoder.flush_pending(&mut state, &mut text);
+    text
 }
 
 /// A tokenizer in the style of Llama 2: it prepends a space to the text, adds a start token, and
@@ -112,12 +108,7 @@ fn load_from(path: &std::path::Path) -> anyhow::Result<Tokenizer> {
 }
 
 fn render_chat(tokenizer: &Tokenizer, messages: Value) -> Result<String, ApiError> {
-    let messages = serde_json::from_value(messages).unwrap();
-    tokenizer.chat_template.render(Conversation {
-        messages,
-        tools: None,
-        add_generation_prompt: true,
-    })
+    tokenizer.render_chat(parse_conversation(&json!({"messages": messages})))
 }
 
 #[test]
@@ -154,7 +145,7 @@ fn text_without_spaces_is_cached_too() {
             encode_text(&BUILT_IN, &text, 0),
             encode_whole(&REFERENCE, &text)
         );
-        let follow_up = builder.start_prompt(text + "?", true, Namespace([0; 32]));
+        let follow_up = builder.start_prompt(text + "?", TextKind::Raw, true, Namespace([0; 32]));
         assert!(follow_up.get_remaining_bytes() < 10_000);
     }
 }
@@ -168,7 +159,8 @@ fn full_cache_keeps_a_new_document_until_its_first_follow_up() {
     for namespace in 0..200 {
         encode_text(&tokenizer, &text, namespace);
     }
-    let follow_up = (tokenizer.prompt_builder).start_prompt(text, true, Namespace([195; 32]));
+    let follow_up =
+        (tokenizer.prompt_builder).start_prompt(text, TextKind::Raw, true, Namespace([195; 32]));
     assert!(follow_up.get_remaining_bytes() < 10_000);
 }
 
@@ -184,20 +176,14 @@ fn cached_segments_are_shared_only_within_a_namespace() {
 }
 
 #[test]
-fn encoding_stops_at_an_error_or_an_unbounded_word() {
+fn step_ends_at_its_limit_and_an_unbounded_word_is_an_error() {
     let encode = |text: &str| {
         let builder = &BUILT_IN.prompt_builder;
-        let mut text = builder.start_prompt(text.into(), true, Namespace::default());
-        builder
-            .finish_prompt(&mut text, |byte_count, _| {
-                Err(ApiError::reject_value(byte_count))
-            })
-            .map(drop)
+        let mut text = builder.start_prompt(text.into(), TextKind::Raw, true, Namespace([7; 32]));
+        (builder.advance_prompt(&mut text, 10_000))
+            .map(|_| text.get_total_bytes() - text.get_remaining_bytes())
     };
-    assert_eq!(
-        encode(&"word ".repeat(100_000)).unwrap_err().message,
-        "8194"
-    );
+    assert_eq!(encode(&"word ".repeat(100_000)), Ok(8194));
     let message = encode(&"a".repeat(MAX_SEGMENT_BYTES + 1))
         .unwrap_err()
         .message;
@@ -208,7 +194,48 @@ fn encoding_stops_at_an_error_or_an_unbounded_word() {
 }
 
 #[test]
-fn text_equals_the_library_decoding_however_it_is_chunked() {
+fn length_bound_never_exceeds_the_token_count() {
+    let words = [
+        "a",
+        "-",
+        "=-",
+        " ",
+        "rawdownloadcloneembedreportprint",
+        "ÃÂ",
+        "——a",
+        "acgt",
+    ];
+    let texts = (0..200)
+        .map(|seed| generate_text(seed, 200))
+        .chain(words.map(|word| word.repeat(500)));
+    for text in texts.chain([include_str!("tests.rs").into()]) {
+        let token_count = encode_whole(&REFERENCE, &text).len();
+        assert!(
+            BUILT_IN.count_min_tokens(&text, usize::MAX) <= token_count,
+            "{text}"
+        );
+    }
+    assert_eq!(
+        BUILT_IN.count_min_tokens(&"a".repeat(4000), usize::MAX),
+        1000
+    );
+}
+
+#[test]
+fn control_tokens_and_markers_in_messages_stay_text() {
+    let end_id = REFERENCE.token_to_id("<|endoftext|>").unwrap();
+    let content = "a<|endoftext|>\u{FDD0}<|endoftext|>\u{FDD1}\u{FDD1} b";
+    let text = render_chat(&BUILT_IN, json!([{"role": "user", "content": content}])).unwrap();
+    let builder = &BUILT_IN.prompt_builder;
+    let mut prompt = builder.start_prompt(text, TextKind::Chat, false, Namespace::default());
+    builder.advance_prompt(&mut prompt, usize::MAX).unwrap();
+    let ids: Vec<_> = prompt.get_token_ids().collect();
+    assert!(!ids.contains(&end_id) && decode_ids(&BUILT_IN.decoder, &ids).contains(content));
+    assert!(encode_text(&BUILT_IN, content, 0).contains(&end_id));
+}
+
+#[test]
+fn text_equals_the_library_decoding() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(0);
     let mut ids = encode_text(&BUILT_IN, "\"日本語\" 🙂\\\n", 0);
     // The first 256 ids are single bytes, half of them parts of characters.
@@ -216,12 +243,7 @@ fn text_equals_the_library_decoding_however_it_is_chunked() {
     ids.push(158);
     let expected = REFERENCE.decode(&ids, &DecodeOptions::default()).unwrap();
     assert!(expected.starts_with("\"日本語\" 🙂\\\n") && expected.ends_with('\u{fffd}'));
-    for chunk_size in [1, 3, ids.len()] {
-        assert_eq!(
-            decode_pieces(&BUILT_IN.decoder, ids.chunks(chunk_size)),
-            expected
-        );
-    }
+    assert_eq!(decode_ids(&BUILT_IN.decoder, &ids), expected);
 }
 
 #[test]
@@ -244,8 +266,9 @@ fn custom_tokenizer_keeps_its_special_tokens_spaces_and_template() {
         let ids = encode_text(&tokenizer, &text, 0);
         assert_eq!(ids[..4], [1, 5, 2, 4]);
         let builder = &tokenizer.prompt_builder;
-        let mut plain = builder.start_prompt(text.clone(), false, Namespace([0; 32]));
-        let plain = builder.finish_prompt(&mut plain, |_, _| Ok(()));
+        let mut plain =
+            builder.start_prompt(text.clone(), TextKind::Raw, false, Namespace([0; 32]));
+        let plain = builder.advance_prompt(&mut plain, usize::MAX).unwrap();
         let expected = kvfleet_model::build_prompt(Namespace([0; 32]), &ids[1..], 512);
         assert_eq!(plain.unwrap(), expected);
         assert_eq!(
@@ -253,7 +276,7 @@ fn custom_tokenizer_keeps_its_special_tokens_spaces_and_template() {
             encode_whole(&tokenizers::from_file(&tokenizer_path).unwrap(), &text)
         );
         assert_eq!(
-            decode_pieces(&tokenizer.decoder, [5, 1, 40_000, 5, 4].chunks(1)),
+            decode_ids(&tokenizer.decoder, &[5, 1, 40_000, 5, 4]),
             " a ab"
         );
         let rendered = render_chat(&tokenizer, json!([{"role": "user", "content": " <a> "}]));

@@ -9,7 +9,7 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use twox_hash::XxHash3_128;
 
-use super::encoder::{Encoder, SEGMENT_BYTES};
+use super::encoder::{Encoder, SEGMENT_BYTES, TextKind};
 use crate::error::ApiError;
 
 /// The share of the cache for segments that were used again. The rest holds new ones until their first
@@ -20,6 +20,7 @@ const REUSED_SHARE: f64 = 0.5;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct PrefixKey {
     namespace: Namespace,
+    kind: TextKind,
     hash: u128,
 }
 
@@ -56,6 +57,8 @@ impl Weighter<PrefixKey, Arc<Segment>> for SegmentWeighter {
 pub(crate) struct TextPrompt {
     text: String,
     encoded_bytes: usize,
+    /// The length of the segment that starts at `encoded_bytes`.
+    next_segment_bytes: usize,
     /// The first holds the special tokens that precede the text.
     segments: Vec<Arc<Segment>>,
     id_count: usize,
@@ -74,6 +77,19 @@ impl TextPrompt {
         self.text.len() - self.encoded_bytes
     }
 
+    pub fn get_id_count(&self) -> usize {
+        self.id_count
+    }
+
+    /// Predicts the number of ids of the whole text, once a part of it is encoded.
+    pub fn extrapolate_id_count(&self) -> Option<usize> {
+        (self.id_count * self.text.len()).checked_div(self.encoded_bytes)
+    }
+
+    pub fn get_next_segment(&self) -> &str {
+        &self.text[self.encoded_bytes..][..self.next_segment_bytes]
+    }
+
     pub fn get_token_ids(&self) -> impl Iterator<Item = u32> {
         self.segments
             .iter()
@@ -84,8 +100,11 @@ impl TextPrompt {
         &self.segments[self.segments.len() - 1].prompt
     }
 
-    fn append_segment(&mut self, segment: Arc<Segment>, byte_count: usize) {
-        self.encoded_bytes += byte_count;
+    fn append_segment(&mut self, segment: Arc<Segment>, encoder: &Encoder) {
+        self.encoded_bytes += self.next_segment_bytes;
+        self.next_segment_bytes = encoder
+            .find_first_segment(&self.text[self.encoded_bytes..])
+            .len();
         self.id_count += segment.ids.len();
         self.segments.push(segment);
     }
@@ -100,8 +119,7 @@ impl TextPrompt {
             block_seeds: prompts()
                 .flat_map(|prompt| prompt.block_seeds.iter().copied())
                 .collect(),
-            tail: last.tail.clone(),
-            ..*last
+            ..last.clone()
         }
     }
 }
@@ -140,6 +158,7 @@ impl TextPromptBuilder {
     pub fn start_prompt(
         &self,
         text: String,
+        kind: TextKind,
         adds_special_tokens: bool,
         namespace: Namespace,
     ) -> TextPrompt {
@@ -148,12 +167,14 @@ impl TextPromptBuilder {
             false => Default::default(),
         };
         let mut prompt = TextPrompt {
+            next_segment_bytes: self.encoder.find_first_segment(&text).len(),
             text,
             encoded_bytes: 0,
             id_count: prefix.len(),
             suffix,
             key: PrefixKey {
                 namespace,
+                kind,
                 hash: prefix.len() as u128,
             },
             segments: vec![Arc::new(Segment {
@@ -161,26 +182,33 @@ impl TextPromptBuilder {
                 ids: prefix,
             })],
         };
-        while let (text, Some(key)) = self.find_next_segment(&prompt)
+        while let Some(key) = self.compute_next_key(&prompt)
             && let Some(segment) = self.cache.get(&key)
         {
-            prompt.append_segment(segment, text.len());
+            prompt.append_segment(segment, &self.encoder);
             prompt.key = key;
         }
         prompt
     }
 
-    /// Tokenizes the rest of `prompt`. After each segment, `check_progress` receives the numbers of
-    /// bytes and ids so far, and can end the work with an error.
-    pub fn finish_prompt(
+    /// Tokenizes the next segment of `prompt`, and further ones up to `max_bytes` in all. Returns
+    /// the result if the text is finished.
+    pub fn advance_prompt(
         &self,
         prompt: &mut TextPrompt,
-        mut check_progress: impl FnMut(usize, usize) -> Result<(), ApiError>,
-    ) -> Result<Prompt, ApiError> {
+        max_bytes: usize,
+    ) -> Result<Option<Prompt>, ApiError> {
+        let start = prompt.encoded_bytes;
         while prompt.get_remaining_bytes() > 0 {
-            let (text, key) = self.find_next_segment(prompt);
+            let step_bytes = prompt.encoded_bytes - start;
+            if step_bytes > 0 && step_bytes + prompt.next_segment_bytes > max_bytes {
+                return Ok(None);
+            }
+            let key = self.compute_next_key(prompt);
             let compute_segment = || {
-                let ids = self.encoder.encode_segment(text)?;
+                let ids = self
+                    .encoder
+                    .encode_segment(prompt.get_next_segment(), prompt.key.kind)?;
                 let previous = prompt.get_last_prompt();
                 Ok(Arc::new(Segment::new(previous, ids, self.block_tokens)))
             };
@@ -190,29 +218,26 @@ impl TextPromptBuilder {
                 }
                 None => compute_segment()?,
             };
-            prompt.append_segment(segment, text.len());
+            prompt.append_segment(segment, &self.encoder);
             prompt.key = key.unwrap_or(prompt.key);
-            check_progress(prompt.encoded_bytes, prompt.id_count)?;
         }
         let suffix = std::mem::take(&mut prompt.suffix);
         let suffix = Segment::new(prompt.get_last_prompt(), suffix, self.block_tokens);
-        prompt.append_segment(Arc::new(suffix), 0);
-        Ok(prompt.join_segments())
+        prompt.append_segment(Arc::new(suffix), &self.encoder);
+        Ok(Some(prompt.join_segments()))
     }
 
-    /// Returns the first segment that is not encoded, and its cache key. Only the last segment of a
-    /// text can be short, and it has no key because it seldom recurs.
-    fn find_next_segment<'a>(&self, prompt: &'a TextPrompt) -> (&'a str, Option<PrefixKey>) {
-        let rest = &prompt.text[prompt.encoded_bytes..];
-        let text = self.encoder.find_first_segment(rest);
-        let key = (text.len() >= SEGMENT_BYTES).then(|| {
+    /// Returns the cache key of the next segment. Only the last segment of a text can be short, and
+    /// it has no key because it seldom recurs.
+    fn compute_next_key(&self, prompt: &TextPrompt) -> Option<PrefixKey> {
+        let text = prompt.get_next_segment();
+        (text.len() >= SEGMENT_BYTES).then(|| {
             let hashes = [prompt.key.hash, self.hash_bytes(text.as_bytes())];
             PrefixKey {
                 hash: self.hash_bytes(hashes.map(u128::to_le_bytes).as_flattened()),
                 ..prompt.key
             }
-        });
-        (text, key)
+        })
     }
 
     fn hash_bytes(&self, bytes: &[u8]) -> u128 {

@@ -1,12 +1,15 @@
 //! The JSON of answers and stream chunks. Chunks are the most frequent output of a gateway, so
 //! they are joined from prepared fragments instead of being serialized.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use kvfleet_model::ModelConfig;
-use kvfleet_protocol::RequestId;
+use kvfleet_model::{EngineKind, ModelConfig};
+use kvfleet_protocol::{FinishReason, RequestId};
 use serde_json::Value;
 
-use super::upload::MemoryCharge;
+use super::memory::MemoryCharge;
+use crate::answer_text::{AnswerText, StopReason};
 use crate::driver::Completion;
 use crate::error::ApiError;
 use crate::http::record::{Usage, get_finish_reason_name};
@@ -14,7 +17,7 @@ use crate::http::response::get_unix_time;
 use crate::json::{write_integer, write_token_ids};
 use crate::parsing::{Api, RequestOptions};
 use crate::preparation::PreparedRequest;
-use crate::tokenizer::{Decoder, DecoderState};
+use crate::tokenizer::Tokenizer;
 
 /// Some clients read the message from the comment line, others from the data.
 pub(super) fn format_error_event(error: &ApiError) -> String {
@@ -39,31 +42,33 @@ impl AsRef<[u8]> for ChargedOutput {
 
 /// Writes one answer, whole or as chunks.
 pub(super) struct AnswerWriter {
-    api: Api,
-    pub options: RequestOptions,
+    pub options: Arc<RequestOptions>,
     pub usage: Usage,
     /// The fields that start every object, up to the opening of `choices`.
     envelope: Vec<u8>,
     /// Goes into the first object.
     prompt_token_ids: Option<(Vec<u8>, MemoryCharge)>,
-    decoder_state: DecoderState,
+    text: AnswerText,
+    /// When the engine stops by itself, its last token marks the end and is not text.
+    ends_with_eos_token: bool,
 }
 
 impl AnswerWriter {
     pub fn new(
         id: RequestId,
-        api: Api,
+        tokenizer: Arc<Tokenizer>,
         model: &ModelConfig,
         request: PreparedRequest,
         charge: MemoryCharge,
     ) -> Self {
-        let (id_prefix, object) = match (api, request.options.is_streaming) {
+        let (id_prefix, object) = match (request.options.api, request.options.is_streaming) {
             (Api::Completions, _) => ("cmpl", "text_completion"),
             (Api::Chat, false) => ("chatcmpl", "chat.completion"),
             (Api::Chat, true) => ("chatcmpl", "chat.completion.chunk"),
         };
         Self {
-            api,
+            text: AnswerText::new(tokenizer, request.options.text.clone()),
+            ends_with_eos_token: model.engine != EngineKind::Simulated && !request.options.text.includes_stop_text,
             options: request.options,
             usage: Usage {
                 prompt_tokens: request.prompt.get_token_count(model.block_tokens),
@@ -75,33 +80,22 @@ impl AnswerWriter {
                 Value::from(model.name.as_str()),
             ).into_bytes(),
             prompt_token_ids: request.prompt_token_ids.map(|json| (json, charge)),
-            decoder_state: DecoderState::default(),
         }
     }
 
     /// Returns the body of a response that is not streamed.
-    pub fn write_answer(
-        &mut self,
-        decoder: &Decoder,
-        tokens: &[u32],
-        completion: Completion,
-    ) -> Bytes {
+    pub fn write_answer(&mut self, tokens: &[u32], completion: Completion) -> Bytes {
         let mut output = self.allocate_output(tokens);
-        let charge = self.write_choices(decoder, tokens, Some(completion), &mut output);
+        let charge = self.write_choices(tokens, Some(completion), &mut output);
         self.write_usage(Some(completion), &mut output);
         output.push(b'}');
         convert_to_bytes(output, charge)
     }
 
     /// Returns the chunk of `tokens` and, with `completion`, the events that end the stream.
-    pub fn write_events(
-        &mut self,
-        decoder: &Decoder,
-        tokens: &[u32],
-        completion: Option<Completion>,
-    ) -> Bytes {
+    pub fn write_events(&mut self, tokens: &[u32], completion: Option<Completion>) -> Bytes {
         let mut output = self.allocate_output(tokens);
-        let charge = self.write_chunk(decoder, tokens, completion, &mut output);
+        let charge = self.write_chunk(tokens, completion, &mut output);
         if completion.is_some() {
             if self.options.includes_usage {
                 output.extend_from_slice(b"data: ");
@@ -118,13 +112,12 @@ impl AnswerWriter {
     /// Returns the charge for the prompt's ids if it wrote them.
     pub fn write_chunk(
         &mut self,
-        decoder: &Decoder,
         tokens: &[u32],
         completion: Option<Completion>,
         output: &mut Vec<u8>,
     ) -> Option<MemoryCharge> {
         output.extend_from_slice(b"data: ");
-        let charge = self.write_choices(decoder, tokens, completion, output);
+        let charge = self.write_choices(tokens, completion, output);
         if self.options.has_continuous_usage {
             self.write_usage(completion, output);
         }
@@ -143,33 +136,26 @@ impl AnswerWriter {
     /// Leaves the object open. Returns the charge for the prompt's ids if it wrote them.
     fn write_choices(
         &mut self,
-        decoder: &Decoder,
         tokens: &[u32],
         completion: Option<Completion>,
         output: &mut Vec<u8>,
     ) -> Option<MemoryCharge> {
         let is_first = self.usage.completion_tokens == 0;
         self.usage.completion_tokens += tokens.len() as u32;
-        let (text_start, text_end) = match (self.api, self.options.is_streaming) {
-            (Api::Completions, _) => (r#"{"index":0,"text":""#, r#"""#),
+        let (text_start, text_end) = match (self.options.api, self.options.is_streaming) {
+            (Api::Completions, _) => (r#"{"index":0,"text":"#, ""),
             (Api::Chat, false) => (
-                r#"{"index":0,"message":{"role":"assistant","content":""#,
-                r#""}"#,
+                r#"{"index":0,"message":{"role":"assistant","content":"#,
+                "}",
             ),
-            (Api::Chat, true) if is_first => (
-                r#"{"index":0,"delta":{"role":"assistant","content":""#,
-                r#""}"#,
-            ),
-            (Api::Chat, true) => (r#"{"index":0,"delta":{"content":""#, r#""}"#),
+            (Api::Chat, true) if is_first => {
+                (r#"{"index":0,"delta":{"role":"assistant","content":"#, "}")
+            }
+            (Api::Chat, true) => (r#"{"index":0,"delta":{"content":"#, "}"),
         };
         output.extend_from_slice(&self.envelope);
         output.extend_from_slice(text_start.as_bytes());
-        decoder.write_text(
-            &mut self.decoder_state,
-            tokens,
-            completion.is_some(),
-            output,
-        );
+        self.write_text(tokens, completion, output);
         output.extend_from_slice(text_end.as_bytes());
         if self.options.returns_token_ids {
             output.extend_from_slice(br#","token_ids":"#);
@@ -184,8 +170,15 @@ impl AnswerWriter {
             }
             None => output.extend_from_slice(b"null"),
         }
+        if let Some(reason) = self.text.get_stop_reason() {
+            let reason = match reason {
+                StopReason::String(stop) => Value::from(stop.as_str()),
+                &StopReason::TokenId(id) => id.into(),
+            };
+            output.extend_from_slice(format!(r#","stop_reason":{reason}"#).as_bytes());
+        }
         // vLLM puts the prompt's ids inside the choice for completions, and after it for chat.
-        let (before_prompt, after_prompt) = match self.api {
+        let (before_prompt, after_prompt) = match self.options.api {
             Api::Completions => ("", "}]"),
             Api::Chat => ("}]", ""),
         };
@@ -197,6 +190,19 @@ impl AnswerWriter {
         });
         output.extend_from_slice(after_prompt.as_bytes());
         charge
+    }
+
+    /// Appends the new text as a JSON string.
+    fn write_text(&mut self, tokens: &[u32], completion: Option<Completion>, output: &mut Vec<u8>) {
+        let has_eos_token = self.ends_with_eos_token
+            && completion.is_some_and(|end| {
+                end.finish_reason == FinishReason::Stop && !end.is_stopped_by_client
+            });
+        self.text
+            .append_tokens(&tokens[..tokens.len().saturating_sub(has_eos_token.into())]);
+        self.text.take_text(completion.is_some(), |text| {
+            serde_json::to_writer(output, text).expect("a Vec accepts every write");
+        });
     }
 
     fn write_usage(&self, completion: Option<Completion>, output: &mut Vec<u8>) {

@@ -1,6 +1,7 @@
 //! One completion request, from its body to the status line of its response.
 
 mod answer;
+mod memory;
 mod stream;
 mod upload;
 
@@ -13,19 +14,21 @@ use bytes::Bytes;
 use http_body_util::{Either, Full};
 use kvfleet_config::Config;
 use kvfleet_model::build_prompt;
-use kvfleet_protocol::{Namespace, Prompt, RequestId, TenantId};
+use kvfleet_protocol::{Namespace, OutputLimits, Prompt, RequestId, TenantId};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 
 use self::answer::AnswerWriter;
+use self::memory::{BodyMemory, MemoryCharge};
 pub(super) use self::stream::EventStream;
 use self::stream::build_stream_response;
-use self::upload::{MemoryCharge, read_body};
+use self::upload::read_body;
 use super::body::{RequestBody, discard_body};
 use super::record::RequestRecord;
 use super::response::{build_json_response, insert_duration_header};
 use super::socket::SocketActivity;
-use crate::cpu_pool::CpuPool;
+use crate::answer_text::AnswerText;
+use crate::cpu_pool::{CpuPool, Job};
 use crate::driver::{OpenRequest, Submitter};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
@@ -38,7 +41,7 @@ const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_PER_TOKEN: Duration = Duration::from_millis(50);
 /// A request that waited this long for its HTTP thread shows that the gateway is busy.
 const BUSY_WAIT: Duration = Duration::from_millis(2);
-/// While the CPU pool is congested, a longer text is refused without being decoded.
+/// While its tenant has a backlog in the CPU pool, a longer text is refused without being decoded.
 const CONGESTED_TEXT_BYTES: usize = 1 << 10;
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
@@ -60,6 +63,7 @@ pub(crate) struct CompletionHandler {
     config: Arc<Config>,
     tokenizer: Arc<Tokenizer>,
     cpu_pool: CpuPool,
+    body_memory: BodyMemory,
     submitter: Submitter,
     metrics: Arc<Metrics>,
 }
@@ -73,6 +77,7 @@ impl CompletionHandler {
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new(Self {
+            body_memory: BodyMemory::new(&config, metrics.body_bytes.clone()),
             config,
             tokenizer: Arc::new(tokenizer),
             cpu_pool,
@@ -103,23 +108,33 @@ impl CompletionHandler {
         record: &mut RequestRecord,
     ) -> Result<(OpenRequest, Option<AnswerWriter>), ApiError> {
         let config = &self.config;
-        let mut charge = MemoryCharge::new(self.metrics.body_bytes.clone());
+        let tenant = TenantId::from_name(&head.tenant);
+        let mut charge = self.body_memory.create_charge(&head.tenant);
         // Judged once, so that a slow upload is not exposed to every moment of congestion.
-        let is_pool_congested = self.cpu_pool.is_congested();
-        let check_text = |byte_count| match is_pool_congested && byte_count > CONGESTED_TEXT_BYTES {
-            true => Err(ApiError::refuse_for_cpu()),
+        let backlog_result = self.check_backlog(tenant);
+        let check_text = |byte_count| match byte_count > CONGESTED_TEXT_BYTES {
+            true => backlog_result.clone(),
             false => Ok(()),
         };
-        let body = read_body(&mut incoming, config, &mut charge, check_text).await;
+        let body = read_body(
+            &mut incoming,
+            config,
+            &self.body_memory,
+            &mut charge,
+            check_text,
+        )
+        .await;
         discard_body(incoming, config.gateway.client_timeout).await;
         let now = Instant::now();
         record.arrived_at = now - socket.get_wait(now);
         let body = body?;
 
         let (id, arrived_at) = (record.id, record.arrived_at);
-        let (api, timeout, tenant) = (head.api, head.timeout, TenantId::from_name(&head.tenant));
-        let submit = |options: RequestOptions, prompt: Arc<Prompt>, estimated_tokens| {
-            let limits = options.limits;
+        let timeout = head.timeout;
+        let submit = |options: &RequestOptions,
+                      limits: OutputLimits,
+                      prompt: Arc<Prompt>,
+                      estimated_tokens| {
             let submission = Submission {
                 id,
                 arrived_at: self.submitter.clock.to_timestamp(arrived_at),
@@ -129,23 +144,45 @@ impl CompletionHandler {
                 priority: options.priority,
                 timeout: timeout.unwrap_or(BASE_TIMEOUT + TIMEOUT_PER_TOKEN * limits.max_tokens),
             };
-            self.submitter
-                .submit(submission, estimated_tokens, options.is_streaming)
+            let stop_text = (options.text.has_stop_condition())
+                .then(|| AnswerText::new(self.tokenizer.clone(), options.text.clone()));
+            self.submitter.submit(
+                submission,
+                estimated_tokens,
+                options.is_streaming,
+                stop_text,
+            )
         };
         let submit_prepared = |(prepared, charge): (PreparedRequest, _)| {
-            let request = submit(prepared.options, prepared.prompt.clone(), None);
-            (request, Some(self.create_writer(id, api, prepared, charge)))
+            let request = submit(
+                &prepared.options,
+                prepared.limits,
+                prepared.prompt.clone(),
+                None,
+            );
+            (request, Some(self.create_writer(id, prepared, charge)))
         };
         let mut stage = Stage::Parse(body);
         let is_busy = arrived_at.elapsed() > BUSY_WAIT || self.cpu_pool.has_waiting_jobs();
         while stage.is_short(is_busy) {
-            let progress = self.create_preparer(&head, &|_| Ok(())).run_stage(stage)?;
+            let progress = self.create_preparer(&head).run_step(stage)?;
             match progress {
                 ControlFlow::Break(prepared) => return Ok(submit_prepared((prepared, charge))),
                 ControlFlow::Continue(next_stage) => stage = next_stage,
             }
         }
-        let (mut preparation, estimates) = self.start_preparation(head, stage, charge, arrived_at);
+        self.check_backlog(tenant)?;
+        let (result_sender, mut preparation) = oneshot::channel();
+        let (estimate_sender, estimates) = watch::channel(stage.get_estimate());
+        let job = PreparationJob {
+            handler: self.clone(),
+            head,
+            stage,
+            charge,
+            estimate_sender,
+            result_sender,
+        };
+        self.cpu_pool.submit(tenant, Box::new(job));
         let estimate = tokio::select! {
             biased;
             result = &mut preparation => return unwrap_preparation(result).map(submit_prepared),
@@ -156,15 +193,16 @@ impl CompletionHandler {
         self.metrics.estimated_requests.inc();
         let placeholder = build_prompt(Namespace::default(), &[], self.config.model.block_tokens);
         let request = submit(
-            estimate.options,
+            &estimate.options,
+            estimate.options.get_limits(estimate.prompt_tokens),
             placeholder.into(),
             Some(estimate.prompt_tokens),
         );
         let writer = tokio::select! {
             result = preparation => {
                 let (prepared, charge) = unwrap_preparation(result)?;
-                request.provide_prompt(prepared.prompt.clone(), prepared.options.limits);
-                Some(self.create_writer(id, api, prepared, charge))
+                request.provide_prompt(prepared.prompt.clone(), prepared.limits);
+                Some(self.create_writer(id, prepared, charge))
             }
             // Without its prompt, a request can only be refused or fail.
             () = poll_fn(|context| request.poll_progress(context, |_| ())) => None,
@@ -172,60 +210,39 @@ impl CompletionHandler {
         Ok((request, writer))
     }
 
-    fn create_preparer<'a>(
-        &'a self,
-        head: &'a RequestHead,
-        report_estimate: &'a dyn Fn(Estimate) -> Result<(), ApiError>,
-    ) -> Preparer<'a> {
+    fn check_backlog(&self, tenant: TenantId) -> Result<(), ApiError> {
+        self.cpu_pool
+            .check_backlog(tenant)
+            .map_err(|backlog| match backlog.is_over_share {
+                true => ApiError::refuse_over_share("the gateway's CPU time"),
+                false => ApiError::refuse_for_cpu(),
+            })
+    }
+
+    fn create_preparer<'a>(&'a self, head: &'a RequestHead) -> Preparer<'a> {
         Preparer {
             api: head.api,
             tenant: &head.tenant,
             model: &self.config.model,
+            context_limit: self.config.model.context_limit,
             tokenizer: &self.tokenizer,
-            report_estimate,
         }
-    }
-
-    /// Runs `stage` and the rest on the CPU pool. Dropping the first receiver stops the work.
-    fn start_preparation(
-        self: &Arc<Self>,
-        head: RequestHead,
-        stage: Stage,
-        charge: MemoryCharge,
-        arrived_at: Instant,
-    ) -> (
-        oneshot::Receiver<Preparation>,
-        watch::Receiver<Option<Estimate>>,
-    ) {
-        let (result_sender, result) = oneshot::channel();
-        let (estimate_sender, estimates) = watch::channel(None);
-        let service = self.clone();
-        self.cpu_pool.submit(arrived_at, move || {
-            let report_estimate = |estimate| {
-                estimate_sender.send_replace(Some(estimate));
-                if result_sender.is_closed() {
-                    Err(ApiError::refuse_for_cpu())
-                } else {
-                    Ok(())
-                }
-            };
-            let prepared = service
-                .create_preparer(&head, &report_estimate)
-                .run_to_end(stage);
-            let _ = result_sender.send(prepared.map(|prepared| (prepared, charge)));
-        });
-        (result, estimates)
     }
 
     fn create_writer(
         &self,
         id: RequestId,
-        api: Api,
         prepared: PreparedRequest,
         mut charge: MemoryCharge,
     ) -> AnswerWriter {
         charge.resize(prepared.prompt_token_ids.as_ref().map_or(0, Vec::len));
-        AnswerWriter::new(id, api, &self.config.model, prepared, charge)
+        AnswerWriter::new(
+            id,
+            self.tokenizer.clone(),
+            &self.config.model,
+            prepared,
+            charge,
+        )
     }
 
     /// Holds the status line until the first token of a stream, or the outcome otherwise.
@@ -257,15 +274,13 @@ impl CompletionHandler {
             (_, None) => unreachable!("request {} has tokens but no prompt", record.id),
             (Some(Ok(completion)), Some(mut writer)) if !writer.options.is_streaming => {
                 let tokens = request.take_tokens();
-                let body: Bytes = writer.write_answer(&self.tokenizer.decoder, &tokens, completion);
+                let body: Bytes = writer.write_answer(&tokens, completion);
                 record.record_completion(completion, writer.usage);
                 build_json_response(body).map(Either::Left)
             }
             (_, Some(writer)) => {
-                let (tokenizer, client_timeout) =
-                    (self.tokenizer.clone(), self.config.gateway.client_timeout);
-                build_stream_response(tokenizer, client_timeout, request, writer, record)
-                    .map(Either::Right)
+                let client_timeout = self.config.gateway.client_timeout;
+                build_stream_response(client_timeout, request, writer, record).map(Either::Right)
             }
         };
         if let Some(admitted_after) = admitted_after {
@@ -279,16 +294,61 @@ impl CompletionHandler {
     }
 }
 
+/// The rest of a request's preparation, on the CPU pool. Dropping the result's receiver ends it.
+struct PreparationJob {
+    handler: Arc<CompletionHandler>,
+    head: RequestHead,
+    stage: Stage,
+    charge: MemoryCharge,
+    estimate_sender: watch::Sender<Option<Estimate>>,
+    result_sender: oneshot::Sender<Preparation>,
+}
+
+impl Job for PreparationJob {
+    fn get_remaining_bytes(&self) -> usize {
+        self.stage.get_remaining_bytes()
+    }
+
+    fn is_urgent(&self) -> bool {
+        matches!(self.stage, Stage::Parse(_))
+    }
+
+    fn is_long(&self) -> bool {
+        self.stage.is_long() && !self.result_sender.is_closed()
+    }
+
+    fn run_step(mut self: Box<Self>) -> Option<Box<dyn Job>> {
+        if self.result_sender.is_closed() {
+            return None;
+        }
+        let result = match self
+            .handler
+            .create_preparer(&self.head)
+            .run_step(self.stage)
+        {
+            Ok(ControlFlow::Continue(stage)) => {
+                self.estimate_sender.send_replace(stage.get_estimate());
+                self.stage = stage;
+                return Some(self);
+            }
+            Ok(ControlFlow::Break(prepared)) => Ok((prepared, self.charge)),
+            Err(error) => Err(error),
+        };
+        let _ = self.result_sender.send(result);
+        None
+    }
+}
+
 /// Returns `None` if the job ends without an estimate.
 async fn wait_for_estimate(
     mut estimates: watch::Receiver<Option<Estimate>>,
     arrived_at: Instant,
 ) -> Option<Estimate> {
     sleep_until((arrived_at + ESTIMATE_AFTER).into()).await;
-    *estimates.wait_for(Option::is_some).await.ok()?
+    estimates.wait_for(Option::is_some).await.ok()?.clone()
 }
 
-/// The sender is dropped when the pool sheds the job.
+/// The sender is dropped only when the pool stops.
 fn unwrap_preparation(result: Result<Preparation, oneshot::error::RecvError>) -> Preparation {
     result.unwrap_or_else(|_| Err(ApiError::refuse_for_cpu()))
 }

@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -14,12 +13,10 @@ use super::answer::{AnswerWriter, format_error_event};
 use super::upload::MIN_BYTES_PER_SECOND;
 use crate::driver::OpenRequest;
 use crate::http::record::RequestRecord;
-use crate::tokenizer::Tokenizer;
 
 /// Ends only after `[DONE]` or the error event. It is dropped when the client disconnects, which
 /// cancels the request, and is not polled while the client is not reading.
 pub(crate) struct EventStream {
-    tokenizer: Arc<Tokenizer>,
     client_timeout: Duration,
     request: OpenRequest,
     writer: AnswerWriter,
@@ -31,14 +28,12 @@ pub(crate) struct EventStream {
 }
 
 pub(super) fn build_stream_response(
-    tokenizer: Arc<Tokenizer>,
     client_timeout: Duration,
     request: OpenRequest,
     writer: AnswerWriter,
     record: RequestRecord,
 ) -> Response<EventStream> {
     let stream = EventStream {
-        tokenizer,
         client_timeout,
         request,
         writer,
@@ -70,7 +65,7 @@ impl EventStream {
 
     /// Appends the chunk of `tokens` that bypass the request's buffer. It must not be the first.
     pub fn write_chunk(&mut self, tokens: &[u32], output: &mut Vec<u8>) {
-        (self.writer).write_chunk(&self.tokenizer.decoder, tokens, None, output);
+        (self.writer).write_chunk(tokens, None, output);
     }
 
     /// Returns the time that the client has to make room for the next chunk. Progress within an
@@ -93,8 +88,7 @@ impl EventStream {
         self.is_finished = outcome.is_some();
         let data = match outcome.transpose() {
             Ok(completion) => {
-                let decoder = &self.tokenizer.decoder;
-                let events = self.writer.write_events(decoder, &self.tokens, completion);
+                let events = self.writer.write_events(&self.tokens, completion);
                 if let Some(completion) = completion {
                     self.record.record_completion(completion, self.writer.usage);
                 }

@@ -7,50 +7,21 @@ use http::StatusCode;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use kvfleet_config::Config;
-use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::{Instant, sleep_until};
 
+use super::memory::{BodyMemory, LARGE_BODY_BYTES, MemoryCharge};
 use crate::error::ApiError;
 use crate::http::body::RequestBody;
 use crate::parsing::{BodyScanner, ScannedBody};
 
 /// Each byte received extends the time for the whole body by its duration at this rate.
 pub(super) const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
-/// A body above this size cannot take the last quarter of the memory, so a few stalled uploads do
-/// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
-const LARGE_BODY_BYTES: usize = 1 << 20;
-
-/// Bytes counted against `gateway.body_memory_limit` until this is dropped.
-pub(super) struct MemoryCharge {
-    total: Gauge,
-    byte_count: usize,
-}
-
-impl MemoryCharge {
-    pub fn new(total: Gauge) -> Self {
-        Self {
-            total,
-            byte_count: 0,
-        }
-    }
-
-    /// Returns the total of all charges.
-    pub fn resize(&mut self, byte_count: usize) -> u64 {
-        let change = byte_count as i64 - std::mem::replace(&mut self.byte_count, byte_count) as i64;
-        (self.total.inc_by(change) + change) as u64
-    }
-}
-
-impl Drop for MemoryCharge {
-    fn drop(&mut self) {
-        self.resize(0);
-    }
-}
 
 /// `check_text` receives the length of the long strings so far. An error from it ends the reading.
 pub(super) async fn read_body(
     incoming: &mut RequestBody,
     config: &Config,
+    memory: &BodyMemory,
     charge: &mut MemoryCharge,
     check_text: impl Fn(usize) -> Result<(), ApiError>,
 ) -> Result<ScannedBody, ApiError> {
@@ -93,12 +64,7 @@ pub(super) async fn read_body(
         };
         byte_count += data.len();
         check_size(byte_count as u64)?;
-        let quarter_count = if byte_count > LARGE_BODY_BYTES { 3 } else { 4 };
-        if charge.resize(byte_count) > config.body_memory_limit.as_u64() / 4 * quarter_count {
-            return Err(ApiError::refuse_locally(
-                "gateway.body_memory_limit is reached",
-            ));
-        }
+        memory.grow_charge(charge, byte_count)?;
         scanner.scan_frame(data)?;
         check_text(scanner.get_text_bytes())?;
         if incoming.is_end_stream() {

@@ -2,13 +2,13 @@
 
 use std::future::pending;
 use std::sync::{Arc, Barrier};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::SendRequest;
 use http::{Method, Request, Response, header};
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{Role, TenantId};
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
 use serde_json::json;
@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::sync::Semaphore;
 
 use super::http2::serve_http2;
-use crate::cpu_pool::CpuPool;
+use crate::cpu_pool::{CpuPool, Job};
 use crate::credentials::watch_credentials;
 use crate::driver::Driver;
 use crate::health::Health;
@@ -96,24 +96,47 @@ async fn send_request(
     Response::from_parts(head, text)
 }
 
+fn start_pool() -> CpuPool {
+    CpuPool::start(2, Duration::from_millis(500)).unwrap()
+}
+
+/// A gigabyte of text, whose step ends at the barrier.
+struct BlockedJob(Arc<Barrier>);
+
+impl Job for BlockedJob {
+    fn get_remaining_bytes(&self) -> usize {
+        1 << 30
+    }
+
+    fn is_urgent(&self) -> bool {
+        false
+    }
+
+    fn is_long(&self) -> bool {
+        true
+    }
+
+    fn run_step(self: Box<Self>) -> Option<Box<dyn Job>> {
+        self.0.wait();
+        None
+    }
+}
+
 #[tokio::test]
 async fn a_congested_pool_refuses_long_text_undecoded_but_passes_ids_and_short_text() {
     const CPU_REFUSAL: &str = "no CPU time to parse it";
-    let client = connect_client(CpuPool::start(1).unwrap()).await;
+    let client = connect_client(start_pool()).await;
     // Only decoding finds that this string has no end.
     let long_text = format!(r#"{{"prompt": "{}"#, "word ".repeat(1000));
     let response = send_request(&client, Method::POST, "/v1/completions", long_text.clone());
     assert_eq!(response.await.status(), 400);
 
     let barrier = Arc::new(Barrier::new(2));
-    let job_barrier = barrier.clone();
-    let cpu_pool = CpuPool::start(1).unwrap();
-    cpu_pool.submit(Instant::now(), move || {
-        job_barrier.wait();
-        job_barrier.wait();
-    });
-    barrier.wait();
-    cpu_pool.submit(Instant::now() - Duration::from_secs(1), || {});
+    let cpu_pool = start_pool();
+    cpu_pool.submit(
+        TenantId::from_name("default"),
+        Box::new(BlockedJob(barrier.clone())),
+    );
     let client = connect_client(cpu_pool).await;
     let post = |body| send_request(&client, Method::POST, "/v1/completions", body);
     let response = post(long_text).await;
@@ -134,7 +157,7 @@ async fn a_congested_pool_refuses_long_text_undecoded_but_passes_ids_and_short_t
 
 #[tokio::test]
 async fn an_http2_head_response_has_the_headers_of_get_and_no_body() {
-    let client = connect_client(CpuPool::start(1).unwrap()).await;
+    let client = connect_client(start_pool()).await;
     let get = send_request(&client, Method::GET, "/v1/models", String::new()).await;
     let head = send_request(&client, Method::HEAD, "/v1/models", String::new()).await;
     assert!(head.body().is_empty() && head.headers().contains_key(header::DATE));
@@ -166,7 +189,7 @@ async fn many_cancellations_in_one_read_leave_the_connection_open() {
         append_frame(RST_STREAM, 0, stream_id, &CANCEL.to_be_bytes());
     }
     append_frame(HEADERS, END_STREAM_AND_HEADERS, LAST_STREAM_ID, REQUEST);
-    let mut client = start_server(CpuPool::start(1).unwrap()).await;
+    let mut client = start_server(start_pool()).await;
     client.write_all(&input).await.unwrap();
     loop {
         let [length @ .., kind] = client.read_u32().await.unwrap().to_be_bytes();

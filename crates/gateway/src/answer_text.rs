@@ -1,0 +1,196 @@
+//! The text of an answer, and the client's conditions for ending it early. The rules are vLLM's.
+
+use std::sync::Arc;
+
+use crate::parsing::TextOptions;
+use crate::tokenizer::{DecoderState, Tokenizer};
+
+/// Which of the client's conditions ended an answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum StopReason {
+    String(String),
+    TokenId(u32),
+}
+
+/// Decodes one answer. The result does not depend on how its tokens are divided among calls, so it
+/// is the same for every stream interval and after a migration.
+pub(crate) struct AnswerText {
+    tokenizer: Arc<Tokenizer>,
+    options: Arc<TextOptions>,
+    decoder_state: DecoderState,
+    /// Decoded and not yet taken.
+    text: String,
+    token_count: u32,
+    stop_reason: Option<StopReason>,
+}
+
+impl AnswerText {
+    pub fn new(tokenizer: Arc<Tokenizer>, options: Arc<TextOptions>) -> Self {
+        Self {
+            tokenizer,
+            options,
+            decoder_state: DecoderState::default(),
+            text: String::new(),
+            token_count: 0,
+            stop_reason: None,
+        }
+    }
+
+    pub fn get_stop_reason(&self) -> Option<&StopReason> {
+        self.stop_reason.as_ref()
+    }
+
+    /// Returns the number of `tokens` that belong to the answer. Those after a stop do not.
+    pub fn append_tokens(&mut self, tokens: &[u32]) -> usize {
+        for (index, &token) in tokens.iter().enumerate() {
+            if self.stop_reason.is_some() {
+                return index;
+            }
+            self.stop_reason = self.append_token(token);
+        }
+        tokens.len()
+    }
+
+    fn append_token(&mut self, token: u32) -> Option<StopReason> {
+        let options = &*self.options;
+        self.token_count += 1;
+        let can_stop = self.token_count > options.min_tokens;
+        let is_stop_token = can_stop && options.stop_token_ids.binary_search(&token).is_ok();
+        let old_length = self.text.len();
+        if !is_stop_token || options.includes_stop_text {
+            let decoder = &self.tokenizer.decoder;
+            decoder.append_token(
+                &mut self.decoder_state,
+                token,
+                options.skips_special_tokens,
+                &mut self.text,
+            );
+        }
+        if can_stop && !options.stop_strings.is_empty() {
+            // The string that ends first wins, and of those the first in the list.
+            for end in old_length + 1..=self.text.len() {
+                let is_suffix =
+                    |stop: &&String| self.text.as_bytes()[..end].ends_with(stop.as_bytes());
+                if let Some(stop) = options.stop_strings.iter().find(is_suffix) {
+                    self.text.truncate(
+                        end - if options.includes_stop_text {
+                            0
+                        } else {
+                            stop.len()
+                        },
+                    );
+                    self.decoder_state = DecoderState::default();
+                    return Some(StopReason::String(stop.clone()));
+                }
+            }
+        }
+        is_stop_token.then_some(StopReason::TokenId(token))
+    }
+
+    /// Passes the new text to `read_text`. Until `is_last`, it holds back an end that could be the
+    /// start of a stop string.
+    pub fn take_text(&mut self, is_last: bool, read_text: impl FnOnce(&str)) {
+        let length = if is_last {
+            (self.tokenizer.decoder).flush_pending(&mut self.decoder_state, &mut self.text);
+            self.text.len()
+        } else {
+            let bytes = self.text.as_bytes();
+            let find_start = |stop: &String| {
+                (bytes.len().saturating_sub(stop.len() - 1)..bytes.len())
+                    .find(|&start| stop.as_bytes().starts_with(&bytes[start..]))
+            };
+            let starts = self.options.stop_strings.iter().filter_map(find_start);
+            starts.min().unwrap_or(bytes.len())
+        };
+        read_text(&self.text[..length]);
+        self.text.drain(..length);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tokenizer::tests::{BUILT_IN, encode_text};
+
+    /// Returns the text and the number of tokens, which must be the same for every chunk size.
+    fn decode_answer(text: &str, options: TextOptions) -> (String, usize) {
+        let (tokens, options) = (encode_text(&BUILT_IN, text, 0), Arc::new(options));
+        let results = [1, 2, 3, tokens.len()].map(|chunk_size| {
+            let mut answer = AnswerText::new(BUILT_IN.clone(), options.clone());
+            let (mut text, mut token_count) = (String::new(), 0);
+            for chunk in tokens.chunks(chunk_size) {
+                token_count += answer.append_tokens(chunk);
+                let is_last = answer.get_stop_reason().is_some() || token_count == tokens.len();
+                answer.take_text(is_last, |new_text| text += new_text);
+            }
+            (text, token_count)
+        });
+        assert!(
+            results.iter().all(|result| *result == results[0]),
+            "{results:?}"
+        );
+        results[0].clone()
+    }
+
+    fn build_options(stop_strings: &[&str]) -> TextOptions {
+        TextOptions {
+            stop_strings: stop_strings.iter().map(|&stop| stop.into()).collect(),
+            skips_special_tokens: true,
+            ..TextOptions::default()
+        }
+    }
+
+    #[test]
+    fn stop_strings_match_across_tokens_and_chunks() {
+        let text = "one two one three 🙂🙂 four";
+        for (stop_strings, includes_stop_text, min_tokens, expected_text, expected_count) in [
+            (&["ne thr"][..], false, 0, "one two o", 4),
+            (&["ne thr"], true, 0, "one two one thr", 4),
+            (&["two one", "wo"], false, 0, "one t", 2),
+            (&["o one", "one"], false, 1, "one tw", 3),
+            (&["one"], false, 0, "", 1),
+            (&["one"], false, 3, text, 8),
+            (&["🙂🙂"], false, 0, "one two one three ", 7),
+            (&["four!", "one two three"], false, 0, text, 8),
+        ] {
+            let options = TextOptions {
+                includes_stop_text,
+                min_tokens,
+                ..build_options(stop_strings)
+            };
+            assert_eq!(
+                decode_answer(text, options),
+                (expected_text.into(), expected_count),
+                "{stop_strings:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn stop_token_counts_but_has_text_only_on_request() {
+        for (includes_stop_text, min_tokens, expected_text, expected_count) in [
+            (false, 0, "a", 2),
+            (true, 0, "a b", 2),
+            (false, 2, "a b c", 4),
+        ] {
+            let stop_token_ids = encode_text(&BUILT_IN, " b", 0);
+            let options = TextOptions {
+                stop_token_ids,
+                includes_stop_text,
+                min_tokens,
+                ..build_options(&[])
+            };
+            assert_eq!(
+                decode_answer("a b c b d", options),
+                (expected_text.into(), expected_count)
+            );
+        }
+    }
+
+    #[test]
+    fn special_tokens_have_text_only_on_request() {
+        let text = "a<|endoftext|>b";
+        assert_eq!(decode_answer(text, build_options(&[])).0, "ab");
+        assert_eq!(decode_answer(text, TextOptions::default()).0, text);
+    }
+}

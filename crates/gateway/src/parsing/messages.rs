@@ -1,0 +1,242 @@
+//! Validates a chat and gives its messages and tools the form that vLLM passes to a template.
+
+use serde_json::{Map, Value, json};
+
+use super::reject_empty;
+use crate::error::ApiError;
+
+/// Has a string `role` and an array of text parts as `content`. Keys keep their order.
+pub(crate) type Message = Map<String, Value>;
+
+/// A line with this prefix changes with every request of some clients, and would defeat the cache.
+const BILLING_HEADER_PREFIX: &str = "x-anthropic-billing-header";
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Conversation {
+    /// At least one.
+    pub messages: Vec<Message>,
+    /// The template's other variables. `tools` and `documents` are always there, if only as null.
+    pub variables: Map<String, Value>,
+    pub continues_final_message: bool,
+}
+
+/// The fields of a request that shape a chat's prompt, with their long strings restored.
+pub(super) struct ChatFields {
+    pub messages: Vec<Message>,
+    pub tools: Option<Vec<Value>>,
+    pub documents: Option<Vec<Value>>,
+    pub template_variables: Map<String, Value>,
+    pub reasoning_effort: Option<String>,
+    pub adds_generation_prompt: Option<bool>,
+    pub continues_final_message: bool,
+}
+
+pub(super) fn build_conversation(fields: ChatFields) -> Result<Conversation, ApiError> {
+    if fields.messages.is_empty() {
+        return Err(reject_empty("messages"));
+    }
+    if fields.continues_final_message && fields.adds_generation_prompt == Some(true) {
+        return Err(ApiError::reject_value(
+            "`continue_final_message` and `add_generation_prompt` cannot both be true",
+        ));
+    }
+    let mut variables = fields.template_variables;
+    for name in ["chat_template", "tokenize", "messages"] {
+        if variables.contains_key(name) {
+            return Err(ApiError::reject_unsupported(format!(
+                "`chat_template_kwargs.{name}` is not supported"
+            )));
+        }
+    }
+    variables.retain(|_, value| !value.is_null() && *value != "auto");
+    let adds_generation_prompt = fields
+        .adds_generation_prompt
+        .unwrap_or(!fields.continues_final_message);
+    variables.insert(
+        "add_generation_prompt".into(),
+        adds_generation_prompt.into(),
+    );
+    if let Some(effort) = fields.reasoning_effort {
+        variables
+            .entry("enable_thinking")
+            .or_insert((effort != "none").into());
+        variables.insert("reasoning_effort".into(), effort.into());
+    }
+    if let Some(documents) = fields.documents {
+        variables.insert("documents".into(), documents.into());
+    }
+    variables.entry("documents").or_insert(Value::Null);
+    let tools = fields
+        .tools
+        .map(|tools| convert_items(tools, "tools", convert_tool));
+    variables
+        .entry("tools")
+        .or_insert(tools.transpose()?.into());
+    Ok(Conversation {
+        messages: convert_items(fields.messages, "messages", convert_message)?,
+        variables,
+        continues_final_message: fields.continues_final_message,
+    })
+}
+
+/// The path of a field within an item, and what its value must be.
+struct FieldError(String, &'static str);
+
+fn reject_field(path: &str, requirement: &'static str) -> FieldError {
+    FieldError(path.into(), requirement)
+}
+
+fn convert_items<T>(
+    items: Vec<T>,
+    field: &str,
+    convert_item: fn(T) -> Result<T, FieldError>,
+) -> Result<Vec<T>, ApiError> {
+    let results = items.into_iter().enumerate().map(|(index, item)| {
+        convert_item(item).map_err(|FieldError(path, requirement)| {
+            ApiError::reject_value(format!("`{field}[{index}].{path}` must be {requirement}"))
+        })
+    });
+    results.collect()
+}
+
+fn take_field(map: &mut Map<String, Value>, key: &str) -> Option<Value> {
+    map.get_mut(key)
+        .map(Value::take)
+        .filter(|value| !value.is_null())
+}
+
+/// Keeps the known keys of a tool, in a fixed order.
+fn convert_tool(mut tool: Value) -> Result<Value, FieldError> {
+    if !tool["type"].is_null() && tool["type"] != "function" {
+        return Err(reject_field("type", "\"function\""));
+    }
+    if !tool["function"]["name"].is_string() {
+        return Err(reject_field("function.name", "a string"));
+    }
+    let (mut source, defers_loading) = (tool["function"].take(), tool["defer_loading"].take());
+    if source["defer_loading"].is_null() {
+        source["defer_loading"] = defers_loading.clone();
+    }
+    let mut function = Map::new();
+    for key in [
+        "name",
+        "description",
+        "parameters",
+        "strict",
+        "defer_loading",
+    ] {
+        if !source[key].is_null() || matches!(key, "description" | "parameters") {
+            function.insert(key.into(), source[key].take());
+        }
+    }
+    let mut tool = json!({"type": "function", "function": function});
+    if !defers_loading.is_null() {
+        tool["defer_loading"] = defers_loading;
+    }
+    Ok(tool)
+}
+
+fn convert_message(mut source: Message) -> Result<Message, FieldError> {
+    let Some(Value::String(role)) = take_field(&mut source, "role") else {
+        return Err(reject_field("role", "a string"));
+    };
+    for key in ["function_call", "audio"] {
+        if take_field(&mut source, key).is_some() {
+            return Err(reject_field(key, "omitted: it is not supported"));
+        }
+    }
+    let mut parts = convert_content(take_field(&mut source, "content"))
+        .ok_or_else(|| reject_field("content", "a string or an array of parts of type \"text\""))?;
+    if role == "system" {
+        parts.retain_mut(remove_billing_header);
+    }
+    let mut message = Message::new();
+    message.insert("role".into(), role.as_str().into());
+    message.insert("content".into(), parts.into());
+    let mut copied_keys = vec!["name", "task"];
+    match role.as_str() {
+        "assistant" => {
+            let tool_calls = take_field(&mut source, "tool_calls").map(convert_tool_calls);
+            if let Some(tool_calls) = tool_calls.transpose()?.filter(|calls| !calls.is_empty()) {
+                message.insert("tool_calls".into(), tool_calls.into());
+            }
+            let reasoning = take_field(&mut source, "reasoning")
+                .or(take_field(&mut source, "reasoning_content"));
+            if let Some(reasoning) = reasoning {
+                // Each template reads one of these names.
+                message.shift_insert(0, "thinking".into(), reasoning.clone());
+                message.insert("reasoning".into(), reasoning.clone());
+                message.insert("reasoning_content".into(), reasoning);
+            }
+        }
+        "tool" => copied_keys.insert(0, "tool_call_id"),
+        "developer" => copied_keys.push("tools"),
+        _ => {}
+    }
+    for key in copied_keys {
+        message.extend(take_field(&mut source, key).map(|value| (key.to_owned(), value)));
+    }
+    Ok(message)
+}
+
+/// Returns `None` if a part is not text.
+fn convert_content(content: Option<Value>) -> Option<Vec<Value>> {
+    let parts = match content {
+        None => Vec::new(),
+        Some(Value::Array(parts)) => parts,
+        Some(text @ Value::String(_)) => vec![text],
+        Some(_) => return None,
+    };
+    let convert_part = |mut part: Value| {
+        let text = match part["type"].as_str() {
+            None if part.is_string() => part,
+            Some("text" | "input_text" | "output_text") => part["text"].take(),
+            Some("refusal") => part["refusal"].take(),
+            Some("thinking") => part["thinking"].take(),
+            _ => return None,
+        };
+        // `json!` would copy the text.
+        let entries = [
+            ("type", "text".into()),
+            ("text", text.is_string().then_some(text)?),
+        ];
+        Some(entries.into_iter().collect())
+    };
+    parts.into_iter().map(convert_part).collect()
+}
+
+/// Returns whether anything is left of `part`.
+fn remove_billing_header(part: &mut Value) -> bool {
+    match &mut part["text"] {
+        Value::String(text) if text.starts_with(BILLING_HEADER_PREFIX) => {
+            text.drain(..text.find('\n').map_or(text.len(), |index| index + 1));
+            !text.is_empty()
+        }
+        _ => true,
+    }
+}
+
+/// Templates expect `arguments` as an object. A model can write invalid JSON, which must not end the
+/// conversation, so that becomes an empty object.
+fn convert_tool_calls(tool_calls: Value) -> Result<Vec<Value>, FieldError> {
+    let Value::Array(mut tool_calls) = tool_calls else {
+        return Err(reject_field("tool_calls", "an array"));
+    };
+    for (index, call) in tool_calls.iter_mut().enumerate() {
+        if !call["function"].is_object() || !(call["type"].is_null() || call["type"] == "function")
+        {
+            return Err(reject_field(
+                &format!("tool_calls[{index}]"),
+                "a call of type \"function\"",
+            ));
+        }
+        let arguments = &mut call["function"]["arguments"];
+        if !arguments.is_object() {
+            let parsed = arguments
+                .as_str()
+                .and_then(|json| serde_json::from_str(json).ok());
+            *arguments = Value::Object(parsed.unwrap_or_default());
+        }
+    }
+    Ok(tool_calls)
+}

@@ -1,0 +1,263 @@
+//! Validates everything that a request asks of its answer.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use kvfleet_model::{EngineKind, ModelConfig};
+use kvfleet_protocol::{OutputLimits, SamplingParameters};
+
+use super::Api;
+use super::fields::{Fields, StopStrings};
+use crate::error::ApiError;
+
+/// Each stop string is compared at every byte of an answer.
+const MAX_STOP_STRING_COUNT: usize = 32;
+/// Up to this much of an answer is held back while it could be the start of a stop string.
+const MAX_STOP_STRING_BYTES: usize = 512;
+
+/// How the tokens of an answer become text, and where the client wants it to end.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct TextOptions {
+    /// None is empty.
+    pub stop_strings: Vec<String>,
+    /// Sorted.
+    pub stop_token_ids: Vec<u32>,
+    /// Only the tokens after this many can stop the answer.
+    pub min_tokens: u32,
+    pub includes_stop_text: bool,
+    pub skips_special_tokens: bool,
+}
+
+impl TextOptions {
+    pub fn has_stop_condition(&self) -> bool {
+        !self.stop_strings.is_empty() || !self.stop_token_ids.is_empty()
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct RequestOptions {
+    /// As requested. See [`Self::get_limits`].
+    limits: OutputLimits,
+    /// The field that set `limits.max_tokens`, or `None` for the default.
+    max_tokens_field: Option<&'static str>,
+    context_limit: u32,
+    pub api: Api,
+    pub text: Arc<TextOptions>,
+    pub sampling: SamplingParameters,
+    pub priority: i64,
+    pub is_streaming: bool,
+    /// A stream ends with a usage chunk.
+    pub includes_usage: bool,
+    /// Every chunk of a stream carries the usage so far.
+    pub has_continuous_usage: bool,
+    pub returns_token_ids: bool,
+}
+
+impl RequestOptions {
+    pub(super) fn new(
+        fields: &mut Fields,
+        api: Api,
+        model: &ModelConfig,
+        context_limit: u32,
+    ) -> Result<Self, ApiError> {
+        let (max_tokens_field, max_tokens) = match (fields.max_completion_tokens, fields.max_tokens)
+        {
+            (Some(max_tokens), _) => (Some("max_completion_tokens"), max_tokens),
+            (None, Some(max_tokens)) => (Some("max_tokens"), max_tokens),
+            (None, None) => (None, api.get_default_max_tokens()),
+        };
+        let (field, min_tokens) = (
+            max_tokens_field.unwrap_or("max_tokens"),
+            fields.min_tokens.unwrap_or(0),
+        );
+        if max_tokens == 0 {
+            return Err(ApiError::reject_value(format!(
+                "`{field}` is 0, but must be at least 1"
+            )));
+        }
+        if min_tokens > max_tokens {
+            return Err(ApiError::reject_value(format!(
+                "`min_tokens` is {min_tokens}, but must be at most `{field}`, which is {max_tokens}"
+            )));
+        }
+        let stream_options = fields.stream_options.take().unwrap_or_default();
+        let includes_usage = stream_options.include_usage == Some(true);
+        let text = validate_text_options(fields)?;
+        let options = Self {
+            limits: OutputLimits {
+                max_tokens,
+                min_tokens,
+                ignore_eos: fields.ignore_eos == Some(true),
+            },
+            max_tokens_field,
+            context_limit,
+            api,
+            sampling: validate_sampling(fields, &text.stop_token_ids, model)?,
+            text: Arc::new(text),
+            priority: fields.priority.unwrap_or(0),
+            is_streaming: fields.stream == Some(true),
+            includes_usage,
+            has_continuous_usage: includes_usage
+                && stream_options.continuous_usage_stats == Some(true),
+            returns_token_ids: fields.return_token_ids == Some(true),
+        };
+        options.check_prompt_length(1, false)?;
+        Ok(options)
+    }
+
+    /// Returns the room that the answer needs, and the field that asks for it.
+    fn get_reserved_tokens(&self) -> (u32, &'static str) {
+        match (self.max_tokens_field, self.limits.min_tokens) {
+            (Some(field), _) => (self.limits.max_tokens, field),
+            (None, 0) => (1, "max_tokens"),
+            (None, min_tokens) => (min_tokens, "min_tokens"),
+        }
+    }
+
+    pub fn get_max_prompt_tokens(&self) -> usize {
+        self.context_limit
+            .saturating_sub(self.get_reserved_tokens().0) as usize
+    }
+
+    /// Without `is_exact`, the prompt has at least `token_count` tokens.
+    pub fn check_prompt_length(&self, token_count: usize, is_exact: bool) -> Result<(), ApiError> {
+        if token_count <= self.get_max_prompt_tokens() {
+            return Ok(());
+        }
+        let (reserved_tokens, field) = self.get_reserved_tokens();
+        Err(ApiError::reject_context(
+            self.context_limit,
+            format!(
+                "`{}` has {}{token_count} tokens and `{field}` needs {reserved_tokens} more",
+                self.api.get_prompt_field(),
+                if is_exact { "" } else { "at least " },
+            ),
+        ))
+    }
+
+    /// A default `max_tokens` shrinks to the rest of the context. `prompt_tokens` must be valid.
+    pub fn get_limits(&self, prompt_tokens: u32) -> OutputLimits {
+        OutputLimits {
+            max_tokens: self
+                .limits
+                .max_tokens
+                .min(self.context_limit - prompt_tokens),
+            ..self.limits
+        }
+    }
+}
+
+fn validate_text_options(fields: &mut Fields) -> Result<TextOptions, ApiError> {
+    let mut stop_strings = match fields.stop.take() {
+        Some(StopStrings::One(stop)) => vec![stop],
+        Some(StopStrings::Many(stop_strings)) => stop_strings,
+        None => Vec::new(),
+    };
+    stop_strings.retain(|stop| !stop.is_empty());
+    if stop_strings.len() > MAX_STOP_STRING_COUNT
+        || stop_strings
+            .iter()
+            .any(|stop| stop.len() > MAX_STOP_STRING_BYTES)
+    {
+        return Err(ApiError::reject_value(format!(
+            "`stop` must have at most {MAX_STOP_STRING_COUNT} strings of at most {MAX_STOP_STRING_BYTES} bytes"
+        )));
+    }
+    let mut stop_token_ids = fields.stop_token_ids.take().unwrap_or_default();
+    stop_token_ids.sort_unstable();
+    Ok(TextOptions {
+        stop_strings,
+        stop_token_ids,
+        min_tokens: fields.min_tokens.unwrap_or(0),
+        includes_stop_text: fields.include_stop_str_in_output == Some(true),
+        skips_special_tokens: fields.skip_special_tokens != Some(false),
+    })
+}
+
+/// The ranges are vLLM's, so that an engine rejects nothing after admission.
+fn validate_sampling(
+    fields: &mut Fields,
+    stop_token_ids: &[u32],
+    model: &ModelConfig,
+) -> Result<SamplingParameters, ApiError> {
+    let check_range =
+        |field, value: Option<f32>, range: RangeInclusive<f32>, requirement| match value {
+            Some(value) if !range.contains(&value) => Err(ApiError::reject_value(format!(
+                "`{field}` is {value}, but must be {requirement}"
+            ))),
+            _ => Ok(value),
+        };
+    let top_k = fields.top_k.map(|top_k| match top_k {
+        ..-1 => Err(ApiError::reject_value(format!(
+            "`top_k` is {top_k}, but must be at least -1"
+        ))),
+        _ => Ok(top_k.clamp(0, model.vocab_size.into()) as u32),
+    });
+    let logit_bias = fields.logit_bias.take().unwrap_or_default();
+    for &bias in logit_bias.values() {
+        check_range("logit_bias", Some(bias), -100.0..=100.0, "from -100 to 100")?;
+    }
+    let allowed_token_ids = fields.allowed_token_ids.take().unwrap_or_default();
+    let biased_ids: Vec<_> = logit_bias.keys().copied().collect();
+    for (field, ids) in [
+        ("logit_bias", &biased_ids),
+        ("allowed_token_ids", &allowed_token_ids),
+    ] {
+        if model.engine == EngineKind::Simulated && !ids.is_empty() {
+            return Err(ApiError::reject_unsupported(format!(
+                "`{field}` must be empty or omitted: the simulated engine has no logits"
+            )));
+        }
+        check_token_ids(field, ids, model)?;
+    }
+    check_token_ids("stop_token_ids", stop_token_ids, model)?;
+    let positive_range = |max| f32::MIN_POSITIVE..=max;
+    Ok(SamplingParameters {
+        temperature: check_range("temperature", fields.temperature, 0.0..=2.0, "from 0 to 2")?,
+        top_p: check_range(
+            "top_p",
+            fields.top_p,
+            positive_range(1.0),
+            "above 0 and at most 1",
+        )?,
+        top_k: top_k.transpose()?,
+        min_p: check_range("min_p", fields.min_p, 0.0..=1.0, "from 0 to 1")?,
+        seed: fields.seed,
+        presence_penalty: check_range(
+            "presence_penalty",
+            fields.presence_penalty,
+            -2.0..=2.0,
+            "from -2 to 2",
+        )?,
+        frequency_penalty: check_range(
+            "frequency_penalty",
+            fields.frequency_penalty,
+            -2.0..=2.0,
+            "from -2 to 2",
+        )?,
+        repetition_penalty: check_range(
+            "repetition_penalty",
+            fields.repetition_penalty,
+            positive_range(f32::MAX),
+            "above 0",
+        )?,
+        logit_bias: logit_bias.into_iter().collect(),
+        allowed_token_ids,
+        stop_token_ids: stop_token_ids.to_vec(),
+    })
+}
+
+/// The simulated engine takes any id.
+pub(crate) fn check_token_ids(
+    field: &str,
+    ids: &[u32],
+    model: &ModelConfig,
+) -> Result<(), ApiError> {
+    match ids.iter().find(|&&id| id >= model.vocab_size) {
+        Some(id) if model.engine != EngineKind::Simulated => Err(ApiError::reject_value(format!(
+            "`{field}` has the token id {id}, but ids must be below the vocabulary size of {}",
+            model.vocab_size
+        ))),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,40 @@
+//! What `transformers` and Python give a template, beyond what MiniJinja has.
+
+use minijinja::syntax::SyntaxConfig;
+use minijinja::{Environment, Error, ErrorKind};
+use regex::Regex;
+
+use super::python_json::format_json;
+
+pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
+    let mut environment = Environment::new();
+    environment.set_syntax(
+        SyntaxConfig::builder()
+            .trim_blocks(true)
+            .lstrip_blocks(true)
+            .build()?,
+    );
+    environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+    environment.add_filter("tojson", format_json);
+    environment.add_function("raise_exception", |message: String| {
+        Err::<String, _>(create_error(message))
+    });
+    environment.add_function("strftime_now", |format: &str| {
+        jiff::fmt::strtime::format(format, &jiff::Zoned::now()).map_err(create_error)
+    });
+    Ok(environment)
+}
+
+pub(super) fn create_error(message: impl ToString) -> Error {
+    Error::new(ErrorKind::InvalidOperation, message.to_string())
+}
+
+/// Jinja reads CRLF as LF. A `generation` block marks text for training; in rendering it is only a
+/// scope, like `with`.
+pub(super) fn adapt_source(source: &str) -> String {
+    let pattern =
+        Regex::new(r"(\{%[-+]?\s*(?:end)?)generation(\s*[-+]?%\})").expect("the pattern is valid");
+    pattern
+        .replace_all(source, "${1}with${2}")
+        .replace("\r\n", "\n")
+}

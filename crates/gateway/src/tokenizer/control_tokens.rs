@@ -1,0 +1,133 @@
+//! Keeps a client's text from becoming control tokens in a chat.
+//!
+//! Before rendering, each control token in the client's strings is put between two markers. The
+//! encoder tokenizes what is between them as ordinary text, and drops the markers.
+
+use regex::Regex;
+use serde_json::Value;
+
+use crate::parsing::Message;
+
+/// The start and the end of a marked token. Unicode reserves them for a program's internal use.
+/// Where a client's text has one, it is marked like a token.
+pub(super) const MARKERS: [char; 2] = ['\u{FDD0}', '\u{FDD1}'];
+
+/// A piece of a rendered chat.
+#[derive(Debug, PartialEq)]
+pub(super) enum Piece<'a> {
+    /// Its control tokens come from the template.
+    Unmarked(&'a str),
+    /// One control token from the client.
+    Marked(&'a str),
+}
+
+#[derive(Clone)]
+pub(super) struct ControlTokens {
+    /// The special tokens, and the other added tokens that a template writes, such as `<tool_call>`.
+    all_tokens: Regex,
+    special_tokens: Regex,
+    /// A marked token in its one group, or a lone marker.
+    marked_token: Regex,
+}
+
+impl ControlTokens {
+    pub fn new(
+        special_tokens: &[String],
+        template_tokens: &[String],
+    ) -> Result<Self, regex::Error> {
+        let [start, end] = MARKERS;
+        let join_alternatives = |mut tokens: Vec<String>| {
+            tokens.extend(MARKERS.map(String::from));
+            // The first alternative wins, and one token may start another.
+            tokens.sort_by_key(|token| std::cmp::Reverse(token.len()));
+            let patterns: Vec<_> = tokens.iter().map(|token| regex::escape(token)).collect();
+            patterns.join("|")
+        };
+        let all_tokens = join_alternatives([special_tokens, template_tokens].concat());
+        Ok(Self {
+            marked_token: Regex::new(&format!("{start}({all_tokens}){end}|[{start}{end}]"))?,
+            all_tokens: Regex::new(&all_tokens)?,
+            special_tokens: Regex::new(&join_alternatives(special_tokens.to_vec()))?,
+        })
+    }
+
+    /// An answer shows the tokens that are not special as text, so in an assistant's message that
+    /// text is tokens again.
+    pub fn mark_message(&self, message: &mut Message) {
+        let pattern = match message["role"] == "assistant" {
+            true => &self.special_tokens,
+            false => &self.all_tokens,
+        };
+        message
+            .values_mut()
+            .for_each(|value| mark_strings(value, pattern));
+        if let Value::Array(parts) = &mut message["content"] {
+            separate_parts(parts, pattern);
+        }
+    }
+
+    pub fn mark_value(&self, value: &mut Value) {
+        mark_strings(value, &self.all_tokens);
+    }
+
+    /// Returns the pieces of `text`, of which the first is unmarked. A template's string methods can
+    /// leave a lone marker, which still ends a piece.
+    pub fn split_pieces<'a>(&self, text: &'a str) -> Vec<Piece<'a>> {
+        let (mut pieces, mut start) = (Vec::new(), 0);
+        for captures in self.marked_token.captures_iter(text) {
+            let range = captures.get_match().range();
+            pieces.push(Piece::Unmarked(&text[start..range.start]));
+            pieces.extend(captures.get(1).map(|token| Piece::Marked(token.as_str())));
+            start = range.end;
+        }
+        pieces.push(Piece::Unmarked(&text[start..]));
+        pieces
+    }
+}
+
+fn mark_text(text: &mut String, pattern: &Regex) {
+    if pattern.is_match(text) {
+        let [start, end] = MARKERS;
+        *text = pattern
+            .replace_all(text, format!("{start}${{0}}{end}"))
+            .into_owned();
+    }
+}
+
+fn mark_strings(value: &mut Value, pattern: &Regex) {
+    match value {
+        Value::String(text) => mark_text(text, pattern),
+        Value::Array(values) => values
+            .iter_mut()
+            .for_each(|value| mark_strings(value, pattern)),
+        Value::Object(map) => {
+            let entries = std::mem::take(map).into_iter().map(|(mut key, mut value)| {
+                mark_text(&mut key, pattern);
+                mark_strings(&mut value, pattern);
+                (key, value)
+            });
+            *map = entries.collect();
+        }
+        _ => {}
+    }
+}
+
+/// A template may trim and concatenate `parts`. If that forms a token, a lone marker ends each part.
+fn separate_parts(parts: &mut [Value], pattern: &Regex) {
+    if parts.len() < 2 {
+        return;
+    }
+    let texts = || {
+        parts
+            .iter()
+            .filter_map(|part| Some(part["text"].as_str()?.trim()))
+    };
+    let count_tokens = |text: &str| pattern.find_iter(text).count();
+    if count_tokens(&texts().collect::<String>()) > texts().map(count_tokens).sum() {
+        for part in parts {
+            if let Value::String(text) = &mut part["text"] {
+                text.push(MARKERS[1]);
+            }
+        }
+    }
+}
