@@ -43,7 +43,7 @@ fn invalid_requests_get_an_error_that_names_the_cause() {
         ),
         (
             COMPLETIONS,
-            json!({"prompt": vec![1; 4985]}).to_string(),
+            json!({"prompt": vec![1; 4985], "max_tokens": 16}).to_string(),
             400,
             "5000",
         ),
