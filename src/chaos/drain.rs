@@ -29,7 +29,7 @@ pub async fn wait_for_drain(
         + match process.role {
             Role::Scheduler => Duration::ZERO,
             Role::Gateway => config.gateway.drain_delay,
-            Role::Prefill | Role::Decode => config.worker.drain_timeout,
+            Role::Prefill | Role::Decode | Role::Auto => config.worker.drain_timeout,
         };
     let started_at = Instant::now();
     let mut last_busy_at = started_at;

@@ -50,6 +50,7 @@ impl ClusterArgs {
         let prefill_count = self.prefill.unwrap_or(8);
         match role {
             Role::Prefill => prefill_count,
+            Role::Auto => 0,
             Role::Decode => self.decode.unwrap_or((prefill_count * 3).div_ceil(2)),
             Role::Gateway => self.gateways.unwrap_or(prefill_count.div_ceil(50)),
             Role::Scheduler => self.schedulers.unwrap_or(3),

@@ -130,7 +130,7 @@ impl LocalCluster {
                         .await?
                         .connected_worker_count
                 }
-                Role::Prefill | Role::Decode => return Ok(()),
+                Role::Prefill | Role::Decode | Role::Auto => return Ok(()),
             };
             ensure!(
                 count >= expected_count,

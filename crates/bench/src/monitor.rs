@@ -170,7 +170,7 @@ impl FleetMonitor {
             match node.role {
                 Role::Scheduler => _ = state.schedulers.insert(name, serde_json::from_str(&text)?),
                 Role::Gateway => _ = state.gateways.insert(name, serde_json::from_str(&text)?),
-                Role::Prefill | Role::Decode => {
+                Role::Prefill | Role::Decode | Role::Auto => {
                     _ = state.workers.insert(name, serde_json::from_str(&text)?)
                 }
             }

@@ -35,6 +35,9 @@ pub struct WorkerConfig {
     /// expected time, is hung. Its requests move to other workers, until it responds again.
     #[serde(with = "kvfleet_model::duration")]
     pub engine_timeout: Duration,
+    /// After a role switch, an elastic worker accepts no other for this long.
+    #[serde(with = "kvfleet_model::duration")]
+    pub min_role_time: Duration,
     /// On SIGTERM, how long a worker finishes requests and writes home copies to SSD before it
     /// hands the remaining requests over to other workers.
     #[serde(with = "kvfleet_model::duration")]
@@ -52,6 +55,7 @@ impl Default for WorkerConfig {
             prefill_chunk_tokens: 2048,
             transfer_quantum: Duration::from_millis(5),
             engine_timeout: Duration::from_secs(5),
+            min_role_time: Duration::from_secs(20),
             drain_timeout: Duration::from_secs(5),
             jitter: 0.0,
         }

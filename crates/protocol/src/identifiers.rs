@@ -70,11 +70,13 @@ pub enum Role {
     Gateway,
     Prefill,
     Decode,
+    /// An elastic worker, whose reports say which pool it is in.
+    Auto,
 }
 
 impl Role {
     pub fn is_worker(self) -> bool {
-        matches!(self, Self::Prefill | Self::Decode)
+        matches!(self, Self::Prefill | Self::Decode | Self::Auto)
     }
 
     pub fn as_str(self) -> &'static str {
@@ -83,6 +85,7 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Prefill => "prefill",
             Self::Decode => "decode",
+            Self::Auto => "auto",
         }
     }
 }
@@ -91,6 +94,7 @@ impl Role {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     pub id: NodeId,
+    /// As the process was started. A worker's current role is in its reports.
     pub role: Role,
     pub name: String,
     /// Random for each process start.

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbortReason, AttemptId, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder,
-    RejectionReason, Reservation, SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
+    RejectionReason, Reservation, RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficSummary,
+    WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -71,6 +72,7 @@ pub enum Message {
     /// report needs no credit for [`INITIAL_SNAPSHOT_BLOCKS`]. Credits do not add up.
     SnapshotCredit(u32),
     PoolOrder(Box<PoolOrder>),
+    ProposeRole(Box<RoleProposal>),
     /// Asks for a fetch of padding from `source`, which the worker reports like any fetch.
     Probe {
         source: NodeId,

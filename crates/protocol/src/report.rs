@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, ExtentEvent, FetchSample, OutputLimits};
+use crate::{AttemptId, ExtentEvent, FetchSample, OutputLimits, RoleStatus, TenantId};
 
 /// A worker's capacities and nominal speeds, in scaled bytes. Speeds are only the scheduler's
 /// prior until reports measure them. A rate of `None` is unlimited.
@@ -100,6 +100,8 @@ pub struct WorkerLoad {
 pub enum AttemptUpdate {
     Reserved {
         attempt: AttemptId,
+        #[serde(default)]
+        tenant: TenantId,
         prompt_tokens: u32,
         limits: OutputLimits,
     },
@@ -144,6 +146,8 @@ pub struct PingEcho {
 pub struct WorkerReport {
     pub sequence_number: u64,
     pub profile: Option<WorkerProfile>,
+    /// In each report of an elastic worker, and in the first of any other.
+    pub role: Option<Box<RoleStatus>>,
     /// Every extent has been sent on this stream.
     pub is_snapshot_complete: bool,
     pub echo: Option<PingEcho>,

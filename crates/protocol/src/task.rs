@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, FinishReason, OutputLimits, Plan, Prompt};
+use crate::{AttemptId, FinishReason, OutputLimits, Plan, Prompt, TenantId};
 
 /// The longest silence of a gateway towards a worker that holds its attempts.
 pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -14,6 +14,8 @@ pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reservation {
     pub attempt: AttemptId,
+    #[serde(default)]
+    pub tenant: TenantId,
     pub prompt: Arc<Prompt>,
     pub plan: Arc<Plan>,
     pub limits: OutputLimits,
@@ -26,6 +28,7 @@ pub struct Reservation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RejectionReason {
     OutOfMemory,
+    /// The worker is shutting down or changing its role, or its engine is unavailable.
     Draining,
     /// The plan has no valid assignment for this worker.
     InvalidPlan,

@@ -210,6 +210,7 @@ impl Corrupter {
         });
         report.updates = vec![
             AttemptUpdate::Reserved {
+                tenant: Default::default(),
                 attempt: attempts[1],
                 prompt_tokens: tokens[1],
                 limits,

@@ -54,6 +54,8 @@ pub(crate) struct Node<E: PayloadMode> {
     pub random: Xoshiro256PlusPlus,
     pub name: String,
     pub speed_factor: f64,
+    /// The role that an elastic worker starts in, or `Role::Auto` for none.
+    pub saved_role: Role,
     pub disk: MemoryDisk<E::Payload>,
     /// Those of a gateway's processes that have ended.
     pub past_counters: Vec<RequestCounters>,
@@ -85,6 +87,7 @@ impl<E: PayloadMode> Node<E> {
             } else {
                 1.0
             },
+            saved_role: Role::Auto,
             disk: MemoryDisk::default(),
             past_counters: Vec::new(),
             drain_phase: DrainPhase::Serving,

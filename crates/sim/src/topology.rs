@@ -28,6 +28,7 @@ impl Topology {
             Role::Gateway => gateway_start..prefill_start,
             Role::Prefill => prefill_start..decode_start,
             Role::Decode => decode_start..decode_start + self.decode_workers as usize,
+            Role::Auto => 0..0,
         }
     }
 

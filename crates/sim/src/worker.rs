@@ -72,7 +72,11 @@ impl<E: PayloadMode> Shard<E> {
         let store = Store::new(store_options, host.disk.recover());
         let options = WorkerOptions {
             id: to_node_id(node),
-            role,
+            role: match role {
+                Role::Auto => host.saved_role,
+                role => role,
+            },
+            is_elastic: role == Role::Auto,
             seed,
         };
         let engine = SimulatedEngine::new(config, host.speed_factor, seed);
@@ -138,6 +142,7 @@ impl<E: PayloadMode> Shard<E> {
                 Output::Network(command) => self.execute_command(node, command),
                 Output::Blocks(command) => self.execute_block_command(node, process, command),
                 Output::PrefillStarted(attempt) => self.prefilled_requests.push(attempt.request),
+                Output::RoleChanged(role) => self.get_node_mut(node).saved_role = role,
                 Output::Drained => return true,
                 Output::EngineJob(job) => {
                     let result = job.run(&self.setup.engine);

@@ -5,7 +5,7 @@
 //! | [`engine`] | Batching, device memory and compute, behind a trait | |
 //! | `blocks` | The store, and transfers into and out of it | |
 //! | `requests` | Admission, time limits and gateways | `engine`, `blocks` |
-//! | `reports`, `lifecycle`, `ticks` | Report streams, drain and engine health, the periodic timer | |
+//! | `reports`, `lifecycle`, `role`, `ticks` | Report streams, drain and engine health, role switches, the periodic timer | |
 //! | `worker` | Routes inputs and events | all of the above |
 //! | [`driver`] | Sockets, threads and files | `worker` |
 
@@ -17,6 +17,7 @@ mod priority;
 mod range_set;
 mod reports;
 mod requests;
+mod role;
 mod ticks;
 mod worker;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfleet_config::WorkerConfig;
 use kvfleet_protocol::{
     AttemptUpdate, ExtentEvent, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, Payload,
-    PingEcho, Timestamp, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
+    PingEcho, RoleStatus, Timestamp, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
 };
 use kvfleet_store::{SnapshotCursor, Store};
 
@@ -40,6 +40,7 @@ impl ReportStream {
 pub(crate) struct ReportContents {
     pub load: WorkerLoad,
     pub counters: WorkerCounters,
+    pub role: RoleStatus,
     /// Since the previous round.
     pub updates: Vec<AttemptUpdate>,
 }
@@ -143,6 +144,9 @@ impl Reporter {
                 events: std::mem::take(&mut stream.events),
                 ..WorkerReport::default()
             });
+            if stream.next_sequence_number == 0 || contents.role.is_elastic {
+                report.role = Some(Box::new(contents.role.clone()));
+            }
             if stream.next_sequence_number == 0 {
                 report.profile = Some(self.profile.clone());
                 report.updates = replay_attempts();

@@ -1,5 +1,7 @@
 //! Routes a worker's inputs to its parts, and the events of each part to the others.
 
+use std::collections::VecDeque;
+
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     AttemptId, Chain, FetchReply, FetchRequest, Message, NetworkCommand, NetworkEvent, NodeId,
@@ -12,13 +14,17 @@ use crate::engine::{Engine, EngineEvent};
 use crate::lifecycle::Lifecycle;
 use crate::reports::{ALL_STREAMS, ReportContents, Reporter};
 use crate::requests::{Context, RequestOutput, Requests};
+use crate::role::{ProposalOutcome, RoleState, SwitchAction};
 use crate::ticks::Ticks;
 
 /// The settings that differ from worker to worker.
 #[derive(Clone, Copy, Debug)]
 pub struct WorkerOptions {
     pub id: NodeId,
+    /// The first role. An elastic worker with `Role::Auto` waits to be assigned one.
     pub role: Role,
+    /// The worker changes its role when a scheduler proposes it.
+    pub is_elastic: bool,
     /// Sets the phase of reports and the limit on chains of waiting workers.
     pub seed: u64,
 }
@@ -31,6 +37,8 @@ pub enum Output<E: Engine> {
     EngineJob(E::Job),
     /// The first prefill chunk of the attempt has started. For the audit of refused requests.
     PrefillStarted(AttemptId),
+    /// An elastic worker has a new role, which the driver saves for the next start.
+    RoleChanged(Role),
     /// The drain has finished, and the process may exit.
     Drained,
 }
@@ -44,7 +52,9 @@ pub struct Worker<E: Engine> {
     reporter: Reporter,
     lifecycle: Lifecycle,
     ticks: Ticks,
-    has_unreported_drain: bool,
+    role: RoleState,
+    /// The outputs that no part holds.
+    outputs: VecDeque<Output<E>>,
 }
 
 /// Inputs.
@@ -59,7 +69,12 @@ impl<E: Engine> Worker<E> {
         store: Store<E::Payload>,
         engine: E,
     ) -> Self {
-        let WorkerOptions { id, role, seed } = options;
+        let WorkerOptions {
+            id,
+            role,
+            is_elastic,
+            seed,
+        } = options;
         let profile = engine.get_profile();
         assert_eq!(
             (profile.block_tokens, profile.block_bytes),
@@ -73,28 +88,43 @@ impl<E: Engine> Worker<E> {
             reporter: Reporter::new(&config.worker, profile.to_worker_profile(config)),
             lifecycle: Lifecycle::new(now, config),
             ticks: Ticks::new(now, &config.worker, seed),
-            has_unreported_drain: false,
+            role: RoleState::new(config, role, is_elastic),
+            outputs: VecDeque::new(),
         }
     }
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
         self.apply_input(now, |worker| match event {
-            NetworkEvent::Connected { peer, .. } => match peer.role {
-                Role::Scheduler => worker.start_report_stream(now, peer.id),
+            NetworkEvent::Connected {
+                peer,
+                scheduler_rank,
+            } => match peer.role {
+                Role::Scheduler => {
+                    worker.role.set_scheduler_rank(
+                        now,
+                        peer.id,
+                        scheduler_rank.unwrap_or(u32::MAX),
+                    );
+                    worker.start_report_stream(now, peer.id);
+                }
                 Role::Gateway => worker.requests.add_gateway(now, peer.id),
                 _ => {}
             },
             NetworkEvent::Received(node, message) => match worker.requests.find_gateway(node) {
                 Some(gateway) => {
-                    let is_accepting = worker.lifecycle.is_accepting();
+                    let is_accepting =
+                        worker.lifecycle.is_accepting() && worker.role.can_take_work();
                     let (requests, mut context) = worker.borrow_requests(now);
                     requests.handle_message(&mut context, gateway, message, is_accepting);
                 }
                 None => worker.handle_scheduler_message(now, node, message),
             },
-            NetworkEvent::SchedulerRankChanged { .. } => {}
+            NetworkEvent::SchedulerRankChanged { peer, rank } => {
+                worker.role.set_scheduler_rank(now, peer, rank)
+            }
             NetworkEvent::Disconnected(node) => {
                 worker.reporter.remove_stream(node);
+                worker.role.remove_scheduler(node);
                 if let Some(gateway) = worker.requests.find_gateway(node) {
                     let (requests, mut context) = worker.borrow_requests(now);
                     requests.remove_gateway(&mut context, gateway);
@@ -241,15 +271,17 @@ impl<E: Engine> Worker<E> {
             None => (self.blocks.poll_command().map(Output::Blocks))
                 .or_else(|| self.engine.poll_job().map(Output::EngineJob))
                 .or_else(|| self.reporter.poll_command().map(Output::Network))
-                .or_else(|| {
-                    std::mem::take(&mut self.has_unreported_drain).then_some(Output::Drained)
-                }),
+                .or_else(|| self.outputs.pop_front()),
         }
     }
 
-    /// Returns whether the worker is connected to a scheduler and takes work.
+    /// Returns whether the worker is connected to a scheduler, is not draining and has a working engine.
     pub fn is_ready(&self) -> bool {
         self.reporter.is_connected() && self.lifecycle.is_accepting()
+    }
+
+    pub fn get_role(&self) -> Role {
+        self.role.get_role()
     }
 
     pub fn get_store(&self) -> &Store<E::Payload> {
@@ -307,6 +339,7 @@ impl<E: Engine> Worker<E> {
     fn apply_input<T>(&mut self, now: Timestamp, input: impl FnOnce(&mut Self) -> T) -> T {
         if let Some(pause) = self.ticks.take_pause(now) {
             self.requests.extend_limits(pause);
+            self.role.extend_timeouts(now, pause);
         }
         self.engine.advance_time(now);
         if let Some(event) = self.engine.poll_event(now) {
@@ -341,6 +374,15 @@ impl<E: Engine> Worker<E> {
             EngineEvent::Available => {
                 if self.lifecycle.set_engine_available(true) {
                     tracing::info!("the engine is available again");
+                    // A restarted engine has forgotten its switch.
+                    if let Some(role) = self.role.get_engine_target() {
+                        self.engine.switch_role(now, role);
+                    }
+                }
+            }
+            EngineEvent::RoleSwitched => {
+                if let Some(role) = self.role.finish_switch(now) {
+                    self.apply_role(now, role);
                 }
             }
             event => {
@@ -367,11 +409,38 @@ impl<E: Engine> Worker<E> {
     }
 
     fn handle_scheduler_message(&mut self, now: Timestamp, scheduler: NodeId, message: Message) {
+        self.role.record_receipt(now, scheduler);
         match message {
             _ if !self.reporter.has_stream(scheduler) => {}
             Message::Resync => self.start_report_stream(now, scheduler),
             Message::PoolOrder(order) => self.blocks.handle_pool_order(now, *order),
+            Message::ProposeRole(proposal) if self.lifecycle.is_accepting() => {
+                match self.role.handle_proposal(now, scheduler, *proposal) {
+                    ProposalOutcome::Ignored => {}
+                    ProposalOutcome::Assigned(role) => self.apply_role(now, role),
+                    ProposalOutcome::SwitchStarted => self.send_reports(now, ALL_STREAMS),
+                }
+            }
             message => self.reporter.handle_message(now, scheduler, message),
+        }
+    }
+
+    fn apply_role(&mut self, now: Timestamp, role: Role) {
+        self.requests.set_role(role);
+        self.blocks.set_role(role);
+        self.outputs.push_back(Output::RoleChanged(role));
+        self.send_reports(now, ALL_STREAMS);
+    }
+
+    fn advance_role_switch(&mut self, now: Timestamp) {
+        match self.role.poll_switch(now, self.requests.is_empty()) {
+            None => {}
+            Some(SwitchAction::MigrateSequences) => {
+                let (requests, mut context) = self.borrow_requests(now);
+                requests.migrate_sequences(&mut context);
+            }
+            Some(SwitchAction::HandOverRequests) => self.hand_over_requests(now),
+            Some(SwitchAction::SwitchEngine(role)) => self.engine.switch_role(now, role),
         }
     }
 
@@ -384,6 +453,7 @@ impl<E: Engine> Worker<E> {
         let contents = ReportContents {
             load: self.get_load(now),
             counters: self.get_counters(),
+            role: self.role.get_status(now),
             updates: self.requests.take_updates(),
         };
         let (store, requests) = (self.blocks.get_store_mut(), &self.requests);
@@ -397,6 +467,7 @@ impl<E: Engine> Worker<E> {
         // Unless a request depends on a stream's timeouts, a tick that sends nothing is skipped.
         let skips_next = !self.reporter.is_due(index + 1)
             && !self.ticks.is_flush_tick(index + 1)
+            && !self.role.is_emptying()
             && !self.blocks.has_foreground_streams();
         let pause = self.ticks.advance(now, skips_next);
         if self.ticks.is_flush_tick(index) {
@@ -415,13 +486,14 @@ impl<E: Engine> Worker<E> {
             self.handle_engine_failure(now, "it showed no progress for worker.engine_timeout");
             self.engine.probe_health();
         }
+        self.advance_role_switch(now);
         if self.lifecycle.is_handover_due(now) {
             self.hand_over_requests(now);
         }
         if (self.lifecycle).check_drain(now, || {
             !self.requests.has_attempts() && self.blocks.is_idle()
         }) {
-            self.has_unreported_drain = true;
+            self.outputs.push_back(Output::Drained);
             self.send_reports(now, ALL_STREAMS);
         } else if self.reporter.is_due(index) {
             self.send_reports(now, index);

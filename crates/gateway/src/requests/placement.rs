@@ -185,6 +185,7 @@ impl<C> RequestManager<C> {
         request.asked_at = now;
         let reservation = Reservation {
             attempt: request.attempt,
+            tenant: placement.plan_request.tenant,
             prompt: placement.prompt.clone(),
             plan: plan.clone(),
             limits: placement.plan_request.limits,

@@ -91,6 +91,7 @@ fn create_interval(period: Duration) -> Interval {
 impl Job {
     fn create_reserved_update(&self) -> AttemptUpdate {
         AttemptUpdate::Reserved {
+            tenant: Default::default(),
             attempt: self.attempt,
             prompt_tokens: self.prompt_tokens,
             limits: LIMITS,

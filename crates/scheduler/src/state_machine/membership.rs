@@ -17,7 +17,7 @@ impl Scheduler {
         // An address can return as another process, even with another role.
         if let Some(index) = self.workers.find_index(peer.id) {
             let worker = &mut self.workers[index];
-            if (worker.role, worker.incarnation) == (peer.role, peer.incarnation) {
+            if peer.role.is_worker() && worker.incarnation == peer.incarnation {
                 worker.is_connected = true;
                 worker.last_seen_at = self.silence_clock.get_time();
                 worker.stream = ReportStream::default();
@@ -27,7 +27,7 @@ impl Scheduler {
         }
         match peer.role {
             Role::Gateway => self.add_gateway(peer),
-            Role::Prefill | Role::Decode => self.add_worker(peer),
+            Role::Prefill | Role::Decode | Role::Auto => self.add_worker(peer),
             Role::Scheduler => {}
         }
     }

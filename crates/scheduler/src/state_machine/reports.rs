@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, Role, Timestamp, WorkerReport,
+    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, Role, RoleStatus, Timestamp, WorkerReport,
 };
 
 use super::Scheduler;
@@ -63,6 +63,9 @@ impl Scheduler {
             self.activate_worker(now, index);
         }
         self.planner.handle_report(now, index, age, report);
+        if let Some(status) = report.role.take() {
+            self.record_role(now, index, *status, report.sequence_number == 0);
+        }
         self.record_health(now, index, report);
     }
 
@@ -72,6 +75,9 @@ impl Scheduler {
             return;
         };
         let worker = &mut self.workers[index];
+        if let Some(status) = &report.role {
+            worker.role = status.role;
+        }
         let meter = UsageMeter::new(worker.role, profile, report);
         worker.metered_at = now;
         if worker.meter.replace(meter).is_none() {
@@ -83,6 +89,29 @@ impl Scheduler {
             .add_worker(now, index, worker.id, worker.role, profile);
         (self.health).add_worker(index, worker.role, profile, &report.counters);
         self.apply_health_actions(now);
+    }
+
+    /// `is_first` says that the planner has a new record of the worker.
+    fn record_role(
+        &mut self,
+        now: Timestamp,
+        index: WorkerIndex,
+        status: RoleStatus,
+        is_first: bool,
+    ) {
+        let worker = &mut self.workers[index];
+        if worker.role != status.role {
+            worker.role = status.role;
+            self.planner.set_role(now, index, status.role);
+            if let Some(meter) = &mut worker.meter {
+                meter.role = status.role;
+            }
+        }
+        if is_first || worker.role_status.can_take_work() != status.can_take_work() {
+            self.planner
+                .set_switching(now, index, !status.can_take_work());
+        }
+        worker.role_status = status;
     }
 
     fn record_usage(&mut self, now: Timestamp, index: WorkerIndex, report: &WorkerReport) {

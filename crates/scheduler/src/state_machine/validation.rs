@@ -16,7 +16,10 @@ pub(super) fn validate_message(message: &Message, model: &ModelConfig) -> Result
             validate_request(request, model)?;
             validate_plan(plan, request.chain.len() as u32)
         }
-        Message::Report(report) => report.profile.as_ref().map_or(Ok(()), validate_profile),
+        Message::Report(report) => match report.role.as_ref().map(|status| status.role) {
+            Some(role) if !role.is_worker() => Err(format!("a worker's role is {}", role.as_str())),
+            _ => report.profile.as_ref().map_or(Ok(()), validate_profile),
+        },
         _ => Ok(()),
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use kvfleet_protocol::{NodeId, NodeInfo, Role, Timestamp};
+use kvfleet_protocol::{NodeId, NodeInfo, Role, RoleStatus, Timestamp};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -14,7 +14,10 @@ use crate::telemetry::UsageMeter;
 pub(super) struct Worker {
     pub id: NodeId,
     pub name: Arc<str>,
+    /// The pool that the planner has it in. Reports set it.
     pub role: Role,
+    /// As last reported.
+    pub role_status: RoleStatus,
     pub incarnation: u64,
     pub is_connected: bool,
     /// The planner may use it.
@@ -42,6 +45,7 @@ impl WorkerTable {
             id: peer.id,
             name: peer.name.as_str().into(),
             role: peer.role,
+            role_status: RoleStatus::from_fixed_role(peer.role),
             incarnation: peer.incarnation,
             is_connected: true,
             is_active: false,

@@ -9,7 +9,7 @@ use crate::status::WorkerUsage;
 pub(crate) const USAGE_WINDOW: Duration = Duration::from_secs(1);
 
 pub(crate) struct UsageMeter {
-    role: Role,
+    pub role: Role,
     profile: WorkerProfile,
     window_start: WorkerCounters,
     pub usage: WorkerUsage,

@@ -393,6 +393,10 @@ impl<P: Payload> BlockManager<P> {
         }
     }
 
+    pub fn set_role(&mut self, role: Role) {
+        self.settings.can_compute = role == Role::Prefill;
+    }
+
     /// Refuses new copies and puts, and writes every home copy to SSD.
     pub fn start_drain(&mut self, now: Timestamp) {
         self.is_draining = true;

@@ -15,9 +15,12 @@ use crate::engine::simulated::{JobResult, RealBlocks, SimulatedEngine};
 const MAX_INLINE_JOB_BYTES: u64 = 128 << 10;
 
 /// An engine that a worker process can run.
-pub trait ProcessEngine: Engine<Payload = Block, JobResult: Send> + Send + 'static {}
+pub trait ProcessEngine:
+    Engine<Payload = Block, Job: Send, JobResult: Send> + Send + 'static
+{
+}
 
-impl<E: Engine<Payload = Block, JobResult: Send> + Send + 'static> ProcessEngine for E {}
+impl<E: Engine<Payload = Block, Job: Send, JobResult: Send> + Send + 'static> ProcessEngine for E {}
 
 /// Executes or forwards one job, and returns its result if it has one at once. It runs under the
 /// worker's lock, so it must not block.

@@ -12,6 +12,7 @@ mod metrics;
 mod node;
 mod options;
 mod outbound;
+mod role_file;
 mod timer;
 
 use std::fs::File;
@@ -21,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, routing::get};
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::Block;
+use kvfleet_protocol::{Block, Role};
 use kvfleet_store::{DiskError, FileDisk, Store, StoreOptions};
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
@@ -59,18 +60,23 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     shutdown: CancellationToken,
     create_engine: impl FnOnce(EngineResources<E::JobResult>) -> (E, JobRunner<E>),
 ) -> Result<()> {
+    ensure!(
+        options.initial_role.is_none() || options.role == Role::Auto,
+        "--initial-role needs --role auto, but --role is {}",
+        options.role.as_str()
+    );
     let audit_log = options.audit_log.as_ref().map(|path| {
         let file = File::options().create(true).append(true).open(path);
         file.with_context(|| format!("cannot open --audit-log {}", path.display()))
     });
     let audit_log = audit_log.transpose()?;
+    let tiers = open_store(&config, &options)?;
     let admin = AdminServer::bind(
         node_options.admin_listen,
         &config.security,
         &node_options.reloader,
     )
     .await?;
-    let tiers = open_store(&config, &options)?;
     let buffers = memory::create_buffer_pool(&config);
     let endpoint = Endpoint::bind(&config, &node_options, options.role).await?;
     let info = endpoint.info();

@@ -19,7 +19,7 @@ use kvfleet_transport::{BufferPool, DataClient, Endpoint, Purpose};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use slotmap::SecondaryMap;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, yield_now};
 use tokio_util::sync::CancellationToken;
 
@@ -27,14 +27,15 @@ use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
 use super::options::DriverOptions;
 use super::timer::Timer;
-use super::{inbound, outbound};
+use super::{inbound, outbound, role_file};
 use crate::ticks::PAUSE_THRESHOLD;
 use crate::{BlockCommand, FetchId, OutboundId, Output, SsdReadJob, Worker, WorkerOptions};
 
 pub(super) struct Node<E: ProcessEngine> {
     core: Mutex<Core<E>>,
     clock: Clock,
-    role: Role,
+    /// Has each role that the worker takes, for the role file.
+    roles: watch::Sender<Role>,
     disk: Option<FileDisk>,
     audit_log: Option<File>,
     pub executors: Arc<Executors>,
@@ -91,9 +92,14 @@ impl<E: ProcessEngine> Node<E> {
         timer.set_deadline(Timestamp::ZERO);
         let worker_options = WorkerOptions {
             id: endpoint.info().id,
-            role: options.role,
+            role: options.select_first_role(),
+            is_elastic: options.role == Role::Auto,
             seed,
         };
+        let (roles, role_changes) = watch::channel(worker_options.role);
+        if let Some(directory) = options.data_dir.clone() {
+            tokio::spawn(role_file::save_roles(directory, role_changes));
+        }
         let block_bytes = config.model.get_block_bytes();
         let executors = Arc::new(Executors::new(
             block_bytes,
@@ -134,7 +140,7 @@ impl<E: ProcessEngine> Node<E> {
                     outbound_streams: SecondaryMap::new(),
                 }),
                 clock,
-                role: options.role,
+                roles,
                 disk,
                 audit_log,
                 executors,
@@ -224,7 +230,7 @@ impl<E: ProcessEngine> Node<E> {
                 break;
             };
             if let (Role::Decode, NetworkEvent::Received(_, Message::Start(attempt))) =
-                (self.role, &event)
+                (core.worker.get_role(), &event)
             {
                 self.append_audit_line(attempt.request);
             }
@@ -259,6 +265,7 @@ impl<E: ProcessEngine> Node<E> {
                     }
                 }
                 Output::PrefillStarted(attempt) => self.append_audit_line(attempt.request),
+                Output::RoleChanged(role) => _ = self.roles.send_replace(role),
                 Output::Drained => self.drained.notify_one(),
             }
         }

@@ -5,13 +5,18 @@ use std::path::PathBuf;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use kvfleet_protocol::Role;
 
+use super::role_file::read_role;
+
 /// The settings of one worker process.
 #[derive(Clone, Debug, clap::Args)]
 pub struct DriverOptions {
-    /// The work that this worker takes
-    #[arg(long, value_parser = PossibleValuesParser::new(["prefill", "decode"])
-        .map(|name| if name == "prefill" { Role::Prefill } else { Role::Decode }))]
+    /// The work that this worker takes. With auto, the scheduler moves it between the other two
+    #[arg(long, value_parser = create_role_parser(&[Role::Prefill, Role::Decode, Role::Auto]))]
     pub role: Role,
+    /// With --role auto, the role to start in unless --data-dir has a saved one [default: assigned
+    /// by the scheduler]
+    #[arg(long, value_name = "ROLE", value_parser = create_role_parser(&[Role::Prefill, Role::Decode]))]
+    pub initial_role: Option<Role>,
     /// Directory of the SSD tier [default: no SSD tier]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
@@ -29,10 +34,27 @@ pub struct DriverOptions {
     pub ignores_checksums: bool,
 }
 
+fn create_role_parser(roles: &'static [Role]) -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(roles.iter().map(|role| role.as_str())).map(|name| {
+        let role = roles.iter().find(|role| role.as_str() == name);
+        *role.expect("the parser accepts only these names")
+    })
+}
+
 impl DriverOptions {
+    /// Returns the role that the process starts in, or `Role::Auto` if it must be assigned one.
+    pub(super) fn select_first_role(&self) -> Role {
+        let saved_role = || self.data_dir.as_deref().and_then(read_role);
+        match self.role {
+            Role::Auto => saved_role().or(self.initial_role).unwrap_or(Role::Auto),
+            role => role,
+        }
+    }
+
     pub fn new(role: Role) -> Self {
         Self {
             role,
+            initial_role: None,
             data_dir: None,
             speed_factor: 1.0,
             audit_log: None,

@@ -96,7 +96,11 @@ pub enum EngineEvent<P> {
         first_index: u32,
         blocks: Vec<P>,
     },
-    /// The engine has dropped the sequence, usually for lack of device memory, after these last
+    /// Device memory is short for the next step of the batch, or else for a waiting sequence. The
+    /// worker cancels a sequence in the first case and may in the second, and gets the event again if that is not enough. An
+    /// engine that resolves a shortage itself need not send this.
+    MemoryShort { is_batch_too_large: bool },
+    /// The engine has dropped the sequence after these last
     /// valid `tokens`. It may continue on another worker.
     DecodeFailed { id: DecodeId, tokens: Vec<u32> },
     /// The engine can take the work of the role of [`Engine::switch_role`].

@@ -154,6 +154,7 @@ impl Attempt {
     pub fn create_reserved_update(&self) -> AttemptUpdate {
         AttemptUpdate::Reserved {
             attempt: self.get_id(),
+            tenant: self.reservation.tenant,
             prompt_tokens: self.prompt_tokens,
             limits: self.reservation.limits,
         }

@@ -9,6 +9,7 @@ use slotmap::{SecondaryMap, SlotMap};
 
 use super::attempt::{Attempt, Phase};
 use super::context::Context;
+use super::decode_memory::{SequenceSize, select_overflow_victim};
 use super::estimator::Estimator;
 use super::gateways::{AttemptEnd, GatewayId, Gateways};
 use crate::blocks::AcquisitionId;
@@ -91,19 +92,24 @@ impl DecodeRequests {
         self.requests.len() - self.owners.len()
     }
 
+    /// Returns the requests that wait only for the engine.
+    fn list_ready_requests(&self) -> impl Iterator<Item = &DecodeRequest> {
+        let waiting = self.owners.values().map(|&id| &self.requests[id]);
+        waiting.filter(|request| {
+            matches!(
+                request.stage,
+                Stage::Waiting {
+                    is_activated: true,
+                    has_all_blocks: true,
+                    ..
+                }
+            )
+        })
+    }
+
     /// Returns whether the engine has a sequence that it can run.
     pub fn has_runnable_requests(&self) -> bool {
-        self.count_running() > 0
-            || self.owners.values().any(|&id| {
-                matches!(
-                    self.requests[id].stage,
-                    Stage::Waiting {
-                        is_activated: true,
-                        has_all_blocks: true,
-                        ..
-                    }
-                )
-            })
+        self.count_running() > 0 || self.list_ready_requests().next().is_some()
     }
 
     /// Reservations may exceed the memory by what running sequences are expected to free before
@@ -130,9 +136,9 @@ impl DecodeRequests {
             return Err(RejectionReason::WouldBeLate);
         }
         let step_count = (attempt.late_at - now).div_duration_f64(step_time);
-        let freed_share = (step_count / estimator.get_mean_output_tokens()).min(1.0);
+        let freed_share = step_count / estimator.get_mean_output_tokens();
         let freed_tokens = (committed_tokens.min(self.memory_tokens) as f64 * freed_share) as u64;
-        if demand_tokens > self.memory_tokens + freed_tokens {
+        if demand_tokens > self.memory_tokens.saturating_add(freed_tokens) {
             return Err(RejectionReason::OutOfMemory);
         }
         Ok(())
@@ -256,7 +262,8 @@ impl DecodeRequests {
         }
     }
 
-    /// Ends a request that the engine no longer has, after its last `tokens`.
+    /// Ends a request that the engine no longer has, after its last `tokens`. Returns the length of its
+    /// answer.
     pub fn end_request<E: Engine>(
         &mut self,
         context: &mut Context<E>,
@@ -264,10 +271,8 @@ impl DecodeRequests {
         id: DecodeId,
         tokens: &[u32],
         end: AttemptEnd,
-    ) {
-        let Some(request) = self.requests.get_mut(id) else {
-            return;
-        };
+    ) -> Option<u32> {
+        let request = self.requests.get_mut(id)?;
         let (attempt, output_tokens) =
             (request.attempt_id, request.sent_count + tokens.len() as u32);
         match end {
@@ -278,6 +283,7 @@ impl DecodeRequests {
         self.release_blocks(context, id);
         self.requests.remove(id);
         gateways.unregister_attempt(context.now, attempt, output_tokens, end);
+        Some(output_tokens)
     }
 
     pub fn cancel_request<E: Engine>(
@@ -289,6 +295,39 @@ impl DecodeRequests {
     ) {
         let tokens = context.engine.cancel_decode(id);
         self.end_request(context, gateways, id, &tokens, end);
+    }
+
+    /// Returns the running sequences, at the engine's `step_count`. With `needs_first_token`,
+    /// only those that have sent a token.
+    pub fn list_sequences(&self, step_count: u64, needs_first_token: bool) -> Vec<SequenceSize> {
+        let describe = |(id, request): (DecodeId, &DecodeRequest)| match request.stage {
+            Stage::Running { at_step } if request.sent_count > 0 || !needs_first_token => {
+                Some(SequenceSize {
+                    id,
+                    tenant: request.attempt.reservation.tenant,
+                    context_tokens: u64::from(request.attempt.prompt_tokens)
+                        + step_count.saturating_sub(at_step),
+                })
+            }
+            _ => None,
+        };
+        self.requests.iter().filter_map(describe).collect()
+    }
+
+    /// Returns the sequence to move when the batch has outgrown the memory, or else the largest
+    /// of a tenant that the plan of a waiting request preempts.
+    pub fn select_victim(&self, step_count: u64, is_batch_too_large: bool) -> Option<DecodeId> {
+        if is_batch_too_large {
+            return select_overflow_victim(&self.list_sequences(step_count, false));
+        }
+        self.list_ready_requests().find_map(|request| {
+            let tenant = request.attempt.reservation.plan.preempted_tenant?;
+            let sequences = self.list_sequences(step_count, false).into_iter();
+            let preempted = sequences.filter(|sequence| sequence.tenant == tenant);
+            preempted
+                .max_by_key(|sequence| sequence.context_tokens)
+                .map(|sequence| sequence.id)
+        })
     }
 
     pub fn expire_requests<E: Engine>(

@@ -6,14 +6,13 @@ use crate::engine::{ComputeCost, EngineLoad, PrefillWork};
 
 /// The mean answer length that is assumed before any answer has ended.
 const PRIOR_OUTPUT_TOKENS: f64 = 512.0;
-/// With each finished answer, earlier observations keep this share of their weight.
-const OUTPUT_LENGTH_RETENTION: f64 = 63.0 / 64.0;
-
+/// The mean answer length follows about this many recent answers.
+const OUTPUT_LENGTH_WINDOW: f64 = 64.0;
 /// The compute time over which a measurement of speed loses a factor of e in weight.
 const SPEED_WINDOW_SECONDS: f64 = 2.0;
 /// The weight of the nominal speed, as a compute time.
 const PRIOR_SPEED_SECONDS: f64 = 0.02;
-/// One measurement counts as at most this many times its expected time.
+/// One measurement counts as at most this many times its expected value.
 const MAX_OUTLIER_FACTOR: f64 = 4.0;
 
 /// The ratio of measured compute time to the nominal time of the same work.
@@ -45,9 +44,9 @@ pub(super) struct Estimator {
     decode_slowdown: Slowdown,
     /// The load at the last measurement.
     measured: EngineLoad,
-    /// Tokens of finished and unfinished answers, so that long answers count before they end.
-    output_tokens: f64,
-    finished_answers: f64,
+    mean_output_tokens: f64,
+    /// The weight of `mean_output_tokens`, in answers.
+    answer_count: f64,
 }
 
 impl Estimator {
@@ -57,8 +56,8 @@ impl Estimator {
             prefill_slowdown: Slowdown::NOMINAL,
             decode_slowdown: Slowdown::NOMINAL,
             measured: EngineLoad::default(),
-            output_tokens: PRIOR_OUTPUT_TOKENS,
-            finished_answers: 1.0,
+            mean_output_tokens: PRIOR_OUTPUT_TOKENS,
+            answer_count: 1.0,
         }
     }
 
@@ -71,18 +70,18 @@ impl Estimator {
     }
 
     pub fn get_mean_output_tokens(&self) -> f64 {
-        self.output_tokens / self.finished_answers
+        self.mean_output_tokens
     }
 
-    pub fn record_finished_answer(&mut self) {
-        self.output_tokens *= OUTPUT_LENGTH_RETENTION;
-        self.finished_answers = self.finished_answers * OUTPUT_LENGTH_RETENTION + 1.0;
+    pub fn record_finished_answer(&mut self, output_tokens: u32) {
+        let tokens = f64::from(output_tokens).min(self.mean_output_tokens * MAX_OUTLIER_FACTOR);
+        self.answer_count = (self.answer_count + 1.0).min(OUTPUT_LENGTH_WINDOW);
+        self.mean_output_tokens += (tokens - self.mean_output_tokens) / self.answer_count;
     }
 
     /// Learns from the work since the last call.
     pub fn record_load(&mut self, load: EngineLoad) {
         let previous = std::mem::replace(&mut self.measured, load);
-        self.output_tokens += (load.output_tokens - previous.output_tokens) as f64;
         let prefill = PrefillWork {
             tokens: load.charged_prefill.tokens - previous.charged_prefill.tokens,
             context_products: (load.charged_prefill.context_products)
@@ -119,10 +118,9 @@ mod tests {
         let (mut estimator, mut load) = (Estimator::new(nominal), EngineLoad::default());
         for _ in 0..500 {
             load.decode_steps += 5;
-            load.output_tokens += 100;
             load.busy_time += 3 * nominal.get_decode_time(5, 0);
             estimator.record_load(load);
-            estimator.record_finished_answer();
+            estimator.record_finished_answer(100);
         }
         let factor = estimator.get_decode_cost().step_base_seconds / nominal.step_base_seconds;
         assert!((factor - 3.0).abs() < 0.01, "{factor}");

@@ -6,6 +6,7 @@
 mod attempt;
 mod context;
 mod decode;
+mod decode_memory;
 mod estimator;
 mod gateways;
 mod prefill;
@@ -24,6 +25,7 @@ use kvfleet_protocol::{
 use attempt::{Attempt, AttemptSettings};
 pub(crate) use context::Context;
 use decode::DecodeRequests;
+use decode_memory::MigrationPacer;
 use estimator::Estimator;
 use gateways::{AttemptEnd, Gateways, RequestKey};
 pub(crate) use gateways::{GatewayId, RequestOutput};
@@ -43,6 +45,7 @@ pub(crate) struct Requests {
     is_flush_due: bool,
     gateways: Gateways,
     estimator: Estimator,
+    migration_pacer: MigrationPacer,
     prefill: PrefillRequests,
     decode: DecodeRequests,
 }
@@ -65,6 +68,7 @@ impl Requests {
             next_step_flush_at: Timestamp::ZERO,
             is_flush_due: false,
             gateways: Gateways::default(),
+            migration_pacer: MigrationPacer::new(config),
             estimator: Estimator::new(engine.cost),
             prefill: PrefillRequests::new(engine.block_tokens, first_token_target, engine.cost),
             decode: DecodeRequests::new(
@@ -180,6 +184,25 @@ impl Requests {
         }
     }
 
+    /// The worker must have no request.
+    pub fn set_role(&mut self, role: Role) {
+        self.settings.role = role;
+    }
+
+    /// Hands a few running sequences back to their gateways, which resume them elsewhere.
+    pub fn migrate_sequences<E: Engine>(&mut self, context: &mut Context<E>) {
+        let sequences = self
+            .decode
+            .list_sequences(context.engine.get_load().decode_steps, true);
+        for id in self
+            .migration_pacer
+            .select_sequences(context.now, sequences)
+        {
+            let end = AttemptEnd::Aborted(AbortReason::Draining);
+            self.cancel_request(context, RequestKey::Decode(id), end);
+        }
+    }
+
     /// Hands every attempt back to its gateway, and ends the work that has outlived its attempt.
     pub fn hand_over_requests<E: Engine>(&mut self, context: &mut Context<E>) {
         let end = AttemptEnd::Aborted(AbortReason::Draining);
@@ -255,14 +278,16 @@ impl Requests {
                 tokens,
                 finish_reason: Some(reason),
             } => {
-                self.estimator.record_finished_answer();
-                (self.decode).end_request(
-                    context,
-                    gateways,
-                    id,
-                    &tokens,
-                    AttemptEnd::Finished(reason),
-                );
+                let end = AttemptEnd::Finished(reason);
+                if let Some(length) = self.decode.end_request(context, gateways, id, &tokens, end) {
+                    self.estimator.record_finished_answer(length);
+                }
+            }
+            EngineEvent::MemoryShort { is_batch_too_large } => {
+                let step_count = context.engine.get_load().decode_steps;
+                if let Some(id) = self.decode.select_victim(step_count, is_batch_too_large) {
+                    self.decode.cancel_request(context, gateways, id, failure);
+                }
             }
             EngineEvent::StepFinished => {
                 if let Some(interval) = self
@@ -278,7 +303,7 @@ impl Requests {
                 blocks,
             } => (context.blocks).store_home_blocks(now, &chain, first_index, &blocks),
             EngineEvent::DecodeFailed { id, tokens } => {
-                (self.decode).end_request(context, gateways, id, &tokens, failure)
+                (self.decode).end_request(context, gateways, id, &tokens, failure);
             }
             EngineEvent::RoleSwitched | EngineEvent::Unavailable(_) | EngineEvent::Available => {}
         }
@@ -333,6 +358,11 @@ impl Requests {
 
     pub fn has_attempts(&self) -> bool {
         self.gateways.has_attempts()
+    }
+
+    /// Also counts work that has outlived its attempt.
+    pub fn is_empty(&self) -> bool {
+        !self.has_attempts() && self.prefill.is_empty()
     }
 
     pub fn count_running_sequences(&self) -> usize {

@@ -46,6 +46,10 @@ impl PrefillRequests {
         self.owners.get(acquisition).copied()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
     pub fn list_requests(&self) -> Vec<PrefillId> {
         self.requests.keys().collect()
     }

@@ -37,6 +37,8 @@ pub struct Node {
     pub is_paused: bool,
     /// Flips a byte in each block that this worker sends.
     pub corrupts_blocks: bool,
+    pub drops_engine_jobs: bool,
+    pub saved_role: Option<Role>,
     pub is_drained: bool,
     pub reports: Vec<WorkerReport>,
     inbox: VecDeque<(Timestamp, Input)>,
@@ -50,6 +52,8 @@ pub struct Cluster {
     pub is_gateway_paused: bool,
     /// Added to every timer of every worker.
     pub timer_lateness: Duration,
+    /// Of the workers that start from now on.
+    pub speed_factor: f64,
     model: RealBlocks,
     prefill_count: usize,
     requests: BTreeMap<AttemptId, (Request, Record)>,
@@ -69,6 +73,7 @@ impl Cluster {
             verifies_checksums: true,
             is_gateway_paused: false,
             timer_lateness: Duration::ZERO,
+            speed_factor: 1.0,
             prefill_count,
             requests: BTreeMap::new(),
             streams: Vec::new(),
@@ -76,13 +81,31 @@ impl Cluster {
             next_heartbeat_at: Timestamp::ZERO,
         };
         for index in 0..prefill_count + decode_count {
-            let node = cluster.create_node(index, MemoryDisk::default());
+            let node = cluster.create_node(
+                index,
+                MemoryDisk::default(),
+                cluster.get_first_role(index),
+                true,
+            );
             cluster.nodes.push(node);
         }
         cluster
     }
 
-    fn create_node(&self, index: usize, disk: MemoryDisk<Block>) -> Node {
+    fn get_first_role(&self, index: usize) -> Role {
+        match index < self.prefill_count {
+            true => Role::Prefill,
+            false => Role::Decode,
+        }
+    }
+
+    pub fn create_node(
+        &self,
+        index: usize,
+        disk: MemoryDisk<Block>,
+        role: Role,
+        is_elastic: bool,
+    ) -> Node {
         let model = &self.config.model;
         let store_options = StoreOptions::new(
             &self.config.hardware.scale_to(model),
@@ -90,11 +113,8 @@ impl Cluster {
         );
         let options = WorkerOptions {
             id: to_node_id(index),
-            role: if index < self.prefill_count {
-                Role::Prefill
-            } else {
-                Role::Decode
-            },
+            role,
+            is_elastic,
             seed: index as u64,
         };
         let mut worker = Worker::new(
@@ -102,28 +122,19 @@ impl Cluster {
             &self.config,
             options,
             Store::new(store_options, disk.recover()),
-            SimulatedEngine::new(&self.config, 1.0, options.seed),
+            SimulatedEngine::new(&self.config, self.speed_factor, options.seed),
         );
         for (peer, role) in [(GATEWAY, Role::Gateway), (SCHEDULER, Role::Scheduler)] {
-            let peer = Box::new(NodeInfo {
-                id: to_node_id(peer),
-                role,
-                name: String::new(),
-                incarnation: 0,
-            });
-            worker.handle_network_event(
-                self.now,
-                NetworkEvent::Connected {
-                    peer,
-                    scheduler_rank: None,
-                },
-            );
+            let rank = (role == Role::Scheduler).then_some(0);
+            worker.handle_network_event(self.now, create_connection(peer, role, rank));
         }
         Node {
             worker,
             disk,
             is_paused: false,
             corrupts_blocks: false,
+            drops_engine_jobs: false,
+            saved_role: None,
             is_drained: false,
             reports: Vec::new(),
             inbox: VecDeque::new(),
@@ -132,7 +143,12 @@ impl Cluster {
 
     /// Replaces the worker with a new process on the same disk.
     pub fn restart_worker(&mut self, index: usize) {
-        self.nodes[index] = self.create_node(index, self.nodes[index].disk.clone());
+        self.nodes[index] = self.create_node(
+            index,
+            self.nodes[index].disk.clone(),
+            self.get_first_role(index),
+            true,
+        );
         let is_affected = |stream: &mut Stream| stream.holder == index || stream.reader == index;
         for stream in self.streams.extract_if(.., is_affected).collect::<Vec<_>>() {
             if stream.holder == index {
@@ -156,6 +172,7 @@ impl Cluster {
         };
         let reservation = Reservation {
             attempt,
+            tenant: request.tenant,
             prompt: Arc::new(self.build_prompt(&request.tokens)),
             plan: Arc::new(request.plan.clone()),
             limits: request.limits,
@@ -369,6 +386,7 @@ impl Cluster {
             }
             Output::Network(_) => {}
             Output::Blocks(command) => self.handle_block_command(index, command),
+            Output::EngineJob(_) if node.drops_engine_jobs => {}
             Output::EngineJob(job) => node.worker.handle_engine_result(now, job.run(&self.model)),
             Output::PrefillStarted(attempt) => {
                 self.requests
@@ -377,6 +395,7 @@ impl Cluster {
                     .1
                     .has_prefill_started = true
             }
+            Output::RoleChanged(role) => node.saved_role = Some(role),
             Output::Drained => node.is_drained = true,
         }
     }

@@ -158,3 +158,63 @@ fn steps_without_a_timer_take_the_same_time() {
     });
     assert_eq!(stepwise, coalesced);
 }
+
+#[test]
+fn prompt_plus_its_answer_hits_every_full_block() {
+    // The last token of the second answer completes a block.
+    for (prompt_tokens, answer_tokens) in [(1000, 2100), (1000, 24), (512, 510), (1, 1024)] {
+        let mut cluster = Cluster::new(Config::default(), 1, 2);
+        let mut tokens = create_tokens(1, prompt_tokens);
+        let request = Request::new(tokens.clone(), 0, &[], 1).with_max_tokens(answer_tokens);
+        tokens.extend(&cluster.complete_request(request).tokens);
+        tokens.push(7);
+        let (block_count, tail_tokens) = (tokens.len() as u32 / 512, tokens.len() as u32 % 512);
+        let follow_up = Request::new(tokens, 0, &[(0..block_count, &[1])], 2);
+        assert_eq!(
+            cluster.complete_request(follow_up).computed_tokens,
+            tail_tokens
+        );
+        cluster.expect_idle();
+    }
+}
+
+fn submit_for_tenant(
+    cluster: &mut Cluster,
+    tenant: u64,
+    document: u32,
+    token_count: u32,
+) -> AttemptId {
+    let mut request =
+        Request::new(create_tokens(document, token_count), 0, &[], 1).with_max_tokens(1000);
+    request.tenant = TenantId(tenant);
+    cluster.submit_request(request)
+}
+
+#[test]
+fn overflow_costs_only_the_tenant_that_holds_the_most_memory() {
+    let mut cluster = create_cluster_with_memory(10_000);
+    let [large, medium, small] = [(1, 4500), (1, 3000), (2, 1000)].map(|(tenant, token_count)| {
+        submit_for_tenant(&mut cluster, tenant, token_count / 100, token_count)
+    });
+    cluster.expect_answer(small);
+    cluster.expect_answer(large);
+    assert_eq!(
+        cluster.get_record(medium).abort,
+        Some(AbortReason::OutOfMemory)
+    );
+}
+
+#[test]
+fn plan_that_preempts_a_tenant_aborts_its_largest_sequences_until_it_fits() {
+    let mut cluster = create_cluster_with_memory(100_000);
+    let running =
+        [(1, 30_000), (1, 20_000), (1, 5000), (2, 35_000)].map(|(tenant, token_count)| {
+            submit_for_tenant(&mut cluster, tenant, token_count / 100, token_count)
+        });
+    cluster.run_for(milliseconds(1000));
+    let mut request = Request::new(create_tokens(1, 45_000), 0, &[], 1);
+    (request.plan.preempted_tenant, request.tenant) = (Some(TenantId(1)), TenantId(3));
+    assert_milliseconds(cluster.complete_request(request).run_times[0], 290..320);
+    let aborted = running.map(|attempt| cluster.wait_for_outcome(attempt).abort.is_some());
+    assert_eq!(aborted, [true, true, false, false]);
+}

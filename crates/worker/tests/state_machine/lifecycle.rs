@@ -38,6 +38,7 @@ fn resync_starts_a_stream_that_replays_attempts_and_extents() {
     );
     let expected_updates = [
         AttemptUpdate::Reserved {
+            tenant: Default::default(),
             attempt,
             prompt_tokens: 51_300,
             limits,

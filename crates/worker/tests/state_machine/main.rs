@@ -3,11 +3,13 @@
 mod acquisition;
 mod cluster;
 mod decode;
+mod engine;
 mod faults;
 mod lifecycle;
 mod prefill;
 mod random_plans;
 mod requests;
+mod roles;
 
 use std::ops::Range;
 use std::time::Duration;

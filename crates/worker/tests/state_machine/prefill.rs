@@ -298,3 +298,40 @@ fn abandoned_task_keeps_an_inherited_priority_only_while_it_is_awaited_locally()
     assert_milliseconds(cluster.expect_answer(prefix).run_times[0], 50..120);
     assert_milliseconds(cluster.expect_answer(question).run_times[0], 50..150);
 }
+
+#[test]
+fn inherited_priority_does_not_undo_a_deferral() {
+    let mut cluster = Cluster::new(Config::default(), 2, 1);
+    cluster.nodes[1].is_paused = true;
+    let mut submit = |document, block_count: u32, sources: &[usize], due_milliseconds| {
+        let tokens = create_tokens(document, block_count * 512);
+        let mut request = Request::new(tokens, 0, &[(0..block_count, sources)], 2);
+        request.plan.prefill[0].due_after = milliseconds(due_milliseconds);
+        cluster.submit_request(request)
+    };
+    // The fetch fails after 200 ms, which leaves 1 s of compute that admission has not seen.
+    let readers = [submit(1, 312, &[1], 200), submit(1, 312, &[1], 100)];
+    let accepted = submit(2, 450, &[], 2000);
+    assert_milliseconds(cluster.expect_answer(accepted).run_times[0], 1440..2000);
+    for reader in readers {
+        cluster.expect_answer(reader);
+    }
+}
+
+#[test]
+fn admission_counts_the_compute_that_would_inherit_the_priority() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let mut submit = |document, token_count, due_milliseconds| {
+        let mut request = Request::new(create_tokens(document, token_count), 0, &[], 1);
+        request.plan.prefill[0].due_after = milliseconds(due_milliseconds);
+        cluster.submit_request(request)
+    };
+    submit(1, 240_000, 1900);
+    submit(2, 160_000, 4000);
+    let [short, long] = [30_000, 160_000].map(|token_count| submit(2, token_count, 500));
+    assert_eq!(
+        cluster.wait_for_outcome(long).rejection,
+        Some(RejectionReason::WouldBeLate)
+    );
+    assert_milliseconds(cluster.expect_answer(short).run_times[0], 190..260);
+}

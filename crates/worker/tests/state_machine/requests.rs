@@ -16,6 +16,19 @@ pub fn to_index(node: NodeId) -> usize {
     node.to_address().port().into()
 }
 
+pub fn create_connection(index: usize, role: Role, scheduler_rank: Option<u32>) -> NetworkEvent {
+    let peer = Box::new(NodeInfo {
+        id: to_node_id(index),
+        role,
+        name: String::new(),
+        incarnation: 0,
+    });
+    NetworkEvent::Connected {
+        peer,
+        scheduler_rank,
+    }
+}
+
 pub fn milliseconds(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -48,6 +61,7 @@ pub fn create_assignment(
 
 /// What the gateway sends for one request.
 pub struct Request {
+    pub tenant: TenantId,
     pub tokens: Vec<u32>,
     pub limits: OutputLimits,
     pub plan: Plan,
@@ -64,6 +78,7 @@ impl Request {
     ) -> Self {
         let block_count = tokens.len() as u32 / 512;
         Self {
+            tenant: TenantId::default(),
             tokens,
             limits: OutputLimits {
                 max_tokens: 5,

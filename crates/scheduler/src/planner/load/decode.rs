@@ -168,6 +168,7 @@ impl DecodeLoad {
                     attempt,
                     prompt_tokens,
                     limits,
+                    ..
                 } => {
                     let final_tokens = predict_final_tokens(prompt_tokens, limits, lengths);
                     let sequence = Sequence {

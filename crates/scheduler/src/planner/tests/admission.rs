@@ -97,6 +97,7 @@ fn forecast_counts_on_sequences_that_end_in_time() {
             };
             report.updates.extend([
                 AttemptUpdate::Reserved {
+                    tenant: Default::default(),
                     attempt,
                     prompt_tokens: 100_000,
                     limits,

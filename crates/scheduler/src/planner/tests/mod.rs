@@ -179,6 +179,7 @@ impl Harness {
                 ..WorkerLoad::default()
             },
             updates: vec![kvfleet_protocol::AttemptUpdate::Reserved {
+                tenant: Default::default(),
                 attempt,
                 prompt_tokens: 1,
                 limits: LIMITS,

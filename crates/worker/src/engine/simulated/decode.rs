@@ -24,6 +24,9 @@ const LARGE_BLOCK_GENERATION_TOKENS: u32 = 2 * REFILL_TOKENS;
 /// The device memory that is kept free for each running sequence to grow into.
 const HEADROOM_TOKENS: u32 = 256;
 
+/// The headroom of all sequences together is at most this part of the device memory.
+const MAX_HEADROOM_DIVISOR: u64 = 256;
+
 /// A sequence that is not in the batch yet.
 struct WaitingSequence {
     prompt: Arc<Prompt>,
@@ -63,6 +66,8 @@ pub(super) struct DecodeBatch {
     next_event_step: u64,
     /// A sequence has used all its generated tokens, so the next step waits for a job.
     is_starved: bool,
+    /// The worker knows that the next step is short of memory, and has freed none.
+    is_shortage_reported: bool,
     /// When the last sequence or tokens became ready. No step starts before this time.
     runnable_at: Timestamp,
 }
@@ -83,6 +88,7 @@ impl DecodeBatch {
             output_tokens: 0,
             next_event_step: 0,
             is_starved: false,
+            is_shortage_reported: false,
             runnable_at: Timestamp::ZERO,
         }
     }
@@ -226,6 +232,7 @@ impl DecodeBatch {
             return Vec::new();
         };
         let mut tokens = self.remove_running(index);
+        self.is_shortage_reported = false;
         let is_own = |event: &_| matches!(event, EngineEvent::Tokens { id: own, .. } if *own == id);
         if outbox.events.iter().any(is_own) {
             tokens.clear();
@@ -264,14 +271,16 @@ impl DecodeBatch {
     }
 
     /// Forms the next batch. Returns its context tokens and the earliest start of its step, unless
-    /// it is empty.
+    /// it is empty or the worker must first hear of a shortage.
     pub fn start_step<P>(&mut self, outbox: &mut Outbox<P>) -> Option<(u64, Timestamp)> {
         while let Some(&(_, id)) = self.ready.first() {
             let sequence = &self.waiting[id];
             let prompt_tokens = u64::from(sequence.prompt.get_token_count(self.block_tokens));
             let headroom_tokens = u64::from(sequence.limits.max_tokens.min(HEADROOM_TOKENS));
-            let needed_tokens =
-                self.context_tokens + self.headroom_tokens + prompt_tokens + headroom_tokens;
+            let needed_tokens = self.context_tokens
+                + prompt_tokens
+                + (self.headroom_tokens + headroom_tokens)
+                    .min(self.memory_tokens / MAX_HEADROOM_DIVISOR);
             if !self.running.is_empty() && needed_tokens > self.memory_tokens {
                 break;
             }
@@ -299,14 +308,16 @@ impl DecodeBatch {
             self.running.push(sequence);
             (outbox.events).push_back(EngineEvent::DecodeStarted { id, at_step });
         }
-        // Waiting would free nothing, so the sequence that is cheapest to move continues elsewhere.
-        while self.context_tokens + self.running.len() as u64 > self.memory_tokens
-            && let Some(index) = (0..self.running.len())
-                .min_by_key(|&index| self.running[index].get_context_tokens(self.step_count))
-        {
-            let (id, tokens) = (self.running[index].id, self.remove_running(index));
-            (outbox.events).push_back(EngineEvent::DecodeFailed { id, tokens });
+        let is_batch_too_large =
+            self.context_tokens + self.running.len() as u64 > self.memory_tokens;
+        if is_batch_too_large || !(self.ready.is_empty() || self.is_shortage_reported) {
+            self.is_shortage_reported = true;
+            outbox
+                .events
+                .push_back(EngineEvent::MemoryShort { is_batch_too_large });
+            return None;
         }
+        self.is_shortage_reported = false;
         (!self.running.is_empty()).then_some((self.context_tokens, self.runnable_at))
     }
 

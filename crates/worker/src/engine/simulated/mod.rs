@@ -223,7 +223,8 @@ impl<P: Payload> Engine for SimulatedEngine<P> {
                 self.start_work(now);
             }
             self.timeout_at = self.predict_timeout(now);
-            self.is_timeout_stale = false;
+            // Work that has not started may start once the worker has reacted to an event.
+            self.is_timeout_stale = self.device.is_idle() && !self.outbox.events.is_empty();
         }
         self.outbox.events.pop_front()
     }

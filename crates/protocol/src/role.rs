@@ -1,0 +1,62 @@
+//! A worker's role, and how an elastic worker changes it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Role;
+
+/// A worker's own account of its role.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoleStatus {
+    /// `Auto` until a new elastic worker is assigned a role. During a switch it is the old role.
+    pub role: Role,
+    /// The worker accepts proposals.
+    pub is_elastic: bool,
+    /// The number of proposals that this process has accepted.
+    pub epoch: u64,
+    /// What is left of the minimum time in the role.
+    pub accepts_after: Duration,
+    pub switch: Option<RoleSwitch>,
+}
+
+impl RoleStatus {
+    /// Returns the status of a worker that keeps `role`.
+    pub fn from_fixed_role(role: Role) -> Self {
+        Self {
+            role,
+            is_elastic: false,
+            epoch: 0,
+            accepts_after: Duration::ZERO,
+            switch: None,
+        }
+    }
+
+    pub fn can_take_work(&self) -> bool {
+        self.role != Role::Auto && self.switch.is_none()
+    }
+}
+
+/// A switch in progress. The worker takes no work, and serves and keeps its blocks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoleSwitch {
+    pub target: Role,
+    /// Its requests have ended, and the engine is changing its role.
+    pub is_empty: bool,
+    /// That of the proposal.
+    pub reason: String,
+}
+
+/// A worker accepts a proposal only from its highest-ranked reachable scheduler, for its current
+/// epoch, outside a switch and after the minimum time in its role. Its reports are the only reply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoleProposal {
+    /// As last reported.
+    pub epoch: u64,
+    /// `Prefill` or `Decode`.
+    pub role: Role,
+    /// A decode worker lets its sequences finish for this long, then moves the rest to other workers.
+    pub migrate_after: Duration,
+    /// For operators.
+    pub reason: String,
+}

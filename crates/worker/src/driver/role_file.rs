@@ -1,0 +1,39 @@
+//! The file in which an elastic worker keeps its role across restarts.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use kvfleet_protocol::Role;
+use tokio::sync::watch;
+
+const FILE_NAME: &str = "role";
+
+/// Returns the saved role. A missing or damaged file costs only a new assignment.
+pub(super) fn read_role(data_directory: &Path) -> Option<Role> {
+    let text = std::fs::read_to_string(data_directory.join(FILE_NAME)).ok()?;
+    [Role::Prefill, Role::Decode]
+        .into_iter()
+        .find(|role| role.as_str() == text.trim())
+}
+
+/// Saves each new value of `roles`, one write at a time, until their sender is dropped.
+pub(super) async fn save_roles(data_directory: PathBuf, mut roles: watch::Receiver<Role>) {
+    while roles.changed().await.is_ok() {
+        let (directory, role) = (data_directory.clone(), *roles.borrow_and_update());
+        let result = tokio::task::spawn_blocking(move || write_role(&directory, role)).await;
+        if let Ok(Err(error)) = result {
+            tracing::warn!(%error, "cannot save the role, so a restart may not resume it");
+        }
+    }
+}
+
+fn write_role(data_directory: &Path, role: Role) -> io::Result<()> {
+    let path = data_directory.join(FILE_NAME);
+    let temporary_path = path.with_extension("tmp");
+    let mut file = File::create(&temporary_path)?;
+    writeln!(file, "{}", role.as_str())?;
+    file.sync_data()?;
+    std::fs::rename(temporary_path, path)?;
+    File::open(data_directory)?.sync_all()
+}

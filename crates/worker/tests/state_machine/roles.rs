@@ -1,0 +1,168 @@
+//! Role switches of elastic workers.
+
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::*;
+
+use crate::acquisition::create_reader;
+use crate::assert_milliseconds;
+use crate::cluster::*;
+
+const STANDBY: usize = 1002;
+const NEVER: Duration = Duration::MAX;
+
+fn propose_role(
+    cluster: &mut Cluster,
+    (scheduler, worker): (usize, usize),
+    epoch: u64,
+    role: Role,
+    migrate_after: Duration,
+) {
+    let proposal = RoleProposal {
+        epoch,
+        role,
+        migrate_after,
+        reason: "test".to_owned(),
+    };
+    cluster.send_message(scheduler, worker, Message::ProposeRole(Box::new(proposal)));
+    cluster.run_for(milliseconds(1));
+}
+
+fn get_status(cluster: &Cluster, worker: usize) -> &RoleStatus {
+    let mut reports = cluster.nodes[worker].reports.iter().rev();
+    reports.find_map(|report| report.role.as_deref()).unwrap()
+}
+
+#[test]
+fn switch_finishes_requests_keeps_blocks_and_takes_the_switch_time() {
+    let mut cluster = Cluster::new(Config::default(), 2, 2);
+    let running = cluster.submit_request(create_reader(0, &[], 2).with_max_tokens(100));
+    cluster.run_for(milliseconds(500));
+    propose_role(&mut cluster, (SCHEDULER, 2), 0, Role::Prefill, NEVER);
+    let rejected = cluster.submit_request(create_reader(0, &[], 2));
+    let rejection = cluster.wait_for_outcome(rejected).rejection;
+    assert_eq!(rejection, Some(RejectionReason::Draining));
+    cluster.expect_answer(running);
+    let emptied_at = cluster.now;
+
+    cluster.run_for(milliseconds(1000));
+    assert!(get_status(&cluster, 2).switch.as_ref().unwrap().is_empty);
+    assert_eq!(
+        cluster
+            .complete_request(create_reader(1, &[2], 3))
+            .computed_tokens,
+        100
+    );
+    cluster.run_until(|cluster| get_status(cluster, 2).role == Role::Prefill);
+    assert_milliseconds(cluster.now - emptied_at, 10_000..10_051);
+    assert_eq!(cluster.nodes[2].saved_role, Some(Role::Prefill));
+    assert_eq!(
+        cluster
+            .complete_request(create_reader(2, &[], 3))
+            .computed_tokens,
+        100
+    );
+    cluster.expect_idle();
+}
+
+#[test]
+fn prefill_worker_finishes_its_handoffs_and_then_decodes() {
+    let mut cluster = Cluster::new(Config::default(), 2, 1);
+    let running = cluster.submit_request(create_reader(0, &[], 2));
+    cluster.run_for(milliseconds(10));
+    propose_role(
+        &mut cluster,
+        (SCHEDULER, 0),
+        0,
+        Role::Decode,
+        Duration::ZERO,
+    );
+    cluster.expect_answer(running);
+    cluster.run_until(|cluster| get_status(cluster, 0).role == Role::Decode);
+    cluster.complete_request(create_reader(1, &[0], 0));
+    cluster.expect_idle();
+}
+
+#[test]
+fn migration_is_paced_and_leaves_large_sequences_to_finish() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let large = Request::new(create_tokens(2, 300_000), 0, &[], 1).with_max_tokens(500);
+    let large = cluster.submit_request(large);
+    cluster.run_for(milliseconds(2000));
+    let small: Vec<_> = (0..10)
+        .map(|_| cluster.submit_request(create_reader(0, &[], 1).with_max_tokens(5000)))
+        .collect();
+    cluster.run_for(milliseconds(1000));
+    propose_role(
+        &mut cluster,
+        (SCHEDULER, 1),
+        0,
+        Role::Prefill,
+        Duration::ZERO,
+    );
+    let started_at = cluster.now;
+    for attempt in small {
+        assert_eq!(
+            cluster.wait_for_outcome(attempt).abort,
+            Some(AbortReason::Draining)
+        );
+        let tokens = &cluster.get_record(attempt).tokens;
+        assert!(
+            !tokens.is_empty()
+                && cluster
+                    .generate_expected_tokens(attempt)
+                    .starts_with(tokens)
+        );
+    }
+    // Each takes 37 ms on the link, of which migrations use half.
+    assert_milliseconds(cluster.now - started_at, 600..750);
+    cluster.expect_answer(large);
+}
+
+#[test]
+fn proposal_needs_the_epoch_and_the_minimum_time_in_the_role() {
+    let mut cluster = Cluster::new(Config::default(), 1, 0);
+    let count_accepted = |cluster: &mut Cluster, epoch, role| {
+        propose_role(cluster, (SCHEDULER, 0), epoch, role, NEVER);
+        get_status(cluster, 0).epoch
+    };
+    assert_eq!(count_accepted(&mut cluster, 1, Role::Decode), 0);
+    assert_eq!(count_accepted(&mut cluster, 0, Role::Prefill), 0);
+    assert_eq!(count_accepted(&mut cluster, 0, Role::Gateway), 0);
+    assert_eq!(count_accepted(&mut cluster, 0, Role::Decode), 1);
+    assert_eq!(count_accepted(&mut cluster, 1, Role::Decode), 1);
+    cluster.run_until(|cluster| get_status(cluster, 0).role == Role::Decode);
+    cluster.run_for(cluster.config.worker.min_role_time - milliseconds(10));
+    assert_eq!(count_accepted(&mut cluster, 1, Role::Prefill), 1);
+    cluster.run_for(milliseconds(10));
+    assert_eq!(count_accepted(&mut cluster, 0, Role::Prefill), 1);
+    assert_eq!(count_accepted(&mut cluster, 1, Role::Prefill), 2);
+}
+
+#[test]
+fn standby_is_obeyed_only_while_the_higher_scheduler_is_silent() {
+    let mut cluster = Cluster::new(Config::default(), 1, 0);
+    let event = create_connection(STANDBY, Role::Scheduler, Some(1));
+    (cluster.nodes[0].worker).handle_network_event(cluster.now, event);
+    for (silence, expected_epoch) in [(2900, 0), (3100, 1)] {
+        cluster.send_message(SCHEDULER, 0, Message::Ping(0));
+        cluster.run_for(milliseconds(silence));
+        propose_role(&mut cluster, (STANDBY, 0), 0, Role::Decode, NEVER);
+        assert_eq!(get_status(&cluster, 0).epoch, expected_epoch);
+    }
+}
+
+#[test]
+fn new_worker_takes_its_first_role_at_once_and_a_fixed_one_takes_none() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    cluster.nodes[0] = cluster.create_node(0, Default::default(), Role::Auto, true);
+    cluster.nodes[1] = cluster.create_node(1, Default::default(), Role::Decode, false);
+    let early = cluster.submit_request(create_reader(0, &[], 1));
+    assert!(cluster.wait_for_outcome(early).rejection.is_some());
+    for worker in [0, 1] {
+        propose_role(&mut cluster, (SCHEDULER, worker), 0, Role::Prefill, NEVER);
+    }
+    assert_eq!(cluster.nodes[0].saved_role, Some(Role::Prefill));
+    cluster.complete_request(create_reader(0, &[], 1));
+}
