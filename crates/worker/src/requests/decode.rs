@@ -113,7 +113,7 @@ impl DecodeRequests {
     }
 
     /// Reservations may exceed the memory by what running sequences are expected to free before
-    /// the new one is late. An idle worker takes any prompt that fits.
+    /// the new one is late, or by what a plan preempts. An idle worker takes any prompt that fits.
     fn check_admission(
         &self,
         now: Timestamp,
@@ -138,7 +138,9 @@ impl DecodeRequests {
         let step_count = (attempt.late_at - now).div_duration_f64(step_time);
         let freed_share = step_count / estimator.get_mean_output_tokens();
         let freed_tokens = (committed_tokens.min(self.memory_tokens) as f64 * freed_share) as u64;
-        if demand_tokens > self.memory_tokens.saturating_add(freed_tokens) {
+        if demand_tokens > self.memory_tokens.saturating_add(freed_tokens)
+            && attempt.reservation.plan.preempted_tenant.is_none()
+        {
             return Err(RejectionReason::OutOfMemory);
         }
         Ok(())
