@@ -60,6 +60,7 @@ impl PromptContent {
         last_prefix_hash[..8].copy_from_slice(&block_seeds.last().unwrap_or(&0).to_le_bytes());
         Prompt {
             namespace,
+            owner: Default::default(),
             chain: block_seeds.iter().map(derive_key).collect(),
             block_seeds,
             last_prefix_hash,

@@ -1,6 +1,6 @@
 //! Prefix hashes and storage keys.
 
-use kvfleet_protocol::{BlockKey, Namespace, Prompt};
+use kvfleet_protocol::{BlockKey, BlockOwner, Namespace, Prompt};
 use sha2::{Digest, Sha256};
 
 use crate::ModelConfig;
@@ -115,6 +115,7 @@ impl PrefixHasher {
         Prompt {
             engine_input: None,
             namespace,
+            owner: BlockOwner::default(),
             chain: (hashes.clone().map(|hash| derive_key(&namespace, hash))).collect(),
             block_seeds: hashes.map(get_block_seed).collect(),
             last_prefix_hash: *self.prefix_hashes.last().unwrap_or(&self.parent_hash),
@@ -134,7 +135,8 @@ pub fn build_prompt(namespace: Namespace, tokens: &[u32], block_tokens: u32) -> 
 pub fn extend_prompt(prompt: &Prompt, tokens: &[u32], block_tokens: u32) -> Prompt {
     let mut hasher = PrefixHasher::resume(prompt, block_tokens);
     hasher.append_tokens(tokens);
-    let extension = hasher.into_prompt(prompt.namespace);
+    let mut extension = hasher.into_prompt(prompt.namespace);
+    extension.set_owner(prompt.owner);
     let mut engine_input = prompt.engine_input.clone();
     if let Some(input) = &mut engine_input {
         input.token_ids.extend_from_slice(tokens);

@@ -6,9 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, AttemptId, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder,
-    RejectionReason, Reservation, RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficSummary,
-    WorkerReport,
+    AbortReason, AttemptId, DeletionMessage, HandoverMessage, MembershipUpdate, NodeId, Plan,
+    PlanReply, PlanRequest, PoolOrder, RejectionReason, Reservation, RoleProposal,
+    SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -73,6 +73,10 @@ pub enum Message {
     SnapshotCredit(u32),
     PoolOrder(Box<PoolOrder>),
     ProposeRole(Box<RoleProposal>),
+
+    // Between a scheduler and a gateway or a worker.
+    Deletion(Box<DeletionMessage>),
+    Handover(Box<HandoverMessage>),
     /// Asks for a fetch of padding from `source`, which the worker reports like any fetch.
     Probe {
         source: NodeId,

@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{AttemptId, BlockRange, Chain, NodeId, OutputLimits, Retention, TenantId};
+use crate::{
+    AttemptId, BlockOwner, BlockRange, CacheScope, Chain, NodeId, OutputLimits, Retention, TenantId,
+};
 
 /// The most prefill workers that compute one prompt.
 pub const MAX_PREFILL_SEGMENTS: usize = 8;
@@ -15,6 +17,11 @@ pub const MAX_PREFILL_SEGMENTS: usize = 8;
 pub struct PlanRequest {
     pub attempt: AttemptId,
     pub tenant: TenantId,
+    /// With `tenant`, the fields of the blocks' [`BlockOwner`].
+    #[serde(default)]
+    pub salt: u64,
+    #[serde(default)]
+    pub deletion_epoch: u64,
     /// Lower goes first.
     pub priority: i64,
     pub chain: Chain,
@@ -37,6 +44,16 @@ pub struct PlanRequest {
     pub excluded_workers: Vec<NodeId>,
     /// Workers that rejected or aborted an earlier attempt: sources, but not participants.
     pub busy_workers: Vec<NodeId>,
+}
+
+impl PlanRequest {
+    pub fn get_owner(&self) -> BlockOwner {
+        let (tenant, salt) = (self.tenant, self.salt);
+        BlockOwner {
+            scope: CacheScope { tenant, salt },
+            epoch: self.deletion_epoch,
+        }
+    }
 }
 
 /// Where the blocks of one range come from.
@@ -156,6 +173,8 @@ pub enum PoolOrder {
         chain: Chain,
         step: FetchStep,
         retention: Retention,
+        #[serde(default)]
+        owner: BlockOwner,
     },
     /// Remove unpinned copies: surplus ones, and with `includes_home` those of every tier.
     Drop {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Chain;
+use crate::{BlockKey, BlockOwner, Chain};
 
 /// Binds storage keys to a model, its geometry, a tenant and a cache salt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,6 +13,9 @@ pub struct Namespace(#[serde(with = "serde_bytes")] pub [u8; 32]);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prompt {
     pub namespace: Namespace,
+    /// Set at admission, by [`Self::set_owner`].
+    #[serde(default)]
+    pub owner: BlockOwner,
     /// One key for each full block.
     pub chain: Chain,
     /// The first 8 bytes of each full block's prefix hash.
@@ -59,6 +62,17 @@ pub struct SamplingParameters {
 }
 
 impl Prompt {
+    /// Binds the keys to the owner's epoch, so that no request can name a block from before a
+    /// deletion that it knew of. Epoch 0 leaves them as they were hashed.
+    pub fn set_owner(&mut self, owner: BlockOwner) {
+        let difference = u128::from(std::mem::replace(&mut self.owner, owner).epoch ^ owner.epoch);
+        if difference != 0 {
+            let mask = difference << 64 | difference;
+            let bind_key = |key: &BlockKey| BlockKey::from_bits(u128::from_le_bytes(key.0) ^ mask);
+            self.chain = self.chain.iter().map(bind_key).collect();
+        }
+    }
+
     pub fn get_block_count(&self) -> u32 {
         self.chain.len() as u32
     }

@@ -1,7 +1,7 @@
 //! The clock value that state machines receive.
 
 use std::ops::{Add, AddAssign, Sub};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// Nanoseconds on one node's monotonic or virtual clock. Arithmetic saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -56,12 +56,23 @@ impl Sub for Timestamp {
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     origin: Instant,
+    origin_timestamp: Timestamp,
 }
 
 impl Clock {
     pub fn start() -> Self {
         Self {
             origin: Instant::now(),
+            origin_timestamp: Timestamp::ZERO,
+        }
+    }
+
+    /// Starts at the system's time since the Unix epoch, and is monotonic from then on.
+    pub fn start_at_unix_time() -> Self {
+        Self {
+            origin: Instant::now(),
+            origin_timestamp: Timestamp::ZERO
+                + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         }
     }
 
@@ -70,10 +81,10 @@ impl Clock {
     }
 
     pub fn to_timestamp(&self, instant: Instant) -> Timestamp {
-        Timestamp::ZERO + instant.saturating_duration_since(self.origin)
+        self.origin_timestamp + instant.saturating_duration_since(self.origin)
     }
 
     pub fn to_instant(&self, timestamp: Timestamp) -> Instant {
-        self.origin + Duration::from_nanos(timestamp.0)
+        self.origin + (timestamp - self.origin_timestamp)
     }
 }

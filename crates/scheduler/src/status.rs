@@ -132,3 +132,13 @@ pub struct TrafficSample {
     /// The part of `hit_ratio` that was read from an SSD; the rest came from DRAM.
     pub ssd_hit_ratio: Option<f32>,
 }
+
+/// Whether a worker must confirm deletions, as one scheduler sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RosterState {
+    Unknown,
+    Connected,
+    Absent,
+    Decommissioned,
+}

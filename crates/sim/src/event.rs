@@ -6,7 +6,7 @@ use kvfleet_gateway::requests::Submission;
 use kvfleet_protocol::{
     BlockKey, FetchReply, FetchRequest, Message, NetworkEvent, OutputLimits, Prompt, RequestId,
 };
-use kvfleet_store::SsdWrite;
+use kvfleet_store::{SsdErasure, SsdWrite};
 use kvfleet_worker::engine::simulated::JobResult;
 use kvfleet_worker::{FetchId, OutboundId, SsdReadJob};
 
@@ -97,6 +97,7 @@ pub(crate) enum Input<P> {
     EngineResult(JobResult<P>),
     SsdRead(Box<SsdReadJob>),
     SsdWrite(Box<SsdWrite<P>>),
+    SsdErasure(Box<SsdErasure>),
 }
 
 /// What a gateway's HTTP side passes to its state machine.

@@ -65,10 +65,7 @@ impl<E: PayloadMode> WorkerProcess<E> {
 impl<E: PayloadMode> Shard<E> {
     pub(crate) fn create_worker(&self, node: NodeIndex, role: Role, seed: u64) -> WorkerProcess<E> {
         let (config, host) = (&self.setup.config, self.get_node(node));
-        let store_options = StoreOptions::new(
-            &config.hardware.scale_to(&config.model),
-            config.model.get_block_bytes(),
-        );
+        let store_options = StoreOptions::new(&config.hardware.scale_to(&config.model), config);
         let store = Store::new(store_options, host.disk.recover());
         let options = WorkerOptions {
             id: to_node_id(node),
@@ -216,6 +213,7 @@ impl<E: PayloadMode> Shard<E> {
             BlockCommand::WriteSsd(job) => {
                 self.finish_job(node, process, Input::SsdWrite(Box::new(job)))
             }
+            BlockCommand::EraseSsd(job) => self.finish_job(node, process, Input::SsdErasure(job)),
         }
     }
 
@@ -280,6 +278,10 @@ impl<E: PayloadMode> Shard<E> {
             Input::SsdWrite(job) => {
                 let is_written = self.get_node_mut(node).disk.write(&job).is_ok();
                 worker.handle_ssd_write(now, *job, is_written);
+            }
+            Input::SsdErasure(job) => {
+                self.get_node_mut(node).disk.erase(&job);
+                worker.handle_ssd_erasure(now, *job, true);
             }
             Input::Client(_) | Input::CloseListener => {}
         }

@@ -7,8 +7,8 @@ use std::time::Instant;
 use bytesize::ByteSize;
 use clap::Parser;
 use kvfleet_model::{fill_block, mix};
-use kvfleet_protocol::{Block, BlockKey, Retention, Timestamp};
-use kvfleet_store::{FileDisk, ReservedBytes, Store, StoreOptions};
+use kvfleet_protocol::{Block, BlockKey, BlockOwner, Retention, Timestamp};
+use kvfleet_store::{FileDisk, Insertion, ReservedBytes, Store, StoreOptions};
 use kvfleet_transport::BufferPool;
 
 #[derive(Parser)]
@@ -48,9 +48,11 @@ fn main() -> anyhow::Result<()> {
         block_bytes: args.block_bytes,
         dram_bytes: args.total_size.as_u64(),
         ssd_bytes: args.total_size.as_u64(),
+        max_idle_age: std::time::Duration::MAX,
+        share_protection: std::time::Duration::ZERO,
     };
     let directory = tempfile::tempdir_in(&args.directory)?;
-    let (disk, recovered) = FileDisk::open(directory.path(), options)?;
+    let (disk, recovered) = FileDisk::open(directory.path(), options, Timestamp::ZERO)?;
     let mut store = Store::new(options, recovered);
 
     let buffers = BufferPool::new(usize::MAX);
@@ -64,7 +66,17 @@ fn main() -> anyhow::Result<()> {
     };
     let blocks: Vec<_> = chain.iter().map(create_block).collect();
     let (now, mut reserved) = (Timestamp::ZERO, ReservedBytes::default());
-    store.insert(now, &chain, 0, &blocks, Retention::Home, &mut reserved)?;
+    store.insert(
+        now,
+        Insertion {
+            chain: &chain,
+            first_index: 0,
+            payloads: &blocks,
+            owner: Some(BlockOwner::default()),
+            retention: Retention::Home,
+        },
+        &mut reserved,
+    )?;
 
     let writes: Vec<_> =
         std::iter::from_fn(|| store.begin_demotion(now, args.blocks_per_job, true)).collect();

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use kvfleet_model::{HardwareProfile, ModelConfig, mix};
-use kvfleet_protocol::{BlockKey, PlaceholderBlock, Retention, Timestamp};
-use kvfleet_store::{Pin, ReservedBytes, Store, StoreOptions};
+use kvfleet_protocol::{BlockKey, BlockOwner, PlaceholderBlock, Retention, Timestamp};
+use kvfleet_store::{Insertion, Pin, ReservedBytes, Store, StoreOptions};
 
 const CHAIN_BLOCKS: u32 = 117;
 
@@ -48,11 +48,11 @@ fn main() -> anyhow::Result<()> {
     let model = ModelConfig::default();
     let options = StoreOptions::new(
         &HardwareProfile::default().scale_to(&model),
-        model.get_block_bytes(),
+        &kvfleet_config::Config::default(),
     );
     let initial_bytes = read_resident_bytes()?;
     let mut stores: Vec<_> = (0..args.stores)
-        .map(|_| Store::new(options, Vec::new()))
+        .map(|_| Store::new(options, Default::default()))
         .collect();
     let select_store = |seed: u64| (mix(!seed) % args.stores) as usize;
     let stripe = CHAIN_BLOCKS - args.stripe_blocks..CHAIN_BLOCKS;
@@ -74,10 +74,13 @@ fn main() -> anyhow::Result<()> {
         measure_call(insert, || {
             store.insert(
                 now,
-                &chain,
-                stripe.start,
-                &payloads,
-                Retention::Home,
+                Insertion {
+                    chain: &chain,
+                    first_index: stripe.start,
+                    payloads: &payloads,
+                    owner: Some(BlockOwner::default()),
+                    retention: Retention::Home,
+                },
                 &mut reserved,
             )
         })?;

@@ -57,6 +57,9 @@ impl ChangeLog {
 impl<P> Extent<P> {
     fn compute_runs(&self) -> SmallVec<[ReportedRun; 1]> {
         let mut runs = SmallVec::<[ReportedRun; 1]>::new();
+        if self.is_covered {
+            return runs;
+        }
         for tier in [Tier::Dram, Tier::Ssd] {
             for (blocks, span) in self.iter_spans() {
                 let is_home = match tier {

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, BlockRange, Retention, Tier, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Retention, Tier, Timestamp};
 use smallvec::SmallVec;
 
 use crate::events::ReportedRun;
-use crate::eviction::QueuePositions;
+use crate::queues::QueuePositions;
+use crate::ssd_space::SlotClassIndex;
+
+/// An extent with this many spans is not extended. Values of unequal sizes take a span each, and an
+/// operation on an extent takes time in proportion to its spans.
+pub(crate) const MAX_EXTENDABLE_SPANS: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum DramState {
@@ -36,6 +41,7 @@ pub(crate) struct Span {
     pub keep_for_milliseconds: u32,
     /// A block's slot minus its index, wrapping, so that consecutive slots share a span.
     pub slot_offset: u32,
+    pub slot_class_index: SlotClassIndex,
     pub last_use: Timestamp,
     pub dram: DramState,
     pub ssd: SsdState,
@@ -85,6 +91,12 @@ impl Span {
         }
     }
 
+    pub fn remove_unless_pinned(&mut self) {
+        if self.pin_count == 0 {
+            (self.dram, self.ssd) = (DramState::Absent, SsdState::Absent);
+        }
+    }
+
     /// Resets the fields that the state does not use, so that equal states compare equal.
     pub fn normalize(&mut self) {
         if self.ssd == SsdState::Damaged && self.pin_count == 0 {
@@ -94,7 +106,7 @@ impl Span {
             self.keep_for_milliseconds = 0;
         }
         if self.ssd == SsdState::Absent {
-            self.slot_offset = 0;
+            (self.slot_offset, self.slot_class_index) = (0, 0);
         }
         if self.is_vacant() {
             self.block_bytes = 0;
@@ -110,6 +122,10 @@ pub(crate) struct Extent<P> {
     pub root: u32,
     pub start: u32,
     pub keys: Vec<BlockKey>,
+    /// Unknown for blocks of SSD format 1.
+    pub owner: Option<BlockOwner>,
+    /// A deletion covers the blocks, which stay only for their pins.
+    pub is_covered: bool,
     /// The keys came from a disk, which is not trusted to have chained them correctly.
     pub is_recovered: bool,
     /// Parallel to a prefix of `keys`, and empty when no block is in DRAM.
@@ -129,10 +145,12 @@ impl<P> Extent<P> {
             root,
             start,
             keys: Vec::new(),
+            owner: None,
+            is_covered: false,
             is_recovered: false,
             payloads: Vec::new(),
             spans: SmallVec::new(),
-            queue_positions: QueuePositions::new(start),
+            queue_positions: QueuePositions::default(),
             reported_runs: SmallVec::new(),
             reported_keys_end: start,
             has_unreported_changes: false,
@@ -213,7 +231,7 @@ impl<P> Extent<P> {
         let span_count = self.split_spans_at(end);
         for span in &mut self.spans[..span_count] {
             if !span.is_vacant() {
-                span.last_use = now;
+                span.last_use = span.last_use.max(now);
             }
         }
         self.coalesce_spans();

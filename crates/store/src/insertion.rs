@@ -1,51 +1,61 @@
-//! Adds blocks to DRAM.
+//! Adds blocks: new ones to DRAM, and those of a recovered disk to the SSD tier.
 
-use kvfleet_protocol::{BlockKey, BlockRange, Payload, Retention, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Payload, Retention, Timestamp};
 
-use crate::store::{Pin, ReservedBytes, Store, StoreFull, clip_pieces, push_piece};
-use crate::table::{Piece, Pieces};
+use crate::disk::RecoveredExtent;
+use crate::extent::{MAX_EXTENDABLE_SPANS, SsdState, count_blocks};
+use crate::store::{Pin, ReservedBytes, Store, StoreFull, clip_extent_ranges, push_extent_range};
+use crate::table::{ExtentRange, ExtentRanges};
 
-/// An extent with this many spans is not extended. Values of unequal sizes take a span each, and an
-/// operation on an extent takes time in proportion to its spans.
-const MAX_EXTENDABLE_SPANS: usize = 64;
+/// Consecutive blocks of one chain, and how to keep them.
+#[derive(Clone, Copy, Debug)]
+pub struct Insertion<'a, P> {
+    /// Has a key for every payload.
+    pub chain: &'a [BlockKey],
+    pub first_index: u32,
+    pub payloads: &'a [P],
+    /// Unknown only for blocks of SSD format 1 that are handed over.
+    pub owner: Option<BlockOwner>,
+    pub retention: Retention,
+}
 
 impl<P: Payload> Store<P> {
-    /// Stores `payloads` in DRAM as the blocks from `first_index`, all of them or none. A block that
-    /// is already there keeps its payload and only gains `retention`.
+    /// Stores all of the payloads in DRAM, or none. A block that is already there keeps its payload
+    /// and only gains the retention. Covered blocks stay only while they are pinned.
     ///
     /// The new bytes are taken from `reserved`, and any shortfall is evicted.
-    ///
-    /// # Panics
-    ///
-    /// If `chain` has no key for a payload.
     pub fn insert(
         &mut self,
         now: Timestamp,
-        chain: &[BlockKey],
-        first_index: u32,
-        payloads: &[P],
-        retention: Retention,
+        insertion: Insertion<'_, P>,
         reserved: &mut ReservedBytes,
     ) -> Result<(), StoreFull> {
+        let Insertion {
+            chain,
+            first_index,
+            payloads,
+            owner,
+            retention,
+        } = insertion;
         let blocks = first_index..first_index + payloads.len() as u32;
         let slice_payloads = |range: &BlockRange| {
             &payloads[(range.start - first_index) as usize..(range.end - first_index) as usize]
         };
         let mut new_bytes = self.sum_bytes(payloads);
-        let mut resident_pieces = Pieces::new();
-        for Piece { id, blocks } in self.use_pieces(now, chain, &blocks) {
+        let mut resident_extent_ranges = ExtentRanges::new();
+        for ExtentRange { id, blocks } in self.use_extent_ranges(now, chain, &blocks) {
             for (blocks, span) in self.table.get(id).iter_spans_in(blocks) {
                 if span.is_in_dram() {
                     new_bytes -= self.sum_bytes(slice_payloads(&blocks));
-                    push_piece(&mut resident_pieces, Piece { id, blocks });
+                    push_extent_range(&mut resident_extent_ranges, ExtentRange { id, blocks });
                 }
             }
         }
         if new_bytes > reserved.0 {
             // Evicting a block of this range would add to the shortfall.
             let mut pin = Pin::default();
-            for piece in resident_pieces {
-                self.pin_piece(piece, &mut pin);
+            for extent_range in resident_extent_ranges {
+                self.pin_extent_range(extent_range, &mut pin);
             }
             let result = self.reserve(now, new_bytes - reserved.0, reserved);
             self.unpin_without_use(pin);
@@ -55,11 +65,40 @@ impl<P: Payload> Store<P> {
         self.accounting.reserved_bytes -= new_bytes;
         for start in blocks.clone().step_by(MAX_EXTENDABLE_SPANS) {
             let end = blocks.end.min(start + MAX_EXTENDABLE_SPANS as u32);
-            for piece in self.cover_range(chain, start..end) {
-                self.fill_piece(now, &piece, slice_payloads(&piece.blocks), retention);
+            for extent_range in self.cover_range(chain, start..end, owner) {
+                if self.table.get(extent_range.id).owner.is_none() {
+                    self.set_owner(extent_range.id, owner);
+                }
+                self.fill_extent_range(
+                    now,
+                    &extent_range,
+                    slice_payloads(&extent_range.blocks),
+                    retention,
+                );
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn restore_extent(&mut self, recovered: RecoveredExtent) {
+        let mut start = recovered.first_index;
+        let id = (self.table).create_extent(recovered.root, start, &recovered.keys);
+        let extent = self.table.get_mut(id);
+        (extent.is_recovered, extent.owner) = (true, recovered.owner);
+        for (run, last_use) in recovered.runs {
+            let blocks = start..start + count_blocks(&run.slots);
+            let slot_offset = run.slots.start.wrapping_sub(start);
+            let class_index = self.ssd_space.occupy(run.slot_bytes, &run.slots);
+            start = blocks.end;
+            self.change_spans(&ExtentRange { id, blocks }, |span| {
+                span.ssd = SsdState::Stored;
+                span.slot_class_index = class_index;
+                span.slot_offset = slot_offset;
+                span.block_bytes = run.slot_bytes;
+                span.last_use = last_use;
+            });
+        }
+        self.normalize_extent(id);
     }
 
     fn sum_bytes(&self, payloads: &[P]) -> u64 {
@@ -69,41 +108,57 @@ impl<P: Payload> Store<P> {
             .sum()
     }
 
-    /// Adds the keys of `blocks` that no extent has, and returns pieces that cover `blocks`.
-    fn cover_range(&mut self, chain: &[BlockKey], blocks: BlockRange) -> Pieces {
-        let mut covering = Pieces::new();
-        let mut previous: Option<Piece> = None;
-        let pieces = self.table.find_pieces(chain, blocks.end);
-        for next in pieces.into_iter().map(Some).chain([None]) {
-            let previous_end = previous.as_ref().map_or(0, |piece| piece.blocks.end);
-            let next_start = next.as_ref().map_or(blocks.end, |piece| piece.blocks.start);
+    /// Adds the keys of `blocks` that no extent has, and returns extent ranges that cover `blocks`.
+    fn cover_range(
+        &mut self,
+        chain: &[BlockKey],
+        blocks: BlockRange,
+        owner: Option<BlockOwner>,
+    ) -> ExtentRanges {
+        let mut covering = ExtentRanges::new();
+        let mut previous: Option<ExtentRange> = None;
+        let extent_ranges = self.table.find_extent_ranges(chain, blocks.end);
+        for next in extent_ranges.into_iter().map(Some).chain([None]) {
+            let previous_end = previous
+                .as_ref()
+                .map_or(0, |extent_range| extent_range.blocks.end);
+            let next_start = next
+                .as_ref()
+                .map_or(blocks.end, |extent_range| extent_range.blocks.start);
             let gap = previous_end.max(blocks.start)..next_start;
             if !gap.is_empty() {
                 let keys = &chain[gap.start as usize..gap.end as usize];
-                let extendable = previous.filter(|piece| {
-                    let extent = self.table.get(piece.id);
+                let extendable = previous.filter(|extent_range| {
+                    let extent = self.table.get(extent_range.id);
                     previous_end == gap.start
+                        && extent.owner == owner
                         && extent.get_end() == gap.start
                         && extent.spans.len() < MAX_EXTENDABLE_SPANS
                 });
-                let id = if let Some(Piece { id, .. }) = extendable {
+                let id = if let Some(ExtentRange { id, .. }) = extendable {
                     self.table.get_mut(id).append_keys(keys);
                     id
                 } else {
                     let root = chain[0].to_fingerprint();
                     self.table.create_extent(root, gap.start, keys)
                 };
-                push_piece(&mut covering, Piece { id, blocks: gap });
+                push_extent_range(&mut covering, ExtentRange { id, blocks: gap });
             }
             covering.extend(next.clone());
             previous = next;
         }
-        clip_pieces(covering, &blocks)
+        clip_extent_ranges(covering, &blocks)
     }
 
-    fn fill_piece(&mut self, now: Timestamp, piece: &Piece, payloads: &[P], retention: Retention) {
-        let extent = self.table.get_mut(piece.id);
-        let offsets = extent.to_offsets(&piece.blocks);
+    fn fill_extent_range(
+        &mut self,
+        now: Timestamp,
+        extent_range: &ExtentRange,
+        payloads: &[P],
+        retention: Retention,
+    ) {
+        let extent = self.table.get_mut(extent_range.id);
+        let offsets = extent.to_offsets(&extent_range.blocks);
         if extent.payloads.len() < offsets.end {
             extent.payloads.resize(offsets.end, None);
         }
@@ -111,7 +166,7 @@ impl<P: Payload> Store<P> {
             entry.get_or_insert_with(|| payload.clone());
         }
         let model_bytes = self.options.block_bytes;
-        let mut start = piece.blocks.start;
+        let mut start = extent_range.blocks.start;
         for group in payloads.chunk_by(|left, right| {
             left.get_byte_count(model_bytes) == right.get_byte_count(model_bytes)
         }) {
@@ -119,14 +174,20 @@ impl<P: Payload> Store<P> {
                 .expect("frame size limits keep a value below 4 GiB");
             let blocks = start..start + group.len() as u32;
             start = blocks.end;
-            self.change_spans(&Piece { blocks, ..*piece }, |span| {
-                if !span.is_in_dram() {
-                    span.block_bytes = block_bytes;
-                }
-                span.last_use = now;
-                span.apply_retention(retention);
-            });
+            self.change_spans(
+                &ExtentRange {
+                    blocks,
+                    ..*extent_range
+                },
+                |span| {
+                    if !span.is_in_dram() {
+                        span.block_bytes = block_bytes;
+                    }
+                    span.last_use = span.last_use.max(now);
+                    span.apply_retention(retention);
+                },
+            );
         }
-        self.normalize_extent(piece.id);
+        self.normalize_extent(extent_range.id);
     }
 }

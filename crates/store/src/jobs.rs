@@ -5,14 +5,13 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, BlockRange, Payload, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Payload, Timestamp};
 
-use crate::disk::RecoveredExtent;
-use crate::eviction::Queue;
 use crate::extent::{SsdState, count_blocks};
-use crate::slots::SlotAllocator;
+use crate::queues::Queue;
+use crate::ssd_space::compute_slot_bytes;
 use crate::store::{Pin, Store};
-use crate::table::Piece;
+use crate::table::ExtentRange;
 
 /// Demotion keeps this fraction of DRAM free or evictable without loss, surplus copies included.
 const HEADROOM_SHARE: f64 = 0.05;
@@ -23,22 +22,26 @@ const SSD_BYTES_PER_HEADROOM_BYTE: u64 = 4;
 /// While the SSD has free space, a home copy is written once it has been idle this long.
 const IDLE_DEMOTION_DELAY: Duration = Duration::from_millis(500);
 /// One slot in this many stays free, so that freed ranges merge and runs stay contiguous.
-const SLOTS_PER_SPARE_SLOT: u32 = 512;
+const SLOTS_PER_SPARE_SLOT: u64 = 512;
+/// The pause of demotion after a failed write.
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long the slots that were free at a failed write stay unused.
 const QUARANTINE_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub struct SsdRead {
     pub(crate) keys: Vec<BlockKey>,
+    pub(crate) slot_bytes: u32,
     pub(crate) first_slot: u32,
-    piece: Piece,
+    pub(crate) started_at: Timestamp,
+    extent_range: ExtentRange,
     byte_count: u64,
     pin: Pin,
 }
 
 impl SsdRead {
     pub fn get_blocks(&self) -> BlockRange {
-        self.piece.blocks.clone()
+        self.extent_range.blocks.clone()
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -50,18 +53,21 @@ impl SsdRead {
 pub struct SsdWrite<P> {
     pub(crate) keys: Vec<BlockKey>,
     pub(crate) payloads: Vec<P>,
+    pub(crate) slot_bytes: u32,
     pub(crate) first_slot: u32,
     pub(crate) root: u32,
+    pub(crate) owner: Option<BlockOwner>,
+    pub(crate) last_use: Timestamp,
     /// The key before `keys` in the same extent.
     pub(crate) parent: Option<BlockKey>,
-    piece: Piece,
+    extent_range: ExtentRange,
     byte_count: u64,
     pin: Pin,
 }
 
 impl<P> SsdWrite<P> {
     pub fn get_blocks(&self) -> BlockRange {
-        self.piece.blocks.clone()
+        self.extent_range.blocks.clone()
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -69,13 +75,10 @@ impl<P> SsdWrite<P> {
     }
 }
 
-/// After a failed write every free slot is set aside for a time: on a full file system only slots
-/// that already hold data can be written, and demotion continues within those.
 #[derive(Default)]
 pub(crate) struct WriteBackoff {
-    quarantined_slots: SlotAllocator,
     retry_at: Timestamp,
-    quarantine_ends_at: Timestamp,
+    quarantine_ends_at: Option<Timestamp>,
 }
 
 impl<P: Payload> Store<P> {
@@ -86,34 +89,44 @@ impl<P: Payload> Store<P> {
         chain: &[BlockKey],
         blocks: BlockRange,
     ) -> Option<SsdRead> {
-        let pieces = self.use_pieces(now, chain, &blocks);
-        let piece = pieces.first()?;
-        let extent = self.table.get(piece.id);
-        let mut spans = extent.iter_spans_in(piece.blocks.clone());
+        let extent_ranges = self.use_extent_ranges(now, chain, &blocks);
+        let extent_range = extent_ranges.first()?;
+        let extent = self.table.get(extent_range.id);
+        let mut spans = extent.iter_spans_in(extent_range.blocks.clone());
         let (first_blocks, first_span) = spans.next()?;
         if first_blocks.start != blocks.start || !first_span.is_on_ssd() {
             return None;
         }
         let end = spans
-            .take_while(|(_, span)| span.is_on_ssd() && span.slot_offset == first_span.slot_offset)
+            .take_while(|(_, span)| {
+                span.is_on_ssd()
+                    && span.slot_offset == first_span.slot_offset
+                    && span.slot_class_index == first_span.slot_class_index
+            })
             .last()
             .map_or(first_blocks.end, |(blocks, _)| blocks.end);
         let blocks = blocks.start..end;
+        let slot_bytes = self.ssd_space.get_slot_bytes(first_span.slot_class_index);
         let mut job = SsdRead {
+            slot_bytes,
+            started_at: now,
             keys: extent.get_keys(&blocks).to_vec(),
             first_slot: first_span.get_slot(blocks.start),
-            byte_count: u64::from(count_blocks(&blocks)) * self.options.block_bytes,
-            piece: Piece { blocks, ..*piece },
+            byte_count: u64::from(count_blocks(&blocks)) * u64::from(slot_bytes),
+            extent_range: ExtentRange {
+                blocks,
+                ..*extent_range
+            },
             pin: Pin::default(),
         };
-        self.pin_piece(job.piece.clone(), &mut job.pin);
+        self.pin_extent_range(job.extent_range.clone(), &mut job.pin);
         Some(job)
     }
 
     /// Ends a read whose first `verified_count` blocks passed their checksums. The others leave
     /// the SSD tier.
     pub fn finish_ssd_read(&mut self, job: SsdRead, verified_count: u32) {
-        let mut failed = job.piece;
+        let mut failed = job.extent_range;
         failed.blocks.start += verified_count;
         if !failed.blocks.is_empty() {
             self.update_spans(&failed, |span| span.ssd = SsdState::Damaged);
@@ -126,7 +139,8 @@ impl<P: Payload> Store<P> {
         self.unpin_without_use(job.pin);
     }
 
-    /// Starts to write up to `max_blocks` of the least recently used home copies, if any are due.
+    /// Starts to write the least recently used home copies, if any are due: one, or as many as
+    /// take the bytes of `max_blocks` model blocks.
     ///
     /// While the SSD has free space every idle home copy is due. After that copies are due only
     /// shortly before DRAM needs their space, so that the tiers hold different blocks, or when
@@ -138,44 +152,63 @@ impl<P: Payload> Store<P> {
         is_draining: bool,
     ) -> Option<SsdWrite<P>> {
         let backoff = &mut self.write_backoff;
-        if now < backoff.retry_at {
+        if now < backoff.retry_at || self.purge.is_erasing() {
             return None;
         }
-        if now >= backoff.quarantine_ends_at && backoff.quarantined_slots.get_free_count() > 0 {
-            backoff.quarantined_slots.move_all_to(&mut self.free_slots);
+        if (backoff
+            .quarantine_ends_at
+            .take_if(|ends_at| now >= *ends_at))
+        .is_some()
+        {
+            self.ssd_space.end_quarantine();
         }
-        let spare_count = self.get_usable_slot_count() / SLOTS_PER_SPARE_SLOT;
+        let model_bytes = self.options.block_bytes;
+        let spare_bytes =
+            self.ssd_space.get_usable_bytes() / (model_bytes * SLOTS_PER_SPARE_SLOT) * model_bytes;
         let is_urgent = is_draining || self.is_headroom_low();
-        if !is_urgent && self.free_slots.get_free_count() <= 2 * spare_count {
+        let free_bytes = self.ssd_space.get_free_bytes();
+        if !is_urgent && free_bytes <= 2 * spare_bytes {
             return None;
         }
         let candidate = self.peek_queue(Queue::Demotion)?;
-        if !is_urgent && now < candidate.time + IDLE_DEMOTION_DELAY {
+        let slot_bytes = compute_slot_bytes(candidate.span.block_bytes, model_bytes);
+        let has_free_slot = free_bytes >= 2 * spare_bytes + u64::from(slot_bytes);
+        if !is_urgent && (!has_free_slot || now < candidate.time + IDLE_DEMOTION_DELAY) {
             return None;
         }
-        let mut piece = candidate.piece;
-        let block_count = count_blocks(&piece.blocks).min(max_blocks.max(1));
-        // An evicted copy that is also in DRAM becomes due again. Displacing only older copies keeps
-        // two such blocks from replacing each other forever.
-        self.evict_ssd(candidate.time, block_count + spare_count, spare_count);
-        let slots = self.free_slots.allocate(block_count)?;
-        piece.blocks.end = piece.blocks.start + count_blocks(&slots);
-        self.change_spans(&piece, |span| {
+        let mut extent_range = candidate.extent_range;
+        let block_count = (u64::from(max_blocks) * model_bytes / u64::from(slot_bytes))
+            .clamp(1, count_blocks(&extent_range.blocks).into());
+        // An evicted copy that is also in DRAM becomes due again. Displacing only copies of a lower
+        // rank keeps two such blocks from replacing each other forever.
+        let required_bytes = block_count * u64::from(slot_bytes) + spare_bytes;
+        self.evict_ssd(
+            candidate.time + candidate.protection,
+            required_bytes,
+            spare_bytes,
+        );
+        let (class_index, slots) = self.ssd_space.allocate(slot_bytes, block_count as u32)?;
+        extent_range.blocks.end = extent_range.blocks.start + count_blocks(&slots);
+        self.change_spans(&extent_range, |span| {
             span.ssd = SsdState::Writing;
-            span.slot_offset = slots.start.wrapping_sub(piece.blocks.start);
+            span.slot_class_index = class_index;
+            span.slot_offset = slots.start.wrapping_sub(extent_range.blocks.start);
         });
         let mut pin = Pin::default();
-        self.pin_piece(piece.clone(), &mut pin);
-        let extent = self.table.get(piece.id);
-        let offsets = extent.to_offsets(&piece.blocks);
+        self.pin_extent_range(extent_range.clone(), &mut pin);
+        let extent = self.table.get(extent_range.id);
+        let offsets = extent.to_offsets(&extent_range.blocks);
         Some(SsdWrite {
             keys: extent.keys[offsets.clone()].to_vec(),
             parent: extent.keys[..offsets.start].last().copied(),
             payloads: extent.payloads[offsets].iter().flatten().cloned().collect(),
             first_slot: slots.start,
+            slot_bytes,
             root: extent.root,
-            byte_count: u64::from(count_blocks(&slots)) * self.options.block_bytes,
-            piece,
+            owner: extent.owner,
+            last_use: candidate.time,
+            byte_count: u64::from(count_blocks(&slots)) * u64::from(slot_bytes),
+            extent_range,
             pin,
         })
     }
@@ -186,21 +219,23 @@ impl<P: Payload> Store<P> {
         } else {
             SsdState::Absent
         };
-        self.change_spans(&job.piece, |span| span.ssd = state);
+        self.change_spans(&job.extent_range, |span| span.ssd = state);
         self.unpin_without_use(job.pin);
         if !is_written {
             let backoff = &mut self.write_backoff;
-            self.free_slots.move_all_to(&mut backoff.quarantined_slots);
+            self.ssd_space.begin_quarantine();
             backoff.retry_at = now + WRITE_RETRY_DELAY;
-            backoff.quarantine_ends_at = now + QUARANTINE_DURATION;
+            backoff.quarantine_ends_at = Some(now + QUARANTINE_DURATION);
         }
     }
 
-    pub(crate) fn get_usable_slot_count(&self) -> u32 {
-        self.options.get_slot_count() - self.write_backoff.quarantined_slots.get_free_count()
+    /// Returns whether demotion is behind, so that an insertion may soon lose a home copy.
+    pub fn is_headroom_low(&self) -> bool {
+        self.get_committed_bytes() > self.options.dram_bytes
     }
 
-    fn is_headroom_low(&self) -> bool {
+    /// Returns the DRAM that cannot be freed without loss, plus the headroom.
+    pub(crate) fn get_committed_bytes(&self) -> u64 {
         let accounting = &self.accounting;
         let committed_bytes =
             accounting.dirty_bytes + accounting.pinned_bytes + accounting.reserved_bytes;
@@ -208,41 +243,6 @@ impl<P: Payload> Store<P> {
         let headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
         let headroom_bytes =
             headroom_bytes.min(self.options.ssd_bytes / SSD_BYTES_PER_HEADROOM_BYTE);
-        committed_bytes + headroom_bytes > self.options.dram_bytes
-    }
-
-    /// Adds `recovered`, which is ordered from least to most recently written, and frees the other
-    /// slots.
-    pub(crate) fn restore_extents(&mut self, recovered: Vec<RecoveredExtent>) {
-        let mut used_slots = Vec::new();
-        let block_bytes = self.options.block_bytes as u32;
-        for (rank, extent) in recovered.into_iter().enumerate() {
-            let id = self
-                .table
-                .create_extent(extent.root, extent.first_index, &extent.keys);
-            self.table.get_mut(id).is_recovered = true;
-            let mut start = extent.first_index;
-            for slots in extent.slots {
-                let blocks = start..start + count_blocks(&slots);
-                let slot_offset = slots.start.wrapping_sub(start);
-                start = blocks.end;
-                self.change_spans(&Piece { id, blocks }, |span| {
-                    span.ssd = SsdState::Stored;
-                    span.slot_offset = slot_offset;
-                    span.block_bytes = block_bytes;
-                    span.last_use = Timestamp(rank as u64);
-                });
-                used_slots.push(slots);
-            }
-            self.normalize_extent(id);
-        }
-        let slot_count = self.options.get_slot_count();
-        used_slots.push(slot_count..slot_count);
-        used_slots.sort_unstable_by_key(|slots| slots.start);
-        let mut free_start = 0;
-        for slots in used_slots {
-            self.free_slots.free(free_start..slots.start);
-            free_start = slots.end;
-        }
+        committed_bytes + headroom_bytes
     }
 }

@@ -1,40 +1,45 @@
 //! Lookups, pins, reservations and removal.
 
+use std::time::Duration;
+
+use kvfleet_config::Config;
 use kvfleet_protocol::{
-    BlockKey, BlockRange, Payload, Retention, StoreDigest, Tier, Timestamp, WorkerLoad,
+    BlockKey, BlockRange, Payload, Retention, StoreDigest, TenantId, Tier, Timestamp, WorkerLoad,
     WorkerProfile,
 };
 use smallvec::SmallVec;
 
 use crate::accounting::{Accounting, StoreCounters};
-use crate::disk::RecoveredExtent;
+use crate::disk::RecoveredDisk;
 use crate::events::ChangeLog;
-use crate::eviction::{Queue, QueuePositions, Queues};
 use crate::extent::{DramState, Span, SsdState, count_blocks, intersect_ranges};
 use crate::jobs::WriteBackoff;
-use crate::slots::SlotAllocator;
-use crate::table::{ExtentId, ExtentTable, Piece, Pieces};
+use crate::purge::PurgeState;
+use crate::queues::{Queue, Queues};
+use crate::ssd_space::SsdSpace;
+use crate::table::{ExtentId, ExtentRange, ExtentRanges, ExtentTable};
 
 /// Capacities count payload bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreOptions {
-    /// The size of a model block and of an SSD slot. Values of other sizes stay in DRAM.
+    /// The size of a model block, whose SSD slots have no padding.
     pub block_bytes: u64,
     pub dram_bytes: u64,
     pub ssd_bytes: u64,
+    pub max_idle_age: Duration,
+    /// How much longer than plain LRU the blocks of a tenant within its share are kept.
+    pub share_protection: Duration,
 }
 
 impl StoreOptions {
-    pub fn new(profile: &WorkerProfile, block_bytes: u64) -> Self {
+    pub fn new(profile: &WorkerProfile, config: &Config) -> Self {
         Self {
-            block_bytes,
+            block_bytes: config.model.get_block_bytes(),
+            max_idle_age: config.pool.max_idle_age,
+            share_protection: config.pool.share_protection,
             dram_bytes: profile.dram_bytes,
             ssd_bytes: profile.ssd_bytes,
         }
-    }
-
-    pub(crate) fn get_slot_count(&self) -> u32 {
-        (self.ssd_bytes / self.block_bytes).min(i32::MAX as u64) as u32
     }
 }
 
@@ -50,7 +55,7 @@ pub type Locations = SmallVec<[Location; 4]>;
 
 /// Keeps blocks in every tier that holds them, until it is passed to [`Store::unpin`].
 #[derive(Debug, Default)]
-pub struct Pin(SmallVec<[Piece; 2]>);
+pub struct Pin(SmallVec<[ExtentRange; 2]>);
 
 impl Pin {
     pub fn is_empty(&self) -> bool {
@@ -88,24 +93,32 @@ pub struct Store<P> {
     pub(crate) queues: Queues,
     pub(crate) accounting: Accounting,
     pub(crate) changes: ChangeLog,
-    pub(crate) free_slots: SlotAllocator,
+    pub(crate) ssd_space: SsdSpace,
+    pub(crate) purge: PurgeState,
     pub(crate) write_backoff: WriteBackoff,
 }
 
 impl<P: Payload> Store<P> {
     /// `recovered` comes from the disk that executes this store's jobs. Those extents appear in
     /// snapshots, not in events.
-    pub fn new(options: StoreOptions, recovered: Vec<RecoveredExtent>) -> Self {
+    pub fn new(options: StoreOptions, recovered: RecoveredDisk) -> Self {
         let mut store = Self {
             options,
             table: ExtentTable::new(),
-            queues: Queues::default(),
+            queues: Queues::new(options),
             accounting: Accounting::default(),
             changes: ChangeLog::default(),
-            free_slots: SlotAllocator::default(),
+            ssd_space: SsdSpace::new(options.ssd_bytes),
+            purge: PurgeState::new(recovered.log),
             write_backoff: WriteBackoff::default(),
         };
-        store.restore_extents(recovered);
+        (recovered.written_slots.into_iter())
+            .for_each(|slots| store.ssd_space.mark_unerased(slots));
+        (recovered.extents.into_iter()).for_each(|extent| store.restore_extent(extent));
+        // The files of several slot sizes may together exceed a capacity that was lowered.
+        if store.ssd_space.get_used_bytes() > options.ssd_bytes {
+            store.evict_ssd(Timestamp::MAX, 1, options.block_bytes);
+        }
         store.take_events();
         store
     }
@@ -113,8 +126,12 @@ impl<P: Payload> Store<P> {
     /// Returns the held parts of `blocks`.
     pub fn locate(&self, chain: &[BlockKey], blocks: BlockRange) -> Locations {
         let mut locations = Locations::new();
-        for piece in self.find_pieces_in(chain, &blocks) {
-            for (range, span) in self.table.get(piece.id).iter_spans_in(piece.blocks) {
+        for extent_range in self.find_extent_ranges_in(chain, &blocks) {
+            for (range, span) in self
+                .table
+                .get(extent_range.id)
+                .iter_spans_in(extent_range.blocks)
+            {
                 push_location(&mut locations, range, span);
             }
         }
@@ -130,16 +147,16 @@ impl<P: Payload> Store<P> {
         pin: &mut Pin,
     ) -> Locations {
         let mut locations = Locations::new();
-        for Piece { id, blocks } in self.use_pieces(now, chain, &blocks) {
-            let mut held_pieces = Pieces::new();
+        for ExtentRange { id, blocks } in self.use_extent_ranges(now, chain, &blocks) {
+            let mut held_extent_ranges = ExtentRanges::new();
             for (blocks, span) in self.table.get(id).iter_spans_in(blocks) {
                 if span.get_tier().is_some() {
                     push_location(&mut locations, blocks.clone(), span);
-                    push_piece(&mut held_pieces, Piece { id, blocks });
+                    push_extent_range(&mut held_extent_ranges, ExtentRange { id, blocks });
                 }
             }
-            for piece in held_pieces {
-                self.pin_piece(piece, pin);
+            for extent_range in held_extent_ranges {
+                self.pin_extent_range(extent_range, pin);
             }
         }
         locations
@@ -147,9 +164,9 @@ impl<P: Payload> Store<P> {
 
     /// Releases `pin` and records a use of its blocks.
     pub fn unpin(&mut self, now: Timestamp, pin: Pin) {
-        for piece in &pin.0 {
-            let extent = self.table.get_mut(piece.id);
-            extent.refresh_prefix(now, piece.blocks.end);
+        for extent_range in &pin.0 {
+            let extent = self.table.get_mut(extent_range.id);
+            extent.refresh_prefix(now, extent_range.blocks.end);
         }
         self.unpin_without_use(pin);
     }
@@ -157,12 +174,12 @@ impl<P: Payload> Store<P> {
     /// Returns the payloads of `blocks`, up to the first block that is not in DRAM.
     pub fn get_blocks(&self, chain: &[BlockKey], blocks: BlockRange) -> Vec<P> {
         let mut payloads = Vec::new();
-        for piece in self.find_pieces_in(chain, &blocks) {
-            if piece.blocks.start != blocks.start + payloads.len() as u32 {
+        for extent_range in self.find_extent_ranges_in(chain, &blocks) {
+            if extent_range.blocks.start != blocks.start + payloads.len() as u32 {
                 break;
             }
-            let extent = self.table.get(piece.id);
-            let offsets = extent.to_offsets(&piece.blocks);
+            let extent = self.table.get(extent_range.id);
+            let offsets = extent.to_offsets(&extent_range.blocks);
             payloads.reserve(offsets.len());
             let entries = extent.payloads.iter().take(offsets.end).skip(offsets.start);
             payloads.extend(entries.map_while(Clone::clone));
@@ -195,8 +212,8 @@ impl<P: Payload> Store<P> {
         blocks: BlockRange,
         retention: Retention,
     ) {
-        for piece in self.use_pieces(now, chain, &blocks) {
-            self.update_spans(&piece, |span| {
+        for extent_range in self.use_extent_ranges(now, chain, &blocks) {
+            self.update_spans(&extent_range, |span| {
                 if span.is_in_dram() {
                     span.apply_retention(retention);
                 }
@@ -206,15 +223,24 @@ impl<P: Payload> Store<P> {
 
     /// Removes unpinned copies: surplus ones, and with `includes_home` those of every tier.
     pub fn remove(&mut self, chain: &[BlockKey], blocks: BlockRange, includes_home: bool) {
-        for piece in self.find_pieces_in(chain, &blocks) {
-            self.update_spans(&piece, |span| {
-                if span.pin_count == 0 && includes_home {
-                    (span.dram, span.ssd) = (DramState::Absent, SsdState::Absent);
+        let used_bytes = self.ssd_space.get_used_bytes();
+        for extent_range in self.find_extent_ranges_in(chain, &blocks) {
+            self.update_spans(&extent_range, |span| {
+                if includes_home {
+                    span.remove_unless_pinned();
                 } else if span.pin_count == 0 && span.dram == DramState::Surplus {
                     span.dram = DramState::Absent;
                 }
             });
         }
+        if self.ssd_space.get_used_bytes() < used_bytes {
+            self.purge.request_erasure();
+        }
+    }
+
+    /// Returns the bytes of each tenant's home and SSD copies. `None` is for unknown owners.
+    pub fn list_tenant_bytes(&self) -> impl Iterator<Item = (Option<TenantId>, u64)> {
+        self.queues.list_held_bytes()
     }
 
     /// Sets the fields of `load` that describe the tiers.
@@ -227,8 +253,8 @@ impl<P: Payload> Store<P> {
         load.dram_home_bytes = self.accounting.home_bytes;
         load.dram_dirty_bytes = self.accounting.dirty_bytes;
         load.dram_pinned_bytes = self.accounting.pinned_bytes + self.accounting.reserved_bytes;
-        load.ssd_used_bytes = self.accounting.digest.ssd.block_count * self.options.block_bytes;
-        load.ssd_usable_bytes = u64::from(self.get_usable_slot_count()) * self.options.block_bytes;
+        load.ssd_used_bytes = self.ssd_space.get_used_bytes();
+        load.ssd_usable_bytes = self.ssd_space.get_usable_bytes();
     }
 
     pub fn get_counters(&self) -> StoreCounters {
@@ -248,51 +274,63 @@ impl<P: Payload> Store<P> {
         self.accounting.digest
     }
 
-    pub(crate) fn find_pieces_in(&self, chain: &[BlockKey], blocks: &BlockRange) -> Pieces {
-        clip_pieces(self.table.find_pieces(chain, blocks.end), blocks)
+    pub(crate) fn find_extent_ranges_in(
+        &self,
+        chain: &[BlockKey],
+        blocks: &BlockRange,
+    ) -> ExtentRanges {
+        clip_extent_ranges(self.table.find_extent_ranges(chain, blocks.end), blocks)
     }
 
-    /// Records a use of every held block before the end of `blocks`, and returns its pieces.
-    pub(crate) fn use_pieces(
+    /// Records a use of every held block before the end of `blocks`, and returns its extent ranges.
+    pub(crate) fn use_extent_ranges(
         &mut self,
         now: Timestamp,
         chain: &[BlockKey],
         blocks: &BlockRange,
-    ) -> Pieces {
-        let pieces = self.table.find_pieces(chain, blocks.end);
-        for piece in &pieces {
-            let extent = self.table.get_mut(piece.id);
-            extent.refresh_prefix(now, piece.blocks.end);
+    ) -> ExtentRanges {
+        let extent_ranges = self.table.find_extent_ranges(chain, blocks.end);
+        for extent_range in &extent_ranges {
+            let extent = self.table.get_mut(extent_range.id);
+            extent.refresh_prefix(now, extent_range.blocks.end);
         }
-        clip_pieces(pieces, blocks)
+        clip_extent_ranges(extent_ranges, blocks)
     }
 
-    pub(crate) fn pin_piece(&mut self, piece: Piece, pin: &mut Pin) {
-        self.update_spans(&piece, |span| span.pin_count += 1);
+    pub(crate) fn pin_extent_range(&mut self, extent_range: ExtentRange, pin: &mut Pin) {
+        self.update_spans(&extent_range, |span| span.pin_count += 1);
         self.accounting.pin_count += u64::from(pin.is_empty());
-        push_piece(&mut pin.0, piece);
+        push_extent_range(&mut pin.0, extent_range);
     }
 
     pub(crate) fn unpin_without_use(&mut self, pin: Pin) {
         self.accounting.pin_count -= u64::from(!pin.is_empty());
-        for piece in &pin.0 {
-            self.update_spans(piece, |span| span.pin_count -= 1);
+        for extent_range in &pin.0 {
+            self.update_spans(extent_range, |span| span.pin_count -= 1);
         }
     }
 
-    /// Applies `change` to the spans of `piece`. The extent is removed if nothing is left of it.
-    pub(crate) fn update_spans(&mut self, piece: &Piece, change: impl FnMut(&mut Span)) {
-        self.change_spans(piece, change);
-        self.normalize_extent(piece.id);
+    /// Applies `change` to the spans of `extent_range`. The extent is removed if nothing is left of it.
+    pub(crate) fn update_spans(
+        &mut self,
+        extent_range: &ExtentRange,
+        change: impl FnMut(&mut Span),
+    ) {
+        self.change_spans(extent_range, change);
+        self.normalize_extent(extent_range.id);
     }
 
     /// The only function that changes which tiers hold a block, so totals, payloads, slots and
     /// events cannot diverge from the spans. `normalize_extent` must follow.
-    pub(crate) fn change_spans(&mut self, piece: &Piece, mut change: impl FnMut(&mut Span)) {
-        let extent = self.table.get_mut(piece.id);
-        let first_span_index = extent.split_spans_at(piece.blocks.start);
-        let mut start = piece.blocks.start;
-        for span_index in first_span_index..extent.split_spans_at(piece.blocks.end) {
+    pub(crate) fn change_spans(
+        &mut self,
+        extent_range: &ExtentRange,
+        mut change: impl FnMut(&mut Span),
+    ) {
+        let extent = self.table.get_mut(extent_range.id);
+        let first_span_index = extent.split_spans_at(extent_range.blocks.start);
+        let mut start = extent_range.blocks.start;
+        for span_index in first_span_index..extent.split_spans_at(extent_range.blocks.end) {
             let before = extent.spans[span_index];
             let mut after = before;
             change(&mut after);
@@ -310,11 +348,13 @@ impl<P: Payload> Store<P> {
             }
             if before.ssd != SsdState::Absent && after.ssd == SsdState::Absent {
                 let first_slot = before.get_slot(blocks.start);
-                self.free_slots
-                    .free(first_slot..first_slot + count_blocks(&blocks));
+                self.ssd_space.free(
+                    before.slot_class_index,
+                    first_slot..first_slot + count_blocks(&blocks),
+                );
             }
             if (before.dram, before.is_on_ssd()) != (after.dram, after.is_on_ssd()) {
-                self.changes.record_change(piece.id, extent);
+                self.changes.record_change(extent_range.id, extent);
             }
         }
     }
@@ -332,34 +372,41 @@ impl<P: Payload> Store<P> {
             let mut extent = self.table.remove_extent(id);
             self.queues.remove_extent(id, &mut extent.queue_positions);
             self.changes.record_removal(&extent);
+            self.purge.forget_extent(id);
             return;
         };
         if occupied.start != extent.start {
             self.queues.remove_extent(id, &mut extent.queue_positions);
-            extent.queue_positions = QueuePositions::new(occupied.start);
         }
-        self.queues
-            .enqueue_extent(id, extent, self.options.block_bytes);
         if occupied != (extent.start..extent.get_end()) {
             self.table.trim_extent(id, occupied);
         }
+        self.queues.enqueue_extent(id, self.table.get_mut(id));
     }
 }
 
-pub(crate) fn clip_pieces(mut pieces: Pieces, blocks: &BlockRange) -> Pieces {
-    pieces.retain(|piece| {
-        piece.blocks = intersect_ranges(&piece.blocks, blocks);
-        !piece.blocks.is_empty()
+pub(crate) fn clip_extent_ranges(
+    mut extent_ranges: ExtentRanges,
+    blocks: &BlockRange,
+) -> ExtentRanges {
+    extent_ranges.retain(|extent_range| {
+        extent_range.blocks = intersect_ranges(&extent_range.blocks, blocks);
+        !extent_range.blocks.is_empty()
     });
-    pieces
+    extent_ranges
 }
 
-pub(crate) fn push_piece<A: smallvec::Array<Item = Piece>>(pieces: &mut SmallVec<A>, piece: Piece) {
-    match pieces.last_mut() {
-        Some(last) if last.id == piece.id && last.blocks.end == piece.blocks.start => {
-            last.blocks.end = piece.blocks.end;
+pub(crate) fn push_extent_range<A: smallvec::Array<Item = ExtentRange>>(
+    extent_ranges: &mut SmallVec<A>,
+    extent_range: ExtentRange,
+) {
+    match extent_ranges.last_mut() {
+        Some(last)
+            if last.id == extent_range.id && last.blocks.end == extent_range.blocks.start =>
+        {
+            last.blocks.end = extent_range.blocks.end;
         }
-        _ => pieces.push(piece),
+        _ => extent_ranges.push(extent_range),
     }
 }
 

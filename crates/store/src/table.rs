@@ -11,12 +11,12 @@ pub(crate) type ExtentId = u32;
 
 /// The blocks of one chain in one extent.
 #[derive(Clone, Debug)]
-pub(crate) struct Piece {
+pub(crate) struct ExtentRange {
     pub id: ExtentId,
     pub blocks: BlockRange,
 }
 
-pub(crate) type Pieces = SmallVec<[Piece; 4]>;
+pub(crate) type ExtentRanges = SmallVec<[ExtentRange; 4]>;
 
 struct StartCount {
     start: u32,
@@ -50,13 +50,22 @@ impl<P> ExtentTable<P> {
         &mut self.extents[id as usize]
     }
 
-    /// Returns the pieces of `chain[..end]`, in order. Each starts where its extent starts.
-    pub fn find_pieces(&self, chain: &[BlockKey], end: u32) -> Pieces {
+    pub fn has_start_before(&self, root: u32, block_index: u32) -> bool {
+        (self.starts.get(&root)).is_some_and(|starts| starts[0].start < block_index)
+    }
+
+    pub fn get_whole_range(&self, id: ExtentId) -> ExtentRange {
+        let blocks = self.get(id).start..self.get(id).get_end();
+        ExtentRange { id, blocks }
+    }
+
+    /// Returns the extent ranges of `chain[..end]`, in order. Each starts where its extent starts.
+    pub fn find_extent_ranges(&self, chain: &[BlockKey], end: u32) -> ExtentRanges {
         let chain = &chain[..chain.len().min(end as usize)];
-        let mut pieces = Pieces::new();
+        let mut extent_ranges = ExtentRanges::new();
         let root = chain.first().map(|key| key.to_fingerprint());
         let Some((&root, starts)) = root.and_then(|root| self.starts.get_key_value(&root)) else {
-            return pieces;
+            return extent_ranges;
         };
         let mut matched_end = 0;
         for &StartCount { start, .. } in starts {
@@ -79,10 +88,10 @@ impl<P> ExtentTable<P> {
             if (extent.root, extent.start) == (root, start) && matched_count > 0 {
                 matched_end = start + matched_count;
                 let blocks = start..matched_end;
-                pieces.push(Piece { id, blocks });
+                extent_ranges.push(ExtentRange { id, blocks });
             }
         }
-        pieces
+        extent_ranges
     }
 
     /// Creates an extent of vacant blocks, which the caller must fill.

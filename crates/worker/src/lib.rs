@@ -10,6 +10,8 @@
 //! | [`driver`] | Sockets, threads and files | `worker` |
 
 mod blocks;
+mod decommission;
+mod deletion_sync;
 pub mod driver;
 pub mod engine;
 mod lifecycle;

@@ -19,7 +19,13 @@ const ENGINE_SLOWDOWN_LIMIT: u32 = 4;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum DrainState {
     Serving,
-    Draining { started_at: Timestamp },
+    /// It ends its requests as in a drain, but does not exit.
+    Decommissioning {
+        started_at: Timestamp,
+    },
+    Draining {
+        started_at: Timestamp,
+    },
     Drained,
 }
 
@@ -51,16 +57,25 @@ impl Lifecycle {
 
     /// Returns false if a drain has started before.
     pub fn start_drain(&mut self, now: Timestamp) -> bool {
-        let is_first = self.drain == DrainState::Serving;
+        let is_first = matches!(
+            self.drain,
+            DrainState::Serving | DrainState::Decommissioning { .. }
+        );
         if is_first {
             self.drain = DrainState::Draining { started_at: now };
         }
         is_first
     }
 
+    pub fn start_decommission(&mut self, now: Timestamp) {
+        if self.drain == DrainState::Serving {
+            self.drain = DrainState::Decommissioning { started_at: now };
+        }
+    }
+
     /// Returns whether the remaining requests must move to other workers.
     pub fn is_handover_due(&self, now: Timestamp) -> bool {
-        matches!(self.drain, DrainState::Draining { started_at } if now >= started_at + self.drain_timeout)
+        matches!(self.drain, DrainState::Draining { started_at } | DrainState::Decommissioning { started_at } if now >= started_at + self.drain_timeout)
     }
 
     /// Returns true once, when the process may exit. `is_idle` says that nothing would be lost.

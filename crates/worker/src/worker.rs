@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AttemptId, Chain, FetchReply, FetchRequest, Message, NetworkCommand, NetworkEvent, NodeId,
-    Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+    AttemptId, CacheScope, Chain, FetchReply, FetchRequest, HandoverMessage, Message,
+    NetworkCommand, NetworkEvent, NodeId, Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
-use kvfleet_store::{SsdWrite, Store};
+use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
 use crate::blocks::{BlockCommand, BlockManager, FetchId, OutboundId, Put, PutError, SsdReadJob};
+use crate::decommission::Decommission;
+use crate::deletion_sync::DeletionSync;
 use crate::engine::{Engine, EngineEvent};
 use crate::lifecycle::Lifecycle;
 use crate::reports::{ALL_STREAMS, ReportContents, Reporter};
@@ -51,6 +53,8 @@ pub struct Worker<E: Engine> {
     requests: Requests,
     reporter: Reporter,
     lifecycle: Lifecycle,
+    deletion_sync: DeletionSync,
+    decommission: Decommission,
     ticks: Ticks,
     role: RoleState,
     /// The outputs that no part holds.
@@ -66,7 +70,7 @@ impl<E: Engine> Worker<E> {
         now: Timestamp,
         config: &Config,
         options: WorkerOptions,
-        store: Store<E::Payload>,
+        mut store: Store<E::Payload>,
         engine: E,
     ) -> Self {
         let WorkerOptions {
@@ -81,12 +85,15 @@ impl<E: Engine> Worker<E> {
             (config.model.block_tokens, config.model.get_block_bytes()),
             "the engine's block tokens and block bytes differ from those of [model]"
         );
+        store.expire_blocks(now);
         Self {
             engine,
             blocks: BlockManager::new(config, id, role, seed, store),
             requests: Requests::new(config, id, role, &profile),
             reporter: Reporter::new(&config.worker, profile.to_worker_profile(config)),
             lifecycle: Lifecycle::new(now, config),
+            deletion_sync: DeletionSync::default(),
+            decommission: Decommission::new(id, config.pool.stripe_blocks),
             ticks: Ticks::new(now, &config.worker, seed),
             role: RoleState::new(config, role, is_elastic),
             outputs: VecDeque::new(),
@@ -105,7 +112,7 @@ impl<E: Engine> Worker<E> {
                         peer.id,
                         scheduler_rank.unwrap_or(u32::MAX),
                     );
-                    worker.start_report_stream(now, peer.id);
+                    (worker.deletion_sync).add_scheduler(peer.id, worker.blocks.get_store());
                 }
                 Role::Gateway => worker.requests.add_gateway(now, peer.id),
                 _ => {}
@@ -125,6 +132,8 @@ impl<E: Engine> Worker<E> {
             NetworkEvent::Disconnected(node) => {
                 worker.reporter.remove_stream(node);
                 worker.role.remove_scheduler(node);
+                worker.deletion_sync.remove_scheduler(node);
+                worker.decommission.remove_scheduler(node);
                 if let Some(gateway) = worker.requests.find_gateway(node) {
                     let (requests, mut context) = worker.borrow_requests(now);
                     requests.remove_gateway(&mut context, gateway);
@@ -229,8 +238,19 @@ impl<E: Engine> Worker<E> {
         });
     }
 
-    pub fn begin_put(&mut self, now: Timestamp, byte_count: u64) -> Result<Put, PutError> {
-        self.blocks.begin_put(now, byte_count)
+    pub fn handle_ssd_erasure(&mut self, now: Timestamp, job: SsdErasure, is_executed: bool) {
+        self.apply_input(now, |worker| {
+            worker.blocks.handle_ssd_erasure(now, job, is_executed)
+        });
+    }
+
+    pub fn begin_put(
+        &mut self,
+        now: Timestamp,
+        scope: CacheScope,
+        byte_count: u64,
+    ) -> Result<Put, PutError> {
+        self.blocks.begin_put(now, scope, byte_count)
     }
 
     /// Stores a pool client's verified blocks as home copies.
@@ -270,7 +290,7 @@ impl<E: Engine> Worker<E> {
             Some(RequestOutput::PrefillStarted(attempt)) => Some(Output::PrefillStarted(attempt)),
             None => (self.blocks.poll_command().map(Output::Blocks))
                 .or_else(|| self.engine.poll_job().map(Output::EngineJob))
-                .or_else(|| self.reporter.poll_command().map(Output::Network))
+                .or_else(|| self.poll_scheduler_command().map(Output::Network))
                 .or_else(|| self.outputs.pop_front()),
         }
     }
@@ -411,7 +431,26 @@ impl<E: Engine> Worker<E> {
     fn handle_scheduler_message(&mut self, now: Timestamp, scheduler: NodeId, message: Message) {
         self.role.record_receipt(now, scheduler);
         match message {
+            Message::Deletion(message) => {
+                if (self.deletion_sync).handle_message(
+                    scheduler,
+                    *message,
+                    self.blocks.get_store_mut(),
+                ) {
+                    self.blocks.mark_log_current();
+                    self.start_report_stream(now, scheduler);
+                }
+            }
             _ if !self.reporter.has_stream(scheduler) => {}
+            Message::Handover(message) => match *message {
+                HandoverMessage::Decommission => {
+                    self.lifecycle.start_decommission(now);
+                    self.blocks.close();
+                    self.decommission.start(scheduler);
+                }
+                HandoverMessage::Offer(offer) => self.blocks.handle_offer(now, scheduler, offer),
+                HandoverMessage::Reply(reply) => self.decommission.handle_reply(now, reply),
+            },
             Message::Resync => self.start_report_stream(now, scheduler),
             Message::PoolOrder(order) => self.blocks.handle_pool_order(now, *order),
             Message::ProposeRole(proposal) if self.lifecycle.is_accepting() => {
@@ -442,6 +481,14 @@ impl<E: Engine> Worker<E> {
             Some(SwitchAction::HandOverRequests) => self.hand_over_requests(now),
             Some(SwitchAction::SwitchEngine(role)) => self.engine.switch_role(now, role),
         }
+    }
+
+    #[inline]
+    fn poll_scheduler_command(&mut self) -> Option<NetworkCommand> {
+        (self.reporter.poll_command())
+            .or_else(|| self.deletion_sync.poll_command())
+            .or_else(|| self.decommission.poll_command())
+            .or_else(|| self.blocks.poll_network_command())
     }
 
     fn start_report_stream(&mut self, now: Timestamp, scheduler: NodeId) {
@@ -487,6 +534,13 @@ impl<E: Engine> Worker<E> {
             self.engine.probe_health();
         }
         self.advance_role_switch(now);
+        let is_busy = self.requests.has_attempts() || self.blocks.has_copies();
+        let (store, schedulers) = (
+            self.blocks.get_store_mut(),
+            self.deletion_sync.list_schedulers(),
+        );
+        self.decommission.run_tick(now, store, schedulers, is_busy);
+        (self.deletion_sync).announce_state(store, self.decommission.is_finished());
         if self.lifecycle.is_handover_due(now) {
             self.hand_over_requests(now);
         }

@@ -151,6 +151,7 @@ impl<C> RequestManager<C> {
         let keys = (0..block_count).map(|_| BlockKey::from_bits(self.random.random()));
         submission.prompt = Arc::new(Prompt {
             namespace: Namespace::default(),
+            owner: Default::default(),
             chain: keys.collect(),
             block_seeds: vec![0; block_count as usize],
             last_prefix_hash: [0; 32],

@@ -49,6 +49,8 @@ impl<C> RequestManager<C> {
         let plan_request = PlanRequest {
             attempt: request.attempt,
             tenant: submission.tenant,
+            salt: prompt.owner.scope.salt,
+            deletion_epoch: prompt.owner.epoch,
             priority: submission.priority,
             chain: prompt.chain.clone(),
             prompt_tokens: prompt.get_token_count(self.block_tokens),

@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, Chain, FetchStep, NodeId, Retention, Tier, Timestamp};
+use kvfleet_protocol::{
+    BlockKey, BlockOwner, Chain, FetchStep, NodeId, PlanRequest, Retention, Tier, Timestamp,
+};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -35,6 +37,7 @@ const DROP_TIMEOUT: Duration = Duration::from_secs(120);
 
 struct HotPrefix {
     chain: Chain,
+    owner: BlockOwner,
     target_copy_count: u32,
     transfer_time: Duration,
     last_hot_at: Timestamp,
@@ -59,11 +62,11 @@ impl Replicator {
         }
     }
 
-    /// Returns whether the prefix of `chain` that `demand` describes is hot.
+    /// Returns whether the prefix of `request` that `demand` describes is hot.
     pub fn observe_demand(
         &mut self,
         now: Timestamp,
-        chain: &[BlockKey],
+        request: &PlanRequest,
         demand: &Demand,
         is_planned_here: bool,
     ) -> bool {
@@ -71,12 +74,13 @@ impl Replicator {
         if demand.recent_request_count < MIN_RECENT_REQUESTS || target_copy_count <= 1 {
             return false;
         }
-        let keys = &chain[..demand.block_count as usize];
+        let keys = &request.chain[..demand.block_count as usize];
         let key = keys[keys.len() - 1];
         let prefix = self.prefixes.entry(key).or_insert_with(|| {
             self.checks.push(Reverse((now, key)));
             HotPrefix {
                 chain: keys.into(),
+                owner: request.get_owner(),
                 target_copy_count,
                 transfer_time: demand.transfer_time,
                 last_hot_at: now,
@@ -206,7 +210,7 @@ impl Pool {
             };
             for step in steps {
                 self.orders
-                    .push_copy(worker, &prefix.chain, step, retention);
+                    .push_copy(worker, &prefix.chain, step, retention, prefix.owner);
             }
         }
         prefix.transfer_time.max(MIN_ROUND_INTERVAL)

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AttemptId, BlockKey, BlockRange, Chain, FetchStep, NodeId, Plan, PlanRequest, PoolOrder,
-    Retention, Timestamp, WorkerLoad, WorkerProfile,
+    AttemptId, BlockKey, BlockOwner, BlockRange, Chain, FetchStep, NodeId, Plan, PlanRequest,
+    PoolOrder, Retention, Timestamp, WorkerLoad, WorkerProfile,
 };
 use smallvec::SmallVec;
 
@@ -51,6 +51,7 @@ struct PreparedPlan {
     attempt: AttemptId,
     expires_at: Timestamp,
     chain: Chain,
+    owner: BlockOwner,
     stripes: Stripes,
     copies: SmallVec<[(WorkerIndex, BlockRange, CopyPurpose); 8]>,
     /// The decode worker, whose egress is idle, and then the last prefill worker, whose egress
@@ -70,11 +71,13 @@ impl OrderQueue {
         chain: &Chain,
         step: FetchStep,
         retention: Retention,
+        owner: BlockOwner,
     ) {
         let order = PoolOrder::Copy {
             chain: chain.clone(),
             step,
             retention,
+            owner,
         };
         self.0.push_back((worker, order));
     }
@@ -170,9 +173,7 @@ impl Pool {
         plan: &mut Plan,
     ) {
         let demand = self.demand.record_request(now, &request.chain, lookup);
-        let is_hot = self
-            .replicator
-            .observe_demand(now, &request.chain, &demand, true);
+        let is_hot = self.replicator.observe_demand(now, request, &demand, true);
         let keep_for = if is_hot {
             HOT_SURPLUS_KEEP_FOR
         } else {
@@ -220,6 +221,7 @@ impl Pool {
             attempt: request.attempt,
             expires_at: now + PREPARED_PLAN_TIMEOUT,
             chain: request.chain.clone(),
+            owner: request.get_owner(),
             stripes,
             copies,
             sources: sources.map(|assignment| assignment.worker).collect(),
@@ -260,13 +262,14 @@ impl Pool {
                 sources: SmallVec::from_slice(&prepared.sources[..source_count]),
             };
             self.orders
-                .push_copy(*worker, &prepared.chain, step, retention);
+                .push_copy(*worker, &prepared.chain, step, retention, prepared.owner);
         }
         for stripe in new_stripes {
             self.homes
                 .record_order(now, prepared.first_token_after, &prepared.chain, stripe);
         }
-        self.repair.record_chain(prepared.chain, &prepared.stripes);
+        self.repair
+            .record_chain(prepared.chain, prepared.owner, &prepared.stripes);
     }
 
     pub fn handle_cancelled(&mut self, attempt: AttemptId) {
@@ -278,8 +281,7 @@ impl Pool {
     pub fn handle_shared(&mut self, now: Timestamp, request: &PlanRequest, lookup: &ChainLookup) {
         if self.take_prepared_plan(request.attempt).is_none() {
             let demand = self.demand.record_request(now, &request.chain, lookup);
-            self.replicator
-                .observe_demand(now, &request.chain, &demand, false);
+            self.replicator.observe_demand(now, request, &demand, false);
         }
     }
 

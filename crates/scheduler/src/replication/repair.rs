@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfleet_protocol::{Chain, FetchStep, Retention, Timestamp};
+use kvfleet_protocol::{BlockOwner, Chain, FetchStep, Retention, Timestamp};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
@@ -23,6 +23,7 @@ const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 
 struct RecentChain {
     chain: Chain,
+    owner: BlockOwner,
     homes: SmallVec<[WorkerIndex; 10]>,
 }
 
@@ -37,13 +38,17 @@ pub(super) struct RepairScan {
 }
 
 impl RepairScan {
-    pub fn record_chain(&mut self, chain: Chain, stripes: &[Stripe]) {
+    pub fn record_chain(&mut self, chain: Chain, owner: BlockOwner, stripes: &[Stripe]) {
         if self.recent_chains.len() == MAX_RECENT_CHAINS {
             self.recent_chains.pop_front();
             self.unchecked_count = self.unchecked_count.saturating_sub(1);
         }
         let homes = stripes.iter().map(|stripe| stripe.worker).collect();
-        self.recent_chains.push_back(RecentChain { chain, homes });
+        self.recent_chains.push_back(RecentChain {
+            chain,
+            owner,
+            homes,
+        });
     }
 
     pub fn record_loss(&mut self, now: Timestamp, worker: WorkerIndex) {
@@ -83,6 +88,7 @@ impl Pool {
     pub(super) fn repair_next_chains(&mut self, now: Timestamp, index: &BlockIndex) {
         for position in self.repair.find_affected_chains(now) {
             let chain = self.repair.recent_chains[position].chain.clone();
+            let owner = self.repair.recent_chains[position].owner;
             index.find_holdings(&chain, now.0, &mut self.lookup);
             let stripes = self.select_homes(now, &chain);
             self.repair.recent_chains[position].homes =
@@ -98,7 +104,7 @@ impl Pool {
                     sources: SmallVec::new(),
                 };
                 self.orders
-                    .push_copy(stripe.worker, &chain, step, Retention::Home);
+                    .push_copy(stripe.worker, &chain, step, Retention::Home, owner);
             }
         }
     }

@@ -98,6 +98,8 @@ impl Fixture {
             deadline_after: Duration::from_secs(100),
             is_resumed: false,
             is_credited: false,
+            salt: 0,
+            deletion_epoch: 0,
             round_trip: Duration::from_millis(1),
             excluded_workers: Vec::new(),
             busy_workers: Vec::new(),

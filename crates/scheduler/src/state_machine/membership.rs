@@ -14,6 +14,7 @@ use crate::WorkerIndex;
 
 impl Scheduler {
     pub(super) fn handle_connection(&mut self, peer: &NodeInfo) {
+        self.log_relay.add_peer(peer);
         // An address can return as another process, even with another role.
         if let Some(index) = self.workers.find_index(peer.id) {
             let worker = &mut self.workers[index];
@@ -34,6 +35,7 @@ impl Scheduler {
 
     pub(super) fn handle_disconnection(&mut self, now: Timestamp, peer: NodeId) {
         self.gateways.remove(peer);
+        self.log_relay.remove_peer(peer);
         if let Some(index) = self.workers.find_index(peer) {
             self.workers[index].is_connected = false;
             self.suspend_worker(now, index, "disconnected");

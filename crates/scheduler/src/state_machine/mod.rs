@@ -1,10 +1,12 @@
 //! The scheduler's state machine: membership, the index and the planner, without I/O.
 
 mod backlog;
+mod decommission;
 mod gateways;
 mod health;
 mod index_feed;
 mod inspection;
+mod log_relay;
 mod membership;
 mod pool_queries;
 mod readiness;
@@ -30,6 +32,7 @@ use crate::status::Totals;
 use crate::telemetry::{DecisionLog, PlanState, PrefixSampler, TrafficHistory};
 use gateways::GatewayTable;
 use index_feed::IndexFeed;
+use log_relay::LogRelay;
 use readiness::Readiness;
 use silence::SilenceClock;
 use workers::WorkerTable;
@@ -45,6 +48,7 @@ pub struct Scheduler {
     gateways: GatewayTable,
     index_feed: IndexFeed,
     planner: Planner,
+    log_relay: LogRelay,
     health: HealthMonitor,
     readiness: Readiness,
     silence_clock: SilenceClock,
@@ -62,6 +66,7 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
+    /// `seed` must differ from that of every other process.
     pub fn new(config: &Config, seed: u64, now: Timestamp) -> Self {
         Self {
             config: config.clone(),
@@ -70,6 +75,7 @@ impl Scheduler {
             index_feed: IndexFeed::new(config.pool.stripe_blocks, now),
             planner: Planner::new(config, seed),
             health: HealthMonitor::new(seed),
+            log_relay: LogRelay::new(seed),
             readiness: Readiness::default(),
             silence_clock: SilenceClock::default(),
             lookup: ChainLookup::default(),
@@ -121,6 +127,12 @@ impl Scheduler {
                 if let Some(worker) = self.workers.find_index(*peer) {
                     self.handle_report(now, worker, report);
                 }
+            }
+            NetworkEvent::Received(peer, Message::Deletion(message)) => {
+                (self.log_relay).handle_message(now, *peer, message, &mut self.outputs);
+            }
+            NetworkEvent::Received(peer, Message::Handover(message)) => {
+                self.relay_handover(*peer, message)
             }
             NetworkEvent::Received(peer, message) => {
                 if self.gateways.contains(*peer) {
@@ -229,6 +241,7 @@ impl Scheduler {
         self.silence_clock.advance(now - self.last_tick_at);
         self.last_tick_at = now;
         self.traffic.handle_tick(now);
+        self.log_relay.handle_tick(now, &mut self.outputs);
         let counts = self.check_workers(now);
         self.check_health(now);
         if self.readiness.update(now, counts) || now >= self.next_heartbeat_at {

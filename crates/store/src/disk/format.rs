@@ -1,9 +1,9 @@
-//! Version 1 of the SSD format. Integers are little-endian.
+//! Version 2 of the SSD format. Integers are little-endian.
 //!
-//! The record file has one record for each slot, at `slot * RECORD_BYTES`. The data file has the
-//! slot's payload at `slot * block_bytes`. Neither has a header or depends on the capacity. A
-//! record's checksum is seeded with the version, the block size and the slot, so the records of
-//! another layout are invalid, like zeroed or damaged ones.
+//! Each slot size has a record file with one record for each slot, at `slot * RECORD_BYTES`, and a
+//! data file with the slot's payload and zero padding at `slot * slot_bytes`. Neither has a header
+//! or depends on the capacity. A record's checksum is seeded with the version, the slot size and
+//! the slot, so the records of another layout are invalid, like erased or damaged ones.
 //!
 //! | Offset | Bytes | Field |
 //! | --- | --- | --- |
@@ -13,59 +13,137 @@
 //! | 32 | 8 | sequence number |
 //! | 40 | 4 | root |
 //! | 44 | 4 | block index |
-//! | 48 | 8 | XXH3-64 of the bytes above |
+//! | 48 | 4 | length of the payload |
+//! | 52 | 4 | 1 if the owner is known, else 0 |
+//! | 56 | 24 | the owner's tenant, salt and epoch |
+//! | 80 | 8 | XXH3-64 of the bytes above |
+//! | 88 | 8 | last use, in nanoseconds of Unix time |
+//!
+//! The last use is outside the checksum, so that renewing it cannot fail a concurrent read.
+//! A record of version 1 has the first 48 bytes and their checksum.
 
 use bytes::{Buf, BufMut};
-use kvfleet_protocol::BlockKey;
+use kvfleet_protocol::{BlockKey, BlockOwner, CacheScope, TenantId, Timestamp};
 use twox_hash::XxHash3_64;
 
 use super::recovery::SlotRecord;
 
-pub(super) const RECORD_FILE_NAME: &str = "kvfleet-v1.records";
-pub(super) const DATA_FILE_NAME: &str = "kvfleet-v1.blocks";
-pub(super) const RECORD_BYTES: usize = 56;
-const FORMAT_VERSION: u64 = 1;
+pub(super) const RECORD_BYTES: usize = 96;
+pub(super) const VERSION_1_RECORD_BYTES: usize = 56;
+const FORMAT_VERSION: u64 = 2;
+const FILE_NAME_PREFIX: &str = "kvfleet-v2-";
 
-fn compute_record_checksum(fields: &[u8], block_bytes: u64, slot: u32) -> u64 {
-    let layout = [FORMAT_VERSION, block_bytes, slot.into()].map(u64::to_le_bytes);
+/// A record with what it says of its slot's bytes.
+#[derive(Clone, Copy)]
+pub(super) struct PayloadRecord {
+    pub record: SlotRecord,
+    pub checksum: u64,
+    pub length: u32,
+}
+
+pub(super) fn format_record_file_name(slot_bytes: u32) -> String {
+    format!("{FILE_NAME_PREFIX}{slot_bytes}.records")
+}
+
+pub(super) fn format_data_file_name(slot_bytes: u32) -> String {
+    format!("{FILE_NAME_PREFIX}{slot_bytes}.blocks")
+}
+
+/// Returns the slot size of the record file or data file `name`.
+pub(super) fn parse_file_name(name: &str) -> Option<u32> {
+    let (digits, _) = name.strip_prefix(FILE_NAME_PREFIX)?.split_once('.')?;
+    let slot_bytes = digits.parse().ok().filter(|&slot_bytes| slot_bytes > 0)?;
+    (name == format_record_file_name(slot_bytes) || name == format_data_file_name(slot_bytes))
+        .then_some(slot_bytes)
+}
+
+fn compute_record_checksum(fields: &[u8], version: u64, slot_bytes: u32, slot: u32) -> u64 {
+    let layout = [version, slot_bytes.into(), slot.into()].map(u64::to_le_bytes);
     XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(layout.as_flattened()), fields)
 }
 
 pub(super) fn encode_record(
-    record: &SlotRecord,
-    payload_checksum: u64,
-    block_bytes: u64,
+    payload: &PayloadRecord,
+    slot_bytes: u32,
     slot: u32,
     output: &mut Vec<u8>,
 ) {
-    let start = output.len();
+    let (start, record) = (output.len(), &payload.record);
+    let owner = record.owner.unwrap_or_default();
     output.put_slice(&record.key.0);
-    output.put_u64_le(payload_checksum);
+    output.put_u64_le(payload.checksum);
     output.put_u64_le(record.parent);
     output.put_u64_le(record.sequence_number);
     output.put_u32_le(record.root);
     output.put_u32_le(record.block_index);
-    output.put_u64_le(compute_record_checksum(&output[start..], block_bytes, slot));
+    output.put_u32_le(payload.length);
+    output.put_u32_le(record.owner.is_some().into());
+    output.put_u64_le(owner.scope.tenant.0);
+    output.put_u64_le(owner.scope.salt);
+    output.put_u64_le(owner.epoch);
+    let fields = &output[start..];
+    output.put_u64_le(compute_record_checksum(
+        fields,
+        FORMAT_VERSION,
+        slot_bytes,
+        slot,
+    ));
+    output.put_u64_le(record.last_use.0);
 }
 
-/// Returns the record and its payload's checksum, or `None` if `bytes` is not a valid record.
+/// Returns `None` if `bytes` is not a valid record.
 pub(super) fn decode_record(
     bytes: &[u8; RECORD_BYTES],
-    block_bytes: u64,
+    slot_bytes: u32,
     slot: u32,
-) -> Option<(SlotRecord, u64)> {
-    let (mut fields, checksum) = bytes.split_last_chunk()?;
-    if u64::from_le_bytes(*checksum) != compute_record_checksum(fields, block_bytes, slot) {
+) -> Option<PayloadRecord> {
+    let (sealed, last_use) = bytes.split_last_chunk()?;
+    let (mut payload, mut fields) = decode_shared_fields(sealed, FORMAT_VERSION, slot_bytes, slot)?;
+    payload.length = fields.get_u32_le();
+    payload.record.owner = (fields.get_u32_le() == 1).then(|| BlockOwner {
+        scope: CacheScope {
+            tenant: TenantId(fields.get_u64_le()),
+            salt: fields.get_u64_le(),
+        },
+        epoch: fields.get_u64_le(),
+    });
+    payload.record.last_use = Timestamp(u64::from_le_bytes(*last_use));
+    Some(payload)
+}
+
+/// Returns a record without an owner or a last use, or `None` if `bytes` is not valid.
+pub(super) fn decode_version_1_record(
+    bytes: &[u8; VERSION_1_RECORD_BYTES],
+    slot_bytes: u32,
+    slot: u32,
+) -> Option<PayloadRecord> {
+    decode_shared_fields(bytes, 1, slot_bytes, slot).map(|(payload, _)| payload)
+}
+
+/// Verifies the checksum that ends `sealed`. Returns the fields of both versions, and the rest.
+fn decode_shared_fields(
+    sealed: &[u8],
+    version: u64,
+    slot_bytes: u32,
+    slot: u32,
+) -> Option<(PayloadRecord, &[u8])> {
+    let (mut fields, checksum) = sealed.split_last_chunk()?;
+    if u64::from_le_bytes(*checksum) != compute_record_checksum(fields, version, slot_bytes, slot) {
         return None;
     }
     let key = BlockKey::from_bits(fields.get_u128_le());
-    let payload_checksum = fields.get_u64_le();
-    let record = SlotRecord {
-        key,
-        parent: fields.get_u64_le(),
-        sequence_number: fields.get_u64_le(),
-        root: fields.get_u32_le(),
-        block_index: fields.get_u32_le(),
+    let payload = PayloadRecord {
+        checksum: fields.get_u64_le(),
+        record: SlotRecord {
+            key,
+            parent: fields.get_u64_le(),
+            sequence_number: fields.get_u64_le(),
+            root: fields.get_u32_le(),
+            block_index: fields.get_u32_le(),
+            owner: None,
+            last_use: Timestamp::ZERO,
+        },
+        length: slot_bytes,
     };
-    Some((record, payload_checksum))
+    Some((payload, fields))
 }

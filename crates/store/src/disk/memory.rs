@@ -4,17 +4,25 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use kvfleet_protocol::{BlockKey, Payload};
+use kvfleet_protocol::{BlockKey, BlockOwner, DeletionLog, Payload};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 
-use super::recovery::{RecoveredExtent, SlotRecord, link_records, rebuild_extents};
-use crate::{SsdRead, SsdWrite};
+use super::recovery::{RecoveredDisk, SlotRecord, WrittenSlot, link_records, rebuild_extents};
+use crate::ssd_space::SizedSlots;
+use crate::{SsdErasure, SsdRead, SsdWrite};
+
+/// A slot size in the upper half and a slot in the lower, so that one map holds every size.
+type SlotAddress = u64;
+
+fn compute_address(slot_bytes: u32, slot: u32) -> SlotAddress {
+    u64::from(slot_bytes) << 32 | u64::from(slot)
+}
 
 /// What one job wrote.
 struct WrittenRun<P> {
-    first_slot: u32,
+    first_slot: SlotAddress,
     first_record: SlotRecord,
     keys: Box<[BlockKey]>,
     payloads: Box<[P]>,
@@ -23,7 +31,7 @@ struct WrittenRun<P> {
 /// The slots of a run that no later write has replaced.
 #[derive(Clone)]
 struct LiveRange<P> {
-    end_slot: u32,
+    end_slot: SlotAddress,
     run: Arc<WrittenRun<P>>,
 }
 
@@ -31,9 +39,10 @@ struct LiveRange<P> {
 #[derive(Clone)]
 pub struct MemoryDisk<P> {
     /// By first slot.
-    ranges: BTreeMap<u32, LiveRange<P>>,
+    ranges: BTreeMap<SlotAddress, LiveRange<P>>,
     /// Slots whose payload fails its checksum.
-    damaged_slots: FxHashSet<u32>,
+    damaged_slots: FxHashSet<SlotAddress>,
+    log: DeletionLog,
     next_sequence_number: u64,
     is_full: bool,
 }
@@ -43,6 +52,7 @@ impl<P> Default for MemoryDisk<P> {
         Self {
             ranges: BTreeMap::new(),
             damaged_slots: FxHashSet::default(),
+            log: DeletionLog::default(),
             next_sequence_number: 0,
             is_full: false,
         }
@@ -50,21 +60,44 @@ impl<P> Default for MemoryDisk<P> {
 }
 
 impl<P: Payload> MemoryDisk<P> {
-    /// Returns the extents for a new store with the options of the one that wrote them.
-    pub fn recover(&self) -> Vec<RecoveredExtent> {
-        let mut records = Vec::new();
+    /// Returns the contents for a new store with the options of the one that wrote them.
+    pub fn recover(&self) -> RecoveredDisk {
+        let (mut records, mut written_slots) = (Vec::new(), Vec::new());
         for (&start_slot, LiveRange { end_slot, run }) in &self.ranges {
-            let slots = (run.first_slot..*end_slot).zip(link_records(run.first_record, &run.keys));
-            records.extend(slots.skip((start_slot - run.first_slot) as usize));
+            let (slot_bytes, slots) = (
+                (start_slot >> 32) as u32,
+                start_slot as u32..*end_slot as u32,
+            );
+            let run_records = link_records(run.first_record, &run.keys);
+            let live_records = run_records.skip((start_slot - run.first_slot) as usize);
+            records.extend(
+                slots
+                    .clone()
+                    .zip(live_records)
+                    .map(|(slot, record)| WrittenSlot {
+                        slot_bytes,
+                        slot,
+                        record,
+                    }),
+            );
+            written_slots.push(SizedSlots { slot_bytes, slots });
         }
-        rebuild_extents(records)
+        RecoveredDisk {
+            extents: rebuild_extents(records),
+            written_slots,
+            log: self.log.clone(),
+        }
     }
 
     /// Returns the job's blocks up to the first whose slot is damaged or holds another key.
     pub fn read(&self, job: &SsdRead) -> Vec<P> {
         let mut payloads = Vec::with_capacity(job.keys.len());
         let mut current_range = None;
-        for (key, slot) in job.keys.iter().zip(job.first_slot..) {
+        for (key, slot) in job
+            .keys
+            .iter()
+            .zip(compute_address(job.slot_bytes, job.first_slot)..)
+        {
             current_range = current_range
                 .filter(|range: &&LiveRange<P>| slot < range.end_slot)
                 .or_else(|| self.find_range(slot));
@@ -81,7 +114,8 @@ impl<P: Payload> MemoryDisk<P> {
     }
 
     pub fn write(&mut self, job: &SsdWrite<P>) -> io::Result<()> {
-        let slots = job.first_slot..job.first_slot + job.keys.len() as u32;
+        let first_slot = compute_address(job.slot_bytes, job.first_slot);
+        let slots = first_slot..first_slot + job.keys.len() as u64;
         if self.is_full && slots.clone().any(|slot| self.find_range(slot).is_none()) {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -98,12 +132,27 @@ impl<P: Payload> MemoryDisk<P> {
         Ok(())
     }
 
+    pub fn erase(&mut self, job: &SsdErasure) {
+        for SizedSlots { slot_bytes, slots } in &job.slots {
+            let get_address = |slot| compute_address(*slot_bytes, slot);
+            self.erase_slots(get_address(slots.start)..get_address(slots.end));
+        }
+        for segment in &job.log_segments {
+            self.log.merge(segment);
+        }
+    }
+
+    /// Returns the owners of all bytes on the disk, those of evicted blocks included.
+    pub fn list_owners(&self) -> impl Iterator<Item = Option<BlockOwner>> {
+        (self.ranges.values()).map(|range| range.run.first_record.owner)
+    }
+
     /// Damages about `fraction` of the written slots: half lose their record, and half keep it but
     /// fail their checksum when read.
     pub fn damage(&mut self, seed: u64, fraction: f64) {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let ranges = self.ranges.iter();
-        let slots: Vec<u32> = ranges
+        let slots: Vec<SlotAddress> = ranges
             .flat_map(|(&start_slot, range)| start_slot..range.end_slot)
             .filter(|_| random.random_bool(fraction))
             .collect();
@@ -121,12 +170,12 @@ impl<P: Payload> MemoryDisk<P> {
         self.is_full = is_full;
     }
 
-    fn find_range(&self, slot: u32) -> Option<&LiveRange<P>> {
+    fn find_range(&self, slot: SlotAddress) -> Option<&LiveRange<P>> {
         let (_, range) = self.ranges.range(..=slot).next_back()?;
         (slot < range.end_slot).then_some(range)
     }
 
-    fn erase_slots(&mut self, slots: std::ops::Range<u32>) {
+    fn erase_slots(&mut self, slots: std::ops::Range<SlotAddress>) {
         while let Some((&start_slot, range)) = self.ranges.range_mut(..slots.end).next_back()
             && range.end_slot > slots.start
         {
@@ -140,9 +189,7 @@ impl<P: Payload> MemoryDisk<P> {
                 .extend(remainder.map(|range| (slots.end, range)));
         }
         if !self.damaged_slots.is_empty() {
-            for slot in slots {
-                self.damaged_slots.remove(&slot);
-            }
+            self.damaged_slots.retain(|slot| !slots.contains(slot));
         }
     }
 }

@@ -2,9 +2,14 @@
 
 mod file;
 mod format;
+mod log_file;
 mod memory;
+mod migration;
+mod open;
 mod recovery;
+mod slot_files;
 
 pub use file::{DiskError, FileDisk};
 pub use memory::MemoryDisk;
-pub use recovery::RecoveredExtent;
+pub use recovery::RecoveredDisk;
+pub(crate) use recovery::RecoveredExtent;

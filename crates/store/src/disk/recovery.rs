@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 
-use kvfleet_protocol::BlockKey;
+use kvfleet_protocol::{BlockKey, BlockOwner, DeletionLog, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::SsdWrite;
-use crate::slots::SlotRange;
+use crate::extent::MAX_EXTENDABLE_SPANS;
+use crate::ssd_space::SizedSlots;
 
 /// The chain position of the block in one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +19,14 @@ pub(super) struct SlotRecord {
     pub sequence_number: u64,
     pub root: u32,
     pub block_index: u32,
+    pub owner: Option<BlockOwner>,
+    pub last_use: Timestamp,
+}
+
+pub(super) struct WrittenSlot {
+    pub slot_bytes: u32,
+    pub slot: u32,
+    pub record: SlotRecord,
 }
 
 impl<P> SsdWrite<P> {
@@ -28,6 +37,8 @@ impl<P> SsdWrite<P> {
             sequence_number,
             root: self.root,
             block_index: self.get_blocks().start,
+            owner: self.owner,
+            last_use: self.last_use,
         }
     }
 }
@@ -47,27 +58,43 @@ pub(super) fn link_records(
     })
 }
 
-/// Consecutive blocks of one chain that a disk held at startup. Their bytes are checked when they
-/// are read.
+/// What a disk held at startup. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveredDisk {
+    pub(crate) extents: Vec<RecoveredExtent>,
+    /// The slots that may hold bytes, whether of an extent or not.
+    pub(crate) written_slots: Vec<SizedSlots>,
+    pub(crate) log: DeletionLog,
+}
+
+/// Consecutive blocks of one chain. Their bytes are checked when they are read.
 #[derive(Clone, Debug)]
-pub struct RecoveredExtent {
-    pub(crate) root: u32,
-    pub(crate) first_index: u32,
-    pub(crate) keys: Vec<BlockKey>,
-    /// The slots of `keys`, in order.
-    pub(crate) slots: Vec<SlotRange>,
+pub(crate) struct RecoveredExtent {
+    pub root: u32,
+    pub first_index: u32,
+    pub keys: Vec<BlockKey>,
+    pub owner: Option<BlockOwner>,
+    /// The slots of `keys` in order, with their last use, which is never before that of later keys.
+    pub runs: Vec<(SizedSlots, Timestamp)>,
     sequence_number: u64,
 }
 
 /// Links the records of distinct slots into extents, ordered from least to most recently written.
 ///
-/// Eviction leaves a record in place, so a key may have several; the newest is used.
-pub(super) fn rebuild_extents(mut records: Vec<(u32, SlotRecord)>) -> Vec<RecoveredExtent> {
-    records.sort_by_key(|(_, record)| (record.block_index, Reverse(record.sequence_number)));
+/// An evicted record stays until its slot is erased or reused, so a key may have several; the newest is used.
+pub(super) fn rebuild_extents(mut records: Vec<WrittenSlot>) -> Vec<RecoveredExtent> {
+    records.sort_by_key(|WrittenSlot { record, .. }| {
+        (record.block_index, Reverse(record.sequence_number))
+    });
     let mut seen_keys = FxHashSet::default();
     let mut extents = Vec::<RecoveredExtent>::new();
     let mut extent_by_last_key = FxHashMap::<u64, usize>::default();
-    for (slot, record) in records {
+    for WrittenSlot {
+        slot_bytes,
+        slot,
+        record,
+    } in records
+    {
         let fingerprint = record.key.to_head_fingerprint();
         if record.block_index == u32::MAX || !seen_keys.insert(fingerprint) {
             continue;
@@ -77,7 +104,8 @@ pub(super) fn rebuild_extents(mut records: Vec<(u32, SlotRecord)>) -> Vec<Recove
                 .remove(&record.parent)
                 .filter(|&extent_index| {
                     let extent = &extents[extent_index];
-                    extent.root == record.root
+                    (extent.root, extent.owner) == (record.root, record.owner)
+                        && extent.runs.len() < MAX_EXTENDABLE_SPANS
                         && extent.first_index + extent.keys.len() as u32 == record.block_index
                 });
         let extent_index = parent_extent_index.unwrap_or_else(|| {
@@ -85,7 +113,8 @@ pub(super) fn rebuild_extents(mut records: Vec<(u32, SlotRecord)>) -> Vec<Recove
                 root: record.root,
                 first_index: record.block_index,
                 keys: Vec::new(),
-                slots: Vec::new(),
+                owner: record.owner,
+                runs: Vec::new(),
                 sequence_number: 0,
             });
             extents.len() - 1
@@ -94,9 +123,24 @@ pub(super) fn rebuild_extents(mut records: Vec<(u32, SlotRecord)>) -> Vec<Recove
         let extent = &mut extents[extent_index];
         extent.keys.push(record.key);
         extent.sequence_number = extent.sequence_number.max(record.sequence_number);
-        match extent.slots.last_mut() {
-            Some(slots) if slots.end == slot => slots.end += 1,
-            _ => extent.slots.push(slot..slot + 1),
+        match extent.runs.last_mut() {
+            Some((run, last_use))
+                if (run.slot_bytes, run.slots.end, *last_use)
+                    == (slot_bytes, slot, record.last_use) =>
+            {
+                run.slots.end += 1;
+            }
+            _ => {
+                let slots = slot..slot + 1;
+                (extent.runs).push((SizedSlots { slot_bytes, slots }, record.last_use));
+            }
+        }
+    }
+    for extent in &mut extents {
+        let mut latest_use = Timestamp::ZERO;
+        for (_, last_use) in extent.runs.iter_mut().rev() {
+            latest_use = latest_use.max(*last_use);
+            *last_use = latest_use;
         }
     }
     extents.sort_by_key(|extent| extent.sequence_number);

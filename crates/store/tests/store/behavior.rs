@@ -1,9 +1,9 @@
 //! Extent shapes, demotion timing and failing disks.
 
 use kvfleet_protocol::{
-    Block, BlockKey, ExtentEvent, MAX_POOL_KEYS, Retention, Tier, Timestamp, WorkerLoad,
+    Block, BlockKey, BlockOwner, ExtentEvent, MAX_POOL_KEYS, Retention, Tier, Timestamp, WorkerLoad,
 };
-use kvfleet_store::{MemoryDisk, Pin, ReservedBytes, Store, StoreFull, StoreOptions};
+use kvfleet_store::{Insertion, MemoryDisk, Pin, ReservedBytes, Store, StoreFull, StoreOptions};
 
 use crate::support::*;
 
@@ -26,10 +26,13 @@ fn insert_values(store: &mut Store<Block>, chain: &[BlockKey], values: &[Block])
     store
         .insert(
             Timestamp::ZERO,
-            chain,
-            0,
-            values,
-            Retention::Home,
+            Insertion {
+                chain,
+                first_index: 0,
+                payloads: values,
+                owner: Some(BlockOwner::default()),
+                retention: Retention::Home,
+            },
             &mut reserved,
         )
         .unwrap();
@@ -37,7 +40,7 @@ fn insert_values(store: &mut Store<Block>, chain: &[BlockKey], values: &[Block])
 
 #[test]
 fn follow_up_extends_the_extent() {
-    let mut store = Store::new(create_options(100, 0), Vec::new());
+    let mut store = Store::new(create_options(100, 0), Default::default());
     let chain = extend_chain(&[], 1, 11);
     insert_chain(&mut store, Timestamp::ZERO, &chain[..10], Retention::Home);
     store.take_events();
@@ -56,7 +59,7 @@ fn follow_up_extends_the_extent() {
 
 #[test]
 fn blocks_inserted_and_removed_between_reports_cause_no_event() {
-    let mut store = Store::new(create_options(100, 0), Vec::new());
+    let mut store = Store::new(create_options(100, 0), Default::default());
     let chain = extend_chain(&[], 1, 10);
     insert_chain(&mut store, Timestamp::ZERO, &chain, create_surplus(1));
     store.remove(&chain, 0..10, false);
@@ -65,7 +68,7 @@ fn blocks_inserted_and_removed_between_reports_cause_no_event() {
 
 #[test]
 fn thousands_of_branches_share_one_prefix() {
-    let mut store = Store::new(create_options(10_000, 0), Vec::new());
+    let mut store = Store::new(create_options(10_000, 0), Default::default());
     let prefix = extend_chain(&[], 0, 20);
     let chains: Vec<_> = (1..=3000)
         .map(|seed| extend_chain(&prefix, seed, 22))
@@ -83,7 +86,7 @@ fn thousands_of_branches_share_one_prefix() {
 
 #[test]
 fn pinned_store_refuses_a_reservation_without_evicting() {
-    let mut store = Store::new(create_options(10, 0), Vec::new());
+    let mut store = Store::new(create_options(10, 0), Default::default());
     let chain = extend_chain(&[], 1, 10);
     insert_chain(&mut store, Timestamp::ZERO, &chain, Retention::Home);
     let (mut pin, mut reserved) = (Pin::default(), ReservedBytes::default());
@@ -110,7 +113,7 @@ fn pinned_store_refuses_a_reservation_without_evicting() {
 
 #[test]
 fn releasing_a_pin_counts_as_a_use() {
-    let mut store = Store::new(create_options(10, 0), Vec::new());
+    let mut store = Store::new(create_options(10, 0), Default::default());
     let [first, second, third] = [1, 2, 3].map(|seed| extend_chain(&[], seed, 5));
     insert_chain(&mut store, convert_seconds(0), &first, Retention::Home);
     let mut pin = Pin::default();
@@ -125,7 +128,7 @@ fn releasing_a_pin_counts_as_a_use() {
 #[test]
 fn idle_home_copies_reach_an_empty_ssd_and_surplus_copies_do_not() {
     let (mut store, mut disk) = (
-        Store::new(create_options(10_000, 100), Vec::new()),
+        Store::new(create_options(10_000, 100), Default::default()),
         MemoryDisk::default(),
     );
     insert_chain(
@@ -153,7 +156,7 @@ fn idle_home_copies_reach_an_empty_ssd_and_surplus_copies_do_not() {
 #[test]
 fn full_tiers_hold_mostly_different_blocks_and_lose_the_oldest() {
     let (mut store, mut disk) = (
-        Store::new(create_options(10_000, 20_000), Vec::new()),
+        Store::new(create_options(10_000, 20_000), Default::default()),
         MemoryDisk::default(),
     );
     let chains: Vec<_> = (0..600).map(|seed| extend_chain(&[], seed, 100)).collect();
@@ -178,7 +181,7 @@ fn full_tiers_hold_mostly_different_blocks_and_lose_the_oldest() {
 
 #[test]
 fn a_small_ssd_adds_to_the_capacity() {
-    let mut store = Store::new(create_options(400, 200), Vec::new());
+    let mut store = Store::new(create_options(400, 200), Default::default());
     let mut disk = MemoryDisk::default();
     let chains: Vec<_> = (0..100).map(|seed| extend_chain(&[], seed, 10)).collect();
     for (seconds, chain) in (0..).zip(&chains) {
@@ -193,7 +196,7 @@ fn a_small_ssd_adds_to_the_capacity() {
 
 #[test]
 fn demotion_stops_when_the_ssd_is_smaller_than_dram() {
-    let mut store = Store::new(create_options(100, 10), Vec::new());
+    let mut store = Store::new(create_options(100, 10), Default::default());
     for seed in 0..10 {
         insert_chain(
             &mut store,
@@ -214,7 +217,7 @@ fn demotion_stops_when_the_ssd_is_smaller_than_dram() {
 #[test]
 fn full_file_system_keeps_its_written_slots_in_use() {
     let (mut store, mut disk) = (
-        Store::new(create_options(20, 1000), Vec::new()),
+        Store::new(create_options(20, 1000), Default::default()),
         MemoryDisk::default(),
     );
     let mut load = WorkerLoad::default();
@@ -246,7 +249,10 @@ fn full_file_system_keeps_its_written_slots_in_use() {
 #[test]
 fn damaged_memory_disk_returns_only_right_blocks() {
     let options = create_options(200, 200);
-    let (mut store, mut disk) = (Store::new(options, Vec::new()), MemoryDisk::default());
+    let (mut store, mut disk) = (
+        Store::new(options, Default::default()),
+        MemoryDisk::default(),
+    );
     let chain = extend_chain(&[], 1, 200);
     insert_chain(&mut store, convert_seconds(0), &chain, Retention::Home);
     demote_due_blocks(&mut store, &mut disk, convert_seconds(1));
@@ -279,7 +285,10 @@ fn longest_chain_of_unequal_values_is_stored_and_evicted_from_its_tail() {
         dram_bytes: 300 * MAX_POOL_KEYS as u64,
         ..create_options(0, 0)
     };
-    let (mut store, mut reserved) = (Store::new(options, Vec::new()), ReservedBytes::default());
+    let (mut store, mut reserved) = (
+        Store::new(options, Default::default()),
+        ReservedBytes::default(),
+    );
     insert_values(&mut store, &chain, &payloads);
     assert!(store.get_blocks(&chain, 0..u32::MAX) == payloads);
     store
@@ -290,7 +299,7 @@ fn longest_chain_of_unequal_values_is_stored_and_evicted_from_its_tail() {
 
 #[test]
 fn empty_values_count_against_the_capacity() {
-    let mut store = Store::new(create_options(10, 0), Vec::new());
+    let mut store = Store::new(create_options(10, 0), Default::default());
     for seed in 0..100 {
         let chain = extend_chain(&[], seed, 1);
         let payloads = [create_block(chain[0], 0)];

@@ -5,20 +5,25 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use bytes::BytesMut;
-use kvfleet_protocol::{Block, BlockKey, Retention, Tier, Timestamp};
-use kvfleet_store::{DiskError, FileDisk, ReservedBytes, Store, StoreOptions};
+use kvfleet_protocol::{
+    Block, BlockKey, BlockOwner, CacheScope, DeletionLog, LogRecord, Retention, RosterChange, Tier,
+    Timestamp,
+};
+use kvfleet_store::{DiskError, FileDisk, Insertion, ReservedBytes, Store, StoreOptions};
 use tempfile::tempdir;
 
 use crate::support::*;
 
-pub const RECORD_FILE_NAME: &str = "kvfleet-v1.records";
-pub const DATA_FILE_NAME: &str = "kvfleet-v1.blocks";
+pub const RECORD_FILE_NAME: &str = "kvfleet-v2-64.records";
+pub const LOG_FILE_NAME: &str = "kvfleet-v2.deletions";
+pub const DATA_FILE_NAME: &str = "kvfleet-v2-64.blocks";
 
 pub struct Tiers {
     pub store: Store<Block>,
-    disk: FileDisk,
+    pub disk: FileDisk,
     block_bytes: u64,
-    now: Timestamp,
+    pub now: Timestamp,
+    pub owner: BlockOwner,
 }
 
 /// Returns a buffer that starts on a page boundary.
@@ -31,12 +36,17 @@ fn allocate_aligned(length: usize) -> BytesMut {
 
 impl Tiers {
     pub fn open(directory: &Path, options: StoreOptions) -> Self {
-        let (disk, recovered) = FileDisk::open(directory, options).unwrap();
+        Self::open_at(directory, options, convert_seconds(1000))
+    }
+
+    pub fn open_at(directory: &Path, options: StoreOptions, now: Timestamp) -> Self {
+        let (disk, recovered) = FileDisk::open(directory, options, now).unwrap();
         Self {
             store: Store::new(options, recovered),
             disk,
             block_bytes: options.block_bytes,
-            now: Timestamp::ZERO,
+            now,
+            owner: BlockOwner::default(),
         }
     }
 
@@ -47,14 +57,39 @@ impl Tiers {
             Block::seal(key, buffer.freeze())
         };
         let payloads: Vec<_> = chain.iter().map(create_payload).collect();
+        self.write_values(chain, &payloads);
+    }
+
+    pub fn write_values(&mut self, chain: &[BlockKey], payloads: &[Block]) {
         self.now += std::time::Duration::from_secs(1);
         let (now, mut reserved) = (self.now, ReservedBytes::default());
         self.store
-            .insert(now, chain, 0, &payloads, Retention::Home, &mut reserved)
+            .insert(
+                now,
+                Insertion {
+                    chain,
+                    first_index: 0,
+                    payloads,
+                    owner: Some(self.owner),
+                    retention: Retention::Home,
+                },
+                &mut reserved,
+            )
             .unwrap();
         while let Some(job) = self.store.begin_demotion(now, 4, true) {
             self.disk.write(&job).unwrap();
             self.store.finish_demotion(now, job, true);
+        }
+    }
+
+    /// Runs deletion, expiry and erasure a second later.
+    pub fn purge(&mut self) {
+        self.now += std::time::Duration::from_secs(1);
+        self.store.apply_deletions();
+        self.store.expire_blocks(self.now);
+        if let Some(job) = self.store.begin_erasure(self.now) {
+            self.disk.erase(&job).unwrap();
+            self.store.finish_erasure(self.now, job, true);
         }
     }
 
@@ -96,6 +131,7 @@ fn restart_recovers_chains_and_branches_at_every_block_size() {
             block_bytes,
             dram_bytes: 20 * block_bytes,
             ssd_bytes: 20 * block_bytes,
+            ..create_options(0, 0)
         };
         let first = extend_chain(&[], 1, 10);
         let branch = extend_chain(&first[..5], 2, 9);
@@ -114,24 +150,136 @@ fn restart_recovers_chains_and_branches_at_every_block_size() {
     }
 }
 
-#[test]
-fn version_1_fixture_is_read_and_written_byte_for_byte() {
+const VERSION_1_FILE_NAMES: [&str; 2] = ["kvfleet-v1.records", "kvfleet-v1.blocks"];
+
+fn read_fixture(name: &str) -> Vec<u8> {
     let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/store/fixtures");
+    fs::read(fixture_directory.join(name)).unwrap()
+}
+
+pub fn copy_version_1_fixture(directory: &Path) {
+    for name in VERSION_1_FILE_NAMES {
+        fs::write(directory.join(name), read_fixture(name)).unwrap();
+    }
+}
+
+pub fn create_fixture_chains() -> [Vec<BlockKey>; 2] {
     let first = extend_chain(&[], 1, 6);
-    let branch = extend_chain(&first[..2], 2, 5);
+    [first.clone(), extend_chain(&first[..2], 2, 5)]
+}
+
+#[test]
+fn version_1_fixture_opens_whole_after_a_crash_at_any_step_of_its_migration() {
+    type Crash = fn(&Path);
+    let crashes: [Crash; 3] = [
+        |_| {},
+        |path| fs::write(path.join(RECORD_FILE_NAME), [0xA5; 100]).unwrap(),
+        |path| {
+            drop(Tiers::open(path, create_options(20, 20)));
+            let name = VERSION_1_FILE_NAMES[0];
+            fs::write(path.join(name), read_fixture(name)).unwrap();
+        },
+    ];
+    for crash in crashes {
+        let directory = tempdir().unwrap();
+        copy_version_1_fixture(directory.path());
+        crash(directory.path());
+        for _ in 0..2 {
+            let mut tiers = Tiers::open(directory.path(), create_options(20, 20));
+            tiers.purge();
+            assert_eq!(
+                create_fixture_chains().map(|chain| tiers.read_chain(&chain)),
+                [6, 5]
+            );
+        }
+        assert!(
+            !VERSION_1_FILE_NAMES
+                .iter()
+                .any(|name| directory.path().join(name).exists())
+        );
+    }
+}
+
+#[test]
+fn version_2_fixture_is_read_and_written_byte_for_byte() {
     let (written, copied) = (tempdir().unwrap(), tempdir().unwrap());
     let mut tiers = Tiers::open(written.path(), create_options(20, 20));
-    tiers.write_chain(&first);
-    tiers.write_chain(&branch);
-    for name in [RECORD_FILE_NAME, DATA_FILE_NAME] {
-        let expected = fs::read(fixture_directory.join(name)).unwrap();
-        assert_eq!(fs::read(written.path().join(name)).unwrap(), expected);
-        fs::write(copied.path().join(name), expected).unwrap();
+    let mut log = DeletionLog::default();
+    let scope = CacheScope::new("tenant", Some("salt"));
+    let change = RosterChange {
+        worker_name: "prefill-0".into(),
+        generation: 2,
+    };
+    let segments = [LogRecord::Deletion(scope), LogRecord::Roster(change)];
+    tiers
+        .store
+        .merge_log_segments(&segments.map(|record| log.append(7, record)));
+    tiers.purge();
+    tiers.owner = log.get_owner(scope);
+    create_fixture_chains()
+        .iter()
+        .for_each(|chain| tiers.write_chain(chain));
+    for name in [RECORD_FILE_NAME, DATA_FILE_NAME, LOG_FILE_NAME] {
+        assert_eq!(
+            fs::read(written.path().join(name)).unwrap(),
+            read_fixture(name)
+        );
+        fs::write(copied.path().join(name), read_fixture(name)).unwrap();
     }
     let mut tiers = Tiers::open(copied.path(), create_options(20, 20));
+    tiers.purge();
+    assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
     assert_eq!(
-        (tiers.read_chain(&first), tiers.read_chain(&branch)),
-        (6, 5)
+        create_fixture_chains().map(|chain| tiers.read_chain(&chain)),
+        [6, 5]
+    );
+}
+
+#[test]
+fn values_of_any_size_survive_a_restart() {
+    let sizes = [
+        0, 1, 63, 64, 255, 257, 257, 4096, 70_000, 131_072, 2_949_120,
+    ];
+    let chain = extend_chain(&[], 1, sizes.len());
+    let values: Vec<_> = (chain.iter().zip(sizes))
+        .map(|(&key, size)| create_block(key, size))
+        .collect();
+    let (directory, options) = (tempdir().unwrap(), create_options(1 << 17, 1 << 17));
+    Tiers::open(directory.path(), options).write_values(&chain, &values);
+
+    let mut tiers = Tiers::open(directory.path(), options);
+    let mut read_values = Vec::new();
+    let end = chain.len() as u32;
+    while let Some(job) =
+        (tiers.store).begin_ssd_read(tiers.now, &chain, read_values.len() as u32..end)
+    {
+        read_values.extend(tiers.disk.read(&job, allocate_aligned));
+        assert_eq!(read_values.len() as u32, job.get_blocks().end);
+        tiers.store.cancel_ssd_read(job);
+    }
+    assert!(read_values == values);
+}
+
+#[test]
+fn slot_sizes_share_the_capacity_of_the_disk() {
+    let (directory, options) = (tempdir().unwrap(), create_options(1 << 14, 1 << 17));
+    let mut tiers = Tiers::open(directory.path(), options);
+    for seed in 0..400 {
+        let chain = extend_chain(&[], seed, 1);
+        tiers.write_values(
+            &chain,
+            &[create_block(chain[0], 40_000 + seed / 50 * 30_000)],
+        );
+        assert_eq!(locate_tier(&tiers.store, &chain, Tier::Dram), [(0, 1)]);
+        tiers.purge();
+    }
+    let entries = fs::read_dir(directory.path()).unwrap();
+    let allocated_bytes: u64 = entries
+        .map(|entry| entry.unwrap().metadata().unwrap().blocks() * 512)
+        .sum();
+    assert!(
+        allocated_bytes.abs_diff(options.ssd_bytes) < options.ssd_bytes / 20,
+        "{allocated_bytes}"
     );
 }
 
@@ -139,10 +287,10 @@ fn version_1_fixture_is_read_and_written_byte_for_byte() {
 fn second_worker_cannot_open_the_directory() {
     let directory = tempdir().unwrap();
     let first = Tiers::open(directory.path(), create_options(1, 1));
-    let second = FileDisk::open(directory.path(), create_options(1, 1));
+    let second = FileDisk::open(directory.path(), create_options(1, 1), Timestamp::ZERO);
     assert!(matches!(second, Err(DiskError::Locked(_))));
     drop(first);
-    FileDisk::open(directory.path(), create_options(1, 1)).unwrap();
+    FileDisk::open(directory.path(), create_options(1, 1), Timestamp::ZERO).unwrap();
 }
 
 #[test]
@@ -177,7 +325,7 @@ fn faulty_files_cost_only_their_blocks() {
         (
             |path| {
                 open_for_writing(path, RECORD_FILE_NAME)
-                    .write_all_at(b"xx", 60)
+                    .write_all_at(b"xx", 100)
                     .unwrap()
             },
             11,
@@ -193,7 +341,7 @@ fn faulty_files_cost_only_their_blocks() {
         (
             |path| {
                 open_for_writing(path, RECORD_FILE_NAME)
-                    .set_len(3 * 56 + 9)
+                    .set_len(3 * 96 + 9)
                     .unwrap()
             },
             3,
@@ -246,22 +394,15 @@ fn slots_that_change_under_a_running_store_are_never_served() {
 }
 
 #[test]
-fn files_of_another_block_size_recover_nothing() {
+fn version_1_files_of_another_block_size_recover_nothing() {
     let directory = tempdir().unwrap();
-    let chain = extend_chain(&[], 1, 8);
-    Tiers::open(directory.path(), create_options(20, 20)).write_chain(&chain);
+    copy_version_1_fixture(directory.path());
     let options = StoreOptions {
         block_bytes: BLOCK_BYTES / 2,
         ..create_options(20, 20)
     };
-    assert_eq!(
-        locate_tier(
-            &Tiers::open(directory.path(), options).store,
-            &chain,
-            Tier::Ssd
-        ),
-        []
-    );
+    let tiers = Tiers::open(directory.path(), options);
+    assert_eq!(tiers.store.get_digest().ssd.block_count, 0);
 }
 
 #[test]
@@ -273,7 +414,7 @@ fn other_files_and_link_targets_are_untouched() {
 
     fs::remove_file(directory.path().join(DATA_FILE_NAME)).unwrap();
     std::os::unix::fs::symlink(&other_path, directory.path().join(DATA_FILE_NAME)).unwrap();
-    let error = FileDisk::open(directory.path(), create_options(20, 20))
+    let error = FileDisk::open(directory.path(), create_options(20, 20), Timestamp::ZERO)
         .err()
         .unwrap();
     assert!(error.to_string().contains(DATA_FILE_NAME));

@@ -4,8 +4,8 @@
 //! return them through a channel, while the owner inserts enough to evict both tiers and reuse
 //! every slot. Shuttle explores every interleaving.
 
-use kvfleet_protocol::{Block, BlockKey, Retention, Tier, Timestamp};
-use kvfleet_store::{MemoryDisk, Pin, ReservedBytes, SsdRead, Store};
+use kvfleet_protocol::{Block, BlockKey, BlockOwner, Retention, Tier, Timestamp};
+use kvfleet_store::{Insertion, MemoryDisk, Pin, ReservedBytes, SsdRead, Store};
 use shuttle::sync::{Arc, Mutex, mpsc};
 use shuttle::thread;
 
@@ -25,7 +25,17 @@ impl Owner {
     fn insert_and_demote(&mut self, now: Timestamp, chain: &[BlockKey]) {
         let (payloads, mut reserved) = (create_blocks(chain), ReservedBytes::default());
         self.store
-            .insert(now, chain, 0, &payloads, Retention::Home, &mut reserved)
+            .insert(
+                now,
+                Insertion {
+                    chain,
+                    first_index: 0,
+                    payloads: &payloads,
+                    owner: Some(BlockOwner::default()),
+                    retention: Retention::Home,
+                },
+                &mut reserved,
+            )
             .unwrap();
         if let Some(job) = self.store.begin_demotion(now, 2, true) {
             self.disk.lock().unwrap().write(&job).unwrap();
@@ -45,7 +55,7 @@ fn race_readers_with_eviction() {
     let [ssd_chain, dram_chain, new_chains @ ..] =
         [1, 2, 3, 4].map(|seed| extend_chain(&[], seed, 2));
     let disk = Arc::new(Mutex::new(MemoryDisk::default()));
-    let store = Store::new(create_options(4, 4), Vec::new());
+    let store = Store::new(create_options(4, 4), Default::default());
     let mut owner = Owner {
         store,
         disk: disk.clone(),

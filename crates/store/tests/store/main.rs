@@ -5,5 +5,7 @@ mod disk;
 mod interleavings;
 mod model;
 mod operations;
+mod purge;
 mod recovery_fuzz;
+mod shares;
 mod support;

@@ -387,6 +387,8 @@ proptest! {
             driver.apply_operation(now, &operation);
         }
         before.apply_events(&driver.store.take_events());
+        // Evicted values of one size would otherwise return, and displace those of another.
+        driver.apply_operation(now + Duration::from_mins(1), &Operation::Erase);
 
         let mut driver = Driver::new(options, driver.disk);
         let mut events = driver.store.take_events();

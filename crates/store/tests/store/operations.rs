@@ -2,9 +2,9 @@
 
 use std::sync::LazyLock;
 
-use kvfleet_protocol::{Block, BlockKey, BlockRange, Retention, Timestamp};
+use kvfleet_protocol::{Block, BlockKey, BlockOwner, BlockRange, Retention, Timestamp};
 use kvfleet_store::{
-    Locations, MemoryDisk, Pin, ReservedBytes, SsdRead, SsdWrite, Store, StoreOptions,
+    Insertion, Locations, MemoryDisk, Pin, ReservedBytes, SsdRead, SsdWrite, Store, StoreOptions,
 };
 use proptest::prelude::*;
 
@@ -68,6 +68,7 @@ pub enum Operation {
     Release,
     BeginDemotion { max_blocks: u32, is_draining: bool },
     FinishOldestDemotion { is_written: bool },
+    Erase,
     BeginRead(Target),
     FinishOldestRead { max_verified_count: u32 },
 }
@@ -98,6 +99,7 @@ pub fn generate_operation() -> impl Strategy<Value = Operation> {
         1 => Just(Operation::Release),
         6 => (1..12u32, any::<bool>()).prop_map(|(max_blocks, is_draining)| Operation::BeginDemotion { max_blocks, is_draining }),
         6 => prop::bool::weighted(0.97).prop_map(|is_written| Operation::FinishOldestDemotion { is_written }),
+        1 => Just(Operation::Erase),
         3 => target.prop_map(Operation::BeginRead),
         3 => (0..16u32).prop_map(|max_verified_count| Operation::FinishOldestRead { max_verified_count }),
     ]
@@ -144,10 +146,13 @@ impl Driver {
                     (target.get_chain(), create_sized_blocks(target.get_keys()));
                 let result = store.insert(
                     now,
-                    chain,
-                    target.blocks.start,
-                    &payloads,
-                    retention,
+                    Insertion {
+                        chain,
+                        first_index: target.blocks.start,
+                        payloads: &payloads,
+                        owner: Some(BlockOwner::default()),
+                        retention,
+                    },
                     &mut self.reserved,
                 );
                 assert!(result.is_err() || store.get_blocks(chain, target.blocks) == payloads);
@@ -204,6 +209,12 @@ impl Driver {
                 }
                 store.finish_demotion(now, job, is_written);
             }
+            Operation::Erase => {
+                if let Some(job) = store.begin_erasure(now) {
+                    self.disk.erase(&job);
+                    store.finish_erasure(now, job, true);
+                }
+            }
             Operation::BeginRead(mut target) => {
                 if let Some(job) =
                     store.begin_ssd_read(now, target.get_chain(), target.blocks.clone())
@@ -219,7 +230,7 @@ impl Driver {
             }
             Operation::FinishOldestRead { max_verified_count } if !self.reads.is_empty() => {
                 let (target, job) = self.reads.remove(0);
-                assert_eq!(self.disk.read(&job), create_blocks(target.get_keys()));
+                assert_eq!(self.disk.read(&job), create_sized_blocks(target.get_keys()));
                 store.finish_ssd_read(job, max_verified_count.min(target.blocks.len() as u32));
             }
             _ => {}

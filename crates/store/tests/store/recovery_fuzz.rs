@@ -14,8 +14,20 @@ use crate::disk::{DATA_FILE_NAME, RECORD_FILE_NAME, Tiers};
 use crate::operations::CHAINS;
 use crate::support::*;
 
-const RECORD_BYTES: usize = 56;
-const FIELDS: [std::ops::Range<usize>; 7] = [0..16, 16..24, 24..32, 32..40, 40..44, 44..48, 0..48];
+const RECORD_BYTES: usize = 96;
+const FIELDS: [std::ops::Range<usize>; 11] = [
+    0..16,
+    16..24,
+    24..32,
+    32..40,
+    40..44,
+    44..48,
+    48..52,
+    52..56,
+    56..80,
+    88..96,
+    0..80,
+];
 
 #[derive(Clone, Debug)]
 enum Mutation {
@@ -64,10 +76,10 @@ fn mutate_record(records: &mut [[u8; RECORD_BYTES]], slot: usize, mutation: Muta
             ..
         }
     ) {
-        let layout = [1, BLOCK_BYTES, slot as u64].map(u64::to_le_bytes);
+        let layout = [2, BLOCK_BYTES, slot as u64].map(u64::to_le_bytes);
         let seed = XxHash3_64::oneshot(layout.as_flattened());
-        let checksum = XxHash3_64::oneshot_with_seed(seed, &record[..48]);
-        record[48..].copy_from_slice(&checksum.to_le_bytes());
+        let checksum = XxHash3_64::oneshot_with_seed(seed, &record[..80]);
+        record[80..88].copy_from_slice(&checksum.to_le_bytes());
     }
     records[slot] = record;
 }
@@ -106,6 +118,7 @@ proptest! {
             tiers.write_chain(chain);
             prop_assert_eq!(tiers.store.get_blocks(chain, 0..chain.len() as u32), create_blocks(chain));
             tiers.store.take_events();
+            tiers.purge();
         }
         prop_assert!(tiers.store.get_digest().ssd.block_count <= 64);
         prop_assert_eq!(tiers.store.get_pin_count(), 0);

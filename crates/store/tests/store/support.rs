@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    Block, BlockKey, BlockRange, ExtentEvent, Payload, Retention, StoreDigest, Tier, Timestamp,
+    Block, BlockKey, BlockOwner, BlockRange, ExtentEvent, Payload, Retention, StoreDigest, Tier,
+    Timestamp,
 };
-use kvfleet_store::{ReservedBytes, Store, StoreOptions};
+use kvfleet_store::{Insertion, ReservedBytes, Store, StoreOptions};
 use proptest::test_runner::{Config, RngSeed};
 use twox_hash::XxHash3_64;
 
@@ -17,6 +18,8 @@ pub fn create_options(dram_blocks: u64, ssd_blocks: u64) -> StoreOptions {
         block_bytes: BLOCK_BYTES,
         dram_bytes: dram_blocks * BLOCK_BYTES,
         ssd_bytes: ssd_blocks * BLOCK_BYTES,
+        max_idle_age: Duration::from_hours(24),
+        share_protection: Duration::from_mins(30),
     }
 }
 
@@ -74,14 +77,27 @@ pub fn insert_chain(
     chain: &[BlockKey],
     retention: Retention,
 ) {
+    insert_owned_chain(store, now, chain, retention, BlockOwner::default());
+}
+
+pub fn insert_owned_chain(
+    store: &mut Store<Block>,
+    now: Timestamp,
+    chain: &[BlockKey],
+    retention: Retention,
+    owner: BlockOwner,
+) {
     let mut reserved = ReservedBytes::default();
     store
         .insert(
             now,
-            chain,
-            0,
-            &create_blocks(chain),
-            retention,
+            Insertion {
+                chain,
+                first_index: 0,
+                payloads: &create_blocks(chain),
+                owner: Some(owner),
+                retention,
+            },
             &mut reserved,
         )
         .unwrap();

@@ -121,7 +121,8 @@ impl<P: Payload> Acquirer<P> {
         let (chain, blocks) = (&entry.options.chain, entry.options.blocks.clone());
         let mut on_ssd = RangeSet::default();
         if !blocks.is_empty() {
-            for location in storage.store.pin(now, chain, blocks, &mut entry.pin) {
+            let used_at = entry.options.get_use_time(now);
+            for location in storage.store.pin(used_at, chain, blocks, &mut entry.pin) {
                 match location.tier {
                     Tier::Ssd if needs_dram => on_ssd.insert(location.blocks),
                     _ => entry.missing.remove(location.blocks),
@@ -180,12 +181,13 @@ impl<P: Payload> Acquirer<P> {
     pub fn remove_entry(&mut self, now: Timestamp, storage: &mut Storage<P>, id: AcquisitionId) {
         self.close_fetches(id);
         let entry = self.entries.remove(id).expect("the acquisition is live");
+        let used_at = entry.options.get_use_time(now);
         if !entry.missing.is_empty() {
             self.incomplete.remove(id);
             self.streams.discard_slices(now, id);
             self.notify_waiters_of_loss(entry.options.chain);
         }
-        storage.store.unpin(now, entry.pin);
+        storage.store.unpin(used_at, entry.pin);
         storage.store.release(entry.reserved_bytes);
         storage.cancel_reads(now, SsdReader::Acquisition(id), &entry.ssd_reads);
     }
@@ -418,8 +420,11 @@ impl<P: Payload> Acquirer<P> {
             if arrived.is_empty() {
                 continue;
             }
+            let used_at = entry.options.get_use_time(now);
             for range in arrived.iter() {
-                storage.store.pin(now, chain, range.clone(), &mut entry.pin);
+                storage
+                    .store
+                    .pin(used_at, chain, range.clone(), &mut entry.pin);
                 entry.remove_missing(range);
             }
             self.finish_if_complete(storage, id);

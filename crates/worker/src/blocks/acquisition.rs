@@ -1,9 +1,12 @@
 //! The blocks that one request or copy order needs in DRAM, and where each comes from.
 
-use kvfleet_protocol::{AbortReason, BlockRange, Chain, FetchStep, NodeId, RequestId, Retention};
+use kvfleet_protocol::{
+    AbortReason, BlockOwner, BlockRange, Chain, FetchStep, NodeId, RequestId, Retention, Timestamp,
+};
 use kvfleet_store::{Pin, ReservedBytes};
 use smallvec::SmallVec;
 
+use super::adoption::Adoption;
 use super::command::FetchId;
 use super::root_index::find_shared_blocks;
 use super::storage::SsdReads;
@@ -30,6 +33,18 @@ pub(crate) struct AcquisitionOptions {
     pub fallback: Fallback,
     pub priority: Priority,
     pub retention: Retention,
+    /// Unknown only for an adoption of blocks of SSD format 1.
+    pub owner: Option<BlockOwner>,
+    /// Present if the blocks come from a worker that leaves.
+    pub adoption: Option<Box<Adoption>>,
+}
+
+impl AcquisitionOptions {
+    /// Returns the time of the use that this acquisition makes of its blocks. Adopted blocks keep
+    /// their age.
+    pub(super) fn get_use_time(&self, now: Timestamp) -> Timestamp {
+        (self.adoption.as_ref()).map_or(now, |adoption| adoption.last_use)
+    }
 }
 
 /// What the owner of an acquisition sees of it.

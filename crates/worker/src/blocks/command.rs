@@ -1,7 +1,7 @@
 //! What the block manager asks of the driver.
 
 use kvfleet_protocol::{FetchReply, FetchRequest, NodeId};
-use kvfleet_store::{SsdRead, SsdWrite};
+use kvfleet_store::{SsdErasure, SsdRead, SsdWrite};
 
 slotmap::new_key_type! {
     /// A fetch stream on which this worker reads. Calls with a closed stream's id are ignored.
@@ -35,6 +35,8 @@ pub enum BlockCommand<P> {
     ReadSsd(SsdReadJob),
     /// The driver executes the job on its disk and calls `handle_ssd_write`.
     WriteSsd(SsdWrite<P>),
+    /// The driver executes the job on its disk and calls `handle_ssd_erasure`.
+    EraseSsd(Box<SsdErasure>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Chain, FetchStep, Payload, PoolOrder, Retention, Timestamp};
+use kvfleet_protocol::{BlockOwner, Chain, FetchStep, Payload, PoolOrder, Retention, Timestamp};
 
 use super::acquirer::Acquirer;
 use super::acquisition::{AcquisitionOptions, Fallback};
@@ -46,23 +46,39 @@ impl Copies {
                 chain,
                 step,
                 retention,
+                owner,
             } if is_within_chain(&step.blocks, &chain) => {
+                if storage.store.get_deletion_log().is_covered(Some(owner)) {
+                    return;
+                }
                 (storage.store).retain(now, &chain, step.blocks.clone(), retention);
-                if may_fetch && !step.sources.is_empty() && self.unfinished.len() < MAX_COPY_COUNT {
+                if may_fetch && !step.sources.is_empty() && self.has_capacity() {
                     let needs_dram =
                         retention != Retention::Home || step.sources.contains(&settings.id);
-                    let options = create_options(now, chain, step, retention);
+                    let options = create_options(now, chain, step, retention, owner);
                     let (id, shortfall) = acquirer.insert_entry(now, storage, options, needs_dram);
                     let byte_count = settings.get_byte_count(shortfall.unexpected.count_blocks());
                     if !acquirer.reserve_dram(now, storage, id, byte_count) {
                         return acquirer.remove_entry(now, storage, id);
                     }
                     acquirer.start_entry(id, false);
-                    self.unfinished.push((now + COPY_TIMEOUT, id));
+                    self.add_copy(now, id);
                 }
             }
             _ => tracing::warn!("ignored a pool order whose blocks are outside its chain"),
         }
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.unfinished.len() < MAX_COPY_COUNT
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unfinished.is_empty()
+    }
+
+    pub fn add_copy(&mut self, now: Timestamp, id: AcquisitionId) {
+        self.unfinished.push((now + COPY_TIMEOUT, id));
     }
 
     pub fn remove_copy(&mut self, id: AcquisitionId) {
@@ -80,6 +96,7 @@ fn create_options(
     chain: Chain,
     step: FetchStep,
     retention: Retention,
+    owner: BlockOwner,
 ) -> AcquisitionOptions {
     AcquisitionOptions {
         request: None,
@@ -89,5 +106,7 @@ fn create_options(
         fallback: Fallback::Abandon,
         priority: Priority::new(now, None),
         retention,
+        owner: Some(owner),
+        adoption: None,
     }
 }

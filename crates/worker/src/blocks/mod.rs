@@ -5,6 +5,7 @@
 
 mod acquirer;
 mod acquisition;
+mod adoption;
 mod command;
 mod copies;
 mod inbound;
@@ -20,15 +21,17 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AbortReason, BlockRange, Chain, FetchReply, FetchRequest, NodeId, Payload, PoolOrder,
-    Retention, Role, Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+    AbortReason, BlockOwner, BlockRange, CacheScope, Chain, FetchReply, FetchRequest,
+    HandoverOffer, HandoverResult, NetworkCommand, NodeId, Payload, PoolOrder, Retention, Role,
+    Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
-use kvfleet_store::{ReservedBytes, SsdWrite, Store, StoreFull};
+use kvfleet_store::{Insertion, ReservedBytes, SsdErasure, SsdWrite, Store, StoreFull};
 
 use acquirer::Acquirer;
 pub(crate) use acquirer::Shortfall;
 use acquisition::Acquisition;
 pub(crate) use acquisition::{AcquisitionOptions, AcquisitionStatus, Fallback};
+use adoption::{Adoption, AdoptionReplies};
 pub(crate) use command::AcquisitionId;
 use command::SsdReader;
 pub use command::{BlockCommand, FetchId, OutboundId, SsdReadJob};
@@ -61,12 +64,17 @@ pub enum PutError {
     Draining,
     #[error("the blocks extend past the end of their chain")]
     OutsideChain,
+    #[error("the tenant's blocks are being deleted")]
+    Deleted,
 }
 
 /// DRAM for a pool client's values in flight, until `handle_put` or `cancel_put`.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 #[must_use]
-pub struct Put(ReservedBytes);
+pub struct Put {
+    reserved: ReservedBytes,
+    owner: BlockOwner,
+}
 
 pub(crate) struct BlockManager<P: Payload> {
     settings: Settings,
@@ -74,10 +82,16 @@ pub(crate) struct BlockManager<P: Payload> {
     acquirer: Acquirer<P>,
     outbound: OutboundStreams<P>,
     copies: Copies,
+    adoption_replies: AdoptionReplies,
     ssd_commands: VecDeque<BlockCommand<P>>,
     /// Only the fields that no part counts itself.
     counters: WorkerCounters,
+    /// It takes no new copies or puts.
+    is_closed: bool,
+    /// It writes every home copy to SSD.
     is_draining: bool,
+    /// A scheduler has sent the deletions that this worker missed before it started.
+    is_log_current: bool,
 }
 
 /// Acquisitions of requests.
@@ -149,11 +163,13 @@ impl<P: Payload> BlockManager<P> {
     pub fn store_home_blocks(
         &mut self,
         now: Timestamp,
+        owner: BlockOwner,
         chain: &Chain,
         first_index: u32,
         blocks: &[P],
     ) {
-        _ = self.insert_home_blocks(now, ReservedBytes::default(), chain, first_index, blocks);
+        let reserved = ReservedBytes::default();
+        _ = self.insert_home_blocks(now, Put { reserved, owner }, chain, first_index, blocks);
     }
 
     /// Keeps the acquisition's blocks under its retention, including those that it did not insert
@@ -167,7 +183,7 @@ impl<P: Payload> BlockManager<P> {
         let Some(Acquisition { options, .. }) = self.acquirer.get_entry(id) else {
             return;
         };
-        let store = &mut self.storage.store;
+        let (store, now) = (&mut self.storage.store, options.get_use_time(now));
         store.retain(
             now,
             &options.chain,
@@ -206,10 +222,19 @@ impl<P: Payload> BlockManager<P> {
         let Some(entry) = self.acquirer.get_entry_mut(id) else {
             return;
         };
-        let (chain, retention) = (entry.options.chain.clone(), entry.options.retention);
-        let (storage, reserved) = (&mut self.storage, &mut entry.reserved_bytes);
-        if storage
-            .insert_blocks(now, &chain, first_index, blocks, retention, reserved)
+        let (options, reserved) = (&entry.options, &mut entry.reserved_bytes);
+        let (store, chain) = (&mut self.storage.store, options.chain.clone());
+        let completed_chain =
+            (options.adoption.as_ref()).map(|adoption| store.complete_chain(&adoption.run));
+        let insertion = Insertion {
+            chain: completed_chain.as_deref().unwrap_or(&chain),
+            first_index,
+            payloads: blocks,
+            owner: options.owner,
+            retention: options.retention,
+        };
+        if store
+            .insert(options.get_use_time(now), insertion, reserved)
             .is_ok()
         {
             self.distribute_blocks(now, &chain, first_index, blocks, origin);
@@ -222,21 +247,23 @@ impl<P: Payload> BlockManager<P> {
     fn insert_home_blocks(
         &mut self,
         now: Timestamp,
-        mut reserved: ReservedBytes,
+        Put {
+            mut reserved,
+            owner,
+        }: Put,
         chain: &Chain,
         first_index: u32,
         blocks: &[P],
     ) -> Result<(), StoreFull> {
-        let storage = &mut self.storage;
-        let result = storage.insert_blocks(
-            now,
+        let insertion = Insertion {
             chain,
             first_index,
-            blocks,
-            Retention::Home,
-            &mut reserved,
-        );
-        storage.store.release(reserved);
+            payloads: blocks,
+            owner: Some(owner),
+            retention: Retention::Home,
+        };
+        let result = self.storage.store.insert(now, insertion, &mut reserved);
+        self.storage.store.release(reserved);
         result?;
         self.distribute_blocks(now, chain, first_index, blocks, BlockOrigin::Dram);
         Ok(())
@@ -276,7 +303,7 @@ impl<P: Payload> BlockManager<P> {
     pub fn open_outbound(
         &mut self,
         now: Timestamp,
-        request: FetchRequest,
+        mut request: FetchRequest,
         is_worker: bool,
     ) -> OutboundId {
         let grace = if is_worker {
@@ -284,6 +311,14 @@ impl<P: Payload> BlockManager<P> {
         } else {
             Duration::ZERO
         };
+        // Requests name covered blocks only if they were admitted before the deletion, but a pool
+        // client's keys stay the same.
+        if !self.is_log_current
+            || (!is_worker && self.get_store().has_covered_blocks(&request.chain))
+        {
+            // Every block of a request without keys is answered as missing.
+            request.chain = Chain::default();
+        }
         (self.outbound).open_stream(now, &self.settings, &mut self.storage, request, grace)
     }
 
@@ -329,12 +364,28 @@ impl<P: Payload> BlockManager<P> {
         self.storage.queue_demotions(now, self.is_draining);
     }
 
-    pub fn begin_put(&mut self, now: Timestamp, byte_count: u64) -> Result<Put, PutError> {
-        if self.is_draining {
+    pub fn handle_ssd_erasure(&mut self, now: Timestamp, job: SsdErasure, is_executed: bool) {
+        self.storage.store.finish_erasure(now, job, is_executed);
+        self.storage.queue_demotions(now, self.is_draining);
+    }
+
+    pub fn begin_put(
+        &mut self,
+        now: Timestamp,
+        scope: CacheScope,
+        byte_count: u64,
+    ) -> Result<Put, PutError> {
+        if self.is_closed {
             return Err(PutError::Draining);
         }
-        let mut put = Put::default();
-        let result = self.storage.store.reserve(now, byte_count, &mut put.0);
+        let mut put = Put {
+            reserved: ReservedBytes::default(),
+            owner: self.get_store().get_deletion_log().get_owner(scope),
+        };
+        let result = self
+            .storage
+            .store
+            .reserve(now, byte_count, &mut put.reserved);
         result.map(|()| put).map_err(|_| PutError::OutOfMemory)
     }
 
@@ -350,14 +401,19 @@ impl<P: Payload> BlockManager<P> {
             self.cancel_put(put);
             return Err(PutError::OutsideChain);
         }
-        self.insert_home_blocks(now, put.0, chain, first_index, blocks)
+        let store = self.get_store();
+        if store.get_deletion_log().is_covered(Some(put.owner)) || store.has_covered_blocks(chain) {
+            self.cancel_put(put);
+            return Err(PutError::Deleted);
+        }
+        self.insert_home_blocks(now, put, chain, first_index, blocks)
             .map_err(|_| PutError::OutOfMemory)?;
         self.counters.received_bytes += self.settings.count_payload_bytes(blocks);
         Ok(())
     }
 
     pub fn cancel_put(&mut self, put: Put) {
-        self.storage.store.release(put.0);
+        self.storage.store.release(put.reserved);
     }
 
     pub fn handle_pool_order(&mut self, now: Timestamp, order: PoolOrder) {
@@ -368,8 +424,29 @@ impl<P: Payload> BlockManager<P> {
             storage,
             acquirer,
             order,
-            !self.is_draining,
+            !self.is_closed,
         );
+    }
+
+    /// `relay` is the scheduler through which the offer came.
+    pub fn handle_offer(&mut self, now: Timestamp, relay: NodeId, offer: HandoverOffer) {
+        let requires_room = offer.requires_room;
+        let adoption = Adoption::new(now, relay, offer);
+        let refusal = match self.is_closed || !self.copies.has_capacity() {
+            true => Some(HandoverResult::Declined),
+            false => adoption.check_store(now, &mut self.storage.store, requires_room),
+        };
+        if let Some(result) = refusal {
+            return self.adoption_replies.push(now, &adoption, result);
+        }
+        let byte_count = adoption.run.byte_count;
+        let (storage, options) = (&mut self.storage, adoption.into_options(now));
+        let (id, _) = self.acquirer.insert_entry(now, storage, options, false);
+        if !self.acquirer.reserve_dram(now, storage, id, byte_count) {
+            return self.end_copy(now, id);
+        }
+        self.acquirer.start_entry(id, true);
+        self.copies.add_copy(now, id);
     }
 }
 
@@ -389,7 +466,10 @@ impl<P: Payload> BlockManager<P> {
             copies: Copies::default(),
             ssd_commands: VecDeque::new(),
             counters: WorkerCounters::default(),
+            adoption_replies: AdoptionReplies::default(),
+            is_closed: false,
             is_draining: false,
+            is_log_current: false,
         }
     }
 
@@ -397,15 +477,31 @@ impl<P: Payload> BlockManager<P> {
         self.settings.can_compute = role == Role::Prefill;
     }
 
-    /// Refuses new copies and puts, and writes every home copy to SSD.
+    /// Lets the store serve its blocks, now that it has applied the deletions that it missed.
+    pub fn mark_log_current(&mut self) {
+        self.is_log_current = true;
+    }
+
+    /// Refuses new copies and puts.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    pub fn has_copies(&self) -> bool {
+        !self.copies.is_empty()
+    }
+
+    /// Closes the store, and writes every home copy to SSD.
     pub fn start_drain(&mut self, now: Timestamp) {
-        self.is_draining = true;
+        (self.is_closed, self.is_draining) = (true, true);
         self.storage.queue_demotions(now, true);
     }
 
     /// Returns whether no reader and no SSD write would lose by an exit.
     pub fn is_idle(&self) -> bool {
-        self.outbound.count_streams() == 0 && self.storage.get_outstanding_write_count() == 0
+        self.outbound.count_streams() == 0
+            && self.storage.get_outstanding_write_count() == 0
+            && !self.get_store().is_erasure_pending()
     }
 
     /// Returns whether a request depends on the timeouts of a stream.
@@ -431,10 +527,27 @@ impl<P: Payload> BlockManager<P> {
         while let Some(id) = self.copies.find_expired(now) {
             self.end_copy(now, id);
         }
+        let store = &mut self.storage.store;
+        if self.is_log_current {
+            store.apply_deletions();
+        }
+        store.expire_blocks(now);
+        let erasure = store.begin_erasure(now).map(Box::new);
+        self.ssd_commands
+            .extend(erasure.map(BlockCommand::EraseSsd));
         self.storage.queue_demotions(now, self.is_draining);
     }
 
     fn end_copy(&mut self, now: Timestamp, id: AcquisitionId) {
+        if let Some(entry) = self.acquirer.get_entry(id)
+            && let Some(adoption) = &entry.options.adoption
+        {
+            let result = match entry.missing.is_empty() {
+                true => HandoverResult::Stored,
+                false => HandoverResult::Declined,
+            };
+            self.adoption_replies.push(now, adoption, result);
+        }
         self.copies.remove_copy(id);
         self.release_acquisition(now, id);
     }
@@ -504,6 +617,7 @@ impl<P: Payload> BlockManager<P> {
     #[inline]
     pub fn run_limiters(&mut self, now: Timestamp) {
         self.outbound.send_ready_slices(now);
+        (self.adoption_replies).release_replies(now, &self.storage.store);
         while let Some(command) = self.storage.poll_command(now) {
             self.ssd_commands.push_back(command);
         }
@@ -514,6 +628,11 @@ impl<P: Payload> BlockManager<P> {
         (self.acquirer.streams.poll_command())
             .or_else(|| self.outbound.poll_command())
             .or_else(|| self.ssd_commands.pop_front())
+    }
+
+    #[inline]
+    pub fn poll_network_command(&mut self) -> Option<NetworkCommand> {
+        self.adoption_replies.poll_command()
     }
 
     pub fn get_store(&self) -> &Store<P> {

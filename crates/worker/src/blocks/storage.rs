@@ -1,8 +1,8 @@
 //! The store, with its SSD reads and writes paced at the device's rates.
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{BlockKey, Payload, Retention, Timestamp, WorkerCounters};
-use kvfleet_store::{ReservedBytes, SsdWrite, Store, StoreFull};
+use kvfleet_protocol::{BlockKey, Payload, Timestamp, WorkerCounters};
+use kvfleet_store::{SsdWrite, Store};
 
 use super::command::{BlockCommand, SsdReadJob, SsdReader};
 use super::limiter::Limiter;
@@ -80,19 +80,6 @@ impl<P: Payload> Storage<P> {
         counters.ssd_read_bytes = self.read_bytes;
         counters.ssd_written_bytes = self.written_bytes;
         counters.checksum_failures += self.checksum_failures;
-    }
-
-    /// The only way for blocks to enter the store.
-    pub fn insert_blocks(
-        &mut self,
-        now: Timestamp,
-        chain: &[BlockKey],
-        first_index: u32,
-        blocks: &[P],
-        retention: Retention,
-        reserved: &mut ReservedBytes,
-    ) -> Result<(), StoreFull> {
-        (self.store).insert(now, chain, first_index, blocks, retention, reserved)
     }
 
     /// Begins the reader's next reads. Returns the pending blocks that have left the SSD tier.

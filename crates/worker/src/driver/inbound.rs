@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfleet_protocol::{Block, DataRequest, FetchReply, FetchRequest, NodeId, ReplyFrame};
+use kvfleet_protocol::{
+    Block, DataRequest, FetchReply, FetchRequest, MAX_POOL_VALUE_BYTES, NodeId, ReplyFrame,
+};
 use kvfleet_transport::FetchStream;
 use tokio::task::AbortHandle;
 
@@ -60,6 +62,11 @@ async fn read_stream(
 ) -> Result<(), FetchError> {
     let start_time = Instant::now();
     let (chain, blocks) = (request.chain.clone(), request.blocks.clone());
+    // A copy may hand over a pool client's values, which have any size.
+    let valid_lengths = match request.due_after {
+        Some(_) => node.block_bytes..=node.block_bytes,
+        None => 0..=node.block_bytes.max(MAX_POOL_VALUE_BYTES as u64),
+    };
     // Large transfers always keep their connections, whose buffers and windows have grown.
     let (client, is_last) = match class {
         TransferClass::Bulk => (&node.bulk_fetch_client, false),
@@ -95,7 +102,7 @@ async fn read_stream(
                 };
                 if let Some(offset) = lengths
                     .iter()
-                    .position(|&length| u64::from(length) != node.block_bytes)
+                    .position(|&length| !valid_lengths.contains(&length.into()))
                 {
                     return Err(reject(offset));
                 }

@@ -22,8 +22,8 @@ use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, routing::get};
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::{Block, Role};
-use kvfleet_store::{DiskError, FileDisk, Store, StoreOptions};
+use kvfleet_protocol::{Block, Clock, Role};
+use kvfleet_store::{DiskError, FileDisk, RecoveredDisk, Store, StoreOptions};
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
@@ -124,8 +124,10 @@ fn open_store(
     options: &DriverOptions,
 ) -> Result<(Store<Block>, Option<FileDisk>)> {
     let profile = config.hardware.scale_to(&config.model);
-    let store_options = StoreOptions::new(&profile, config.model.get_block_bytes());
-    match (options.data_dir.as_ref()).map(|directory| FileDisk::open(directory, store_options)) {
+    let store_options = StoreOptions::new(&profile, config);
+    let now = Clock::start_at_unix_time().now();
+    match (options.data_dir.as_ref()).map(|directory| FileDisk::open(directory, store_options, now))
+    {
         Some(Ok((disk, recovered))) => {
             return Ok((Store::new(store_options, recovered), Some(disk)));
         }
@@ -137,5 +139,5 @@ fn open_store(
         ssd_bytes: 0,
         ..store_options
     };
-    Ok((Store::new(store_options, Vec::new()), None))
+    Ok((Store::new(store_options, RecoveredDisk::default()), None))
 }

@@ -37,6 +37,7 @@ pub(super) struct Node<E: ProcessEngine> {
     /// Has each role that the worker takes, for the role file.
     roles: watch::Sender<Role>,
     disk: Option<FileDisk>,
+    has_data_directory: bool,
     audit_log: Option<File>,
     pub executors: Arc<Executors>,
     pub buffers: BufferPool,
@@ -86,7 +87,8 @@ impl<E: ProcessEngine> Node<E> {
         audit_log: Option<File>,
         create_engine: impl FnOnce(EngineResources<E::JobResult>) -> (E, JobRunner<E>),
     ) -> std::io::Result<Arc<Self>> {
-        let clock = Clock::start();
+        // The disk saves the blocks' times of last use.
+        let clock = Clock::start_at_unix_time();
         let seed = endpoint.info().incarnation;
         let mut timer = Timer::new(clock)?;
         timer.set_deadline(Timestamp::ZERO);
@@ -142,6 +144,7 @@ impl<E: ProcessEngine> Node<E> {
                 clock,
                 roles,
                 disk,
+                has_data_directory: options.data_dir.is_some(),
                 audit_log,
                 executors,
                 buffers,
@@ -307,6 +310,19 @@ impl<E: ProcessEngine> Node<E> {
                 }
                 node.complete_ssd_job(move |worker, now| {
                     worker.handle_ssd_write(now, job, result.is_ok())
+                });
+            }),
+            // A directory that could not be opened may still hold covered blocks.
+            BlockCommand::EraseSsd(job) if self.disk.is_none() => {
+                (core.worker).handle_ssd_erasure(self.clock.now(), *job, !self.has_data_directory);
+            }
+            BlockCommand::EraseSsd(job) => self.spawn_ssd_job(move |node, disk| {
+                let result = disk.erase(&job);
+                if let Err(error) = &result {
+                    tracing::warn!(%error, "cannot erase blocks or save deletions on the SSD tier");
+                }
+                node.complete_ssd_job(move |worker, now| {
+                    worker.handle_ssd_erasure(now, *job, result.is_ok())
                 });
             }),
         }

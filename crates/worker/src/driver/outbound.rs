@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    Block, Chain, DataRequest, FetchReply, FetchRequest, MAX_FRAME_BYTES, MAX_POOL_FRAME_BYTES,
-    MAX_POOL_VALUE_BYTES, PoolRequest, PutReply,
+    Block, CacheScope, Chain, DataRequest, FetchReply, FetchRequest, MAX_FRAME_BYTES,
+    MAX_POOL_FRAME_BYTES, MAX_POOL_VALUE_BYTES, PoolRequest, PutReply,
 };
 use kvfleet_transport::{
     Connection, DataConnection, MAX_INTERACTIVE_BYTES, derive_requested_chain,
@@ -155,7 +155,8 @@ async fn serve_requests(
                     let chain = derive_requested_chain(tenant, &keys, lengths.len())?;
                     let byte_count = lengths.iter().map(|&length| length as usize).sum();
                     migration.migrate_if_large(connection, byte_count).await?;
-                    let reply = receive_put(node, connection, chain, lengths, byte_count).await?;
+                    let reply =
+                        receive_put(node, connection, tenant, chain, lengths, byte_count).await?;
                     connection.queue_frame(&reply)?;
                     continue;
                 }
@@ -236,6 +237,7 @@ async fn write_replies(
 async fn receive_put(
     node: &Arc<Node<impl ProcessEngine>>,
     connection: &mut Connection,
+    tenant: &str,
     chain: Chain,
     lengths: Vec<u32>,
     byte_count: usize,
@@ -247,7 +249,9 @@ async fn receive_put(
     }
     let timeout =
         PUT_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_PUT_BYTES_PER_SECOND);
-    let put = match node.apply_input(|worker, now| worker.begin_put(now, byte_count as u64)) {
+    let scope = CacheScope::new(tenant, None);
+    let put = match node.apply_input(|worker, now| worker.begin_put(now, scope, byte_count as u64))
+    {
         Ok(put) => put,
         Err(error) => {
             tokio::time::timeout(timeout, connection.discard_run(&lengths)).await??;

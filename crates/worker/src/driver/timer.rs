@@ -17,8 +17,8 @@ use tokio::io::unix::AsyncFd;
 /// Deadlines are rounded up to a multiple of this on the system's clock, so that close ones share a
 /// wake-up, and those of different processes share an interrupt.
 const RESOLUTION_NANOSECONDS: u64 = 1_000_000;
-/// Bounds a deadline, so that it fits a `timespec`.
-const MAX_DEADLINE: Timestamp = Timestamp(1 << 60);
+/// Bounds a deadline's distance from the start, so that it fits a `timespec`.
+const MAX_DEADLINE_NANOSECONDS: u64 = 1 << 60;
 
 fn read_system_clock() -> u64 {
     let time = nix::time::ClockId::CLOCK_MONOTONIC.now();
@@ -36,7 +36,8 @@ impl AsRawFd for Descriptor {
 pub(super) struct Timer {
     descriptor: AsyncFd<Descriptor>,
     clock: Clock,
-    /// The system's monotonic time at `Timestamp::ZERO`. It errs late, so no expiry is early.
+    origin: Timestamp,
+    /// The system's monotonic time at `origin`. It errs late, so no expiry is early.
     origin_nanoseconds: u64,
     /// `None` once it has expired.
     deadline: Option<Timestamp>,
@@ -55,15 +56,17 @@ impl Timer {
         Ok(Self {
             descriptor,
             clock,
-            origin_nanoseconds: read_system_clock() - now.0,
+            origin: now,
+            origin_nanoseconds: read_system_clock(),
             deadline: None,
         })
     }
 
     pub fn set_deadline(&mut self, deadline: Timestamp) {
-        let system_time = (self.origin_nanoseconds + deadline.min(MAX_DEADLINE).0)
-            .next_multiple_of(RESOLUTION_NANOSECONDS);
-        let deadline = Timestamp(system_time - self.origin_nanoseconds);
+        let offset = (deadline.0.saturating_sub(self.origin.0)).min(MAX_DEADLINE_NANOSECONDS);
+        let system_time =
+            (self.origin_nanoseconds + offset).next_multiple_of(RESOLUTION_NANOSECONDS);
+        let deadline = Timestamp(self.origin.0 + (system_time - self.origin_nanoseconds));
         if self.deadline.replace(deadline) != Some(deadline) {
             let expiration = Expiration::OneShot(Duration::from_nanos(system_time).into());
             let timer = &self.descriptor.get_ref().0;

@@ -9,7 +9,9 @@ pub mod simulated;
 
 use std::sync::Arc;
 
-use kvfleet_protocol::{BlockRange, Chain, FinishReason, Payload, Reservation, Role, Timestamp};
+use kvfleet_protocol::{
+    BlockOwner, BlockRange, Chain, FinishReason, Payload, Reservation, Role, Timestamp,
+};
 
 pub use profile::{ComputeCost, EngineLoad, EngineProfile, PrefillWork};
 
@@ -92,6 +94,7 @@ pub enum EngineEvent<P> {
     /// Consecutive blocks that generated tokens have completed. `chain` has the keys of the prompt
     /// followed by its answer.
     AnswerBlocks {
+        owner: BlockOwner,
         chain: Chain,
         first_index: u32,
         blocks: Vec<P>,

@@ -148,6 +148,8 @@ impl Attempt {
             },
             priority: Priority::new(now, Some(assignment.due_after)),
             retention: assignment.retention,
+            owner: Some(self.reservation.prompt.owner),
+            adoption: None,
         }
     }
 

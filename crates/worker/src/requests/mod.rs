@@ -298,10 +298,11 @@ impl Requests {
                 }
             }
             EngineEvent::AnswerBlocks {
+                owner,
                 chain,
                 first_index,
                 blocks,
-            } => (context.blocks).store_home_blocks(now, &chain, first_index, &blocks),
+            } => (context.blocks).store_home_blocks(now, owner, &chain, first_index, &blocks),
             EngineEvent::DecodeFailed { id, tokens } => {
                 (self.decode).end_request(context, gateways, id, &tokens, failure);
             }

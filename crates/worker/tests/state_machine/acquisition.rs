@@ -21,6 +21,7 @@ pub fn create_reader(prefill: usize, sources: &[usize], decode: usize) -> Reques
 
 fn order_copy(cluster: &mut Cluster, worker: usize, blocks: BlockRange, source: usize) {
     let order = PoolOrder::Copy {
+        owner: BlockOwner::default(),
         chain: cluster.build_prompt(&create_tokens(1, 51_300)).chain,
         step: FetchStep {
             blocks,

@@ -107,10 +107,7 @@ impl Cluster {
         is_elastic: bool,
     ) -> Node {
         let model = &self.config.model;
-        let store_options = StoreOptions::new(
-            &self.config.hardware.scale_to(model),
-            model.get_block_bytes(),
-        );
+        let store_options = StoreOptions::new(&self.config.hardware.scale_to(model), &self.config);
         let options = WorkerOptions {
             id: to_node_id(index),
             role,
@@ -128,6 +125,7 @@ impl Cluster {
             let rank = (role == Role::Scheduler).then_some(0);
             worker.handle_network_event(self.now, create_connection(peer, role, rank));
         }
+        worker.handle_network_event(self.now, create_empty_log(SCHEDULER));
         Node {
             worker,
             disk,
@@ -381,6 +379,7 @@ impl Cluster {
             Output::Network(NetworkCommand::Send(_, Message::Report(report))) => {
                 node.reports.push(*report)
             }
+            Output::Network(NetworkCommand::Send(_, Message::Deletion(_))) => {}
             Output::Network(NetworkCommand::Send(_, message)) if !self.is_gateway_paused => {
                 self.handle_gateway_message(message)
             }
@@ -466,6 +465,10 @@ impl Cluster {
             BlockCommand::WriteSsd(job) => {
                 let is_written = node.disk.write(&job).is_ok();
                 node.worker.handle_ssd_write(now, job, is_written);
+            }
+            BlockCommand::EraseSsd(job) => {
+                node.disk.erase(&job);
+                node.worker.handle_ssd_erasure(now, *job, true);
             }
         }
     }

@@ -227,7 +227,7 @@ fn ssd_load_does_not_wait_forever_for_memory() {
         let mut cluster = create_cluster_with_ssd_document(create_small_config());
         let put = cluster.nodes[0]
             .worker
-            .begin_put(cluster.now, 100 * 2048)
+            .begin_put(cluster.now, CacheScope::default(), 100 * 2048)
             .unwrap();
         let mut request = create_reader(0, &[], 2);
         request.plan.is_admission_checked = is_checked;

@@ -128,3 +128,13 @@ pub struct Record {
     pub run_times: Vec<Duration>,
     pub finish_reason: Option<FinishReason>,
 }
+
+/// A scheduler's answer to a worker's connection, which starts its reports.
+pub fn create_empty_log(scheduler: usize) -> NetworkEvent {
+    let batch = LogBatch {
+        segments: Vec::new(),
+        is_complete: true,
+    };
+    let message = Message::Deletion(Box::new(DeletionMessage::Records(batch)));
+    NetworkEvent::Received(to_node_id(scheduler), message)
+}

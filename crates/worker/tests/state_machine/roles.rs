@@ -145,6 +145,7 @@ fn standby_is_obeyed_only_while_the_higher_scheduler_is_silent() {
     let mut cluster = Cluster::new(Config::default(), 1, 0);
     let event = create_connection(STANDBY, Role::Scheduler, Some(1));
     (cluster.nodes[0].worker).handle_network_event(cluster.now, event);
+    (cluster.nodes[0].worker).handle_network_event(cluster.now, create_empty_log(STANDBY));
     for (silence, expected_epoch) in [(2900, 0), (3100, 1)] {
         cluster.send_message(SCHEDULER, 0, Message::Ping(0));
         cluster.run_for(milliseconds(silence));

@@ -117,6 +117,8 @@ impl Harness {
             deadline_after: Duration::from_secs(112),
             is_resumed: false,
             is_credited: false,
+            salt: 0,
+            deletion_epoch: 0,
             round_trip: Duration::from_millis(1),
             excluded_workers: Vec::new(),
             busy_workers: Vec::new(),

@@ -123,6 +123,7 @@ impl<P> Job<P> {
                         blocks,
                     },
                     None => EngineEvent::AnswerBlocks {
+                        owner: prompt.owner,
                         chain: prompt.chain.clone(),
                         first_index,
                         blocks,

@@ -1,0 +1,64 @@
+//! Starts a worker's departure, and relays the offers of its blocks.
+
+use kvfleet_model::mix;
+use kvfleet_protocol::{
+    HandoverMessage, HandoverReply, HandoverResult, Message, NodeId, Timestamp,
+};
+
+use super::Scheduler;
+use crate::status::RosterState;
+
+impl Scheduler {
+    pub fn get_roster_state(&self, worker_name: &str) -> RosterState {
+        let is_connected = self.log_relay.find_connected_worker(worker_name).is_some();
+        match self.log_relay.get_roster().is_member(worker_name) {
+            Some(false) => RosterState::Decommissioned,
+            _ if is_connected => RosterState::Connected,
+            Some(true) => RosterState::Absent,
+            None => RosterState::Unknown,
+        }
+    }
+
+    /// Asks a connected worker to hand over its blocks and leave. Repeating this has no effect.
+    pub fn decommission_worker(&mut self, worker_name: &str) {
+        if let Some(worker) = self.log_relay.find_connected_worker(worker_name) {
+            self.send_handover(worker, HandoverMessage::Decommission);
+        }
+    }
+
+    /// Stops deletions from waiting for an absent worker. If it returns, it joins the roster again.
+    pub fn forget_worker(&mut self, now: Timestamp, worker_name: &str) {
+        if self.get_roster_state(worker_name) == RosterState::Absent {
+            (self.log_relay).set_membership(now, worker_name.into(), false);
+        }
+    }
+
+    pub(super) fn relay_handover(&mut self, sender: NodeId, message: &HandoverMessage) {
+        let receiver = match message {
+            HandoverMessage::Offer(offer) => {
+                let workers = self.workers.iter().map(|(_, worker)| worker);
+                let receivers: Vec<_> = workers
+                    .filter(|worker| worker.is_active && !worker.is_draining && worker.id != sender)
+                    .map(|worker| worker.id)
+                    .collect();
+                if receivers.is_empty() {
+                    let reply = HandoverReply {
+                        source: sender,
+                        offer_id: offer.offer_id,
+                        result: HandoverResult::Declined,
+                    };
+                    return self.send_handover(sender, HandoverMessage::Reply(reply));
+                }
+                let draw = (mix(offer.offer_id) >> 1) + u64::from(offer.attempt_index);
+                receivers[(draw % receivers.len() as u64) as usize]
+            }
+            HandoverMessage::Reply(reply) => reply.source,
+            HandoverMessage::Decommission => return,
+        };
+        self.send_handover(receiver, message.clone());
+    }
+
+    fn send_handover(&mut self, worker: NodeId, message: HandoverMessage) {
+        self.send(worker, Message::Handover(Box::new(message)));
+    }
+}

@@ -1,0 +1,88 @@
+//! The store's part in moving the home copies of a worker that leaves for good.
+
+use std::cmp::Reverse;
+
+use kvfleet_protocol::{BlockKey, BlockRange, HomeRun, Payload, Timestamp};
+
+use crate::extent::{DramState, Span, count_blocks};
+use crate::store::Store;
+use crate::table::ExtentId;
+
+impl<P: Payload> Store<P> {
+    /// Returns the home and SSD copies in runs of up to `max_blocks`, each with its last use, the
+    /// most recently used first.
+    pub fn list_home_runs(&self, max_blocks: u32) -> Vec<(HomeRun, Timestamp)> {
+        let mut runs = Vec::new();
+        for (_, extent) in (self.table.extents.iter()).filter(|(_, extent)| !extent.is_covered) {
+            let mut groups = Vec::<(BlockRange, u64, Timestamp)>::new();
+            for (blocks, span) in extent.iter_spans() {
+                if span.dram != DramState::Home && !span.is_on_ssd() {
+                    continue;
+                }
+                for index in blocks {
+                    match groups.last_mut() {
+                        Some((blocks, byte_count, last_use))
+                            if (blocks.end, *last_use) == (index, span.last_use)
+                                && count_blocks(blocks) < max_blocks =>
+                        {
+                            blocks.end += 1;
+                            *byte_count += u64::from(span.block_bytes);
+                        }
+                        _ => {
+                            groups.push((index..index + 1, span.block_bytes.into(), span.last_use))
+                        }
+                    }
+                }
+            }
+            runs.extend(groups.into_iter().map(|(blocks, byte_count, last_use)| {
+                let run = HomeRun {
+                    root: extent.root,
+                    keys: extent.get_keys(&(extent.start..blocks.end)).to_vec(),
+                    first_key_index: extent.start,
+                    block_count: count_blocks(&blocks),
+                    byte_count,
+                    owner: extent.owner,
+                };
+                (run, last_use)
+            }));
+        }
+        runs.sort_by_key(|(run, last_use)| (Reverse(*last_use), run.get_blocks().start));
+        runs
+    }
+
+    /// Returns whether `byte_count` more bytes of home copies would cause the loss of none.
+    pub fn has_room(&self, byte_count: u64) -> bool {
+        self.get_committed_bytes() + byte_count
+            <= self.options.dram_bytes + self.ssd_space.get_free_bytes()
+    }
+
+    /// Removes every unpinned block, and returns whether none is left, on the disk either.
+    pub fn erase_all_blocks(&mut self) -> bool {
+        let ids = self.table.extents.iter().map(|(id, _)| id as ExtentId);
+        for id in Vec::from_iter(ids) {
+            self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
+        }
+        self.purge.request_erasure();
+        self.table.extents.is_empty() && !self.is_erasure_pending()
+    }
+
+    /// Returns the chain with which to insert the run. It has the earlier keys of any extent that
+    /// overlaps the run, or a lookup would miss that extent and its keys would be stored twice.
+    pub fn complete_chain(&self, run: &HomeRun) -> Vec<BlockKey> {
+        let mut chain = run.build_chain().to_vec();
+        let index = run.first_key_index;
+        if !self.table.has_start_before(run.root, index) {
+            return chain;
+        }
+        let overlapping = self.table.extents.iter().find(|(_, extent)| {
+            extent.root == run.root
+                && (extent.start..extent.get_end()).contains(&index)
+                && extent.get_keys(&(index..index + 1)).first() == run.keys.first()
+        });
+        if let Some((_, extent)) = overlapping {
+            chain[extent.start as usize..index as usize]
+                .copy_from_slice(extent.get_keys(&(extent.start..index)));
+        }
+        chain
+    }
+}

@@ -1,0 +1,262 @@
+//! The order in which blocks are evicted and demoted, and the tenants' shares of the cache.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kvfleet_protocol::{TenantId, Timestamp};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use crate::StoreOptions;
+use crate::extent::{DramState, Extent, Span, SsdState, count_blocks};
+use crate::ssd_space::compute_slot_bytes;
+use crate::table::{ExtentId, ExtentRange, ExtentTable};
+
+#[derive(Clone, Copy)]
+pub(crate) enum Queue {
+    /// Unpinned surplus copies, by expiry. The other queues are by last use.
+    Surplus,
+    /// Unpinned home copies in DRAM with an SSD copy.
+    CleanHome,
+    /// Unpinned home copies in DRAM without one.
+    DirtyHome,
+    /// Home copies that can be written to SSD.
+    Demotion,
+    /// Unpinned SSD copies.
+    Ssd,
+}
+
+const QUEUES: [Queue; 5] = [
+    Queue::Surplus,
+    Queue::CleanHome,
+    Queue::DirtyHome,
+    Queue::Demotion,
+    Queue::Ssd,
+];
+
+const NOT_QUEUED: Timestamp = Timestamp::MAX;
+
+impl Queue {
+    #[inline]
+    fn get_time(self, span: &Span, is_covered: bool, options: &StoreOptions) -> Timestamp {
+        let is_unpinned = span.pin_count == 0;
+        let is_home = span.dram == DramState::Home;
+        let is_member = match self {
+            Self::Surplus if is_unpinned && span.dram == DramState::Surplus => {
+                return span.get_expiry();
+            }
+            Self::Surplus => false,
+            Self::CleanHome => is_unpinned && is_home && span.is_on_ssd(),
+            Self::DirtyHome => is_unpinned && is_home && !span.is_on_ssd(),
+            Self::Demotion => {
+                is_home
+                    && span.ssd == SsdState::Absent
+                    && !is_covered
+                    && u64::from(compute_slot_bytes(span.block_bytes, options.block_bytes))
+                        <= options.ssd_bytes
+            }
+            Self::Ssd => is_unpinned && span.is_on_ssd(),
+        };
+        if is_member { span.last_use } else { NOT_QUEUED }
+    }
+}
+
+/// An extent's entries in the queues.
+pub(crate) struct QueuePositions {
+    times: [Timestamp; QUEUES.len()],
+    /// Among equal times, the extent further down its chain goes first.
+    rank: u32,
+    /// Set while the extent counts towards a tenant.
+    tenant_index: Option<u32>,
+    held_bytes: u64,
+}
+
+impl Default for QueuePositions {
+    fn default() -> Self {
+        Self {
+            times: [NOT_QUEUED; QUEUES.len()],
+            rank: 0,
+            tenant_index: None,
+            held_bytes: 0,
+        }
+    }
+}
+
+/// Invariant: an extent's entry is no later than its earliest span. A use or a pin only makes
+/// spans later, so it leaves the entry, which is corrected when it reaches the front.
+#[derive(Default)]
+struct TenantQueues {
+    /// `None` stands for all blocks of unknown owners.
+    tenant: Option<TenantId>,
+    /// Home and SSD copies, each block counted once.
+    held_bytes: u64,
+    extent_count: u32,
+    entries: [BTreeSet<(Timestamp, u32, ExtentId)>; QUEUES.len()],
+}
+
+impl TenantQueues {
+    fn move_entry(
+        &mut self,
+        queue: Queue,
+        id: ExtentId,
+        positions: &mut QueuePositions,
+        time: Timestamp,
+    ) {
+        let entries = &mut self.entries[queue as usize];
+        let old_time = std::mem::replace(&mut positions.times[queue as usize], time);
+        if old_time != NOT_QUEUED {
+            entries.remove(&(old_time, positions.rank, id));
+        }
+        if time != NOT_QUEUED {
+            entries.insert((time, positions.rank, id));
+        }
+    }
+}
+
+/// The span at the front of a queue.
+pub(crate) struct Candidate {
+    pub extent_range: ExtentRange,
+    /// The span's time in its queue.
+    pub time: Timestamp,
+    /// What is added to `time` where an eviction would lose the blocks.
+    pub protection: Duration,
+    pub span: Span,
+}
+
+impl Candidate {
+    pub fn take_tail(mut self, block_count: u64) -> ExtentRange {
+        let blocks = &mut self.extent_range.blocks;
+        blocks.start = blocks.end - block_count.min(count_blocks(blocks).into()) as u32;
+        self.extent_range
+    }
+}
+
+/// A tenant is within its share while it holds less than the owner of an average byte does. That
+/// is at least an equal share, is not lowered by tenants with little data, and never includes the
+/// largest tenant, so a lone tenant has plain LRU.
+pub(crate) struct Queues {
+    options: StoreOptions,
+    tenants: Slab<TenantQueues>,
+    index_by_tenant: FxHashMap<Option<TenantId>, u32>,
+    held_bytes: u64,
+    /// The sum of the squares of the tenants' `held_bytes`.
+    squared_held_bytes: u128,
+}
+
+impl Queues {
+    pub fn new(options: StoreOptions) -> Self {
+        Self {
+            options,
+            tenants: Slab::new(),
+            index_by_tenant: FxHashMap::default(),
+            held_bytes: 0,
+            squared_held_bytes: 0,
+        }
+    }
+
+    pub fn list_held_bytes(&self) -> impl Iterator<Item = (Option<TenantId>, u64)> {
+        (self.tenants.iter()).map(|(_, queues)| (queues.tenant, queues.held_bytes))
+    }
+
+    /// Restores the invariant after a change to the extent's spans.
+    pub fn enqueue_extent<P>(&mut self, id: ExtentId, extent: &mut Extent<P>) {
+        let held_bytes = (extent.iter_spans())
+            .filter(|(_, span)| span.dram == DramState::Home || span.is_on_ssd())
+            .map(|(blocks, span)| u64::from(count_blocks(&blocks)) * u64::from(span.block_bytes))
+            .sum();
+        let positions = &mut extent.queue_positions;
+        let tenant_index = *positions.tenant_index.get_or_insert_with(|| {
+            positions.rank = !extent.start;
+            self.add_extent(extent.owner.map(|owner| owner.scope.tenant))
+        });
+        self.set_held_bytes(tenant_index, positions, held_bytes);
+        for queue in QUEUES {
+            let get_time = |span| queue.get_time(span, extent.is_covered, &self.options);
+            let time = extent.spans.iter().map(get_time).min();
+            if let Some(time) = time.filter(|&time| time < positions.times[queue as usize]) {
+                self.tenants[tenant_index as usize].move_entry(queue, id, positions, time);
+            }
+        }
+    }
+
+    pub fn remove_extent(&mut self, id: ExtentId, positions: &mut QueuePositions) {
+        let Some(tenant_index) = positions.tenant_index.take() else {
+            return;
+        };
+        self.set_held_bytes(tenant_index, positions, 0);
+        let queues = &mut self.tenants[tenant_index as usize];
+        for queue in QUEUES {
+            queues.move_entry(queue, id, positions, NOT_QUEUED);
+        }
+        queues.extent_count -= 1;
+        if queues.extent_count == 0 {
+            let queues = self.tenants.remove(tenant_index as usize);
+            self.index_by_tenant.remove(&queues.tenant);
+        }
+    }
+
+    /// Among an extent's equally old spans, evictions take the last and demotions the first.
+    pub fn peek<P>(&mut self, table: &mut ExtentTable<P>, queue: Queue) -> Option<Candidate> {
+        let loses_blocks = matches!(queue, Queue::DirtyHome | Queue::Ssd);
+        loop {
+            let fronts = self.tenants.iter().filter_map(|(tenant_index, queues)| {
+                let entry = *queues.entries[queue as usize].first()?;
+                Some((entry, tenant_index, self.get_protection(queues)))
+            });
+            let ((queued_time, _, id), tenant_index, protection) =
+                fronts.min_by_key(|&((time, rank, _), _, protection)| {
+                    (time + protection * u32::from(loses_blocks), rank)
+                })?;
+            let extent = table.get_mut(id);
+            let (time, blocks, &span) = extent
+                .iter_spans()
+                .map(|(blocks, span)| {
+                    let time = queue.get_time(span, extent.is_covered, &self.options);
+                    (time, blocks, span)
+                })
+                .min_by_key(|(time, blocks, _)| match queue {
+                    Queue::Demotion => (*time, blocks.start),
+                    _ => (*time, !blocks.start),
+                })?;
+            if time == queued_time {
+                return Some(Candidate {
+                    extent_range: ExtentRange { id, blocks },
+                    time,
+                    protection,
+                    span,
+                });
+            }
+            self.tenants[tenant_index].move_entry(queue, id, &mut extent.queue_positions, time);
+        }
+    }
+
+    fn get_protection(&self, queues: &TenantQueues) -> Duration {
+        let is_within_share =
+            u128::from(queues.held_bytes) * u128::from(self.held_bytes) < self.squared_held_bytes;
+        match is_within_share {
+            true => self.options.share_protection,
+            false => Duration::ZERO,
+        }
+    }
+
+    fn add_extent(&mut self, tenant: Option<TenantId>) -> u32 {
+        let tenant_index = *self.index_by_tenant.entry(tenant).or_insert_with(|| {
+            let queues = TenantQueues {
+                tenant,
+                ..TenantQueues::default()
+            };
+            self.tenants.insert(queues) as u32
+        });
+        self.tenants[tenant_index as usize].extent_count += 1;
+        tenant_index
+    }
+
+    fn set_held_bytes(&mut self, tenant_index: u32, positions: &mut QueuePositions, bytes: u64) {
+        let old_bytes = std::mem::replace(&mut positions.held_bytes, bytes);
+        let tenant_bytes = &mut self.tenants[tenant_index as usize].held_bytes;
+        self.squared_held_bytes -= u128::from(*tenant_bytes).pow(2);
+        *tenant_bytes = *tenant_bytes + bytes - old_bytes;
+        self.squared_held_bytes += u128::from(*tenant_bytes).pow(2);
+        self.held_bytes = self.held_bytes + bytes - old_bytes;
+    }
+}

@@ -1,0 +1,170 @@
+//! Allocation of the SSD tier. Each slot size has its own slots, and all share one capacity.
+
+use crate::extent::count_blocks;
+use crate::slots::{SlotRange, SlotSet};
+
+/// An index into the slot sizes in use, of which there are a few hundred at most.
+pub(crate) type SlotClassIndex = u16;
+
+/// The smallest slot for a value that is not a model block.
+const MIN_SLOT_BYTES: u32 = 256;
+/// Slot sizes keep this many leading bits of a value's size, which wastes at most an eighth.
+const SLOT_SIZE_BITS: u32 = 4;
+
+/// Returns the size of the slots that hold values of `value_bytes`.
+pub(crate) fn compute_slot_bytes(value_bytes: u32, model_block_bytes: u64) -> u32 {
+    if u64::from(value_bytes) == model_block_bytes {
+        return value_bytes;
+    }
+    let value_bytes = value_bytes.max(MIN_SLOT_BYTES);
+    value_bytes.next_multiple_of(1 << (value_bytes.ilog2() + 1 - SLOT_SIZE_BITS))
+}
+
+/// Consecutive slots of one size.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct SizedSlots {
+    pub slot_bytes: u32,
+    pub slots: SlotRange,
+}
+
+struct SlotClass {
+    slot_bytes: u32,
+    free_slots: SlotSet,
+    quarantined_slots: SlotSet,
+    /// The free and quarantined slots that may still hold bytes of an earlier block.
+    unerased_slots: SlotSet,
+}
+
+pub(crate) struct SsdSpace {
+    classes: Vec<SlotClass>,
+    capacity_bytes: u64,
+    used_bytes: u64,
+    quarantined_bytes: u64,
+}
+
+impl SsdSpace {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self {
+            classes: Vec::new(),
+            capacity_bytes,
+            used_bytes: 0,
+            quarantined_bytes: 0,
+        }
+    }
+
+    pub fn get_slot_bytes(&self, class_index: SlotClassIndex) -> u32 {
+        self.classes[usize::from(class_index)].slot_bytes
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn get_usable_bytes(&self) -> u64 {
+        self.capacity_bytes - self.quarantined_bytes
+    }
+
+    pub fn get_free_bytes(&self) -> u64 {
+        self.get_usable_bytes().saturating_sub(self.used_bytes)
+    }
+
+    /// Returns up to `slot_count` consecutive slots that fit in the capacity, if any do.
+    pub fn allocate(
+        &mut self,
+        slot_bytes: u32,
+        slot_count: u32,
+    ) -> Option<(SlotClassIndex, SlotRange)> {
+        let fitting_count = (self.get_free_bytes() / u64::from(slot_bytes)).min(slot_count.into());
+        if fitting_count == 0 {
+            return None;
+        }
+        let class = self.get_or_create_class(slot_bytes);
+        let slots = class.free_slots.find_best_fit(fitting_count as u32)?;
+        Some((self.occupy(slot_bytes, &slots), slots))
+    }
+
+    /// Takes `slots`, which are free.
+    pub fn occupy(&mut self, slot_bytes: u32, slots: &SlotRange) -> SlotClassIndex {
+        self.used_bytes += u64::from(count_blocks(slots)) * u64::from(slot_bytes);
+        let class = self.get_or_create_class(slot_bytes);
+        class.free_slots.remove(slots);
+        class.unerased_slots.remove(slots);
+        self.find_class_index(slot_bytes).unwrap_or_default() as SlotClassIndex
+    }
+
+    pub fn free(&mut self, class_index: SlotClassIndex, slots: SlotRange) {
+        let class = &mut self.classes[usize::from(class_index)];
+        self.used_bytes -= u64::from(count_blocks(&slots)) * u64::from(class.slot_bytes);
+        class.free_slots.insert(slots.clone());
+        class.unerased_slots.insert(slots);
+    }
+
+    /// Sets every free slot aside. On a full file system only slots that hold data can be written,
+    /// and demotion continues within those.
+    pub fn begin_quarantine(&mut self) {
+        self.quarantined_bytes += self.get_free_bytes();
+        for class in &mut self.classes {
+            class.free_slots.move_all_to(&mut class.quarantined_slots);
+        }
+    }
+
+    pub fn end_quarantine(&mut self) {
+        self.quarantined_bytes = 0;
+        for class in &mut self.classes {
+            class.quarantined_slots.move_all_to(&mut class.free_slots);
+        }
+    }
+
+    /// Records that `slots`, which no block occupies, may hold bytes.
+    pub fn mark_unerased(&mut self, SizedSlots { slot_bytes, slots }: SizedSlots) {
+        (self.get_or_create_class(slot_bytes).unerased_slots).insert(slots);
+    }
+
+    /// Returns whether the files take more than the capacity. Slots that one size has freed stay
+    /// allocated in its file until they are erased, while another size grows.
+    pub fn is_overcommitted(&self) -> bool {
+        let count_bytes = |class: &SlotClass| {
+            u64::from(class.unerased_slots.get_slot_count()) * u64::from(class.slot_bytes)
+        };
+        self.used_bytes + self.classes.iter().map(count_bytes).sum::<u64>() > self.capacity_bytes
+    }
+
+    pub fn has_unerased_slots(&self) -> bool {
+        (self.classes.iter()).any(|class| class.unerased_slots.get_slot_count() > 0)
+    }
+
+    /// Returns the slots to erase. None may be allocated before the erasure ends.
+    pub fn take_unerased_slots(&mut self) -> Vec<SizedSlots> {
+        let mut ranges = Vec::new();
+        for class in &mut self.classes {
+            let slot_bytes = class.slot_bytes;
+            let slots = std::mem::take(&mut class.unerased_slots).into_ranges();
+            ranges.extend(slots.map(|slots| SizedSlots { slot_bytes, slots }));
+        }
+        ranges
+    }
+
+    fn find_class_index(&self, slot_bytes: u32) -> Option<usize> {
+        (self.classes.iter()).position(|class| class.slot_bytes == slot_bytes)
+    }
+
+    fn get_or_create_class(&mut self, slot_bytes: u32) -> &mut SlotClass {
+        let class_index = self.find_class_index(slot_bytes).unwrap_or_else(|| {
+            let mut free_slots = SlotSet::default();
+            free_slots.insert(0..count_slots(self.capacity_bytes, slot_bytes));
+            self.classes.push(SlotClass {
+                slot_bytes,
+                free_slots,
+                quarantined_slots: SlotSet::default(),
+                unerased_slots: SlotSet::default(),
+            });
+            self.classes.len() - 1
+        });
+        &mut self.classes[class_index]
+    }
+}
+
+/// Returns how many slots of `slot_bytes` a tier of `capacity_bytes` can address.
+pub(crate) fn count_slots(capacity_bytes: u64, slot_bytes: u32) -> u32 {
+    (capacity_bytes / u64::from(slot_bytes)).min(i32::MAX as u64) as u32
+}

@@ -1,0 +1,218 @@
+//! Deletion and expiry on real files.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use kvfleet_protocol::{BlockKey, CacheScope, DeletionLog, LogRecord, Retention};
+use kvfleet_store::{Pin, StoreOptions};
+use tempfile::tempdir;
+
+use crate::disk::{LOG_FILE_NAME, Tiers, copy_version_1_fixture, create_fixture_chains};
+use crate::support::*;
+
+/// A test block repeats its key, so this finds payloads as well as records.
+fn is_on_disk(directory: &Path, chain: &[BlockKey]) -> bool {
+    fs::read_dir(directory).unwrap().any(|entry| {
+        let bytes = fs::read(entry.unwrap().path()).unwrap();
+        (bytes.windows(16)).any(|window| chain.iter().any(|key| key.0 == window))
+    })
+}
+
+fn delete_scope(tiers: &mut Tiers, log: &mut DeletionLog, scope: CacheScope) {
+    (tiers.store).merge_log_segments(&[log.append(1, LogRecord::Deletion(scope))]);
+    tiers.purge();
+}
+
+fn write_scope(
+    tiers: &mut Tiers,
+    log: &DeletionLog,
+    scope: CacheScope,
+    seed: u64,
+) -> Vec<BlockKey> {
+    let chain = extend_chain(&[], seed, 5);
+    tiers.owner = log.get_owner(scope);
+    tiers.write_chain(&chain);
+    chain
+}
+
+#[test]
+fn a_deletion_covers_its_scope_and_no_later_block() {
+    let (directory, options) = (tempdir().unwrap(), create_options(100, 100));
+    let (mut tiers, mut log) = (
+        Tiers::open(directory.path(), options),
+        DeletionLog::default(),
+    );
+    let scopes = [
+        ("a", None),
+        ("a", Some("")),
+        ("a", Some("x")),
+        ("b", Some("x")),
+    ];
+    let scopes = scopes.map(|(tenant, salt)| CacheScope::new(tenant, salt));
+    let chains = [0, 1, 2, 3].map(|seed| write_scope(&mut tiers, &log, scopes[seed], seed as u64));
+    let list_stored = || {
+        chains
+            .each_ref()
+            .map(|chain| is_on_disk(directory.path(), chain))
+    };
+
+    delete_scope(&mut tiers, &mut log, scopes[2]);
+    assert_eq!(list_stored(), [true, true, false, true]);
+    delete_scope(&mut tiers, &mut log, scopes[0]);
+    assert_eq!(list_stored(), [false, false, false, true]);
+    assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+    assert_eq!(tiers.store.get_digest().dram.block_count, 5);
+
+    let later_chain = write_scope(&mut tiers, &log, scopes[2], 4);
+    drop(tiers);
+    let mut tiers = Tiers::open(directory.path(), options);
+    tiers.purge();
+    assert_eq!(tiers.store.get_digest().ssd.block_count, 10);
+    assert_eq!(tiers.read_chain(&later_chain), 5);
+}
+
+#[test]
+fn a_deletion_erases_blocks_that_were_evicted_earlier() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+    let (mut log, scope) = (DeletionLog::default(), CacheScope::new("a", None));
+    let chain = write_scope(&mut tiers, &log, scope, 1);
+    tiers.store.remove(&chain, 0..5, true);
+    assert!(is_on_disk(directory.path(), &chain));
+    delete_scope(&mut tiers, &mut log, scope);
+    assert!(!is_on_disk(directory.path(), &chain));
+}
+
+#[test]
+fn a_pin_delays_the_confirmation_and_covered_blocks_are_never_announced_or_written() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+    let (mut log, scope) = (DeletionLog::default(), CacheScope::new("a", None));
+    let chain = write_scope(&mut tiers, &log, scope, 1);
+    let (mut pin, mut mirror) = (Pin::default(), Mirror::default());
+    tiers.store.pin(tiers.now, &chain, 0..5, &mut pin);
+    mirror.apply_events(&tiers.store.take_events());
+
+    delete_scope(&mut tiers, &mut log, scope);
+    assert_eq!(tiers.read_chain(&chain), 5);
+    assert!(
+        !tiers
+            .store
+            .get_confirmed_version()
+            .includes(log.get_version())
+    );
+    let late_chain = extend_chain(&[], 2, 5);
+    tiers.write_chain(&late_chain);
+    assert!(!is_on_disk(directory.path(), &late_chain));
+    mirror.apply_events(&tiers.store.take_events());
+    assert!(mirror.list_copies().is_empty());
+
+    tiers.store.unpin(tiers.now, pin);
+    tiers.purge();
+    assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+    assert_eq!(tiers.store.get_digest(), Default::default());
+    assert_eq!(tiers.store.get_counters().pin_violation_count, 0);
+    assert!(!is_on_disk(directory.path(), &chain));
+}
+
+#[test]
+fn concurrent_deletions_cover_the_blocks_of_both_sides() {
+    let scope = CacheScope::new("a", None);
+    let (mut left, mut right) = (DeletionLog::default(), DeletionLog::default());
+    left.append(1, LogRecord::Deletion(scope));
+    left.append(1, LogRecord::Deletion(scope));
+    right.append(2, LogRecord::Deletion(scope));
+    let owners = [left.get_owner(scope), right.get_owner(scope)];
+    for segment in left.list_segments_after(right.get_version(), usize::MAX) {
+        right.merge(&segment);
+    }
+    for segment in right.list_segments_after(left.get_version(), usize::MAX) {
+        left.merge(&segment);
+    }
+    assert_eq!(left.get_owner(scope), right.get_owner(scope));
+    assert!(owners.iter().all(|&owner| left.is_covered(Some(owner))));
+}
+
+#[test]
+fn a_damaged_log_keeps_its_leading_records_and_takes_the_others_again() {
+    let (directory, options) = (tempdir().unwrap(), create_options(100, 100));
+    let (mut tiers, mut log) = (
+        Tiers::open(directory.path(), options),
+        DeletionLog::default(),
+    );
+    for salt in ["x", "y", "z"] {
+        delete_scope(&mut tiers, &mut log, CacheScope::new("a", Some(salt)));
+    }
+    drop(tiers);
+    let path = directory.path().join(LOG_FILE_NAME);
+    let intact_bytes = fs::read(&path).unwrap();
+    for offset in 0..intact_bytes.len() {
+        let mut bytes = intact_bytes.clone();
+        bytes[offset] ^= 0x80;
+        fs::write(&path, bytes).unwrap();
+        let mut tiers = Tiers::open(directory.path(), options);
+        let version = tiers.store.get_deletion_log().get_version();
+        assert_eq!(
+            version.get_record_count(1) as usize,
+            offset * 3 / intact_bytes.len()
+        );
+        (tiers.store).merge_log_segments(&log.list_segments_after(version, usize::MAX));
+        tiers.purge();
+        assert_eq!(fs::read(&path).unwrap(), intact_bytes);
+    }
+}
+
+#[test]
+fn any_deletion_covers_version_1_blocks_unless_a_request_has_revealed_their_owner() {
+    let directory = tempdir().unwrap();
+    copy_version_1_fixture(directory.path());
+    let mut tiers = Tiers::open(directory.path(), create_options(20, 20));
+    let [first, branch] = create_fixture_chains();
+    insert_chain(&mut tiers.store, tiers.now, &first[..1], Retention::Home);
+    let is_known = |tiers: &mut Tiers, chain: &[BlockKey]| tiers.read_chain(chain) == chain.len();
+
+    delete_scope(
+        &mut tiers,
+        &mut DeletionLog::default(),
+        CacheScope::new("other", None),
+    );
+    // The common prefix is in the extent of the first chain.
+    let known = [&first, &branch].map(|chain| is_known(&mut tiers, chain));
+    assert_eq!(known, [true, false]);
+    assert!(!is_on_disk(directory.path(), &branch[2..]));
+}
+
+#[test]
+fn idle_blocks_expire_while_running_and_at_start() {
+    let directory = tempdir().unwrap();
+    let options = StoreOptions {
+        max_idle_age: Duration::from_secs(100),
+        ..create_options(100, 100)
+    };
+    let mut tiers = Tiers::open_at(directory.path(), options, convert_seconds(1000));
+    let chains = [1, 2, 3].map(|seed| extend_chain(&[], seed, 5));
+    chains.iter().for_each(|chain| tiers.write_chain(chain));
+    let list_stored = || {
+        chains
+            .each_ref()
+            .map(|chain| is_on_disk(directory.path(), chain))
+    };
+    for (seconds, chain) in [(1030, &chains[1]), (1060, &chains[2])] {
+        tiers.now = convert_seconds(seconds);
+        tiers.read_chain(chain);
+        tiers.purge();
+    }
+    assert_eq!(list_stored(), [true, true, true]);
+    tiers.now = convert_seconds(1101);
+    tiers.purge();
+    assert_eq!(list_stored(), [false, true, true]);
+    assert_eq!(tiers.store.get_digest().dram.block_count, 10);
+    drop(tiers);
+
+    Tiers::open_at(directory.path(), options, convert_seconds(1140)).purge();
+    assert_eq!(list_stored(), [false, false, true]);
+    // A clock that has jumped back does not extend the retention without bound.
+    Tiers::open_at(directory.path(), options, convert_seconds(10)).purge();
+    assert_eq!(list_stored(), [false, false, false]);
+}

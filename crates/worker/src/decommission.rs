@@ -1,0 +1,201 @@
+//! Offers the home copies of a worker that leaves for good to the others, the most recently used
+//! first, and then erases its store.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    HandoverMessage, HandoverOffer, HandoverReply, HandoverResult, HomeRun, Message,
+    NetworkCommand, NodeId, Payload, Timestamp,
+};
+use kvfleet_store::Store;
+
+/// Offers without a reply. Each is at most one stripe.
+const MAX_OPEN_OFFERS: usize = 16;
+/// A run goes to this many receivers in turn that take it only if they have room.
+const ROOM_ATTEMPTS: u32 = 8;
+/// A run is dropped after this many offers.
+const MAX_ATTEMPTS: u32 = 12;
+/// Longer than a receiver's own timeout for a copy.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(35);
+/// The pause before an offer that a receiver has declined although it needed no room.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The blocks stay this long after the last reply, until every index has their new holders.
+const ERASURE_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Serving,
+    EndingRequests,
+    Offering,
+    Erasing { starts_at: Timestamp },
+    Finished,
+}
+
+struct OpenOffer {
+    run: HomeRun,
+    last_use: Timestamp,
+    attempt_count: u32,
+    /// The scheduler of an offer that has no reply yet.
+    relay: Option<NodeId>,
+    next_attempt_at: Timestamp,
+}
+
+pub(crate) struct Decommission {
+    id: NodeId,
+    stripe_blocks: u32,
+    phase: Phase,
+    waiting_runs: VecDeque<(HomeRun, Timestamp)>,
+    offers: BTreeMap<u64, OpenOffer>,
+    next_offer_id: u64,
+    /// The scheduler that relays new offers. It changes when it disconnects or loses one.
+    relay: Option<NodeId>,
+    stored_bytes: u64,
+    dropped_bytes: u64,
+    commands: VecDeque<NetworkCommand>,
+}
+
+impl Decommission {
+    pub fn new(id: NodeId, stripe_blocks: u32) -> Self {
+        Self {
+            id,
+            stripe_blocks,
+            phase: Phase::Serving,
+            waiting_runs: VecDeque::new(),
+            offers: BTreeMap::new(),
+            next_offer_id: 0,
+            relay: None,
+            stored_bytes: 0,
+            dropped_bytes: 0,
+            commands: VecDeque::new(),
+        }
+    }
+
+    pub fn start(&mut self, scheduler: NodeId) {
+        self.relay.get_or_insert(scheduler);
+        if self.phase == Phase::Serving {
+            tracing::info!("decommissioning");
+            self.phase = Phase::EndingRequests;
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.phase == Phase::Finished
+    }
+
+    pub fn remove_scheduler(&mut self, scheduler: NodeId) {
+        self.relay.take_if(|relay| *relay == scheduler);
+        for offer in self.offers.values_mut() {
+            if offer.relay.take_if(|relay| *relay == scheduler).is_some() {
+                offer.next_attempt_at = Timestamp::ZERO;
+            }
+        }
+    }
+
+    pub fn handle_reply(&mut self, now: Timestamp, reply: HandoverReply) {
+        let Some(offer) = self.offers.get_mut(&reply.offer_id) else {
+            return;
+        };
+        match reply.result {
+            HandoverResult::Stored | HandoverResult::Unwanted => {
+                self.close_offer(reply.offer_id, reply.result == HandoverResult::Stored);
+            }
+            HandoverResult::Declined => {
+                offer.relay = None;
+                offer.next_attempt_at = match offer.attempt_count > ROOM_ATTEMPTS {
+                    true => now + RETRY_DELAY,
+                    false => now,
+                };
+            }
+        }
+        self.send_offers(now);
+    }
+
+    /// `is_busy` says that a request or a copy may still add blocks.
+    pub fn run_tick<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        store: &mut Store<P>,
+        schedulers: impl Iterator<Item = NodeId>,
+        is_busy: bool,
+    ) {
+        match self.phase {
+            Phase::EndingRequests if !is_busy => {
+                self.waiting_runs = store.list_home_runs(self.stripe_blocks).into();
+                self.phase = Phase::Offering;
+            }
+            Phase::Offering => {
+                let is_lost = |offer: &OpenOffer| now >= offer.next_attempt_at;
+                let failed_relay = (self.offers.values().filter(|offer| is_lost(offer)))
+                    .find_map(|offer| offer.relay);
+                if self.relay.is_none() || self.relay == failed_relay {
+                    self.relay = schedulers.min_by_key(|&id| Some(id) == failed_relay);
+                }
+                self.send_offers(now);
+                if self.offers.is_empty() && self.waiting_runs.is_empty() {
+                    let starts_at = now + ERASURE_DELAY;
+                    self.phase = Phase::Erasing { starts_at };
+                }
+            }
+            Phase::Erasing { starts_at } if now >= starts_at && store.erase_all_blocks() => {
+                tracing::info!(self.stored_bytes, self.dropped_bytes, "decommissioned");
+                self.phase = Phase::Finished;
+            }
+            _ => {}
+        }
+    }
+
+    #[inline]
+    pub fn poll_command(&mut self) -> Option<NetworkCommand> {
+        self.commands.pop_front()
+    }
+
+    fn close_offer(&mut self, offer_id: u64, is_stored: bool) {
+        if let Some(OpenOffer { run, .. }) = self.offers.remove(&offer_id) {
+            *match is_stored {
+                true => &mut self.stored_bytes,
+                false => &mut self.dropped_bytes,
+            } += run.byte_count;
+        }
+    }
+
+    fn send_offers(&mut self, now: Timestamp) {
+        let Some(relay) = self.relay else { return };
+        while self.offers.len() < MAX_OPEN_OFFERS
+            && let Some((run, last_use)) = self.waiting_runs.pop_front()
+        {
+            let offer = OpenOffer {
+                run,
+                last_use,
+                attempt_count: 0,
+                relay: None,
+                next_attempt_at: now,
+            };
+            self.offers.insert(self.next_offer_id, offer);
+            self.next_offer_id += 1;
+        }
+        let mut exhausted_ids = Vec::new();
+        for (&offer_id, offer) in &mut self.offers {
+            if now < offer.next_attempt_at {
+                continue;
+            }
+            if offer.attempt_count == MAX_ATTEMPTS {
+                exhausted_ids.push(offer_id);
+                continue;
+            }
+            let message = HandoverMessage::Offer(HandoverOffer {
+                source: self.id,
+                offer_id,
+                attempt_index: offer.attempt_count,
+                requires_room: offer.attempt_count < ROOM_ATTEMPTS,
+                run: offer.run.clone(),
+                idle_for: now - offer.last_use,
+            });
+            offer.attempt_count += 1;
+            (offer.relay, offer.next_attempt_at) = (Some(relay), now + REPLY_TIMEOUT);
+            let message = Message::Handover(Box::new(message));
+            (self.commands).push_back(NetworkCommand::Send(relay, message));
+        }
+        (exhausted_ids.into_iter()).for_each(|offer_id| self.close_offer(offer_id, false));
+    }
+}
