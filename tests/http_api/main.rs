@@ -8,8 +8,10 @@ mod conventions;
 mod failures;
 mod http2;
 mod limits;
+mod prompts;
 mod reload;
 mod security;
+mod stop;
 
 use client::Client;
 use common::TestCluster;

@@ -51,14 +51,14 @@ impl Tokenizer {
 
     fn from_files(files: &TokenizerFiles, config: &Config) -> anyhow::Result<Self> {
         let tokenizer = parse_tokenizer(&files.tokenizer)?;
+        let templates: String = (files.default_template.iter().chain(&files.tool_template))
+            .map(|source| chat::remove_comments(source))
+            .collect();
         let (mut special_tokens, mut template_tokens) = (Vec::new(), Vec::new());
         for (_, token) in tokenizer.get_added_vocabulary().get_added_tokens_decoder() {
-            let mut templates = files.default_template.iter().chain(&files.tool_template);
             if token.special {
                 special_tokens.push(token.content.clone());
-            } else if !token.content.trim().is_empty()
-                && templates.any(|template| template.contains(&token.content))
-            {
+            } else if !token.content.trim().is_empty() && templates.contains(&token.content) {
                 template_tokens.push(token.content.clone());
             }
         }

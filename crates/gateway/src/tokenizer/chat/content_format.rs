@@ -6,12 +6,14 @@ use std::collections::HashSet;
 
 use regex::Regex;
 
+use super::environment::remove_comments;
+
 /// A variable with its attributes, such as `message.content` or `message['content']`, followed by
 /// nothing but slices and filters. The one group is the variable with its attributes.
 const SOURCE_PATTERN: &str = r#"\(?\s*(\w+(?:\.\w+|\[["']\w+["']\])*)(?:\[[^\[\]]*:[^\]]*\])*\s*(?:\|\s*\w+(?:\((?:[^()]|\([^()]*\))*\))?\s*)*\)?\s*"#;
 
 pub(super) fn reads_content_parts(source: &str) -> bool {
-    let source = compile_pattern(r"\{#.*?#\}").replace_all(source, "");
+    let source = remove_comments(source);
     let assignments = [
         find_bindings(&source, r"\{%[-+]?\s*set\s+([\w.]+)\s*=\s*SOURCE[-+]?%\}"),
         find_namespace_fields(&source),

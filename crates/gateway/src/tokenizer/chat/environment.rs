@@ -1,10 +1,12 @@
 //! What `transformers` and Python give a template, beyond what MiniJinja has.
 
 use minijinja::syntax::SyntaxConfig;
-use minijinja::{Environment, Error, ErrorKind};
+use minijinja::value::ValueKind;
+use minijinja::{Environment, Error, ErrorKind, Value, tests};
 use regex::Regex;
 
 use super::python_json::format_json;
+use super::values::is_scientific_float;
 
 pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
     let mut environment = Environment::new();
@@ -16,6 +18,18 @@ pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
     );
     environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
     environment.add_filter("tojson", format_json);
+    environment.add_test("iterable", |value: &Value| {
+        !value.is_none() && tests::is_iterable(value)
+    });
+    environment.add_test("sequence", |value: &Value| {
+        tests::is_sequence(value) || matches!(value.kind(), ValueKind::String | ValueKind::Map)
+    });
+    environment.add_test("number", |value: &Value| {
+        tests::is_number(value) || is_scientific_float(value)
+    });
+    environment.add_test("float", |value: &Value| {
+        tests::is_float(value) || is_scientific_float(value)
+    });
     environment.add_function("raise_exception", |message: String| {
         Err::<String, _>(create_error(message))
     });
@@ -37,4 +51,9 @@ pub(super) fn adapt_source(source: &str) -> String {
     pattern
         .replace_all(source, "${1}with${2}")
         .replace("\r\n", "\n")
+}
+
+pub(crate) fn remove_comments(source: &str) -> String {
+    let pattern = Regex::new(r"(?s)\{#.*?#\}").expect("the pattern is valid");
+    pattern.replace_all(source, "").into_owned()
 }

@@ -4,12 +4,13 @@
 mod content_format;
 mod environment;
 mod python_json;
+mod values;
 
 use anyhow::Context;
 use minijinja::Environment;
-use minijinja::value::Serde;
 use serde_json::{Value, json};
 
+pub(super) use self::environment::remove_comments;
 use super::control_tokens::ControlTokens;
 use super::files::TokenizerFiles;
 use crate::error::ApiError;
@@ -112,7 +113,7 @@ impl ChatTemplate {
             false => None,
         };
         variables.insert("messages".into(), messages.into());
-        let context = minijinja::Value::from(Serde(variables));
+        let context = values::convert_json(variables.into());
         let text = (self.environment.get_template(template.name))
             .and_then(|template| template.render(context))
             .map_err(|error| {

@@ -6,6 +6,7 @@ use minijinja::value::{Kwargs, ValueKind};
 use minijinja::{Error, Value};
 
 use super::environment::create_error;
+use super::values::is_scientific_float;
 use crate::tokenizer::control_tokens::MARKERS;
 
 struct JsonWriter {
@@ -60,8 +61,8 @@ impl JsonWriter {
         match value.kind() {
             ValueKind::None => self.output += "null",
             ValueKind::Bool => self.output += if value.is_true() { "true" } else { "false" },
-            ValueKind::Number if value.is_integer() => self.output += &value.to_string(),
-            ValueKind::Number => self.output += &format_float(f64::try_from(value.clone())?),
+            ValueKind::Number => self.output += &value.to_string(),
+            ValueKind::Plain if is_scientific_float(value) => self.output += &value.to_string(),
             ValueKind::String => self.write_string(value.as_str().unwrap_or_default()),
             ValueKind::Seq | ValueKind::Iterable | ValueKind::Map => {
                 self.write_container(value, depth)?
@@ -123,17 +124,5 @@ impl JsonWriter {
                 }
             }
         }
-    }
-}
-
-/// Rust's `Debug` changes to scientific notation where Python does, but writes `1e-5` for `1e-05`.
-pub(super) fn format_float(number: f64) -> String {
-    let text = format!("{number:?}");
-    match text
-        .split_once('e')
-        .and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i32>().ok()?)))
-    {
-        Some((mantissa, exponent)) => format!("{mantissa}e{exponent:+03}"),
-        None => text,
     }
 }
