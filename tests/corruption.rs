@@ -8,20 +8,21 @@ use std::time::Duration;
 
 use kvfleet_admin::AdminClient;
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::{PREAMBLE_BYTES, Role, SchedulerState, decode_frame};
-use kvfleet_transport::Purpose;
+use kvfleet_protocol::{
+    FetchReply, NodeId, PREAMBLE_BYTES, Role, SchedulerState, SharedFetchFrame, decode_frame,
+    encode_frame,
+};
+use kvfleet_transport::HandshakeRequest;
 use kvfleet_worker::driver::{DriverOptions, run_worker};
 use serde_json::Value;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::CancellationToken;
 
 const PROMPT_TOKENS: u64 = 2048;
-/// The position in a new fetch connection's replies, inside the first block of 2,048 bytes.
-const FLIPPED_OFFSET: usize = 1000;
 
-/// The proxy that corrupts blocks: the first through which a fetch passes.
-type FaultyProxy = Arc<OnceLock<SocketAddr>>;
+/// The worker whose blocks the proxies corrupt: the first that sends any.
+type FaultyHolder = Arc<OnceLock<NodeId>>;
 
 #[derive(Default)]
 struct Addresses(Vec<TcpSocket>);
@@ -48,45 +49,69 @@ impl Addresses {
     }
 }
 
-async fn forward_connection(
-    mut dialer: TcpStream,
-    target: SocketAddr,
-    faulty: FaultyProxy,
+/// Returns the payload of the next frame, with its length prefix.
+async fn read_frame(reader: &mut (impl AsyncRead + Unpin)) -> std::io::Result<Vec<u8>> {
+    let length = reader.read_u32_le().await?;
+    let mut frame = length.to_le_bytes().to_vec();
+    frame.resize(4 + length as usize, 0);
+    reader.read_exact(&mut frame[4..]).await?;
+    Ok(frame)
+}
+
+/// Flips one bit in each reply with blocks, if `sender` is the faulty holder.
+async fn forward_frames(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    sender: Option<NodeId>,
+    faulty: &FaultyHolder,
 ) -> std::io::Result<()> {
-    let mut handshake = vec![0; PREAMBLE_BYTES];
-    dialer.read_exact(&mut handshake).await?;
-    let purpose = loop {
-        match decode_frame(&handshake[PREAMBLE_BYTES..], usize::MAX)? {
-            Some((purpose, _)) => break purpose,
-            None => handshake.push(dialer.read_u8().await?),
+    loop {
+        let mut bytes = read_frame(&mut reader).await?;
+        if let Ok(Some((mut frame, _))) = decode_frame(&bytes, usize::MAX)
+            && let SharedFetchFrame::Reply { reply, .. } = &mut frame
+            && let FetchReply::Blocks { blocks, .. } = reply
+            && sender.is_some_and(|sender| *faulty.get_or_init(|| sender) == sender)
+        {
+            let mut block_bytes = blocks[0].bytes.to_vec();
+            block_bytes[1000] ^= 1;
+            blocks[0].bytes = block_bytes.into();
+            bytes.clear();
+            encode_frame(&frame, &mut bytes)?;
         }
-    };
-    let is_faulty =
-        matches!(purpose, Purpose::Fetch { .. }) && *faulty.get_or_init(|| target) == target;
-    let mut listener = TcpStream::connect(target).await?;
-    dialer.set_nodelay(true)?;
-    listener.set_nodelay(true)?;
-    listener.write_all(&handshake).await?;
-    let ((mut requests, mut to_dialer), (mut replies, mut to_listener)) =
-        (dialer.split(), listener.split());
-    let forward_replies = async {
-        if is_faulty {
-            tokio::io::copy(
-                &mut (&mut replies).take(FLIPPED_OFFSET as u64),
-                &mut to_dialer,
-            )
-            .await?;
-            to_dialer.write_u8(replies.read_u8().await? ^ 1).await?;
-        }
-        tokio::io::copy(&mut replies, &mut to_dialer).await
-    };
-    tokio::select! {
-        result = forward_replies => result.map(drop),
-        result = tokio::io::copy(&mut requests, &mut to_listener) => result.map(drop),
+        writer.write_all(&bytes).await?;
     }
 }
 
-async fn start_proxy(target: SocketAddr, faulty: FaultyProxy) -> SocketAddr {
+async fn forward_connection(
+    mut dialer: TcpStream,
+    target: SocketAddr,
+    faulty: FaultyHolder,
+) -> std::io::Result<()> {
+    let mut listener = TcpStream::connect(target).await?;
+    dialer.set_nodelay(true)?;
+    listener.set_nodelay(true)?;
+    let mut preamble = [0; PREAMBLE_BYTES];
+    dialer.read_exact(&mut preamble).await?;
+    let handshake = read_frame(&mut dialer).await?;
+    listener
+        .write_all(&[&preamble[..], &handshake].concat())
+        .await?;
+    listener.read_exact(&mut preamble).await?;
+    dialer.write_all(&preamble).await?;
+    let dialer_id = match decode_frame(&handshake, usize::MAX)? {
+        Some((HandshakeRequest::SharedFetch { node, .. }, _)) => node,
+        _ => None,
+    };
+    let listener_id = Some(dialer.local_addr()?.into());
+    let ((from_dialer, to_dialer), (from_listener, to_listener)) =
+        (dialer.split(), listener.split());
+    tokio::select! {
+        result = forward_frames(from_listener, to_dialer, listener_id, &faulty) => result,
+        result = forward_frames(from_dialer, to_listener, dialer_id, &faulty) => result,
+    }
+}
+
+async fn start_proxy(target: SocketAddr, faulty: FaultyHolder) -> SocketAddr {
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = proxy.local_addr().unwrap();
     tokio::spawn(async move {
@@ -120,7 +145,7 @@ async fn run_one_request(ignores_checksums: bool) -> RunResult {
     let (config, shutdown, faulty) = (
         Config::default(),
         CancellationToken::new(),
-        FaultyProxy::default(),
+        FaultyHolder::default(),
     );
     let mut addresses = Addresses::default();
     let [scheduler, gateway, http_address] = [(); 3].map(|()| addresses.reserve_address());

@@ -18,7 +18,7 @@ use kvfleet_model::{ModelConfig, generate_reference};
 use kvfleet_protocol::{
     OutputLimits, PoolKey, PoolRequest, WorkerState, encode_frame, encode_preamble,
 };
-use kvfleet_transport::Purpose;
+use kvfleet_transport::HandshakeRequest;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
@@ -74,7 +74,7 @@ fn count_transfers(cluster: &TestCluster) -> u64 {
 fn open_raw_gets(cluster: &TestCluster, keys: &[String]) -> [TcpStream; 2] {
     let mut request = Vec::new();
     encode_preamble(&mut request);
-    encode_frame(&Purpose::Pool { api_key: None }, &mut request).unwrap();
+    encode_frame(&HandshakeRequest::Pool { api_key: None }, &mut request).unwrap();
     let keys = keys
         .iter()
         .map(|key| PoolKey::from_bytes(key.as_bytes()))

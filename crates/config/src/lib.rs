@@ -68,7 +68,6 @@ impl Config {
         self.policy.validate()?;
         self.pool.validate()?;
         self.worker.validate()?;
-        self.transport.validate()?;
         self.security.validate()
     }
 }

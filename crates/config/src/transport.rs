@@ -2,15 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::require;
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct TransportConfig {
-    /// The size of a worker's pool of idle fetch connections. While it is full, a small fetch from
-    /// any other peer uses its connection once. With blocks of 64 KiB or more, fetches of more than
-    /// 1 MiB have a second pool of this size.
-    pub max_idle_connections: usize,
     /// Workers send blocks of 64 KiB or more without copying them. It applies without TLS.
     pub zero_copy: bool,
     /// A worker's threads for large transfers yield the CPU to other threads. On a dedicated pool
@@ -27,21 +21,9 @@ pub struct TransportConfig {
 impl Default for TransportConfig {
     fn default() -> Self {
         Self {
-            max_idle_connections: 64,
             zero_copy: true,
             deprioritize_bulk: false,
             prefault_tokens: 120_000,
         }
-    }
-}
-
-impl TransportConfig {
-    pub(crate) fn validate(&self) -> Result<(), String> {
-        require(
-            self.max_idle_connections > 0,
-            "transport.max_idle_connections",
-            self.max_idle_connections,
-            "positive",
-        )
     }
 }

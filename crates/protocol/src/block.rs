@@ -1,6 +1,7 @@
 //! Block payloads and their checksums.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::BlockKey;
@@ -17,9 +18,11 @@ pub trait Payload: Clone + Send + 'static {
 }
 
 /// Immutable bytes with the checksum that their producer computed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
+    #[serde(rename = "b")]
     pub bytes: Bytes,
+    #[serde(rename = "c")]
     pub checksum: u64,
 }
 

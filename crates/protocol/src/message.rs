@@ -73,6 +73,10 @@ pub enum Message {
     SnapshotCredit(u32),
     PoolOrder(Box<PoolOrder>),
     ProposeRole(Box<RoleProposal>),
+    /// Workers to open fetch connections to, ahead of their first use.
+    Preconnect {
+        workers: Vec<NodeId>,
+    },
 
     // Between a scheduler and a gateway or a worker.
     Deletion(Box<DeletionMessage>),

@@ -56,8 +56,6 @@ pub struct WorkerCounters {
     pub failed_fetches: u64,
     /// The time for which the real disk had a read outstanding, without the rate limiter's delays.
     pub disk_read_time: Duration,
-    /// The bytes of the reads that finished in that time.
-    pub disk_read_bytes: u64,
 }
 
 /// Unfinished compute of one attempt on a prefill worker.

@@ -5,21 +5,28 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockRange, Chain, NodeId, Tier};
+use crate::{Block, BlockRange, Chain, NodeId, Tier};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The largest probe.
+pub const MAX_PROBE_BYTES: u32 = 256 << 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FetchRequest {
     /// At least `blocks.end` keys.
     pub chain: Chain,
     pub blocks: BlockRange,
     /// `None` is background priority, which yields the link to requests.
     pub due_after: Option<Duration>,
+    /// Makes the request a probe, which one `Padding` of this size answers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub probe_bytes: Option<u32>,
 }
 
 /// Each requested block appears in exactly one `Blocks` or `Missing`, in any order.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FetchReply<P> {
     /// Consecutive blocks from `first_index`. The reader's driver has checked each one's length
     /// and checksum before its state machine sees it.
@@ -27,24 +34,42 @@ pub enum FetchReply<P> {
         first_index: u32,
         blocks: Vec<P>,
         tier: Tier,
+        /// The time since the holder received the request.
+        elapsed: Duration,
     },
     /// The holder does not have these blocks and does not expect them.
     Missing(BlockRange),
     /// More blocks are queued, being computed, or `hop_count` fetches away from a worker where
     /// that is so. Waits that form a cycle originate no such reply, so they time out.
     Pending { hop_count: u32 },
+    /// The answer to a probe. It loads the link like blocks of this size.
+    Padding { byte_count: u32 },
 }
 
-/// A [`FetchRequest`] on the wire.
+/// Names a stream among those that one side of a shared connection has opened.
+pub type StreamId = u64;
+
+/// A frame on a connection that the fetch streams of two workers share, in both directions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DataRequest {
-    pub request: FetchRequest,
-    /// The reader will not reuse the connection. The holder closes it with the last reply, so that
-    /// the reader's close does not wake the holder.
-    pub is_last: bool,
+pub enum SharedFetchFrame {
+    Open {
+        stream: StreamId,
+        request: FetchRequest,
+    },
+    /// From the reader. The holder answers with `Abort`, unless the stream has ended.
+    Cancel { stream: StreamId },
+    Reply {
+        stream: StreamId,
+        reply: FetchReply<Block>,
+        /// The bytes of a `Padding` reply.
+        #[serde(default, skip_serializing_if = "Bytes::is_empty")]
+        padding: Bytes,
+    },
+    /// From the holder: no more replies follow.
+    Abort { stream: StreamId },
 }
 
-/// A [`FetchReply`] on the wire.
+/// A [`FetchReply`] on a connection that carries one stream at a time, as for large blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplyFrame {
     /// Followed by a run: the bytes of all its blocks, then a little-endian checksum for each.
@@ -55,6 +80,8 @@ pub enum ReplyFrame {
         /// The kernel sends from the holder's own memory, so the reader answers with a `()` frame
         /// once it has read the run.
         needs_confirmation: bool,
+        #[serde(default)]
+        elapsed: Duration,
     },
     Missing(BlockRange),
     Pending {

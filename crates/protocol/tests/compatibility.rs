@@ -49,7 +49,7 @@ fn check_unknown_fields<T: DeserializeOwned + PartialEq + std::fmt::Debug>(name:
 #[test]
 fn unknown_fields_are_skipped_at_every_depth() {
     check_unknown_fields::<Message>("control");
-    check_unknown_fields::<DataRequest>("fetch_request");
+    check_unknown_fields::<SharedFetchFrame>("shared_fetch");
     check_unknown_fields::<ReplyFrame>("fetch_reply");
     check_unknown_fields::<PoolRequest>("pool_request");
     check_unknown_fields::<PoolQuery<Vec<PoolKey>>>("pool_query");

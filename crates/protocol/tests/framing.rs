@@ -116,7 +116,7 @@ fn fuzz_control_messages() {
 #[test]
 fn fuzz_data_frames() {
     fuzz_decoder(
-        &samples::read_frames::<DataRequest>("fetch_request"),
+        &samples::read_frames::<SharedFetchFrame>("shared_fetch"),
         30_000,
     );
     fuzz_decoder(&samples::read_frames::<ReplyFrame>("fetch_reply"), 30_000);

@@ -81,11 +81,13 @@ impl<P> LinkQueue<P> {
                 first_index,
                 blocks,
                 tier,
+                elapsed,
             } => replies.extend((first_index..).zip(blocks).map(|(first_index, block)| {
                 FetchReply::Blocks {
                     first_index,
                     blocks: vec![block],
                     tier,
+                    elapsed,
                 }
             })),
             reply => replies.push_back(reply),
@@ -93,10 +95,20 @@ impl<P> LinkQueue<P> {
     }
 
     /// Starts to transmit the next reply. Returns whether it has a block, or `None` without one.
-    fn start_transmission(&mut self) -> Option<bool> {
+    fn start_transmission(&mut self, block_bytes: u32) -> Option<bool> {
         let mut stream = self.streams.pop_front()?;
+        if let FetchReply::Padding { byte_count } = stream.replies.front_mut()?
+            && *byte_count > block_bytes
+        {
+            *byte_count -= block_bytes;
+            self.streams.push_back(stream);
+            return Some(true);
+        }
         let reply = stream.replies.pop_front()?;
-        let has_block = matches!(reply, FetchReply::Blocks { .. });
+        let has_block = matches!(
+            reply,
+            FetchReply::Blocks { .. } | FetchReply::Padding { .. }
+        );
         (self.ready_packets).push((stream.peer, Packet::FetchReply(stream.id, reply)));
         if !stream.replies.is_empty() {
             self.streams.push_back(stream);
@@ -152,7 +164,8 @@ impl<E: PayloadMode> Shard<E> {
             return;
         };
         let packets = std::mem::take(&mut queue.ready_packets);
-        if let Some(has_block) = queue.start_transmission() {
+        let block_bytes = self.setup.config.model.get_block_bytes() as u32;
+        if let Some(has_block) = queue.start_transmission(block_bytes) {
             let share = self.faults.find_share(node, FaultKind::SlowLink);
             let rate = self.setup.config.hardware.link_rate.as_u64() as f64;
             let delay = (share.filter(|_| has_block))

@@ -341,6 +341,7 @@ impl<E: PayloadMode> Shard<E> {
                 first_index,
                 ref blocks,
                 tier,
+                ..
             } = reply
             {
                 let range = first_index..first_index + blocks.len() as u32;
@@ -378,6 +379,7 @@ impl<E: PayloadMode> Shard<E> {
             first_index,
             ref blocks,
             tier,
+            ..
         } = reply
             && (E::HAS_BYTES || tier == Tier::Ssd)
             && let Some(end) = process.fetches.get_mut(fetch)

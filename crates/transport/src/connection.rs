@@ -28,8 +28,11 @@ use crate::priority::yield_cpu_if_due;
 pub(crate) const CHUNK_BYTES: usize = 512 << 10;
 /// Smaller slices are copied through the connection's buffers, which saves system calls.
 const MIN_DIRECT_BYTES: usize = 16 << 10;
-/// The time for which a node keeps a data connection that sends no request.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time for which a node keeps a pool connection that sends no request.
+pub(crate) const POOL_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time for which a worker keeps an idle fetch connection. In a fleet of 1,000, one worker
+/// fetches from a given peer about once a minute.
+pub(crate) const FETCH_REQUEST_TIMEOUT: Duration = Duration::from_secs(1800);
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// An empty write buffer keeps at most this capacity.
 const RETAINED_WRITE_BYTES: usize = 1 << 10;
@@ -80,10 +83,6 @@ impl Connection {
         }
     }
 
-    pub(crate) fn is_encrypted(&self) -> bool {
-        matches!(self.stream, Either::Right(_))
-    }
-
     /// Makes the current runtime poll the socket, instead of the one that accepted it.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
         let socket = match &mut self.stream {
@@ -124,11 +123,6 @@ impl Connection {
             }
         }
         Ok(())
-    }
-
-    /// Returns whether bytes have been read from the socket that no frame has consumed.
-    pub fn has_buffered_input(&self) -> bool {
-        !self.read_buffer.is_empty()
     }
 
     fn reserve_read_buffer(&mut self) {
@@ -179,15 +173,19 @@ impl Connection {
     /// Flushes the last answer and reads the next request of a data connection, with a timeout.
     /// An unknown request is an error, because its sender waits for an answer.
     pub async fn read_request<T: DeserializeOwned>(&mut self, max_bytes: usize) -> io::Result<T> {
-        // A first request arrives with the handshake, and the welcome then leaves with its answer.
+        // A first request arrives with the handshake, and the handshake response then leaves with its answer.
         let request = match self.take_required_frame(max_bytes)? {
             Some(request) => request,
             None => {
+                let timeout = match self.pool_grant {
+                    Some(_) => POOL_REQUEST_TIMEOUT,
+                    None => FETCH_REQUEST_TIMEOUT,
+                };
                 let request = async {
                     self.flush().await?;
                     self.read_required_frame(max_bytes).await
                 };
-                tokio::time::timeout(REQUEST_TIMEOUT, request).await??
+                tokio::time::timeout(timeout, request).await??
             }
         };
         match self
@@ -361,11 +359,6 @@ impl Connection {
         self.write_buffer.shrink_to(RETAINED_WRITE_BYTES);
         self.write_offset = 0;
         Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    /// Flushes before the connection is dropped, with a timeout.
-    pub async fn flush_last_answer(&mut self) -> io::Result<()> {
-        tokio::time::timeout(REQUEST_TIMEOUT, self.flush()).await?
     }
 
     /// Cancel safe.

@@ -25,6 +25,9 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// The time that a connection closed by this node has to deliver what is queued.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// The time between keepalive packets on an idle control connection.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Distinguishes successive connections to one peer.
 pub(crate) type ConnectionId = u64;
 
@@ -74,7 +77,7 @@ pub(crate) fn spawn_control_task(
     if runtime.is_some() {
         connection.move_to_current_runtime()?;
     }
-    enable_failure_detection(connection.get_socket())?;
+    enable_failure_detection(connection.get_socket(), KEEPALIVE_INTERVAL)?;
     let (outgoing, messages) = mpsc::channel(MAX_QUEUED_MESSAGES);
     let (end_sender, end_receiver) = oneshot::channel();
     let id = shared.next_connection_id.fetch_add(1, Ordering::Relaxed);

@@ -3,18 +3,15 @@
 use std::collections::VecDeque;
 use std::io;
 use std::thread::{self, ThreadId};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kvfleet_protocol::{BlockKey, MAX_FRAME_BYTES, NodeId};
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::connection::Connection;
-use crate::handshake::{Connector, Purpose};
-
-/// Well below the listening side's timeout, so that reuse does not race with the close.
-const MAX_IDLE_AGE: Duration = Duration::from_secs(30);
+use crate::connection::{Connection, FETCH_REQUEST_TIMEOUT, POOL_REQUEST_TIMEOUT};
+use crate::handshake::{Connector, HandshakeRequest};
 
 struct IdleConnection {
     peer: NodeId,
@@ -26,7 +23,7 @@ struct IdleConnection {
 
 pub struct DataClient {
     connector: Connector,
-    purpose: Purpose,
+    handshake: HandshakeRequest,
     max_idle_connections: usize,
     is_zero_copy: bool,
     /// Oldest first.
@@ -34,10 +31,14 @@ pub struct DataClient {
 }
 
 impl DataClient {
-    pub fn new(connector: Connector, purpose: Purpose, max_idle_connections: usize) -> Self {
+    pub fn new(
+        connector: Connector,
+        handshake: HandshakeRequest,
+        max_idle_connections: usize,
+    ) -> Self {
         Self {
             connector,
-            purpose,
+            handshake,
             max_idle_connections,
             is_zero_copy: false,
             idle: Mutex::default(),
@@ -77,7 +78,7 @@ impl DataClient {
                 Some(connection) => connection,
                 None => {
                     self.connector
-                        .connect(peer.to_address(), &self.purpose)
+                        .connect(peer.to_address(), &self.handshake)
                         .await?
                 }
             };
@@ -87,7 +88,7 @@ impl DataClient {
                 connection.write_values(keys, values).await?;
                 connection.flush().await?;
                 if is_new {
-                    connection.read_welcome().await?;
+                    connection.read_handshake_response().await?;
                 }
                 connection.read_frame(MAX_FRAME_BYTES).await
             };
@@ -113,13 +114,6 @@ impl DataClient {
         drop((idle, evicted));
     }
 
-    /// Returns whether keeping a connection to `peer` would evict another. Among many more peers
-    /// than the pool holds, that would gain nothing and wake the evicted peer.
-    pub fn is_full_without(&self, peer: NodeId) -> bool {
-        let idle = self.lock_unexpired();
-        idle.len() >= self.max_idle_connections && idle.iter().all(|entry| entry.peer != peer)
-    }
-
     fn take_idle(&self, peer: NodeId) -> Option<Connection> {
         let mut idle = self.lock_unexpired();
         let index = idle.iter().rposition(|entry| entry.peer == peer)?;
@@ -134,8 +128,13 @@ impl DataClient {
     fn lock_unexpired(&self) -> MutexGuard<'_, VecDeque<IdleConnection>> {
         let mut idle = self.idle.lock();
         let now = Instant::now();
+        // Well below the listening side's timeout, so that reuse does not race with the close.
+        let max_idle_age = match self.handshake {
+            HandshakeRequest::Pool { .. } => POOL_REQUEST_TIMEOUT / 2,
+            _ => FETCH_REQUEST_TIMEOUT / 2,
+        };
         while idle
-            .pop_front_if(|entry| now - entry.since > MAX_IDLE_AGE)
+            .pop_front_if(|entry| now - entry.since > max_idle_age)
             .is_some()
         {}
         idle

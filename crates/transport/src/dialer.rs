@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::control::{ControlContext, Origin, spawn_control_task};
-use crate::handshake::{Connector, Purpose, is_mismatch};
+use crate::handshake::{Connector, HandshakeRequest, is_mismatch};
 
 /// The timer's resolution makes the actual spacing 1 to 2 ms.
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(1);
@@ -43,7 +43,7 @@ pub(crate) enum Target {
 
 pub(crate) struct DialerContext {
     pub connector: Connector,
-    pub purpose: Purpose,
+    pub handshake: HandshakeRequest,
     pub pacer: DialPacer,
     pub control: Arc<ControlContext>,
 }
@@ -105,8 +105,8 @@ async fn open_connection(
         }
     };
     let handshake = async {
-        let mut connection = shared.connector.connect(address, &shared.purpose).await?;
-        let peer = connection.read_welcome().await?.node;
+        let mut connection = shared.connector.connect(address, &shared.handshake).await?;
+        let peer = connection.read_handshake_response().await?.node;
         io::Result::Ok((connection, peer))
     };
     let (mut connection, peer) = timeout(RedialSchedule::ATTEMPT_TIMEOUT, handshake).await??;

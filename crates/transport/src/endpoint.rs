@@ -17,9 +17,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::control::{ConnectionId, ControlContext, ControlEvent, OpenedConnection, Origin};
 use crate::credentials::Credentials;
+use crate::data_client::DataClient;
 use crate::dialer::{DialerContext, Target, run_dialer};
-use crate::handshake::{Acceptor, Connector, Purpose};
+use crate::handshake::{Acceptor, Connector, HandshakeRequest};
 use crate::listener::{ConnectionLimits, DataConnection, ListenerContext, run_listener};
+use crate::mesh::FetchMesh;
 use crate::scheduler_list::{SchedulerList, select_scheduler_addresses};
 use crate::socket::{bind_listener, defer_accept};
 
@@ -109,14 +111,16 @@ impl Endpoint {
                 limits.max_pool_connections,
             ),
             control: control.clone(),
+            max_fetch_connections: limits.max_fetch_connections,
+            mesh: Default::default(),
             data_handler: Default::default(),
         });
         let dialer_context = Arc::new(DialerContext {
             connector,
             pacer: Default::default(),
-            purpose: Purpose::Control {
+            handshake: HandshakeRequest::Control {
                 node: info.clone(),
-                model: config.model.clone(),
+                model: (&config.model).into(),
             },
             control,
         });
@@ -176,7 +180,32 @@ impl Endpoint {
         &self.dialer_context.connector
     }
 
-    /// Passes fetch and pool connections to `handler`, which must not block. Until the first call,
+    /// Starts to accept and open shared fetch connections. Later calls return the same mesh.
+    pub fn start_fetch_mesh(&self, config: &Config) -> Arc<FetchMesh> {
+        let _runtime_guard = self.runtime.enter();
+        let start = || {
+            FetchMesh::start(
+                self.get_connector().clone(),
+                self.info.clone(),
+                (&config.model).into(),
+                self.listener_context.max_fetch_connections,
+                (self.dialer_context.control.metrics.shared_fetch_connections).clone(),
+            )
+        };
+        self.listener_context.mesh.get_or_init(start).clone()
+    }
+
+    /// Returns a new pool of connections that each carry one fetch at a time.
+    pub fn create_fetch_client(&self, config: &Config) -> DataClient {
+        let model = (&config.model).into();
+        DataClient::new(
+            self.get_connector().clone(),
+            HandshakeRequest::Fetch { model },
+            self.listener_context.max_fetch_connections,
+        )
+    }
+
+    /// Passes dedicated fetch connections and pool connections to `handler`, which must not block. Until the first call,
     /// they are closed; later calls have no effect.
     pub fn set_data_handler(&self, handler: impl Fn(DataConnection) + Send + Sync + 'static) {
         let _ = self.listener_context.data_handler.set(Box::new(handler));
@@ -222,6 +251,18 @@ impl Endpoint {
 
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.dialer_context.control.metrics.register(registry);
+        if self.info.role.is_worker() {
+            registry.register(
+                "kvfleet_fetch_connections_opened",
+                "Fetch connections that this worker has dialed",
+                self.get_connector().fetch_dials.clone(),
+            );
+            registry.register(
+                "kvfleet_shared_fetch_connections",
+                "Open connections that fetches of small blocks share",
+                (self.dialer_context.control.metrics.shared_fetch_connections).clone(),
+            );
+        }
     }
 
     /// Never blocks.

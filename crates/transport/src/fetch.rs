@@ -48,10 +48,6 @@ impl<'a> FetchStream<'a> {
         self.unanswered_count == 0
     }
 
-    pub fn get_unanswered_count(&self) -> usize {
-        self.unanswered_count
-    }
-
     /// Returns the next frame. After `Blocks`, the caller reads the run from the connection.
     pub async fn read_frame(&mut self) -> io::Result<ReplyFrame> {
         self.confirm_run().await?;

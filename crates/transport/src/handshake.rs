@@ -1,5 +1,5 @@
-//! The start of every connection: TLS if configured, the preambles, a [`Purpose`] from the
-//! dialer and a [`Welcome`] from the listener.
+//! The start of every connection: TLS if configured, the preambles, a [`HandshakeRequest`] from the
+//! dialer and a [`HandshakeResponse`] from the listener.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use kvfleet_config::Config;
-use kvfleet_model::ModelConfig;
-use kvfleet_protocol::NodeInfo;
+use kvfleet_model::{EngineKind, ModelConfig};
+use kvfleet_protocol::{NodeId, NodeInfo};
+use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, watch};
@@ -25,16 +26,56 @@ pub(crate) const MAX_HANDSHAKE_BYTES: usize = 4096;
 /// The only refusal that a retry can resolve.
 const POOL_LIMIT_REASON: &str = "the node has reached its limit of pool connections";
 
+/// The settings that change blocks or answers, which all nodes of a cluster must share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelIdentity {
+    name: String,
+    block_tokens: u32,
+    bytes_per_token: u32,
+    vocab_size: u32,
+    mean_output_tokens: u32,
+    engine: EngineKind,
+    fingerprint: String,
+}
+
+impl From<&ModelConfig> for ModelIdentity {
+    fn from(model: &ModelConfig) -> Self {
+        Self {
+            name: model.name.clone(),
+            block_tokens: model.block_tokens,
+            bytes_per_token: model.bytes_per_token,
+            vocab_size: model.vocab_size,
+            mean_output_tokens: model.mean_output_tokens,
+            engine: model.engine,
+            fingerprint: model.fingerprint.clone(),
+        }
+    }
+}
+
+/// The kind of connection that the dialer opens.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Purpose {
-    Control { node: NodeInfo, model: ModelConfig },
-    Fetch { model: ModelConfig },
-    Pool { api_key: Option<String> },
+pub enum HandshakeRequest {
+    Control {
+        node: NodeInfo,
+        model: ModelIdentity,
+    },
+    /// Carries the dialer's fetches, one at a time.
+    Fetch {
+        model: ModelIdentity,
+    },
+    /// Carries concurrent fetches. With `node`, those of the listener from the dialer too.
+    SharedFetch {
+        model: ModelIdentity,
+        node: Option<NodeId>,
+    },
+    Pool {
+        api_key: Option<String>,
+    },
 }
 
 /// The listener's answer, unless it sends its reason to refuse.
 #[derive(Serialize, Deserialize)]
-pub struct Welcome {
+pub struct HandshakeResponse {
     pub node: NodeInfo,
     /// The tenant of a pool client.
     pub tenant: Option<String>,
@@ -45,6 +86,8 @@ pub struct Welcome {
 pub struct Connector {
     source_ip: Option<IpAddr>,
     credentials: CurrentCredentials,
+    /// Counts attempts, so that a peer that cannot be reached shows too.
+    pub(crate) fetch_dials: Counter,
 }
 
 impl Connector {
@@ -52,6 +95,7 @@ impl Connector {
         Self {
             source_ip: Some(listen_ip).filter(|ip| !ip.is_unspecified()),
             credentials,
+            fetch_dials: Counter::default(),
         }
     }
 
@@ -65,19 +109,30 @@ impl Connector {
         Ok(Self {
             source_ip: None,
             credentials: watch::channel(credentials).1,
+            fetch_dials: Counter::default(),
         })
     }
 
-    /// Connects and queues `purpose`, so that a first request can share its packet. The first read
-    /// must be [`Connection::read_welcome`].
-    pub async fn connect(&self, address: SocketAddr, purpose: &Purpose) -> io::Result<Connection> {
+    /// Connects and queues `handshake`, so that a first request can share its packet. The first read
+    /// must be [`Connection::read_handshake_response`].
+    pub async fn connect(
+        &self,
+        address: SocketAddr,
+        handshake: &HandshakeRequest,
+    ) -> io::Result<Connection> {
         let tls = self.credentials.borrow().connector.clone();
         if tls.is_none() {
-            check_plaintext_destination(address, purpose)?;
+            check_plaintext_destination(address, handshake)?;
+        }
+        if matches!(
+            handshake,
+            HandshakeRequest::Fetch { .. } | HandshakeRequest::SharedFetch { .. }
+        ) {
+            self.fetch_dials.inc();
         }
         let socket = connect_socket(self.source_ip, address)?;
-        if !matches!(purpose, Purpose::Control { .. }) {
-            // Data connections are short-lived, and a reset leaves no socket in TIME_WAIT.
+        if !matches!(handshake, HandshakeRequest::Control { .. }) {
+            // A cancelled transfer ends its connection, and a reset leaves no socket in TIME_WAIT.
             socket.set_zero_linger()?;
         }
         let mut connection = Connection::new(match tls {
@@ -96,14 +151,17 @@ impl Connector {
                 Either::Right(Box::new(stream.into()))
             }
         });
-        connection.queue_frame(purpose)?;
+        connection.queue_frame(handshake)?;
         Ok(connection)
     }
 }
 
 /// Beyond loopback every node requires TLS, so a plaintext handshake could only leak the API key.
-fn check_plaintext_destination(address: SocketAddr, purpose: &Purpose) -> io::Result<()> {
-    let has_api_key = matches!(purpose, Purpose::Pool { api_key: Some(_) });
+fn check_plaintext_destination(
+    address: SocketAddr,
+    handshake: &HandshakeRequest,
+) -> io::Result<()> {
+    let has_api_key = matches!(handshake, HandshakeRequest::Pool { api_key: Some(_) });
     if has_api_key && !address.ip().to_canonical().is_loopback() {
         let message =
             format!("{address} is beyond loopback, so api_key requires certificate_directory");
@@ -115,12 +173,12 @@ fn check_plaintext_destination(address: SocketAddr, purpose: &Purpose) -> io::Re
 impl Connection {
     /// Flushes, and returns the listener's answer. A refusal is `QuotaExceeded` at the limit of
     /// pool connections, and otherwise `PermissionDenied`.
-    pub async fn read_welcome(&mut self) -> io::Result<Welcome> {
+    pub async fn read_handshake_response(&mut self) -> io::Result<HandshakeResponse> {
         self.flush().await?;
         self.read_preamble().await?;
-        let welcome: Result<Welcome, String> =
+        let response: Result<HandshakeResponse, String> =
             self.read_required_frame(MAX_HANDSHAKE_BYTES).await?;
-        welcome.map_err(|reason| {
+        response.map_err(|reason| {
             let kind = match reason.as_str() {
                 POOL_LIMIT_REASON => io::ErrorKind::QuotaExceeded,
                 _ => io::ErrorKind::PermissionDenied,
@@ -142,6 +200,7 @@ pub fn is_mismatch(error: &io::Error) -> bool {
 pub(crate) enum Peer {
     Control(NodeInfo),
     Fetch,
+    SharedFetch(Option<NodeId>),
     Pool { tenant: String },
 }
 
@@ -149,7 +208,7 @@ pub(crate) enum Peer {
 pub(crate) struct Acceptor {
     credentials: CurrentCredentials,
     info: NodeInfo,
-    model: ModelConfig,
+    model: ModelIdentity,
     is_loopback: bool,
     pool_permits: Arc<Semaphore>,
 }
@@ -165,13 +224,13 @@ impl Acceptor {
         Self {
             credentials,
             info,
-            model: config.model.clone(),
+            model: (&config.model).into(),
             is_loopback,
             pool_permits: Arc::new(Semaphore::new(max_pool_connections)),
         }
     }
 
-    /// Returns the connection with its welcome queued but not flushed.
+    /// Returns the connection with its response queued but not flushed.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Connection, Peer)> {
         let mut credentials = self.credentials.clone();
         let tls = credentials.borrow_and_update().acceptor.clone();
@@ -185,24 +244,24 @@ impl Acceptor {
             }
         };
         let mut connection = Connection::new(stream);
-        let read_purpose = async {
+        let read_handshake = async {
             connection.read_available()?;
             connection.read_preamble().await?;
             connection.read_required_frame(MAX_HANDSHAKE_BYTES).await
         };
-        let purpose = match read_purpose.await {
-            Ok(purpose) => purpose,
+        let handshake = match read_handshake.await {
+            Ok(handshake) => handshake,
             Err(error) => {
                 // This node's preamble lets the dialer name the mismatch too.
                 let _ = connection.flush().await;
                 return Err(error);
             }
         };
-        let api_key = match &purpose {
-            Purpose::Pool { api_key } => api_key.clone(),
+        let api_key = match &handshake {
+            HandshakeRequest::Pool { api_key } => api_key.clone(),
             _ => None,
         };
-        let result = self.authorize_peer(purpose, is_member).and_then(|peer| {
+        let result = self.authorize_peer(handshake, is_member).and_then(|peer| {
             if let Peer::Pool { tenant } = &peer {
                 let permit = self.pool_permits.clone().try_acquire_owned();
                 connection.pool_grant = Some(Box::new(PoolGrant {
@@ -218,27 +277,27 @@ impl Acceptor {
             Ok(peer) => {
                 let tenant = match &peer {
                     Peer::Pool { tenant } => Some(tenant.clone()),
-                    Peer::Control(_) | Peer::Fetch => None,
+                    _ => None,
                 };
                 let node = self.info.clone();
-                connection.queue_frame(&Ok::<_, String>(Welcome { node, tenant }))?;
+                connection.queue_frame(&Ok::<_, String>(HandshakeResponse { node, tenant }))?;
                 Ok((connection, peer))
             }
             Err(reason) => {
-                connection.queue_frame(&Err::<Welcome, _>(&reason))?;
+                connection.queue_frame(&Err::<HandshakeResponse, _>(&reason))?;
                 connection.close().await?;
                 Err(io::Error::new(io::ErrorKind::PermissionDenied, reason))
             }
         }
     }
 
-    fn authorize_peer(&self, purpose: Purpose, is_member: bool) -> Result<Peer, String> {
+    fn authorize_peer(&self, handshake: HandshakeRequest, is_member: bool) -> Result<Peer, String> {
         let api_keys = &self.credentials.borrow().api_keys;
-        let (peer, model) = match purpose {
-            Purpose::Pool { .. } if api_keys.is_empty() && !self.is_loopback => {
+        let (peer, model) = match handshake {
+            HandshakeRequest::Pool { .. } if api_keys.is_empty() && !self.is_loopback => {
                 return Err("pool access beyond loopback requires security.api_keys".to_owned());
             }
-            Purpose::Pool { api_key } => {
+            HandshakeRequest::Pool { api_key } => {
                 let tenant = find_tenant(api_keys, api_key.as_deref());
                 let tenant = tenant
                     .ok_or("the API key is missing or not valid")?
@@ -251,15 +310,11 @@ impl Acceptor {
                     "a node must present the node certificate, for {name}"
                 ));
             }
-            Purpose::Control { node, model } => (Peer::Control(node), model),
-            Purpose::Fetch { model } => (Peer::Fetch, model),
+            HandshakeRequest::Control { node, model } => (Peer::Control(node), model),
+            HandshakeRequest::Fetch { model } => (Peer::Fetch, model),
+            HandshakeRequest::SharedFetch { model, node } => (Peer::SharedFetch(node), model),
         };
-        let context_limit = self.model.context_limit;
-        if (ModelConfig {
-            context_limit,
-            ..model.clone()
-        }) != self.model
-        {
+        if model != self.model {
             return Err(format!(
                 "the [model] sections differ: {} has {:?}, but the connecting node has {model:?}",
                 self.info.name, self.model
@@ -278,11 +333,11 @@ mod tests {
 
     #[test]
     fn an_api_key_is_sent_in_plaintext_only_to_loopback() {
-        let purpose = Purpose::Pool {
+        let handshake = HandshakeRequest::Pool {
             api_key: Some("key".to_owned()),
         };
         let check_address =
-            |text: &str| check_plaintext_destination(text.parse().unwrap(), &purpose);
+            |text: &str| check_plaintext_destination(text.parse().unwrap(), &handshake);
         for text in ["127.1.2.3:7000", "[::1]:7000", "[::ffff:127.0.0.1]:7000"] {
             check_address(text).unwrap();
         }
@@ -310,32 +365,32 @@ mod tests {
         );
         let connector = Connector::for_pool_client(None).unwrap();
         // Returns the accepted side, or the dialer's error.
-        let open_connection = async |purpose: &Purpose| {
-            let (accepted, welcome) = tokio::join!(
+        let open_connection = async |handshake: &HandshakeRequest| {
+            let (accepted, response) = tokio::join!(
                 async {
                     let (mut connection, _) = acceptor.accept(listener.accept().await?.0).await?;
                     connection.flush().await.map(|()| connection)
                 },
                 async {
                     connector
-                        .connect(address, purpose)
+                        .connect(address, handshake)
                         .await?
-                        .read_welcome()
+                        .read_handshake_response()
                         .await
                 },
             );
-            welcome.and(accepted)
+            response.and(accepted)
         };
-        let purpose = Purpose::Pool { api_key: None };
-        let first_connection = open_connection(&purpose).await.unwrap();
-        let error = open_connection(&purpose).await.err().unwrap();
+        let handshake = HandshakeRequest::Pool { api_key: None };
+        let first_connection = open_connection(&handshake).await.unwrap();
+        let error = open_connection(&handshake).await.err().unwrap();
         assert_eq!(error.kind(), io::ErrorKind::QuotaExceeded, "{error}");
-        open_connection(&Purpose::Fetch {
-            model: config.model,
+        open_connection(&HandshakeRequest::Fetch {
+            model: (&config.model).into(),
         })
         .await
         .unwrap();
         drop(first_connection);
-        open_connection(&purpose).await.unwrap();
+        open_connection(&handshake).await.unwrap();
     }
 }

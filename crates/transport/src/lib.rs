@@ -1,7 +1,7 @@
 //! Connections, authentication and block transfer.
 //!
 //! A node has one [`Endpoint`] and one listen port. The handshake of each connection states its
-//! purpose: control messages, fetch streams between workers, or a pool client's requests.
+//! kind: control messages, fetch streams between workers, or a pool client's requests.
 
 mod buffer;
 mod certificates;
@@ -9,12 +9,12 @@ mod connection;
 mod control;
 mod credentials;
 mod data_client;
-mod deferred_read;
 mod dialer;
 mod endpoint;
 mod fetch;
 mod handshake;
 mod listener;
+mod mesh;
 mod metrics;
 mod pool_query;
 mod priority;
@@ -33,8 +33,9 @@ pub use credentials::find_tenant;
 pub use data_client::DataClient;
 pub use endpoint::Endpoint;
 pub use fetch::FetchStream;
-pub use handshake::{Connector, Purpose, Welcome, is_mismatch};
+pub use handshake::{Connector, HandshakeRequest, HandshakeResponse, ModelIdentity, is_mismatch};
 pub use listener::DataConnection;
+pub use mesh::{FetchMesh, IncomingFetch, OutgoingFetch};
 pub use pool_query::{PendingPoolQuery, derive_requested_chain};
 pub use priority::{MAX_INTERACTIVE_BYTES, deprioritize_current_thread};
 pub use run::{ReceivedChecksum, count_leading};

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::connection::Connection;
 use crate::control::{ControlContext, Origin, spawn_control_task};
 use crate::handshake::{Acceptor, MAX_HANDSHAKE_BYTES, Peer, is_mismatch};
+use crate::mesh::FetchMesh;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause after `accept` fails, as it does when file descriptors run out.
@@ -21,12 +22,16 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Above the number of workers that reconnect to one scheduler at once.
 const MAX_PENDING_HANDSHAKES: u64 = 8192;
 const MAX_POOL_CONNECTIONS: u64 = 65_536;
+/// Above the number of workers that one worker fetches from in a large fleet.
+const MAX_FETCH_PEERS: u64 = 2048;
 
-/// Limits on peers without the node certificate, which leave a quarter of the process's file
+/// Limits on connections. Peers without the node certificate leave a quarter of the process's file
 /// descriptors to the cluster.
 pub(crate) struct ConnectionLimits {
     pub max_pending_handshakes: usize,
     pub max_pool_connections: usize,
+    /// The shared fetch connections of a worker, and each of its pools of idle dedicated ones.
+    pub max_fetch_connections: usize,
 }
 
 impl ConnectionLimits {
@@ -35,6 +40,7 @@ impl ConnectionLimits {
         Ok(Self {
             max_pending_handshakes: (descriptor_limit / 4).min(MAX_PENDING_HANDSHAKES) as usize,
             max_pool_connections: (descriptor_limit / 2).min(MAX_POOL_CONNECTIONS) as usize,
+            max_fetch_connections: (descriptor_limit / 8).min(MAX_FETCH_PEERS) as usize,
         })
     }
 }
@@ -81,7 +87,7 @@ impl PendingHandshakes {
     }
 }
 
-/// An authenticated connection that is not a control connection. Its welcome goes out with the
+/// An authenticated connection that is not a control connection. Its handshake response goes out with the
 /// first flush.
 pub enum DataConnection {
     Fetch(Connection),
@@ -94,6 +100,8 @@ pub enum DataConnection {
 pub(crate) struct ListenerContext {
     pub acceptor: Acceptor,
     pub control: Arc<ControlContext>,
+    pub max_fetch_connections: usize,
+    pub mesh: OnceLock<Arc<FetchMesh>>,
     pub data_handler: OnceLock<Box<dyn Fn(DataConnection) + Send + Sync>>,
 }
 
@@ -148,6 +156,12 @@ async fn dispatch_connection(socket: TcpStream, shared: &ListenerContext) -> io:
             connection.flush().await?;
             connection.read_frame::<()>(MAX_HANDSHAKE_BYTES).await?;
             spawn_control_task(&shared.control, connection, node, Origin::Accepted)?;
+            return Ok(());
+        }
+        Peer::SharedFetch(node) => {
+            if let Some(mesh) = shared.mesh.get() {
+                mesh.add_connection(connection, node);
+            }
             return Ok(());
         }
         Peer::Fetch => DataConnection::Fetch(connection),

@@ -7,6 +7,7 @@ use prometheus_client::registry::Registry;
 #[derive(Default)]
 pub(crate) struct ControlMetrics {
     pub connections: Gauge,
+    pub shared_fetch_connections: Gauge,
     pub disconnects: Counter,
     pub send_overflows: Counter,
     pub handshake_failures: Counter,

@@ -70,12 +70,15 @@ impl Connection {
 
     /// Writes one reply of a fetch stream. Its last bytes may stay queued until the next flush.
     pub async fn write_reply(&mut self, reply: &FetchReply<Block>) -> io::Result<()> {
-        let (first_index, blocks, tier) = match reply {
+        let (first_index, blocks, tier, elapsed) = match reply {
             FetchReply::Blocks {
                 first_index,
                 blocks,
                 tier,
-            } => (*first_index, blocks, *tier),
+                elapsed,
+            } => (*first_index, blocks, *tier, *elapsed),
+            // Probes use the shared connection.
+            FetchReply::Padding { .. } => return Err(io::ErrorKind::Unsupported.into()),
             FetchReply::Missing(blocks) => {
                 return self.queue_frame(&ReplyFrame::Missing(blocks.clone()));
             }
@@ -93,6 +96,7 @@ impl Connection {
             lengths,
             tier,
             needs_confirmation,
+            elapsed,
         })?;
         let slices: Vec<&[u8]> = blocks.iter().map(|block| &block.bytes[..]).collect();
         self.write_payload(&slices).await?;

@@ -10,10 +10,9 @@ use tokio::net::{TcpListener, TcpStream};
 
 /// The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
-/// The kernel drops a control connection that stays unacknowledged for this long. Retransmissions
+/// The kernel drops a connection that stays unacknowledged for this long. Retransmissions
 /// back off to 0.2, 0.6, 1.4 and 3.0 s, so this bounds the wait after a partition heals to 1.1 s.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(2500);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(
@@ -65,12 +64,15 @@ pub(crate) fn connect_socket(
 }
 
 /// Makes the kernel end the connection when the peer's machine is unreachable or has rebooted.
-pub(crate) fn enable_failure_detection(stream: &TcpStream) -> io::Result<()> {
+pub(crate) fn enable_failure_detection(
+    stream: &TcpStream,
+    keepalive_interval: Duration,
+) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
     let keepalive = TcpKeepalive::new()
-        .with_time(KEEPALIVE_INTERVAL)
-        .with_interval(KEEPALIVE_INTERVAL);
+        .with_time(keepalive_interval)
+        .with_interval(keepalive_interval);
     socket.set_tcp_keepalive(&keepalive)
 }
 

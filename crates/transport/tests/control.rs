@@ -7,7 +7,7 @@ use std::time::Duration;
 use common::*;
 use kvfleet_config::Config;
 use kvfleet_protocol::{MembershipUpdate, Message, NetworkCommand, NetworkEvent, Role};
-use kvfleet_transport::{Endpoint, Purpose, bind_listener};
+use kvfleet_transport::{Endpoint, HandshakeRequest, bind_listener};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -137,16 +137,16 @@ async fn only_a_confirmed_connection_replaces_the_current_one() {
     let (mut scheduler, mut worker) = connect_pair(&config).await;
     let mut node = worker.info().clone();
     node.incarnation ^= 1;
-    let purpose = Purpose::Control {
+    let handshake = HandshakeRequest::Control {
         node: node.clone(),
-        model: config.model.clone(),
+        model: (&config.model).into(),
     };
     let mut connection = worker
         .get_connector()
-        .connect(scheduler.get_listen_address(), &purpose)
+        .connect(scheduler.get_listen_address(), &handshake)
         .await
         .unwrap();
-    connection.read_welcome().await.unwrap();
+    connection.read_handshake_response().await.unwrap();
     worker.execute(NetworkCommand::Send(scheduler.info().id, Message::Ping(1)));
     expect_ping(&mut scheduler, 1).await;
 
@@ -166,16 +166,16 @@ async fn a_peer_that_does_not_read_is_disconnected() {
     let mut scheduler = bind_endpoint(&config, Role::Scheduler, &[]).await;
     let gateway = bind_endpoint(&config, Role::Gateway, &[]).await;
     let peer = gateway.info().id;
-    let purpose = Purpose::Control {
+    let handshake = HandshakeRequest::Control {
         node: gateway.info().clone(),
-        model: config.model.clone(),
+        model: (&config.model).into(),
     };
     let mut connection = gateway
         .get_connector()
-        .connect(scheduler.get_listen_address(), &purpose)
+        .connect(scheduler.get_listen_address(), &handshake)
         .await
         .unwrap();
-    connection.read_welcome().await.unwrap();
+    connection.read_handshake_response().await.unwrap();
     connection.queue_frame(&()).unwrap();
     connection.flush().await.unwrap();
     expect_connected(&mut scheduler).await;

@@ -10,7 +10,9 @@ use std::time::Duration;
 use common::*;
 use kvfleet_config::Config;
 use kvfleet_protocol::{Block, BlockKey, FetchReply, MAX_FRAME_BYTES, ReplyFrame, Role, Tier};
-use kvfleet_transport::{BufferPool, DataClient, DataConnection, Endpoint, FetchStream, Purpose};
+use kvfleet_transport::{
+    BufferPool, DataClient, DataConnection, Endpoint, FetchStream, HandshakeRequest,
+};
 
 const KEYS: [BlockKey; 6] = [
     BlockKey([0; 16]),
@@ -53,10 +55,10 @@ impl Fixture {
                 connection.flush().await
             });
         });
-        let purpose = Purpose::Fetch {
-            model: config.model.clone(),
+        let handshake = HandshakeRequest::Fetch {
+            model: (&config.model).into(),
         };
-        let client = DataClient::new(holder.get_connector().clone(), purpose, 4);
+        let client = DataClient::new(holder.get_connector().clone(), handshake, 4);
         Self {
             holder,
             client,
@@ -108,6 +110,7 @@ fn build_block(index: usize, length: usize) -> Block {
 
 fn build_reply(first_index: u32, blocks: &[Block]) -> FetchReply<Block> {
     FetchReply::Blocks {
+        elapsed: Duration::ZERO,
         first_index,
         blocks: blocks.to_vec(),
         tier: Tier::Dram,
@@ -202,47 +205,4 @@ async fn repeated_unrequested_and_truncated_answers_are_errors() {
             expected_kind
         );
     }
-}
-
-#[tokio::test]
-async fn a_deferred_read_waits_for_its_byte_count_and_hides_nothing_afterwards() {
-    let config = Config::default();
-    let holder = bind_endpoint(&config, Role::Prefill, &[]).await;
-    let (sender, mut accepted) = tokio::sync::mpsc::unbounded_channel();
-    holder.set_data_handler(move |incoming| _ = sender.send(incoming));
-    let purpose = Purpose::Fetch {
-        model: config.model.clone(),
-    };
-    let connect = holder
-        .get_connector()
-        .connect(holder.get_listen_address(), &purpose);
-    let mut reader = connect.await.unwrap();
-    reader.flush().await.unwrap();
-    let Some(DataConnection::Fetch(mut writer)) = accepted.recv().await else {
-        panic!("expected a fetch")
-    };
-    writer.flush().await.unwrap();
-    reader.read_welcome().await.unwrap();
-    // Each frame has 5 bytes.
-    let mut send_frame = async |value: u8| {
-        writer.queue_frame(&value).unwrap();
-        writer.flush().await.unwrap();
-    };
-
-    let read = reader.defer_reads(10).unwrap().unwrap();
-    send_frame(1).await;
-    let wait = tokio::time::timeout(Duration::from_millis(50), read.wait_until_readable());
-    assert!(wait.await.is_err());
-    assert_eq!(read.count_unread_bytes().unwrap(), 5);
-    send_frame(2).await;
-    read.wait_until_readable().await.unwrap();
-    drop(read);
-    assert_eq!(reader.read_frame::<u8>(1).await.unwrap(), 1);
-    assert!(reader.defer_reads(10).unwrap().is_none());
-    assert_eq!(reader.read_frame::<u8>(1).await.unwrap(), 2);
-
-    let read = reader.defer_reads(10).unwrap().unwrap();
-    send_frame(3).await;
-    drop(read);
-    assert_eq!(reader.read_frame::<u8>(1).await.unwrap(), 3);
 }

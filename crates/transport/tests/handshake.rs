@@ -9,20 +9,21 @@ use common::*;
 use kvfleet_config::{ApiKey, Config};
 use kvfleet_protocol::Role;
 use kvfleet_transport::{
-    Connector, Endpoint, Purpose, Welcome, is_mismatch, load_https_config, write_certificates,
+    Connector, Endpoint, HandshakeRequest, HandshakeResponse, ModelIdentity, is_mismatch,
+    load_https_config, write_certificates,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 async fn perform_handshake(
     connector: &Connector,
     listener: &Endpoint,
-    purpose: Purpose,
-) -> Result<Welcome, String> {
+    handshake: HandshakeRequest,
+) -> Result<HandshakeResponse, String> {
     let handshake = async {
         connector
-            .connect(listener.get_listen_address(), &purpose)
+            .connect(listener.get_listen_address(), &handshake)
             .await?
-            .read_welcome()
+            .read_handshake_response()
             .await
     };
     handshake.await.map_err(|error| {
@@ -35,10 +36,10 @@ async fn perform_handshake(
 async fn get_fetch_error(dialer_config: &Config, listener_config: &Config) -> String {
     let dialer = bind_endpoint(dialer_config, Role::Prefill, &[]).await;
     let listener = bind_endpoint(listener_config, Role::Decode, &[]).await;
-    let purpose = Purpose::Fetch {
-        model: dialer_config.model.clone(),
+    let handshake = HandshakeRequest::Fetch {
+        model: (&dialer_config.model).into(),
     };
-    perform_handshake(dialer.get_connector(), &listener, purpose)
+    perform_handshake(dialer.get_connector(), &listener, handshake)
         .await
         .err()
         .unwrap()
@@ -61,11 +62,11 @@ async fn a_different_context_limit_is_accepted() {
     let listener = bind_endpoint(&config, Role::Decode, &[]).await;
     config.model.context_limit = 4096;
     let dialer = bind_endpoint(&config, Role::Gateway, &[]).await;
-    let purpose = Purpose::Control {
+    let handshake = HandshakeRequest::Control {
         node: dialer.info().clone(),
-        model: config.model,
+        model: (&config.model).into(),
     };
-    let result = perform_handshake(dialer.get_connector(), &listener, purpose).await;
+    let result = perform_handshake(dialer.get_connector(), &listener, handshake).await;
     assert_eq!(result.unwrap().node, *listener.info());
 }
 
@@ -96,14 +97,14 @@ async fn a_node_needs_the_node_certificate_of_the_same_authority() {
     let (config, directory) = create_tls_config();
     let listener = bind_endpoint(&config, Role::Decode, &[]).await;
     let anonymous = Connector::for_pool_client(Some(directory.path())).unwrap();
-    let (node, model) = (listener.info().clone(), config.model.clone());
-    for purpose in [
-        Purpose::Fetch {
+    let (node, model) = (listener.info().clone(), ModelIdentity::from(&config.model));
+    for handshake in [
+        HandshakeRequest::Fetch {
             model: model.clone(),
         },
-        Purpose::Control { node, model },
+        HandshakeRequest::Control { node, model },
     ] {
-        let error = perform_handshake(&anonymous, &listener, purpose)
+        let error = perform_handshake(&anonymous, &listener, handshake)
             .await
             .err()
             .unwrap();
@@ -172,12 +173,12 @@ async fn an_api_key_selects_the_tenant() {
     let _queries = listener.accept_pool_queries();
     let connector = Connector::for_pool_client(Some(directory.path())).unwrap();
     let present = async |key: Option<&str>| {
-        let purpose = Purpose::Pool {
+        let handshake = HandshakeRequest::Pool {
             api_key: key.map(str::to_owned),
         };
-        perform_handshake(&connector, &listener, purpose)
+        perform_handshake(&connector, &listener, handshake)
             .await
-            .map(|welcome| welcome.tenant)
+            .map(|response| response.tenant)
     };
     assert_eq!(present(Some("key-1")).await, Ok(Some("first".to_owned())));
     for key in [None, Some(""), Some("key-"), Some("key-11")] {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use kvfleet_config::WorkerConfig;
 use kvfleet_protocol::{
-    AttemptUpdate, ExtentEvent, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, Payload,
-    PingEcho, RoleStatus, Timestamp, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
+    AttemptUpdate, ExtentEvent, FetchSample, INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand,
+    NodeId, Payload, PingEcho, RoleStatus, Timestamp, WorkerCounters, WorkerLoad, WorkerProfile,
+    WorkerReport,
 };
 use kvfleet_store::{SnapshotCursor, Store};
 
@@ -27,6 +28,7 @@ struct ReportStream {
     /// What other streams have reported, and this one has not.
     updates: Vec<AttemptUpdate>,
     events: Vec<ExtentEvent>,
+    fetches: Vec<FetchSample>,
 }
 
 impl ReportStream {
@@ -43,6 +45,7 @@ pub(crate) struct ReportContents {
     pub role: RoleStatus,
     /// Since the previous round.
     pub updates: Vec<AttemptUpdate>,
+    pub fetches: Vec<FetchSample>,
 }
 
 pub(crate) struct Reporter {
@@ -95,6 +98,7 @@ impl Reporter {
             ticks_per_report: self.ticks_per_report,
             updates: Vec::new(),
             events: Vec::new(),
+            fetches: Vec::new(),
         });
     }
 
@@ -134,6 +138,7 @@ impl Reporter {
         for (stream, (updates, events)) in self.streams.iter_mut().zip(copies) {
             append_items(&mut stream.updates, updates);
             append_items(&mut stream.events, events);
+            stream.fetches.extend_from_slice(&contents.fetches);
             if !stream.is_due(tick_index) {
                 continue;
             }
@@ -142,6 +147,7 @@ impl Reporter {
                 counters: contents.counters,
                 updates: std::mem::take(&mut stream.updates),
                 events: std::mem::take(&mut stream.events),
+                fetches: std::mem::take(&mut stream.fetches),
                 ..WorkerReport::default()
             });
             if stream.next_sequence_number == 0 || contents.role.is_elastic {

@@ -304,6 +304,11 @@ impl<E: Engine> Worker<E> {
         self.role.get_role()
     }
 
+    /// Returns whether the stream brings the blocks of a worker that leaves.
+    pub fn is_adoption(&self, fetch: FetchId) -> bool {
+        self.blocks.is_adoption(fetch)
+    }
+
     pub fn get_store(&self) -> &Store<E::Payload> {
         self.blocks.get_store()
     }
@@ -452,6 +457,7 @@ impl<E: Engine> Worker<E> {
                 HandoverMessage::Reply(reply) => self.decommission.handle_reply(now, reply),
             },
             Message::Resync => self.start_report_stream(now, scheduler),
+            Message::Probe { source } => self.blocks.start_probe(now, source),
             Message::PoolOrder(order) => self.blocks.handle_pool_order(now, *order),
             Message::ProposeRole(proposal) if self.lifecycle.is_accepting() => {
                 match self.role.handle_proposal(now, scheduler, *proposal) {
@@ -502,6 +508,7 @@ impl<E: Engine> Worker<E> {
             counters: self.get_counters(),
             role: self.role.get_status(now),
             updates: self.requests.take_updates(),
+            fetches: self.blocks.take_fetch_samples(),
         };
         let (store, requests) = (self.blocks.get_store_mut(), &self.requests);
         (self.reporter).send_reports(now, tick_index, contents, store, || {

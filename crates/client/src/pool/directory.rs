@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use kvfleet_protocol::{BlockRange, Chain, FetchStep, NodeId, PoolAnswer, PoolKey, PoolQuery};
-use kvfleet_transport::{Connector, DataClient, Purpose};
+use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::net::lookup_host;
@@ -49,17 +49,17 @@ impl Directory {
     pub async fn authenticate(
         &self,
         connector: &Connector,
-        purpose: &Purpose,
+        handshake: &HandshakeRequest,
     ) -> Result<String, PoolError> {
         self.call_scheduler(async |address| {
-            let welcome = connector
-                .connect(address, purpose)
+            let response = connector
+                .connect(address, handshake)
                 .await?
-                .read_welcome()
+                .read_handshake_response()
                 .await?;
-            welcome
+            response
                 .tenant
-                .ok_or_else(|| io::Error::other("the welcome names no tenant"))
+                .ok_or_else(|| io::Error::other("the response names no tenant"))
         })
         .await
     }

@@ -11,7 +11,9 @@ use std::time::Duration;
 use kvfleet_protocol::{
     BlockRange, Chain, MAX_POOL_KEYS, MAX_POOL_VALUE_BYTES, NodeId, PoolKey, derive_pool_chain,
 };
-use kvfleet_transport::{Connector, MAX_INTERACTIVE_BYTES, Purpose, deprioritize_current_thread};
+use kvfleet_transport::{
+    Connector, HandshakeRequest, MAX_INTERACTIVE_BYTES, deprioritize_current_thread,
+};
 
 use directory::Directory;
 use threads::TransferThreads;
@@ -109,14 +111,14 @@ impl PoolClient {
         let setup_error = |error: &dyn std::fmt::Display| PoolError::Setup(format!("{error:#}"));
         let connector = Connector::for_pool_client(options.certificate_directory.as_deref())
             .map_err(|error| setup_error(&error))?;
-        let purpose = Purpose::Pool {
+        let handshake = HandshakeRequest::Pool {
             api_key: options.api_key,
         };
         let start_threads = |prepare_thread| {
             TransferThreads::start(
                 options.thread_count.get(),
                 &connector,
-                &purpose,
+                &handshake,
                 options.zero_copy,
                 prepare_thread,
             )
@@ -129,7 +131,7 @@ impl PoolClient {
         })?;
         let directory = Directory::new(options.schedulers, options.timeout);
         let tenant = interactive_threads
-            .run_operation(async |_| directory.authenticate(&connector, &purpose).await)?;
+            .run_operation(async |_| directory.authenticate(&connector, &handshake).await)?;
         Ok(Self {
             interactive_threads,
             bulk_threads,

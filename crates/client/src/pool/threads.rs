@@ -5,7 +5,7 @@
 
 use std::io;
 
-use kvfleet_transport::{Connector, DataClient, Purpose};
+use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
 use rayon::ThreadPool;
 use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 use tokio::runtime::{Builder, Runtime};
@@ -22,7 +22,7 @@ impl TransferThreads {
     pub fn start(
         thread_count: usize,
         connector: &Connector,
-        purpose: &Purpose,
+        handshake: &HandshakeRequest,
         zero_copy: bool,
         prepare_thread: fn(),
     ) -> io::Result<Self> {
@@ -35,7 +35,7 @@ impl TransferThreads {
         let create_context = |_| {
             let client = DataClient::new(
                 connector.clone(),
-                purpose.clone(),
+                handshake.clone(),
                 MAX_IDLE_CONNECTIONS_PER_THREAD,
             );
             Ok((

@@ -283,7 +283,7 @@ async fn get_batch(
 mod tests {
     use kvfleet_config::{Config, NodeOptions};
     use kvfleet_protocol::{Block, FetchReply, PoolKey, Role, Tier, derive_pool_chain};
-    use kvfleet_transport::{Connector, DataConnection, Endpoint, Purpose};
+    use kvfleet_transport::{Connector, DataConnection, Endpoint, HandshakeRequest};
 
     use super::*;
 
@@ -306,6 +306,7 @@ mod tests {
                 panic!("expected a pool connection");
             };
             let reply = FetchReply::Blocks {
+                elapsed: Duration::ZERO,
                 first_index: 0,
                 blocks: vec![Block {
                     bytes: vec![1; 9].into(),
@@ -320,7 +321,7 @@ mod tests {
             });
         });
         let connector = Connector::for_pool_client(None).unwrap();
-        let client = DataClient::new(connector, Purpose::Pool { api_key: None }, 1);
+        let client = DataClient::new(connector, HandshakeRequest::Pool { api_key: None }, 1);
         let wire = vec![PoolKey::from_bytes(b"key")];
         let keys = HashedKeys {
             chain: derive_pool_chain("tenant", &wire),

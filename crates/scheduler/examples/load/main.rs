@@ -24,7 +24,7 @@ use gateway::{FakeGateway, Samples};
 use kvfleet_admin::AdminClient;
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{NodeInfo, Role};
-use kvfleet_transport::{Connection, Connector, Purpose};
+use kvfleet_transport::{Connection, Connector, HandshakeRequest};
 use rustc_hash::FxHashMap;
 use worker::{FakeWorker, Inbox};
 
@@ -111,14 +111,14 @@ impl Target {
             name: format!("{}-{port}", role.as_str()),
             incarnation: 1,
         };
-        let purpose = Purpose::Control {
+        let handshake = HandshakeRequest::Control {
             node: node.clone(),
-            model: ModelConfig::default(),
+            model: (&ModelConfig::default()).into(),
         };
         let mut connection = Connector::for_pool_client(None)?
-            .connect(self.address, &purpose)
+            .connect(self.address, &handshake)
             .await?;
-        connection.read_welcome().await?;
+        connection.read_handshake_response().await?;
         connection.queue_frame(&())?;
         connection.flush().await?;
         Ok((node, connection))

@@ -58,7 +58,7 @@ impl DeviceRates {
         Self {
             link: [LearnedRate::new(profile.link_bytes_per_second); 2],
             ssd: LearnedRate::new(profile.ssd_read_bytes_per_second),
-            ssd_start: (counters.disk_read_time, counters.disk_read_bytes),
+            ssd_start: (counters.disk_read_time, counters.ssd_read_bytes),
             measured_ssd_share: None,
             is_changed: false,
         }
@@ -82,13 +82,13 @@ impl DeviceRates {
     pub fn record_counters(&mut self, counters: &WorkerCounters) {
         let busy_time = counters.disk_read_time.saturating_sub(self.ssd_start.0);
         if busy_time >= MIN_SSD_BUSY_TIME {
-            let byte_count = counters.disk_read_bytes.saturating_sub(self.ssd_start.1);
+            let byte_count = counters.ssd_read_bytes.saturating_sub(self.ssd_start.1);
             let previous_rate = self.ssd.current;
             (self.ssd).set_rate(byte_count as f64 / busy_time.as_secs_f64());
             self.is_changed |= self.ssd.current != previous_rate;
             self.measured_ssd_share =
                 (self.ssd.nominal < UNLIMITED_RATE).then_some(self.ssd.current / self.ssd.nominal);
-            self.ssd_start = (counters.disk_read_time, counters.disk_read_bytes);
+            self.ssd_start = (counters.disk_read_time, counters.ssd_read_bytes);
         }
     }
 

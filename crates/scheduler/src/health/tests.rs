@@ -158,7 +158,7 @@ fn a_slow_ssd_is_learned_and_then_tried_again() {
     let nominal_rate = get_profile().ssd_read_bytes_per_second.unwrap();
     let counters = WorkerCounters {
         disk_read_time: Duration::from_secs(1),
-        disk_read_bytes: (nominal_rate / 20.0) as u64,
+        ssd_read_bytes: (nominal_rate / 20.0) as u64,
         ..WorkerCounters::default()
     };
     fleet.monitor.record_report(1, get_role(1), &counters);

@@ -12,6 +12,9 @@ use super::readiness::FleetCounts;
 use super::report_stream::ReportStream;
 use crate::WorkerIndex;
 
+/// The most workers that a joining worker connects to ahead of use. It dials others on demand.
+const MAX_PRECONNECTED_WORKERS: usize = 1024;
+
 impl Scheduler {
     pub(super) fn handle_connection(&mut self, peer: &NodeInfo) {
         self.log_relay.add_peer(peer);
@@ -108,6 +111,16 @@ impl Scheduler {
     }
 
     fn add_worker(&mut self, peer: &NodeInfo) {
+        // Without TLS, a handshake shares its round trip with the first fetch.
+        if self.config.security.certificate_directory.is_some() {
+            let skipped_count = self
+                .workers
+                .get_count()
+                .saturating_sub(MAX_PRECONNECTED_WORKERS);
+            let workers = self.workers.iter().skip(skipped_count);
+            let workers = workers.map(|(_, worker)| worker.id).collect();
+            self.send(peer.id, Message::Preconnect { workers });
+        }
         self.workers.insert(peer, self.silence_clock.get_time());
         self.send_to_gateways(Message::Membership(MembershipUpdate {
             added: vec![peer.id],

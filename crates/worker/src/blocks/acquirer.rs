@@ -459,7 +459,7 @@ impl<P: Payload> Acquirer<P> {
         reply: FetchReply<P>,
     ) {
         let Some(&InboundStream { owner, source, .. }) = self.streams.get_stream(fetch) else {
-            return;
+            return self.streams.handle_probe_reply(now, fetch);
         };
         let entry = &mut self.entries[owner];
         let effect =

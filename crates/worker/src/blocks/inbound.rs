@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockRange, Chain, FetchReply, FetchRequest, NodeId, Payload, Tier, Timestamp,
+    BlockRange, Chain, FetchReply, FetchRequest, FetchSample, MAX_PROBE_BYTES, NodeId, Payload,
+    Tier, Timestamp,
 };
-use slotmap::SlotMap;
+use slotmap::SecondaryMap;
 
 use super::command::{AcquisitionId, BlockCommand, FetchId};
+use super::fetch_meters::FetchMeters;
 use super::limiter::Limiter;
 use super::settings::Settings;
 use crate::priority::Priority;
@@ -24,6 +26,8 @@ const BACKGROUND_SOURCE_TIMEOUT: Duration = Duration::from_millis(800);
 const MIN_STREAM_BYTES: u64 = 32 << 20;
 /// The most streams for one range of one source.
 const MAX_PARALLEL_STREAMS: u64 = 8;
+/// A probe has the size of this many blocks, like a usual fetch.
+const PROBE_BLOCKS: u32 = 24;
 
 /// What it would take to compute blocks instead of fetching them.
 #[derive(Clone, Copy)]
@@ -71,7 +75,9 @@ pub(super) enum ReplyEffect {
 }
 
 pub(super) struct InboundStreams<P> {
-    streams: SlotMap<FetchId, InboundStream>,
+    streams: SecondaryMap<FetchId, InboundStream>,
+    /// Has an entry for each stream and each probe.
+    meters: FetchMeters,
     limiter: Limiter<ReceivedSlice<P>>,
     commands: VecDeque<BlockCommand<P>>,
 }
@@ -79,7 +85,8 @@ pub(super) struct InboundStreams<P> {
 impl<P: Payload> InboundStreams<P> {
     pub fn new(bytes_per_second: Option<f64>) -> Self {
         Self {
-            streams: SlotMap::default(),
+            streams: SecondaryMap::new(),
+            meters: FetchMeters::default(),
             limiter: Limiter::new(bytes_per_second),
             commands: VecDeque::new(),
         }
@@ -119,19 +126,24 @@ impl<P: Payload> InboundStreams<P> {
         blocks: BlockRange,
         priority: Priority,
     ) -> FetchId {
-        let fetch = self.streams.insert(InboundStream {
-            owner,
-            source,
-            unanswered: blocks.clone().into(),
-            hop_count: 0,
-            last_received_at: now,
-            measured_since: now,
-            measured_blocks: 0,
-        });
+        let fetch = self.meters.open_meter(now, source, None);
+        self.streams.insert(
+            fetch,
+            InboundStream {
+                owner,
+                source,
+                unanswered: blocks.clone().into(),
+                hop_count: 0,
+                last_received_at: now,
+                measured_since: now,
+                measured_blocks: 0,
+            },
+        );
         let request = FetchRequest {
             chain,
             blocks,
             due_after: priority.get_due_after(now),
+            probe_bytes: None,
         };
         self.commands.push_back(BlockCommand::OpenFetch {
             fetch,
@@ -141,8 +153,41 @@ impl<P: Payload> InboundStreams<P> {
         fetch
     }
 
+    pub fn open_probe(&mut self, now: Timestamp, settings: &Settings, source: NodeId) {
+        let byte_count = settings.get_byte_count(PROBE_BLOCKS);
+        let probe_bytes = Some(byte_count.min(MAX_PROBE_BYTES.into()) as u32);
+        self.commands.push_back(BlockCommand::OpenFetch {
+            fetch: self.meters.open_meter(now, source, probe_bytes),
+            source,
+            request: FetchRequest {
+                probe_bytes,
+                ..FetchRequest::default()
+            },
+        });
+    }
+
+    /// Ignores an `id` that is not an open probe's.
+    pub fn handle_probe_reply(&mut self, now: Timestamp, id: FetchId) {
+        self.meters.record_probe_reply(now, id);
+    }
+
+    pub fn expire_probes(&mut self, now: Timestamp) {
+        let expired = self.meters.expire_probes(now).into_iter();
+        self.commands.extend(expired.map(BlockCommand::CloseFetch));
+    }
+
+    /// Reports that the network or the source has failed the stream or probe `id`.
+    pub fn report_failure(&mut self, id: FetchId) {
+        self.meters.close_meter(id, true);
+    }
+
+    pub fn take_samples(&mut self) -> Vec<FetchSample> {
+        self.meters.take_samples()
+    }
+
     pub fn close_stream(&mut self, id: FetchId) -> Option<InboundStream> {
         let stream = self.streams.remove(id)?;
+        self.meters.close_meter(id, false);
         self.commands.push_back(BlockCommand::CloseFetch(id));
         Some(stream)
     }
@@ -174,6 +219,7 @@ impl<P: Payload> InboundStreams<P> {
                 first_index,
                 blocks,
                 tier,
+                elapsed,
             } => {
                 let range = first_index..first_index.saturating_add(blocks.len() as u32);
                 if !stream.unanswered.contains_range(&range) {
@@ -182,6 +228,7 @@ impl<P: Payload> InboundStreams<P> {
                 stream.unanswered.remove(range);
                 stream.measured_blocks += blocks.len() as u32;
                 let byte_count = settings.count_payload_bytes(&blocks);
+                self.meters.record_bytes(now, id, byte_count, elapsed);
                 let slice = ReceivedSlice {
                     owner: stream.owner,
                     first_index,
@@ -192,6 +239,7 @@ impl<P: Payload> InboundStreams<P> {
                 (self.limiter).push_streamed(now, Timestamp::ZERO, priority, byte_count, slice);
                 ReplyEffect::None
             }
+            FetchReply::Padding { .. } => return ReplyEffect::StreamFailed,
             FetchReply::Missing(range) => ReplyEffect::Missing(stream.unanswered.take_range(range)),
             FetchReply::Pending { hop_count } => {
                 if settings.can_compute && hop_count >= settings.get_max_hop_count() {
@@ -209,6 +257,7 @@ impl<P: Payload> InboundStreams<P> {
         };
         if stream.unanswered.is_empty() {
             self.streams.remove(id);
+            self.meters.close_meter(id, false);
         }
         effect
     }
@@ -235,6 +284,7 @@ impl<P: Payload> InboundStreams<P> {
                 SOURCE_TIMEOUT
             };
             if now - stream.last_received_at >= timeout {
+                self.meters.close_meter(id, true);
                 failed.push(id);
                 continue;
             }

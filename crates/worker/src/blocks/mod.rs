@@ -8,6 +8,7 @@ mod acquisition;
 mod adoption;
 mod command;
 mod copies;
+mod fetch_meters;
 mod inbound;
 mod limiter;
 mod outbound;
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AbortReason, BlockOwner, BlockRange, CacheScope, Chain, FetchReply, FetchRequest,
+    AbortReason, BlockOwner, BlockRange, CacheScope, Chain, FetchReply, FetchRequest, FetchSample,
     HandoverOffer, HandoverResult, NetworkCommand, NodeId, Payload, PoolOrder, Retention, Role,
     Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
@@ -293,7 +294,16 @@ impl<P: Payload> BlockManager<P> {
 
     pub fn handle_fetch_failure(&mut self, fetch: FetchId, is_corrupted: bool) {
         self.counters.checksum_failures += u64::from(is_corrupted);
+        self.acquirer.streams.report_failure(fetch);
         self.acquirer.fail_fetch(fetch);
+    }
+
+    pub fn start_probe(&mut self, now: Timestamp, source: NodeId) {
+        (self.acquirer.streams).open_probe(now, &self.settings, source);
+    }
+
+    pub fn take_fetch_samples(&mut self) -> Vec<FetchSample> {
+        self.acquirer.streams.take_samples()
     }
 
     pub fn handle_fetch_progress(&mut self, now: Timestamp, fetch: FetchId) {
@@ -335,7 +345,7 @@ impl<P: Payload> BlockManager<P> {
 
     pub fn handle_ssd_read(&mut self, now: Timestamp, job: SsdReadJob, blocks: Vec<P>) {
         let (reader, first_index) = (job.reader, job.read.get_blocks().start);
-        let failed = self.storage.finish_read(job, blocks.len() as u32);
+        let failed = self.storage.finish_read(now, job, blocks.len() as u32);
         match reader {
             SsdReader::Acquisition(id) => {
                 let Some(entry) = self.acquirer.get_entry_mut(id) else {
@@ -523,6 +533,8 @@ impl<P: Payload> BlockManager<P> {
             let recompute = estimate_recompute_time();
             self.acquirer.check_fetches(now, pause, recompute);
         }
+        self.acquirer.streams.expire_probes(now);
+        self.storage.disk_meter.advance(now);
         (self.outbound).check_streams(now, pause, &self.settings, &self.acquirer);
         while let Some(id) = self.copies.find_expired(now) {
             self.end_copy(now, id);
@@ -633,6 +645,12 @@ impl<P: Payload> BlockManager<P> {
     #[inline]
     pub fn poll_network_command(&mut self) -> Option<NetworkCommand> {
         self.adoption_replies.poll_command()
+    }
+
+    pub fn is_adoption(&self, fetch: FetchId) -> bool {
+        (self.acquirer.streams.get_stream(fetch))
+            .and_then(|stream| self.acquirer.get_entry(stream.owner))
+            .is_some_and(|entry| entry.options.adoption.is_some())
     }
 
     pub fn get_store(&self) -> &Store<P> {

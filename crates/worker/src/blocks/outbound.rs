@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockRange, Chain, FetchReply, FetchRequest, Payload, Tier, Timestamp};
+use kvfleet_protocol::{
+    BlockRange, Chain, FetchReply, FetchRequest, MAX_PROBE_BYTES, Payload, Tier, Timestamp,
+};
 use slotmap::SlotMap;
 
 use super::acquirer::Acquirer;
@@ -102,6 +104,7 @@ impl<P: Payload> OutboundStreams<P> {
             chain,
             blocks,
             due_after,
+            probe_bytes,
         } = request;
         let mut priority = Priority::new(now, due_after);
         if settings.get_byte_count(blocks.len() as u32) <= settings.small_fetch_bytes {
@@ -111,7 +114,10 @@ impl<P: Payload> OutboundStreams<P> {
         let is_valid = is_within_chain(&blocks, &chain);
         let id = (self.streams)
             .insert_with_key(|id| OutboundStream::new(now, id, chain, priority, grace));
-        if is_valid {
+        if let Some(byte_count) = probe_bytes.map(|bytes| bytes.min(MAX_PROBE_BYTES)) {
+            let reply = FetchReply::Padding { byte_count };
+            self.commands.push_back(BlockCommand::SendReply(id, reply));
+        } else if is_valid {
             self.streams[id].on_ssd = self.locate_blocks(now, settings, storage, id, blocks);
         } else {
             (self.commands).push_back(BlockCommand::SendReply(id, FetchReply::Missing(blocks)));
@@ -391,6 +397,7 @@ impl<P: Payload> OutboundStreams<P> {
                     BlockOrigin::Ssd => Tier::Ssd,
                     _ => Tier::Dram,
                 },
+                elapsed: now - self.streams[slice.stream].opened_at,
             };
             (self.commands).push_back(BlockCommand::SendReply(slice.stream, reply));
         }

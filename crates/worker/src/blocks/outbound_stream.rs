@@ -64,7 +64,7 @@ pub(super) struct OutboundStream<P> {
     pub sent_hop_count: u32,
     pub has_unsent_hop_count: bool,
     pub is_aborted: bool,
-    opened_at: Timestamp,
+    pub opened_at: Timestamp,
     ready: VecDeque<Slice<P>>,
     /// The sizes of the slices in the egress limiter and the driver, oldest first.
     window: VecDeque<u64>,

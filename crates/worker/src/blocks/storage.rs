@@ -1,5 +1,7 @@
 //! The store, with its SSD reads and writes paced at the device's rates.
 
+use std::time::Duration;
+
 use kvfleet_config::Config;
 use kvfleet_protocol::{BlockKey, Payload, Timestamp, WorkerCounters};
 use kvfleet_store::{SsdWrite, Store};
@@ -30,8 +32,27 @@ impl SsdReads {
     }
 }
 
+/// The time for which the real disk has had a read outstanding.
+#[derive(Default)]
+pub(super) struct DiskMeter {
+    outstanding_count: u32,
+    measured_until: Timestamp,
+    busy_time: Duration,
+}
+
+impl DiskMeter {
+    /// Each tick calls it too, so that a read that hangs counts before it ends.
+    pub fn advance(&mut self, now: Timestamp) {
+        let elapsed = now - std::mem::replace(&mut self.measured_until, now);
+        if self.outstanding_count > 0 {
+            self.busy_time += elapsed;
+        }
+    }
+}
+
 pub(super) struct Storage<P: Payload> {
     pub store: Store<P>,
+    pub disk_meter: DiskMeter,
     reads: Limiter<SsdReadJob>,
     writes: Limiter<SsdWrite<P>>,
     outstanding_write_count: u32,
@@ -48,6 +69,7 @@ impl<P: Payload> Storage<P> {
         let count_job_blocks = |bytes: u64| (bytes.min(MAX_JOB_BYTES) / block_bytes).max(1) as u32;
         Self {
             store,
+            disk_meter: DiskMeter::default(),
             reads: Limiter::new(profile.ssd_read_bytes_per_second),
             writes: Limiter::new(profile.ssd_write_bytes_per_second),
             outstanding_write_count: 0,
@@ -78,6 +100,7 @@ impl<P: Payload> Storage<P> {
         counters.evicted_dram_blocks = store_counters.evicted_dram_blocks;
         counters.evicted_ssd_blocks = store_counters.evicted_ssd_blocks;
         counters.ssd_read_bytes = self.read_bytes;
+        counters.disk_read_time = self.disk_meter.busy_time;
         counters.ssd_written_bytes = self.written_bytes;
         counters.checksum_failures += self.checksum_failures;
     }
@@ -117,7 +140,14 @@ impl<P: Payload> Storage<P> {
     }
 
     /// Ends a read whose first `verified_count` blocks passed their checksums, and returns the others.
-    pub fn finish_read(&mut self, job: SsdReadJob, verified_count: u32) -> RangeSet {
+    pub fn finish_read(
+        &mut self,
+        now: Timestamp,
+        job: SsdReadJob,
+        verified_count: u32,
+    ) -> RangeSet {
+        self.disk_meter.advance(now);
+        self.disk_meter.outstanding_count -= 1;
         let range = job.read.get_blocks();
         let failed = RangeSet::from(range.start + verified_count..range.end);
         self.read_bytes += job.read.get_byte_count();
@@ -152,7 +182,12 @@ impl<P: Payload> Storage<P> {
 
     #[inline]
     pub fn poll_command(&mut self, now: Timestamp) -> Option<BlockCommand<P>> {
-        (self.reads.pop_ready(now).map(BlockCommand::ReadSsd))
+        let read = self.reads.pop_ready(now);
+        if read.is_some() {
+            self.disk_meter.advance(now);
+            self.disk_meter.outstanding_count += 1;
+        }
+        (read.map(BlockCommand::ReadSsd))
             .or_else(|| self.writes.pop_ready(now).map(BlockCommand::WriteSsd))
     }
 }

@@ -1,24 +1,24 @@
 //! Fetches from other workers.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfleet_protocol::{
-    Block, DataRequest, FetchReply, FetchRequest, MAX_POOL_VALUE_BYTES, NodeId, ReplyFrame,
-};
+use kvfleet_protocol::{FetchReply, FetchRequest, MAX_POOL_VALUE_BYTES, NodeId, ReplyFrame};
 use kvfleet_transport::FetchStream;
 use tokio::task::AbortHandle;
 
 use super::engine::ProcessEngine;
 use super::executors::TransferClass;
 use super::node::Node;
+use super::shared_fetches::read_shared_stream;
 use crate::FetchId;
 
 /// The interval of progress notifications for a large block that is still arriving.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(40);
 
-enum FetchError {
+pub(super) enum FetchError {
     Io(io::Error),
     Checksum { block_index: usize },
 }
@@ -34,13 +34,40 @@ pub(super) fn spawn_fetch_task(
     fetch: FetchId,
     source: NodeId,
     request: FetchRequest,
+    is_adoption: bool,
 ) -> AbortHandle {
     let executors = &node.executors;
-    let class = executors.get_fetch_class(request.blocks.len() as u64 * node.block_bytes);
+    let is_probe = request.probe_bytes.is_some();
+    // An adoption may bring a pool client's values, which have any size.
+    let valid_lengths = match is_adoption {
+        true => 0..=node.block_bytes.max(MAX_POOL_VALUE_BYTES as u64),
+        false => node.block_bytes..=node.block_bytes,
+    };
+    let class = match is_probe {
+        true => TransferClass::Control,
+        false if is_adoption => TransferClass::Bulk,
+        false => executors.get_fetch_class(request.blocks.len() as u64 * node.block_bytes),
+    };
     let node = node.clone();
     executors.spawn_transfer(class, async move {
-        match read_stream(&node, class, fetch, source, request).await {
-            Ok(()) => {}
+        let start_time = Instant::now();
+        let result = match class {
+            TransferClass::Control => read_shared_stream(&node, fetch, source, request).await,
+            _ => {
+                Box::pin(read_dedicated_stream(
+                    &node,
+                    class,
+                    fetch,
+                    source,
+                    request,
+                    valid_lengths,
+                ))
+                .await
+            }
+        };
+        match result {
+            Ok(()) if is_probe => {}
+            Ok(()) => (node.fetch_durations).observe(start_time.elapsed().as_secs_f64()),
             Err(FetchError::Io(error)) => {
                 tracing::debug!(%source, %error, "a fetch failed");
                 node.apply_input(|worker, now| worker.handle_fetch_closed(now, fetch));
@@ -53,31 +80,22 @@ pub(super) fn spawn_fetch_task(
     })
 }
 
-async fn read_stream(
+/// Large blocks have a connection for each stream, so they are neither copied nor in the way.
+async fn read_dedicated_stream(
     node: &Arc<Node<impl ProcessEngine>>,
     class: TransferClass,
     fetch: FetchId,
     source: NodeId,
     request: FetchRequest,
+    valid_lengths: RangeInclusive<u64>,
 ) -> Result<(), FetchError> {
-    let start_time = Instant::now();
     let (chain, blocks) = (request.chain.clone(), request.blocks.clone());
-    // A copy may hand over a pool client's values, which have any size.
-    let valid_lengths = match request.due_after {
-        Some(_) => node.block_bytes..=node.block_bytes,
-        None => 0..=node.block_bytes.max(MAX_POOL_VALUE_BYTES as u64),
+    let client = match class {
+        TransferClass::Bulk => &node.bulk_fetch_client,
+        _ => &node.fetch_client,
     };
-    // Large transfers always keep their connections, whose buffers and windows have grown.
-    let (client, is_last) = match class {
-        TransferClass::Bulk => (&node.bulk_fetch_client, false),
-        _ => (
-            &node.fetch_client,
-            node.fetch_client.is_full_without(source),
-        ),
-    };
-    let mut stream =
-        FetchStream::open(client, source, &DataRequest { request, is_last }, blocks).await?;
-    let mut last_progress_time = start_time;
+    let mut last_progress_time = Instant::now();
+    let mut stream = FetchStream::open(client, source, &request, blocks).await?;
     let mut report_progress = || {
         if last_progress_time.elapsed() >= PROGRESS_INTERVAL {
             last_progress_time = Instant::now();
@@ -86,15 +104,15 @@ async fn read_stream(
     };
     let deliver =
         |reply| node.apply_input(|worker, now| worker.handle_fetch_reply(now, fetch, reply));
-    let mut undelivered = None;
     loop {
-        let mut reply = match stream.read_frame().await? {
+        let reply = match stream.read_frame().await? {
             ReplyFrame::Missing(blocks) => FetchReply::Missing(blocks),
             ReplyFrame::Pending { hop_count } => FetchReply::Pending { hop_count },
             ReplyFrame::Blocks {
                 first_index,
                 lengths,
                 tier,
+                elapsed,
                 ..
             } => {
                 let reject = |offset| FetchError::Checksum {
@@ -121,57 +139,16 @@ async fn read_stream(
                     first_index,
                     blocks,
                     tier,
+                    elapsed,
                 }
             }
         };
-        if let Some(mut earlier) = undelivered.take() {
-            match append_blocks(&mut earlier, &mut reply) {
-                true => reply = earlier,
-                false => deliver(earlier),
-            }
-        }
         if stream.is_complete() {
             // The connection is idle first, so that a fetch caused by this reply can reuse it.
-            if !is_last {
-                stream.finish().await;
-            }
-            node.fetch_durations
-                .observe(start_time.elapsed().as_secs_f64());
+            stream.finish().await;
             deliver(reply);
             return Ok(());
         }
-        if matches!(reply, FetchReply::Blocks { .. })
-            && !node.executors.has_large_blocks
-            && stream.get_connection().has_buffered_input()
-        {
-            // Slices that were read together are stored and reported as one extent.
-            undelivered = Some(reply);
-            continue;
-        }
         deliver(reply);
-    }
-}
-
-/// Moves the blocks of `later` to `earlier` if they continue it, and returns whether they do.
-fn append_blocks(earlier: &mut FetchReply<Block>, later: &mut FetchReply<Block>) -> bool {
-    match (earlier, later) {
-        (
-            FetchReply::Blocks {
-                first_index,
-                blocks,
-                tier,
-            },
-            FetchReply::Blocks {
-                first_index: later_index,
-                blocks: later_blocks,
-                tier: later_tier,
-            },
-        ) if tier == later_tier
-            && *first_index as usize + blocks.len() == *later_index as usize =>
-        {
-            blocks.append(later_blocks);
-            true
-        }
-        _ => false,
     }
 }

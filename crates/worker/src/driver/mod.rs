@@ -13,6 +13,7 @@ mod node;
 mod options;
 mod outbound;
 mod role_file;
+mod shared_fetches;
 mod timer;
 
 use std::fs::File;

@@ -15,7 +15,7 @@ use kvfleet_protocol::{
     Block, Clock, FetchReply, Message, NetworkEvent, RequestId, Role, Timestamp,
 };
 use kvfleet_store::{FileDisk, Store};
-use kvfleet_transport::{BufferPool, DataClient, Endpoint, Purpose};
+use kvfleet_transport::{BufferPool, DataClient, Endpoint, FetchMesh};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use slotmap::SecondaryMap;
@@ -27,7 +27,7 @@ use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
 use super::options::DriverOptions;
 use super::timer::Timer;
-use super::{inbound, outbound, role_file};
+use super::{inbound, outbound, role_file, shared_fetches};
 use crate::ticks::PAUSE_THRESHOLD;
 use crate::{BlockCommand, FetchId, OutboundId, Output, SsdReadJob, Worker, WorkerOptions};
 
@@ -44,6 +44,7 @@ pub(super) struct Node<E: ProcessEngine> {
     /// Bulk fetches have their own connections, which stay on the holders' bulk threads.
     pub bulk_fetch_client: DataClient,
     pub fetch_client: DataClient,
+    pub mesh: Arc<FetchMesh>,
     pub block_bytes: u64,
     pub ignores_checksums: bool,
     pub is_zero_copy: bool,
@@ -114,18 +115,16 @@ impl<E: ProcessEngine> Node<E> {
             seed,
             executors: executors.clone(),
         });
-        let create_fetch_client = || {
-            DataClient::new(
-                endpoint.get_connector().clone(),
-                Purpose::Fetch {
-                    model: config.model.clone(),
-                },
-                config.transport.max_idle_connections,
-            )
-        };
-        let (fetch_client, bulk_fetch_client) = (create_fetch_client(), create_fetch_client());
+        let fetch_client = endpoint.create_fetch_client(config);
+        let bulk_fetch_client = endpoint.create_fetch_client(config);
+        let mesh = endpoint.start_fetch_mesh(config);
         Ok(Arc::new_cyclic(|node: &std::sync::Weak<Self>| {
-            let node = node.clone();
+            let (node, mesh_node) = (node.clone(), node.clone());
+            mesh.set_fetch_handler(move |fetch| {
+                if let Some(node) = mesh_node.upgrade() {
+                    shared_fetches::spawn_shared_outbound(&node, fetch);
+                }
+            });
             endpoint.set_data_handler(move |connection| {
                 if let Some(node) = node.upgrade() {
                     outbound::spawn_connection_task(&node, connection);
@@ -150,6 +149,7 @@ impl<E: ProcessEngine> Node<E> {
                 buffers,
                 bulk_fetch_client,
                 fetch_client,
+                mesh,
                 block_bytes,
                 ignores_checksums: options.ignores_checksums,
                 is_zero_copy: config.transport.zero_copy,
@@ -216,6 +216,7 @@ impl<E: ProcessEngine> Node<E> {
             core.endpoint.take()
         };
         self.stopped.cancel();
+        self.mesh.close();
         if let Some(endpoint) = endpoint {
             endpoint.close().await;
         }
@@ -236,6 +237,10 @@ impl<E: ProcessEngine> Node<E> {
                 (core.worker.get_role(), &event)
             {
                 self.append_audit_line(attempt.request);
+            }
+            if let NetworkEvent::Received(_, Message::Preconnect { workers }) = event {
+                self.mesh.preconnect_peers(workers);
+                continue;
             }
             core.worker.handle_network_event(self.clock.now(), event);
             self.execute_outputs(core);
@@ -283,7 +288,8 @@ impl<E: ProcessEngine> Node<E> {
                 source,
                 request,
             } => {
-                let task = inbound::spawn_fetch_task(self, fetch, source, request);
+                let is_adoption = core.worker.is_adoption(fetch);
+                let task = inbound::spawn_fetch_task(self, fetch, source, request, is_adoption);
                 core.fetches.insert(fetch, task);
             }
             BlockCommand::CloseFetch(fetch) => {

@@ -1,4 +1,4 @@
-//! Incoming data connections: other workers' fetches, and pool clients' gets and puts.
+//! Incoming data connections: other workers' fetches of large blocks, and pool clients' gets and puts.
 
 use std::collections::VecDeque;
 use std::io;
@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    Block, CacheScope, Chain, DataRequest, FetchReply, FetchRequest, MAX_FRAME_BYTES,
-    MAX_POOL_FRAME_BYTES, MAX_POOL_VALUE_BYTES, PoolRequest, PutReply,
+    Block, CacheScope, Chain, FetchReply, FetchRequest, MAX_FRAME_BYTES, MAX_POOL_FRAME_BYTES,
+    MAX_POOL_VALUE_BYTES, PoolRequest, PutReply,
 };
 use kvfleet_transport::{
     Connection, DataConnection, MAX_INTERACTIVE_BYTES, derive_requested_chain,
@@ -25,7 +25,7 @@ const PUT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PUT_BYTES_PER_SECOND: f64 = 1e7;
 
 /// Asks for a connection's task to continue on a bulk thread, which answers when it has the task.
-/// It stays there, because readers have other connections for small requests. `None` if the task does not run on an interactive thread.
+/// It stays there, because readers have other connections for small requests. `None` once it has.
 struct BulkMigration(Option<oneshot::Sender<oneshot::Sender<()>>>);
 
 impl BulkMigration {
@@ -61,27 +61,19 @@ pub(super) fn spawn_connection_task(
         DataConnection::Fetch(connection) => (connection, None),
         DataConnection::Pool { connection, tenant } => (connection, Some(tenant)),
     };
-    let class = match tenant {
-        Some(_) => TransferClass::Interactive,
-        None => node.executors.get_fetch_class(0),
-    };
-    let (migration_sender, migration_request) = (class == TransferClass::Interactive)
-        .then(oneshot::channel)
-        .unzip();
+    let (migration_sender, migration_request) = oneshot::channel();
     let task_node = node.clone();
     let task = async move {
         let mut open_outbound = None;
         connection.set_zero_copy(task_node.is_zero_copy);
         let requests = async {
-            if class != TransferClass::Control {
-                connection.move_to_current_runtime()?;
-            }
+            connection.move_to_current_runtime()?;
             serve_requests(
                 &task_node,
                 &mut connection,
                 tenant.as_deref(),
                 &mut open_outbound,
-                &mut BulkMigration(migration_sender),
+                &mut BulkMigration(Some(migration_sender)),
             )
             .await
         };
@@ -105,25 +97,22 @@ pub(super) fn spawn_connection_task(
         }
     };
     let task = node.stopped.clone().run_until_cancelled_owned(task);
-    let Some(migration_request) = migration_request else {
-        node.executors.spawn_transfer(class, task);
-        return;
-    };
     let (mut task, task_node) = (Box::pin(task), node.clone());
-    node.executors.spawn_transfer(class, async move {
-        tokio::select! {
-            _ = &mut task => {}
-            Ok(migrated) = migration_request => {
-                task_node.executors.spawn_transfer(TransferClass::Bulk, async move {
-                    let _ = migrated.send(());
-                    task.await
-                });
+    node.executors
+        .spawn_transfer(TransferClass::Interactive, async move {
+            tokio::select! {
+                _ = &mut task => {}
+                Ok(migrated) = migration_request => {
+                    task_node.executors.spawn_transfer(TransferClass::Bulk, async move {
+                        let _ = migrated.send(());
+                        task.await
+                    });
+                }
             }
-        }
-    });
+        });
 }
 
-/// Answers requests until the last one or an error, which leaves an unfinished stream in `open_outbound`.
+/// Answers requests until an error, which leaves an unfinished stream in `open_outbound`.
 async fn serve_requests(
     node: &Arc<Node<impl ProcessEngine>>,
     connection: &mut Connection,
@@ -131,13 +120,10 @@ async fn serve_requests(
     open_outbound: &mut Option<OpenOutbound>,
     migration: &mut BulkMigration,
 ) -> io::Result<()> {
-    let mut is_last_request = false;
-    while !is_last_request {
+    loop {
         let receiver = match tenant {
             None => {
-                let DataRequest { request, is_last } =
-                    connection.read_request(MAX_FRAME_BYTES).await?;
-                is_last_request = is_last;
+                let request = connection.read_request(MAX_FRAME_BYTES).await?;
                 node.open_outbound(|worker, now| worker.handle_fetch_request(now, request))
             }
             Some(tenant) => match connection.read_request(MAX_POOL_FRAME_BYTES).await? {
@@ -148,6 +134,7 @@ async fn serve_requests(
                         chain,
                         blocks,
                         due_after: Some(Duration::ZERO),
+                        probe_bytes: None,
                     };
                     node.open_outbound(|worker, now| worker.handle_get(now, request))
                 }
@@ -182,7 +169,6 @@ async fn serve_requests(
         }
         *open_outbound = None;
     }
-    connection.flush_last_answer().await
 }
 
 async fn write_replies(
