@@ -40,7 +40,7 @@ fn run_for_report(directory: &Path, arguments: &str) -> Report {
 
 #[track_caller]
 fn assert_answers_verified(report: &Report) {
-    let timing_kinds = [ViolationKind::LateAdmission, ViolationKind::LateRefusal];
+    let timing_kinds = [ViolationKind::LateRefusal];
     assert!(
         report
             .check

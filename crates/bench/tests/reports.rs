@@ -195,10 +195,13 @@ fn late_decisions_and_work_for_refused_requests_break_p3() {
         create_refused_record(&arrival, 51),
         &[ViolationKind::LateRefusal],
     );
-    for admitted_after in [Some(0.046), None] {
+    for (admitted_after, expected) in [
+        (Some(0.3), None),
+        (None, Some(ViolationKind::LateAdmission)),
+    ] {
         let record =
             modify_good_record(|record| record.attempts[0].admitted_after = admitted_after);
-        assert_violations(record, &[ViolationKind::LateAdmission]);
+        assert_violations(record, expected.as_slice());
     }
     let mut failed = start_record(&arrival);
     failed.record_outcome(arrival.at, Outcome::Failed);

@@ -321,7 +321,7 @@ impl Driver {
                 self.manager.handle_timeout(now);
             }
             self.dispatch_outputs(now);
-            self.metrics.record_manager_state(&self.manager);
+            self.metrics.record_manager_state(now, &self.manager);
             // An early wake-up is harmless, so the timer is only reset to an earlier time.
             if let Some(timeout_at) = self.manager.poll_timeout()
                 && timer_at.is_none_or(|timer_at| timeout_at < timer_at)

@@ -35,6 +35,8 @@ pub(crate) struct Metrics {
     pub open_requests: Gauge,
     pub connected_workers: Gauge,
     pub ready: Gauge,
+    pub has_credit: Gauge,
+    credited_requests: Counter,
     hedges: Counter,
     failed_reservations: Counter,
     migrations: Counter,
@@ -116,6 +118,16 @@ impl Metrics {
                 "ready",
                 "1 if a scheduler and the workers are reachable",
             ),
+            has_credit: add_metric(
+                registry,
+                "has_credit",
+                "1 if a request can be admitted before its plan arrives",
+            ),
+            credited_requests: add_metric(
+                registry,
+                "credited_requests",
+                "Requests admitted on credit",
+            ),
             hedges: add_metric(
                 registry,
                 "hedges",
@@ -145,9 +157,14 @@ impl Metrics {
             .inc();
     }
 
-    pub fn record_manager_state<C>(&self, manager: &RequestManager<C>) {
+    pub fn record_manager_state<C>(
+        &self,
+        now: kvfleet_protocol::Timestamp,
+        manager: &RequestManager<C>,
+    ) {
         let counters = manager.get_counters();
         for (counter, total) in [
+            (&self.credited_requests, counters.credited_count),
             (&self.hedges, counters.hedge_count),
             (&self.failed_reservations, counters.failed_reservation_count),
             (&self.migrations, counters.migration_count),
@@ -160,6 +177,7 @@ impl Metrics {
         self.connected_workers
             .set(state.connected_worker_count as i64);
         self.ready.set(manager.is_ready().into());
+        self.has_credit.set(manager.has_credit(now).into());
     }
 }
 

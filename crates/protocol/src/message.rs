@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, AttemptId, DeletionMessage, HandoverMessage, MembershipUpdate, NodeId, Plan,
-    PlanReply, PlanRequest, PoolOrder, RejectionReason, Reservation, RoleProposal,
+    AbortReason, AdmissionCredit, AttemptId, DeletionMessage, HandoverMessage, MembershipUpdate,
+    NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RejectionReason, Reservation, RoleProposal,
     SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
 };
 
@@ -32,6 +32,7 @@ pub enum Message {
     PlanReply(PlanReply),
     SchedulerHeartbeat(SchedulerHeartbeat),
     Membership(MembershipUpdate),
+    Credit(Box<AdmissionCredit>),
 
     // Gateway to worker.
     Reserve(Box<Reservation>),

@@ -155,6 +155,27 @@ pub struct SchedulerHeartbeat {
     pub active_worker_count: u32,
 }
 
+/// A gateway's share of the fleet's headroom, within which it admits requests whose plans are late.
+/// It replaces the gateway's earlier credit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct AdmissionCredit {
+    /// Uncached tokens.
+    pub prefill_tokens: u64,
+    /// Context tokens.
+    pub decode_tokens: u64,
+    /// The tenants that are over their share, and may not use the credit.
+    pub shed_tenants: Vec<TenantId>,
+    /// From receipt.
+    pub valid_for: Duration,
+}
+
+impl AdmissionCredit {
+    /// Covers the time between two grants, a stall of 100 ms and the wait for a plan. It also bounds
+    /// what a gateway admits after its schedulers have died.
+    pub const LIFETIME: Duration = Duration::from_millis(400);
+}
+
 /// Changes to the set of workers that a gateway keeps connections to. The first one on a
 /// connection lists every worker.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

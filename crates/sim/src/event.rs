@@ -66,6 +66,11 @@ pub(crate) enum Event<P> {
         sender: NodeIndex,
         receiver: NodeIndex,
     },
+    DialTimeout {
+        node: NodeIndex,
+        peer: NodeIndex,
+        connection: ConnectionId,
+    },
     Redial {
         node: NodeIndex,
         peer: NodeIndex,

@@ -134,6 +134,7 @@ impl<E: PayloadMode> Simulation<E> {
                 "frames",
                 self.shards.iter().map(|shard| shard.frame_count).sum(),
             ),
+            ("credited", sum_counters(|counters| counters.credited_count)),
             ("hedges", sum_counters(|counters| counters.hedge_count)),
             (
                 "failed_reservations",

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kvfleet_protocol::{NetworkCommand, NetworkEvent, NodeInfo, Role};
+use kvfleet_protocol::{NetworkCommand, NetworkEvent, NodeInfo, RedialSchedule, Role, Timestamp};
 use rand::Rng;
 
 use crate::FaultKind;
@@ -15,9 +15,6 @@ use crate::node::Process;
 use crate::payload_mode::PayloadMode;
 use crate::shard::Shard;
 use crate::topology::{NodeIndex, Topology, to_node_id, to_node_index};
-
-const MIN_REDIAL_DELAY: Duration = Duration::from_millis(20);
-const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct NetworkConditions {
@@ -93,7 +90,8 @@ pub(crate) struct PeerLink {
     connection: Option<ConnectionId>,
     is_connected: bool,
     is_dialing: bool,
-    failed_dial_count: u8,
+    dialed_at: Timestamp,
+    redial_schedule: RedialSchedule,
 }
 
 impl<E: PayloadMode> Shard<E> {
@@ -133,7 +131,15 @@ impl<E: PayloadMode> Shard<E> {
             let host = self.get_node_mut(node);
             host.dial_count += 1;
             let (connection, incarnation) = (host.dial_count, host.incarnation);
-            self.get_link(node, peer).connection = Some(connection);
+            let now = self.now;
+            let link = self.get_link(node, peer);
+            (link.connection, link.dialed_at) = (Some(connection), now);
+            let timeout = Event::DialTimeout {
+                node,
+                peer,
+                connection,
+            };
+            self.schedule_event(node, RedialSchedule::ATTEMPT_TIMEOUT, timeout);
             self.send_packet(
                 node,
                 peer,
@@ -142,6 +148,18 @@ impl<E: PayloadMode> Shard<E> {
                     incarnation,
                 },
             );
+        }
+    }
+
+    pub(crate) fn expire_dial(
+        &mut self,
+        node: NodeIndex,
+        peer: NodeIndex,
+        connection: ConnectionId,
+    ) {
+        let link = self.get_link(node, peer);
+        if link.connection == Some(connection) && !link.is_connected {
+            self.close_link(node, peer);
         }
     }
 
@@ -335,7 +353,7 @@ impl<E: PayloadMode> Shard<E> {
         incarnation: u32,
     ) {
         let link = self.get_link(node, peer);
-        (link.connection, link.is_connected, link.failed_dial_count) = (Some(connection), true, 0);
+        (link.connection, link.is_connected) = (Some(connection), true);
         let topology = self.setup.scenario.topology;
         let role = topology.get_role(peer);
         let info = NodeInfo {
@@ -359,8 +377,12 @@ impl<E: PayloadMode> Shard<E> {
         };
         let was_connected = std::mem::take(&mut link.is_connected);
         if link.is_dialing {
-            let delay = (MIN_REDIAL_DELAY * (1 << link.failed_dial_count)).min(MAX_REDIAL_DELAY);
-            link.failed_dial_count = (link.failed_dial_count + 1).min(8);
+            let (now, jitter) = (self.now, self.get_node_mut(node).random.random());
+            let link = self.get_link(node, peer);
+            if was_connected {
+                link.redial_schedule.record_connection(now - link.dialed_at);
+            }
+            let delay = (link.dialed_at + link.redial_schedule.take_interval(jitter)) - now;
             self.schedule_event(node, delay, Event::Redial { node, peer });
         }
         self.send_packet(node, peer, Packet::CloseControl(connection));

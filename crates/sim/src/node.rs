@@ -324,15 +324,10 @@ impl<E: PayloadMode> Shard<E> {
     }
 }
 
-/// A request arrives at `now`, because a paused gateway reads it only when it resumes.
 fn apply_client_input(now: Timestamp, gateway: &mut RequestManager<()>, input: ClientInput) {
     match input {
-        ClientInput::Submit(mut submission) => {
-            submission.arrived_at = now;
-            gateway.submit(now, *submission, ());
-        }
-        ClientInput::SubmitEstimate(mut submission, token_count) => {
-            submission.arrived_at = now;
+        ClientInput::Submit(submission) => gateway.submit(now, *submission, ()),
+        ClientInput::SubmitEstimate(submission, token_count) => {
             gateway.submit_estimate(now, *submission, token_count, ());
         }
         ClientInput::ProvidePrompt(id, prompt, limits) => {

@@ -204,6 +204,11 @@ impl<E: PayloadMode> Shard<E> {
             Event::ReleasePackets { sender, receiver } => self.release_packets(sender, receiver),
             Event::Transmit { node, direction } => self.handle_transmission_end(node, direction),
             Event::Retransmit { sender, receiver } => self.retransmit_packets(sender, receiver),
+            Event::DialTimeout {
+                node,
+                peer,
+                connection,
+            } => self.expire_dial(node, peer, connection),
             Event::Redial { node, peer } => self.dial_peer(node, peer),
             Event::DelayedInput {
                 node,

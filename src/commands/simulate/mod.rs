@@ -108,8 +108,9 @@ pub struct Args {
 struct FaultArgs {
     /// One fault, such as 30s:pause:decode-3:5s. Kinds: kill, kill-old-disk, kill-empty-disk,
     /// kill-damaged-disk, power-loss, pause, drain, partition, partition-outbound,
-    /// partition-inbound, reset, corrupt, full-disk, damage-disk. TARGET is node names joined by
-    /// +, or hot-holder [default duration: 10s]
+    /// partition-inbound, reset, corrupt, full-disk, damage-disk, partition-workers, unreachable,
+    /// slow-link=2%, packet-loss=5%, slow-disk=5%, stalls=70ms/500ms. TARGET is names, ranges
+    /// (decode-0..4) or groups (workers, all) joined by +, or hot-holder [default duration: 10s]
     #[arg(long = "fault", value_name = "WHEN:KIND:TARGET[:DURATION]")]
     scripts: Vec<ScriptedFault>,
     /// Random faults of every kind, drawn from --seed, and then a healed phase

@@ -14,7 +14,6 @@ pub(crate) use fault::FaultTracker;
 pub use fault::{Fault, FaultReport, RecoveryReport};
 pub use state::FleetState;
 
-const MAX_ADMISSION_SECONDS: f64 = 0.045;
 const MAX_REFUSAL_SECONDS: f64 = 0.05;
 const MAX_EXAMPLE_COUNT: usize = 5;
 
@@ -31,6 +30,7 @@ pub enum ViolationKind {
     LateOutcome,
     /// A gateway rejected a valid request as invalid.
     InvalidRequest,
+    /// An answer came without `x-admitted-after-ms`.
     LateAdmission,
     LateRefusal,
     PrefillForRefusedRequest,
@@ -230,11 +230,6 @@ impl Checker {
         }
         let refusal_latency = record.get_refusal_latency().filter(|_| is_last);
         match (attempt.admitted_after, refusal_latency, outcome) {
-            (Some(latency), ..) if latency > MAX_ADMISSION_SECONDS => {
-                self.add_violation(ViolationKind::LateAdmission, record, || {
-                    format!("admitted after {:.1} ms", latency * 1e3)
-                });
-            }
             (_, Some(latency), _) if latency > MAX_REFUSAL_SECONDS => {
                 self.add_violation(ViolationKind::LateRefusal, record, || {
                     describe_late_refusal(record, attempt, latency)

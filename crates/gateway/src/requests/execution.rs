@@ -1,17 +1,11 @@
-//! A started attempt: prefill completion, token relay and migration.
+//! A started attempt: prefill completion and token relay.
 
-use std::hint::black_box;
+use kvfleet_protocol::{AttemptId, Message, NodeId, Timestamp, TokenBatch, TokenRun};
 
-use kvfleet_protocol::{AbortReason, AttemptId, Message, NodeId, Timestamp, TokenBatch, TokenRun};
-use smallvec::SmallVec;
-
+use super::RequestManager;
 use super::request::Phase;
-use super::retry::RetryCause;
-use super::{Failure, QueuedEvent, RequestManager};
+use super::table::QueuedEvent;
 
-/// Consecutive started attempts that yield no token before the request fails. Their backoffs total
-/// 6.3 s, which must outlast the DRAM pins of the prefills that caused an `OutOfMemory` abort.
-const MAX_STARTS_WITHOUT_TOKEN: u32 = 8;
 /// Room for a typical answer, so that most requests allocate their output once.
 const INITIAL_OUTPUT_CAPACITY: u32 = 512;
 
@@ -23,7 +17,7 @@ impl<C> RequestManager<C> {
         attempt: AttemptId,
         computed_tokens: u32,
     ) {
-        let Some(slot) = self.find_attempt(attempt, Phase::Prefilling) else {
+        let Some(slot) = self.requests.find_attempt(attempt, Phase::Prefilling) else {
             return;
         };
         let request = &mut self.requests[slot];
@@ -40,7 +34,6 @@ impl<C> RequestManager<C> {
     }
 
     pub(super) fn handle_token_batch(&mut self, now: Timestamp, batch: &TokenBatch) {
-        self.preload_requests(batch);
         let mut remaining_tokens = batch.tokens.as_slice();
         for run in &batch.runs {
             let Some((tokens, rest)) = remaining_tokens.split_at_checked(run.token_count as usize)
@@ -48,24 +41,9 @@ impl<C> RequestManager<C> {
                 return;
             };
             remaining_tokens = rest;
-            if let Some(&slot) = self.slots.get(&run.attempt.request) {
+            if let Some(slot) = self.requests.find_slot(run.attempt.request) {
                 self.handle_token_run(now, slot, run, tokens);
             }
-        }
-    }
-
-    /// Each run misses the cache in the map, in its request and in the request's output. With one
-    /// short loop for each, the processor overlaps the misses of all runs.
-    fn preload_requests(&self, batch: &TokenBatch) {
-        let slots = (batch.runs.iter()).filter_map(|run| self.slots.get(&run.attempt.request));
-        let slots: SmallVec<[usize; 128]> = slots.copied().collect();
-        for &slot in &slots {
-            let request = &self.requests[slot];
-            black_box(request.attempt.number);
-            black_box(request.submission.limits.max_tokens);
-        }
-        for &slot in &slots {
-            black_box(self.requests[slot].output.last().copied());
         }
     }
 
@@ -88,7 +66,9 @@ impl<C> RequestManager<C> {
         }
         if request.phase == Phase::Prefilling {
             self.release_participants(now, slot, 1);
-            self.enter_phase(now, slot, Phase::Streaming, now + self.progress_timeout);
+            self.end_resumption(slot);
+            self.requests
+                .enter_phase(now, slot, Phase::Streaming, now + self.progress_timeout);
             let request = &mut self.requests[slot];
             request.placement = None;
             request.first_token_at = request.first_token_at.min(now);
@@ -97,94 +77,26 @@ impl<C> RequestManager<C> {
             let capacity = max_tokens.min(INITIAL_OUTPUT_CAPACITY);
             request.output.reserve(capacity as usize);
         } else {
-            self.token_gaps.record_gap(now - request.last_token_at);
+            self.suspicion.record_token_gap(now - request.last_token_at);
         }
         let request = &mut self.requests[slot];
         request.output.extend_from_slice(tokens);
-        let gap = now
-            .0
-            .saturating_sub(std::mem::replace(&mut request.last_token_at, now).0);
+        let gap = now - std::mem::replace(&mut request.last_token_at, now);
         request.max_token_gap = request.max_token_gap.max(gap);
         // The timer is not moved: when it fires, it finds the later time and is set again.
         request.phase_ends_at = now + self.progress_timeout;
         match run.finish_reason {
-            None => self.push_event(slot, QueuedEvent::Tokens(start..end)),
+            None => self
+                .requests
+                .push_event(slot, QueuedEvent::Tokens(start..end)),
             Some(finish_reason) => {
                 // The decode worker has freed the sequence, so it needs no `Release`.
                 if let Some(participant) = request.participants.pop() {
-                    self.detach_worker(participant.worker, slot);
+                    self.workers
+                        .detach_request(participant.worker, slot, &mut self.commands);
                 }
                 self.finish_request(now, slot, QueuedEvent::Completed(start, finish_reason));
             }
-        }
-    }
-
-    pub(super) fn handle_aborted(
-        &mut self,
-        now: Timestamp,
-        worker: NodeId,
-        attempt: AttemptId,
-        reason: AbortReason,
-    ) {
-        let Some(&slot) = self.slots.get(&attempt.request) else {
-            return;
-        };
-        let request = &mut self.requests[slot];
-        if request.attempt != attempt {
-            return;
-        }
-        tracing::debug!(request_id = %attempt.request, %worker, ?reason, "attempt aborted");
-        match reason {
-            AbortReason::OutOfMemory | AbortReason::Draining => request.busy_workers.push(worker),
-            // Either end of the handoff may be cut off from other workers while it looks healthy
-            // to the scheduler, so successive attempts avoid each end in turn.
-            AbortReason::BlocksUnavailable if request.starts_without_token % 2 == 1 => {
-                let prefill_workers = request.participants.iter().skip(1);
-                request
-                    .busy_workers
-                    .extend(prefill_workers.map(|entry| entry.worker));
-            }
-            AbortReason::BlocksUnavailable => request.busy_workers = vec![worker],
-            AbortReason::TooLate | AbortReason::Expired => {}
-        }
-        self.handle_participant_lost(now, slot, worker);
-    }
-
-    pub(super) fn handle_participant_lost(&mut self, now: Timestamp, slot: usize, worker: NodeId) {
-        let request = &mut self.requests[slot];
-        let Some(index) = request.find_participant(worker) else {
-            return;
-        };
-        let is_pending = request.participants.remove(index).is_pending;
-        if is_pending && request.phase == Phase::Prefilling {
-            request.count_unreported_prefill(self.block_tokens);
-        }
-        let phase = request.phase;
-        self.detach_worker(worker, slot);
-        // A prefill worker that has finished is only a source. If its blocks are still needed,
-        // the reader computes them or aborts.
-        if phase == Phase::Reserving {
-            self.retry_placement(now, slot);
-        } else if index == 0 || is_pending {
-            self.migrate_request(now, slot);
-        }
-    }
-
-    /// Abandons a started attempt and continues from the prompt plus the tokens already relayed.
-    pub(super) fn migrate_request(&mut self, now: Timestamp, slot: usize) {
-        if self.requests[slot].has_pending_participant() {
-            self.requests[slot].count_unreported_prefill(self.block_tokens);
-        }
-        self.abandon_attempt(now, slot);
-        let request = &mut self.requests[slot];
-        if now >= request.get_failure_time() {
-            self.expire_request(now, slot);
-        } else if request.starts_without_token >= MAX_STARTS_WITHOUT_TOKEN {
-            self.finish_request(now, slot, QueuedEvent::Failed(Failure::RetriesExhausted));
-        } else {
-            request.unplaced_since = now;
-            self.counters.migration_count += 1;
-            self.schedule_retry(now, slot, RetryCause::Migration);
         }
     }
 }

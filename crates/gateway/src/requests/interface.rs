@@ -8,7 +8,7 @@ use kvfleet_protocol::{
     Timestamp,
 };
 
-/// The latest admission or refusal, from arrival. It leaves time to deliver a refusal in 50 ms.
+/// The longest wait for a plan, from arrival. It leaves time to deliver a refusal in 50 ms.
 pub const ADMISSION_TIMEOUT: Duration = Duration::from_millis(40);
 
 /// A valid, hashed request.
@@ -83,7 +83,7 @@ impl Failure {
 /// A request yields `Refused`, or `Admitted`, any number of `Tokens`, then `Completed` or `Failed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestEvent<'a> {
-    /// `after` runs from arrival and is at most [`ADMISSION_TIMEOUT`].
+    /// `after` runs from arrival. It exceeds [`ADMISSION_TIMEOUT`] only if the gateway stalled.
     Admitted {
         after: Duration,
     },
@@ -125,6 +125,8 @@ pub enum Output<'a, C> {
 pub struct RequestCounters {
     /// Plan requests repeated to another scheduler because the first was silent.
     pub hedge_count: u64,
+    /// Requests that were admitted on credit.
+    pub credited_count: u64,
     /// Reservations that a worker rejected or did not answer in time.
     pub failed_reservation_count: u64,
     /// Started attempts that were abandoned for a new plan.

@@ -1,4 +1,4 @@
-//! From a plan request to a started attempt: hedging, reservations, admission and retries.
+//! From a plan request to a started attempt: hedging and reservations.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,17 +11,12 @@ use kvfleet_protocol::{
 use smallvec::SmallVec;
 
 use super::request::{Participant, Phase, Placement};
-use super::retry::RetryCause;
-use super::{Failure, QueuedEvent, Refusal, RequestManager};
+use super::{Failure, Refusal, RequestManager};
 
 /// The wait when only excluded workers could serve: one that is merely slow may answer meanwhile.
 const EXCLUSION_RETRY_DELAY: Duration = Duration::from_millis(6);
-/// The wait for the last scheduler or for the workers, for a request that is already admitted.
-const RESUMED_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 /// Attempts that follow each other without a backoff, which is also the limit before admission.
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 4;
-/// How long an admitted request may stay without workers.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time-to-first-token budget of an admitted request that is planned again.
 const RESUMED_FIRST_TOKEN_BUDGET: Duration = Duration::from_millis(500);
 /// Added to the plan's `first_token_limit`, so that a live worker's own abort comes first.
@@ -58,9 +53,9 @@ impl<C> RequestManager<C> {
             first_token_budget,
             deadline_after: request.get_failure_time() - now,
             is_resumed: request.is_admitted,
-            is_credited: false,
+            is_credited: request.is_admitted && request.started_attempt_count == 0,
             round_trip: self.round_trip.get_mean(),
-            excluded_workers: self.excluded_workers.clone(),
+            excluded_workers: self.workers.get_excluded_workers().to_vec(),
             busy_workers: request.busy_workers.to_vec(),
         };
         request.placement = Some(Box::new(Placement {
@@ -78,45 +73,35 @@ impl<C> RequestManager<C> {
 
     /// Returns whether a scheduler was left to ask.
     fn ask_next_scheduler(&mut self, now: Timestamp, slot: usize) -> bool {
-        let Some(placement) = &mut self.requests[slot].placement else {
-            return false;
+        // With credit, a request can wait for a scheduler's stall to end. Retries only probe.
+        let can_wait = match self.requests[slot].is_admitted {
+            true => self.requests[slot].attempt.number == 1,
+            false => self.can_use_credit(now, slot),
         };
-        let Some(scheduler) = self.schedulers.select(now, &placement.asked_schedulers) else {
-            return false;
-        };
-        if let Some(link) = self.schedulers.get_mut(scheduler) {
-            link.last_asked_at = now;
+        let is_asked = (self.requests[slot].placement.as_mut()).is_some_and(|placement| {
+            (self.schedulers).ask_next_scheduler(now, placement, can_wait, &mut self.commands)
+        });
+        if is_asked {
+            let timeout_at = now + self.round_trip.get_reply_timeout();
+            (self.requests).enter_phase(now, slot, Phase::Planning, timeout_at);
         }
-        placement.asked_schedulers.push(scheduler);
-        placement.booking_schedulers.push(scheduler);
-        let message = Message::PlanRequest(placement.plan_request.clone());
-        self.send_to_scheduler(scheduler, message);
-        self.enter_phase(
-            now,
-            slot,
-            Phase::Planning,
-            now + self.round_trip.get_reply_timeout(),
-        );
-        true
+        is_asked
     }
 
     pub(super) fn handle_planning_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        let (is_admitted, asked_at) = (request.is_admitted, request.asked_at);
+        let is_admitted = request.is_admitted;
+        let reply_due_at = request.asked_at + self.round_trip.get_admitted_reply_timeout();
         if let Some(placement) = &request.placement {
-            for &scheduler in &placement.booking_schedulers {
-                if let Some(link) = self.schedulers.get_mut(scheduler) {
-                    link.reply_overdue_since.get_or_insert(now);
-                }
-            }
+            self.schedulers.record_overdue_replies(now, placement);
         }
-        let reply_due_at = asked_at + RESUMED_REPLY_TIMEOUT;
-        if self.ask_next_scheduler(now, slot) {
+        if self.retry_budget.can_speculate() && self.ask_next_scheduler(now, slot) {
+            self.retry_budget.record_speculation();
             self.counters.hedge_count += 1;
         } else if !is_admitted {
-            self.enter_phase(now, slot, Phase::Planning, Timestamp::MAX);
+            (self.requests).enter_phase(now, slot, Phase::Planning, Timestamp::MAX);
         } else if now < reply_due_at {
-            self.enter_phase(now, slot, Phase::Planning, reply_due_at);
+            (self.requests).enter_phase(now, slot, Phase::Planning, reply_due_at);
         } else {
             self.handle_refusal(now, slot, Refusal::Unavailable);
         }
@@ -129,7 +114,7 @@ impl<C> RequestManager<C> {
         reply: PlanReply,
     ) {
         // The booking behind a reply that comes too late has already been cancelled.
-        let Some(slot) = self.find_attempt(reply.attempt, Phase::Planning) else {
+        let Some(slot) = self.requests.find_attempt(reply.attempt, Phase::Planning) else {
             return;
         };
         let request = &mut self.requests[slot];
@@ -142,7 +127,9 @@ impl<C> RequestManager<C> {
         placement.booking_schedulers.retain(|id| *id != scheduler);
         match reply.result {
             Ok(plan) => {
-                self.cancel_bookings(slot);
+                self.schedulers
+                    .cancel_bookings(placement, &mut self.commands);
+                self.settle_credit(slot);
                 self.reserve_workers(now, slot, scheduler, plan);
             }
             Err(RefusalReason::Unavailable) => {
@@ -150,6 +137,11 @@ impl<C> RequestManager<C> {
                 if !self.ask_next_scheduler(now, slot) && !is_reply_expected {
                     self.handle_refusal(now, slot, Refusal::Unavailable);
                 }
+            }
+            // The scheduler did not know that the request has been admitted on credit since.
+            Err(_) if request.is_admitted && !placement.plan_request.is_resumed => {
+                self.abandon_attempt(now, slot);
+                self.request_plan(now, slot);
             }
             Err(reason) => self.handle_refusal(now, slot, Refusal::Scheduler(reason)),
         }
@@ -162,14 +154,14 @@ impl<C> RequestManager<C> {
         let request = &self.requests[slot];
         let waited = now - request.unplaced_since;
         !request.output.is_empty()
-            && waited < RECOVERY_TIMEOUT
+            && waited < Duration::from_secs(10)
             && plan.predicted_first_token_after > self.config.first_token_target + waited / 4
     }
 
     fn reserve_workers(&mut self, now: Timestamp, slot: usize, scheduler: NodeId, plan: Arc<Plan>) {
         let assignments = std::iter::once(&plan.decode).chain(&plan.prefill);
         let workers = assignments.map(|assignment| assignment.worker);
-        let is_usable = workers.clone().all(|worker| self.is_worker_usable(worker));
+        let is_usable = workers.clone().all(|worker| self.workers.is_usable(worker));
         let is_too_slow = self.is_plan_too_slow(now, slot, &plan);
         let request = &mut self.requests[slot];
         let deadline_after = request.get_failure_time() - now;
@@ -195,7 +187,7 @@ impl<C> RequestManager<C> {
             is_resumed: request.is_admitted,
         };
         let timeout_at = if request.is_admitted {
-            now + RESUMED_REPLY_TIMEOUT
+            now + self.round_trip.get_admitted_reply_timeout()
         } else {
             now + self.round_trip.get_reply_timeout()
         };
@@ -204,26 +196,35 @@ impl<C> RequestManager<C> {
                 worker,
                 is_pending: true,
             });
-            self.attach_worker(now, worker, slot);
+            self.workers.attach_request(now, worker, slot);
             self.send_to_worker(now, worker, Message::Reserve(Box::new(reservation.clone())));
         }
-        self.enter_phase(now, slot, Phase::Reserving, timeout_at);
+        self.requests
+            .enter_phase(now, slot, Phase::Reserving, timeout_at);
     }
 
     pub(super) fn handle_reservation_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        let is_too_late_to_retry =
-            now + self.round_trip.get_placement_time() > request.get_expiry_time();
-        let pending = request.participants.iter().filter(|entry| entry.is_pending);
-        for worker in pending.map(|entry| entry.worker).collect::<Vec<_>>() {
+        let is_speculative = !request.is_admitted;
+        if is_speculative && !self.retry_budget.can_speculate() {
+            return (self.requests).enter_phase(now, slot, Phase::Reserving, Timestamp::MAX);
+        }
+        for participant in request.participants.iter().filter(|entry| entry.is_pending) {
             self.counters.failed_reservation_count += 1;
-            self.set_excluded(worker, true);
+            self.workers.set_excluded(participant.worker, true);
         }
-        if is_too_late_to_retry {
-            self.enter_phase(now, slot, Phase::Reserving, Timestamp::MAX);
-        } else {
-            self.retry_placement(now, slot);
+        if is_speculative {
+            self.retry_budget.record_speculation();
         }
+        match self.has_time_to_retry(now, slot) {
+            true => self.retry_placement(now, slot),
+            false => (self.requests).enter_phase(now, slot, Phase::Reserving, Timestamp::MAX),
+        }
+    }
+
+    /// Returns whether a new attempt could be placed before the request's cutoff or deadline.
+    fn has_time_to_retry(&self, start_at: Timestamp, slot: usize) -> bool {
+        start_at + self.round_trip.get_placement_time() <= self.requests[slot].get_expiry_time()
     }
 
     pub(super) fn handle_reserve_reply(
@@ -233,8 +234,8 @@ impl<C> RequestManager<C> {
         attempt: AttemptId,
         result: Result<(), RejectionReason>,
     ) {
-        self.record_reservation_reply(now, worker);
-        let Some(slot) = self.find_attempt(attempt, Phase::Reserving) else {
+        self.workers.record_reservation_reply(now, worker);
+        let Some(slot) = self.requests.find_attempt(attempt, Phase::Reserving) else {
             return;
         };
         let request = &mut self.requests[slot];
@@ -248,63 +249,16 @@ impl<C> RequestManager<C> {
             request.busy_workers.push(worker);
             request.refusal = Refusal::WorkersBusy;
             self.retry_placement(now, slot);
-        } else if now >= request.get_start_limit() {
-            self.expire_request(now, slot);
+        } else if now >= request.get_failure_time() {
+            match request.is_admitted {
+                true => self.fail_request(now, slot, Failure::DeadlineExceeded),
+                false => self.handle_cutoff(now, slot),
+            }
         } else if !request.has_pending_participant() {
-            self.handle_reservations_accepted(now, slot);
-        }
-    }
-
-    fn handle_reservations_accepted(&mut self, now: Timestamp, slot: usize) {
-        let request = &mut self.requests[slot];
-        self.round_trip.add_sample(now - request.asked_at);
-        if self.admit_request(now, slot) {
-            self.start_attempt(now, slot);
-        }
-    }
-
-    /// Returns whether a new request whose wait has ended lacks only the workers' replies, with no
-    /// sign of an overload or of this gateway being cut off from the workers.
-    pub(super) fn can_admit_on_plan(&self, now: Timestamp, slot: usize) -> bool {
-        let request = &self.requests[slot];
-        request.phase == Phase::Reserving
-            && now < request.get_start_limit()
-            && request.busy_workers.is_empty()
-            && self.is_ready()
-    }
-
-    /// Admits on the scheduler's booking. The attempt still starts only once every worker accepts.
-    pub(super) fn admit_on_plan(&mut self, now: Timestamp, slot: usize) {
-        if self.admit_request(now, slot) {
-            let timeout_at = self.requests[slot].asked_at + RESUMED_REPLY_TIMEOUT;
-            self.enter_phase(now, slot, Phase::Reserving, timeout_at);
-        }
-    }
-
-    /// Admits the request unless it is admitted. Returns whether its attempt goes on, which one
-    /// for an estimate does not.
-    fn admit_request(&mut self, now: Timestamp, slot: usize) -> bool {
-        let request = &mut self.requests[slot];
-        request.unplaced_attempt_count = 0;
-        let is_estimate = request.placement.as_ref().is_some_and(|p| p.is_estimate);
-        if !std::mem::replace(&mut request.is_admitted, true) {
-            let after = now - request.submission.arrived_at;
-            self.push_event(slot, QueuedEvent::Admitted(after));
-        }
-        if is_estimate {
-            self.abandon_attempt(now, slot);
-            self.resume_with_prompt(now, slot);
-        }
-        !is_estimate
-    }
-
-    /// Plans a request that was admitted on an estimate, or waits for its prompt.
-    pub(super) fn resume_with_prompt(&mut self, now: Timestamp, slot: usize) {
-        if self.requests[slot].is_estimate {
-            self.enter_phase(now, slot, Phase::Waiting, Timestamp::MAX);
-        } else {
-            self.requests[slot].unplaced_since = now;
-            self.request_plan(now, slot);
+            self.round_trip.add_sample(now - request.asked_at);
+            if self.admit_request(now, slot) {
+                self.start_attempt(now, slot);
+            }
         }
     }
 
@@ -325,16 +279,22 @@ impl<C> RequestManager<C> {
             let worker = participant.worker;
             self.send_to_worker(now, worker, Message::Start(attempt));
         }
-        self.announce_plan(now, slot, &plan);
+        if let Some(placement) = &mut self.requests[slot].placement {
+            (self.schedulers).announce_plan(now, placement, &plan, &mut self.commands);
+        }
         let timeout_at = now + plan.first_token_limit + FIRST_TOKEN_SLACK;
-        self.enter_phase(now, slot, Phase::Prefilling, timeout_at);
+        self.requests
+            .enter_phase(now, slot, Phase::Prefilling, timeout_at);
     }
 
     /// Frees all that the live attempt holds on schedulers and workers.
     pub(super) fn abandon_attempt(&mut self, now: Timestamp, slot: usize) {
-        self.cancel_bookings(slot);
+        if let Some(mut placement) = self.requests[slot].placement.take() {
+            self.schedulers
+                .cancel_bookings(&mut placement, &mut self.commands);
+        }
         self.release_participants(now, slot, 0);
-        self.requests[slot].placement = None;
+        self.end_resumption(slot);
         self.requests[slot].phase = Phase::Waiting;
     }
 
@@ -344,49 +304,42 @@ impl<C> RequestManager<C> {
             && let Some(Participant { worker, .. }) = self.requests[slot].participants.pop()
         {
             self.send_to_worker(now, worker, Message::Release(attempt));
-            self.detach_worker(worker, slot);
+            self.workers
+                .detach_request(worker, slot, &mut self.commands);
         }
     }
 
     /// Replaces an attempt whose workers did not all accept.
     pub(super) fn retry_placement(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
-        if request.unplaced_attempt_count < MAX_IMMEDIATE_ATTEMPTS
-            && now + self.round_trip.get_placement_time() <= request.get_expiry_time()
-        {
-            self.abandon_attempt(now, slot);
-            self.request_plan(now, slot);
-        } else {
-            self.handle_refusal(now, slot, request.refusal);
+        if request.unplaced_attempt_count >= MAX_IMMEDIATE_ATTEMPTS {
+            return self.handle_refusal(now, slot, request.refusal);
+        }
+        let is_at_cutoff = !request.is_admitted && !self.has_time_to_retry(now, slot);
+        self.abandon_attempt(now, slot);
+        match is_at_cutoff {
+            true => self.handle_cutoff(now, slot),
+            false => self.start_next_attempt(now, slot),
         }
     }
 
-    /// Refuses a new request. An admitted one retries after a backoff, for a bounded time.
+    /// Ends an attempt that got no workers. Only an admitted request outlives a final refusal.
     fn handle_refusal(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
         let request = &self.requests[slot];
-        if !request.is_admitted {
-            let retry_at = now + EXCLUSION_RETRY_DELAY;
-            let refusal = if refusal != Refusal::Unavailable {
-                refusal
-            } else if request.busy_workers.is_empty()
-                && retry_at + self.round_trip.get_placement_time() <= request.get_expiry_time()
-                && self.has_slow_worker(now)
-            {
-                self.abandon_attempt(now, slot);
-                return self.enter_phase(now, slot, Phase::Waiting, retry_at);
-            } else {
-                // A scheduler also finds no worker once every candidate has rejected the request.
-                request.refusal
-            };
-            self.finish_request(now, slot, QueuedEvent::Refused(refusal));
-        } else if refusal == Refusal::Scheduler(RefusalReason::DeadlineTooShort) {
-            self.finish_request(now, slot, QueuedEvent::Failed(Failure::DeadlineExceeded));
-        } else if now - request.unplaced_since >= RECOVERY_TIMEOUT {
-            self.finish_request(now, slot, QueuedEvent::Failed(Failure::RetriesExhausted));
-        } else {
-            self.requests[slot].busy_workers.clear();
+        let retry_at = now + EXCLUSION_RETRY_DELAY;
+        if request.is_admitted {
+            self.retry_after_refusal(now, slot, refusal);
+        } else if refusal != Refusal::Unavailable {
+            self.refuse_request(now, slot, refusal);
+        } else if request.busy_workers.is_empty() && self.workers.has_slow_worker(now) {
             self.abandon_attempt(now, slot);
-            self.schedule_retry(now, slot, RetryCause::Refusal);
+            match self.has_time_to_retry(retry_at, slot) {
+                true => (self.requests).enter_phase(now, slot, Phase::Waiting, retry_at),
+                false => self.handle_cutoff(now, slot),
+            }
+        } else {
+            // A scheduler also finds no worker once every candidate has rejected the request.
+            self.refuse_request(now, slot, request.refusal);
         }
     }
 }

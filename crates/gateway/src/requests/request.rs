@@ -8,14 +8,17 @@ use smallvec::SmallVec;
 
 use super::{ADMISSION_TIMEOUT, Refusal, Submission};
 
-/// Bounds of the time left for the final error to reach the client: 1% of the timeout.
+/// The least time left for the final error to reach the client, which is 1% of the timeout.
 const MIN_DELIVERY_MARGIN: Duration = Duration::from_millis(25);
+/// The most time left for the final error to reach the client.
 const MAX_DELIVERY_MARGIN: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     /// No attempt is live. The next one starts at `phase_ends_at`.
     Waiting,
+    /// No attempt is live. The next one starts when the retry budget allows.
+    Queued,
     Planning,
     Reserving,
     /// Started, with no token from this attempt yet.
@@ -45,8 +48,6 @@ pub(super) struct Placement {
     pub plan: Option<Arc<Plan>>,
 }
 
-/// `repr(C)` keeps the fields that each token run touches together, at the start.
-#[repr(C)]
 pub(super) struct Request<C> {
     pub attempt: AttemptId,
     pub phase: Phase,
@@ -54,8 +55,8 @@ pub(super) struct Request<C> {
     pub attempt_offset: u32,
     pub phase_ends_at: Timestamp,
     pub last_token_at: Timestamp,
-    /// The longest time between two token runs, in nanoseconds.
-    pub max_token_gap: u64,
+    /// The longest time between two token runs.
+    pub max_token_gap: Duration,
     /// Every token passed to the driver.
     pub output: Vec<u32>,
     pub context: C,
@@ -63,6 +64,10 @@ pub(super) struct Request<C> {
     /// `submission.prompt` is a stand-in of about the right length.
     pub is_estimate: bool,
     pub is_admitted: bool,
+    /// What it was charged for its admission on credit, until it has a plan.
+    pub charged_tokens: u32,
+    /// It counts against the retry budget.
+    pub is_resuming: bool,
     /// The time of the request's valid entry among the timers.
     pub timer_at: Timestamp,
     pub placement: Option<Box<Placement>>,
@@ -76,7 +81,9 @@ pub(super) struct Request<C> {
     pub refusal: Refusal,
     /// Attempts that did not start, since the last one that did.
     pub unplaced_attempt_count: u32,
-    /// When the last started attempt was abandoned.
+    /// Backoffs since the last started attempt.
+    pub backoff_count: u32,
+    /// When the last started attempt was abandoned, or a scheduler last deferred the request.
     pub unplaced_since: Timestamp,
     /// When the live attempt asked for its plan or, later, for its reservations.
     pub asked_at: Timestamp,
@@ -97,11 +104,13 @@ impl<C> Request<C> {
             attempt_offset: 0,
             phase_ends_at: Timestamp::MAX,
             last_token_at: Timestamp::MAX,
-            max_token_gap: 0,
+            max_token_gap: Duration::ZERO,
             output: Vec::new(),
             context,
             is_estimate,
             is_admitted: false,
+            charged_tokens: 0,
+            is_resuming: false,
             timer_at: Timestamp::MAX,
             placement: None,
             participants: SmallVec::new(),
@@ -109,6 +118,7 @@ impl<C> Request<C> {
             placement_ends_at: Timestamp::MAX,
             refusal: Refusal::Unavailable,
             unplaced_attempt_count: 0,
+            backoff_count: 0,
             unplaced_since: submission.arrived_at,
             asked_at: submission.arrived_at,
             started_attempt_count: 0,
@@ -126,23 +136,13 @@ impl<C> Request<C> {
         self.submission.arrived_at + timeout.saturating_sub(margin)
     }
 
-    /// Returns the time from which no attempt may start.
-    pub fn get_start_limit(&self) -> Timestamp {
-        if self.is_admitted {
-            self.get_failure_time()
-        } else {
-            let window_end = self.submission.arrived_at + ADMISSION_TIMEOUT;
-            window_end.min(self.get_failure_time())
-        }
-    }
-
-    /// Returns when the request's timer refuses it or, once it is admitted, fails it.
+    /// Returns when the request is admitted or refused or, once it is admitted, when it fails.
     pub fn get_expiry_time(&self) -> Timestamp {
         if self.is_admitted {
-            self.get_start_limit()
-        } else {
-            self.get_start_limit().min(self.placement_ends_at)
+            return self.get_failure_time();
         }
+        let window_end = self.submission.arrived_at + ADMISSION_TIMEOUT;
+        (window_end.min(self.placement_ends_at)).min(self.get_failure_time())
     }
 
     pub fn get_cached_tokens(&self, block_tokens: u32) -> u32 {

@@ -1,51 +1,57 @@
-//! The wait before an admitted request is planned again.
+//! The retry budget. When much fails at once, repeating every request only adds load.
 
-use std::time::Duration;
+use std::collections::VecDeque;
 
-use kvfleet_protocol::Timestamp;
-use rand::Rng;
+use kvfleet_protocol::RequestId;
 
-use super::RequestManager;
-use super::request::Phase;
+/// Speculative attempts, as a share of new requests; and requests that resume at a time, as a
+/// share of the open ones.
+const RETRY_SHARE: f64 = 0.2;
+/// The speculative attempts that a gateway can save up for one fault.
+const MAX_SPECULATION_BALANCE: f64 = 50.0;
+/// This many requests may always resume at a time, which covers the streams of a full decode worker.
+const MIN_RESUMING_LIMIT: usize = 64;
 
-/// Bounds of the wait after a refusal, which grows with the time spent without workers.
-const MIN_REFUSAL_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_REFUSAL_BACKOFF: Duration = Duration::from_millis(500);
-/// The wait after the second started attempt that yields no token. It doubles with each later one,
-/// so that reports can correct the scheduler's view before the attempts run out.
-const RESTART_BACKOFF: Duration = Duration::from_millis(100);
-/// A gateway that has lost much of a large fleet replans thousands of streams, each with the list
-/// of lost workers, and must still refuse new requests in time. So each further excluded worker
-/// spreads the retries by `PACING_PER_EXCLUSION`.
-const MAX_UNPACED_EXCLUSIONS: usize = 100;
-const PACING_PER_EXCLUSION: Duration = Duration::from_millis(3);
-
-pub(super) enum RetryCause {
-    /// A started attempt was abandoned.
-    Migration,
-    /// The last attempt got no plan or no reservations.
-    Refusal,
+/// Limits two kinds of retry. A speculative attempt repeats a new request because a node is slow to
+/// answer. A resuming request has lost a started attempt, and counts from its next plan request to
+/// its next token.
+#[derive(Default)]
+pub(super) struct RetryBudget {
+    /// What is missing of a full balance.
+    speculation_deficit: f64,
+    resuming_count: usize,
+    waiting_requests: VecDeque<RequestId>,
 }
 
-impl<C> RequestManager<C> {
-    /// Starts or schedules the next attempt of an admitted request that has no live one.
-    pub(super) fn schedule_retry(&mut self, now: Timestamp, slot: usize, cause: RetryCause) {
-        match self.draw_retry_delay(now, slot, cause) {
-            Duration::ZERO => self.request_plan(now, slot),
-            delay => self.enter_phase(now, slot, Phase::Waiting, now + delay),
-        }
+impl RetryBudget {
+    pub fn record_new_request(&mut self) {
+        self.speculation_deficit = (self.speculation_deficit - RETRY_SHARE).max(0.0);
     }
 
-    fn draw_retry_delay(&mut self, now: Timestamp, slot: usize, cause: RetryCause) -> Duration {
-        let request = &self.requests[slot];
-        let backoff = match cause {
-            RetryCause::Migration => (request.starts_without_token.checked_sub(2))
-                .map_or(Duration::ZERO, |exponent| RESTART_BACKOFF * (1 << exponent)),
-            RetryCause::Refusal => (now - request.unplaced_since)
-                .clamp(MIN_REFUSAL_BACKOFF, MAX_REFUSAL_BACKOFF)
-                .mul_f64(self.random.random_range(0.5..1.0)),
-        };
-        let paced_count = (self.excluded_workers.len()).saturating_sub(MAX_UNPACED_EXCLUSIONS);
-        backoff + (PACING_PER_EXCLUSION * paced_count as u32).mul_f64(self.random.random())
+    pub fn can_speculate(&self) -> bool {
+        self.speculation_deficit + 1.0 <= MAX_SPECULATION_BALANCE
+    }
+
+    pub fn record_speculation(&mut self) {
+        self.speculation_deficit += 1.0;
+    }
+
+    pub fn queue_resumption(&mut self, id: RequestId) {
+        self.waiting_requests.push_back(id);
+    }
+
+    /// Returns the next request that may resume, and counts it until [`Self::end_resumption`].
+    pub fn start_resumption(&mut self, open_count: usize) -> Option<RequestId> {
+        let limit = MIN_RESUMING_LIMIT.max((open_count as f64 * RETRY_SHARE) as usize);
+        if self.resuming_count >= limit {
+            return None;
+        }
+        let id = self.waiting_requests.pop_front()?;
+        self.resuming_count += 1;
+        Some(id)
+    }
+
+    pub fn end_resumption(&mut self) {
+        self.resuming_count -= 1;
     }
 }

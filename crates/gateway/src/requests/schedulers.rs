@@ -1,43 +1,55 @@
-//! The gateway's view of the scheduler replicas, and their order of preference.
+//! The gateway's view of the scheduler replicas: their order of preference, and the plans that it
+//! shares with the standbys.
 
+use std::mem::take;
+use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_protocol::{Message, NodeId, SchedulerHeartbeat, Timestamp};
-use rustc_hash::FxHashSet;
+use kvfleet_protocol::{Message, NetworkCommand, NodeId, Plan, SchedulerHeartbeat, Timestamp};
+
+use super::CommandQueue;
+use super::request::Placement;
 
 /// The time without any message after which a scheduler counts as silent.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(500);
-/// A scheduler whose reply is overdue for this long gets one plan request each `PROBE_INTERVAL`
-/// until it replies. Waiting for it would only delay the refusal of the others.
+/// A scheduler whose reply is overdue for this long is unresponsive. Waiting for it would only
+/// delay the refusal of a request that has no credit.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(50);
+/// The time between plan requests to an unresponsive scheduler.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// The least time between two batches of shared plans. A packet for each plan would cost the gateway
+/// and each standby more than booking it. See `journal/gateway-cpu-and-memory.md`.
+const SHARE_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(super) struct SchedulerLink {
-    pub id: NodeId,
-    pub rank: u32,
-    pub heartbeat: SchedulerHeartbeat,
-    pub last_received_at: Timestamp,
+struct SchedulerLink {
+    id: NodeId,
+    rank: u32,
+    heartbeat: SchedulerHeartbeat,
+    last_received_at: Timestamp,
     /// When a plan request timed out, if no reply has come since. Heartbeats do not clear this,
     /// because they still arrive through a one-way partition.
-    pub reply_overdue_since: Option<Timestamp>,
+    reply_overdue_since: Option<Timestamp>,
     /// The time of the last plan request on this connection.
-    pub last_asked_at: Timestamp,
-    pub members: FxHashSet<NodeId>,
+    last_asked_at: Timestamp,
     /// The shared plans that wait for the next batch.
-    pub unsent_plans: Vec<Message>,
+    unsent_plans: Vec<Message>,
 }
 
 impl SchedulerLink {
-    pub fn is_silent(&self, now: Timestamp) -> bool {
+    fn is_silent(&self, now: Timestamp) -> bool {
         self.reply_overdue_since.is_some() || now - self.last_received_at > HEARTBEAT_TIMEOUT
     }
 
     /// The overdue reply usually shows the end of the fault. Probes cover one that never comes,
     /// because its request was lost with an earlier connection.
-    fn can_plan(&self, now: Timestamp) -> bool {
-        let is_unresponsive =
-            (self.reply_overdue_since).is_some_and(|since| now - since >= UNRESPONSIVE_TIMEOUT);
-        self.heartbeat.is_ready && (!is_unresponsive || now - self.last_asked_at >= PROBE_INTERVAL)
+    fn is_worth_asking(&self, now: Timestamp) -> bool {
+        (self.reply_overdue_since).is_none_or(|since| now - since < UNRESPONSIVE_TIMEOUT)
+            || now - self.last_asked_at >= PROBE_INTERVAL
+    }
+
+    fn send_unsent_plans(&mut self, commands: &mut CommandQueue) {
+        let plans = self.unsent_plans.drain(..);
+        commands.extend(plans.map(|message| NetworkCommand::Send(self.id, message)));
     }
 }
 
@@ -45,6 +57,9 @@ impl SchedulerLink {
 #[derive(Default)]
 pub(super) struct SchedulerSet {
     links: Vec<SchedulerLink>,
+    /// The earliest time of the next batch of shared plans.
+    next_share_at: Timestamp,
+    has_unsent_plans: bool,
 }
 
 impl SchedulerSet {
@@ -56,51 +71,166 @@ impl SchedulerSet {
             last_received_at: now,
             reply_overdue_since: None,
             last_asked_at: Timestamp::ZERO,
-            members: FxHashSet::default(),
             unsent_plans: Vec::new(),
         });
     }
 
-    pub fn remove(&mut self, id: NodeId) -> Option<SchedulerLink> {
-        let index = self.links.iter().position(|link| link.id == id)?;
-        Some(self.links.remove(index))
+    /// Returns whether `id` was a scheduler.
+    pub fn remove(&mut self, id: NodeId) -> bool {
+        let index = self.links.iter().position(|link| link.id == id);
+        index.map(|index| self.links.remove(index)).is_some()
     }
 
-    pub fn get_mut(&mut self, id: NodeId) -> Option<&mut SchedulerLink> {
+    fn find_link(&mut self, id: NodeId) -> Option<&mut SchedulerLink> {
         self.links.iter_mut().find(|link| link.id == id)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &SchedulerLink> {
-        self.links.iter()
+    pub fn set_rank(&mut self, id: NodeId, rank: u32) {
+        if let Some(link) = self.find_link(id) {
+            link.rank = rank;
+        }
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut SchedulerLink> {
-        self.links.iter_mut()
+    /// Returns whether `peer` is a connected scheduler.
+    pub fn record_message(&mut self, now: Timestamp, peer: NodeId, message: &Message) -> bool {
+        let Some(link) = self.find_link(peer) else {
+            return false;
+        };
+        link.last_received_at = now;
+        match message {
+            Message::SchedulerHeartbeat(heartbeat) => link.heartbeat = *heartbeat,
+            Message::PlanReply(_) => link.reply_overdue_since = None,
+            _ => {}
+        }
+        true
     }
 
-    pub fn is_listed(&self, worker: NodeId) -> bool {
-        self.iter().any(|link| link.members.contains(&worker))
+    pub fn record_overdue_replies(&mut self, now: Timestamp, placement: &Placement) {
+        for link in &mut self.links {
+            if placement.booking_schedulers.contains(&link.id) {
+                link.reply_overdue_since.get_or_insert(now);
+            }
+        }
     }
 
-    /// Returns the best ready scheduler outside `skipped`. Preference goes to one that answers,
-    /// then to one that reaches most of the fleet, then to a complete index, then to rank.
-    pub fn select(&self, now: Timestamp, skipped: &[NodeId]) -> Option<NodeId> {
-        let responsive = self.iter().filter(|link| !link.is_silent(now));
+    /// Returns the most workers that any ready scheduler can plan with.
+    pub fn find_active_worker_count(&self) -> Option<u32> {
+        let heartbeats = self.links.iter().map(|link| link.heartbeat);
+        let ready = heartbeats.filter(|heartbeat| heartbeat.is_ready);
+        ready.map(|heartbeat| heartbeat.active_worker_count).max()
+    }
+
+    /// Returns whether `id` may grant credit: it is the first choice for plans, and it is not
+    /// unresponsive. Its grants would still arrive through a one-way partition.
+    pub fn can_grant_credit(&self, now: Timestamp, id: NodeId) -> bool {
+        let preferred = self.select_link(now, |_| true);
+        preferred.is_some_and(|link| {
+            link.id == id
+                && (link.reply_overdue_since).is_none_or(|at| now - at < UNRESPONSIVE_TIMEOUT)
+        })
+    }
+
+    /// Preference goes to a ready scheduler that answers, then to one that reaches most of the
+    /// fleet, then to a complete index, then to rank.
+    fn select_link(
+        &self,
+        now: Timestamp,
+        is_candidate: impl Fn(&SchedulerLink) -> bool,
+    ) -> Option<&SchedulerLink> {
+        let responsive = self.links.iter().filter(|link| !link.is_silent(now));
         let fleet_size = responsive
             .map(|link| link.heartbeat.active_worker_count)
             .max();
-        self.iter()
-            .filter(|link| link.can_plan(now) && !skipped.contains(&link.id))
-            .min_by_key(|link| {
-                let is_partitioned = u64::from(link.heartbeat.active_worker_count) * 10
-                    < u64::from(fleet_size.unwrap_or(0)) * 9;
-                (
-                    link.is_silent(now),
-                    is_partitioned,
-                    !link.heartbeat.is_index_complete,
-                    link.rank,
-                )
-            })
-            .map(|link| link.id)
+        let candidates =
+            (self.links.iter()).filter(|link| link.heartbeat.is_ready && is_candidate(link));
+        candidates.min_by_key(|link| {
+            let is_partitioned = u64::from(link.heartbeat.active_worker_count) * 10
+                < u64::from(fleet_size.unwrap_or(0)) * 9;
+            (
+                link.is_silent(now),
+                is_partitioned,
+                !link.heartbeat.is_index_complete,
+                link.rank,
+            )
+        })
+    }
+
+    /// Sends the plan request to the best scheduler that has not been asked, and returns whether
+    /// there was one. With `can_wait`, that may be an unresponsive one.
+    pub fn ask_next_scheduler(
+        &mut self,
+        now: Timestamp,
+        placement: &mut Placement,
+        can_wait: bool,
+        commands: &mut CommandQueue,
+    ) -> bool {
+        let is_candidate = |link: &SchedulerLink| {
+            !placement.asked_schedulers.contains(&link.id)
+                && (can_wait || link.is_worth_asking(now))
+        };
+        let id = self.select_link(now, is_candidate).map(|link| link.id);
+        let Some(link) = id.and_then(|id| self.find_link(id)) else {
+            return false;
+        };
+        link.last_asked_at = now;
+        placement.asked_schedulers.push(link.id);
+        placement.booking_schedulers.push(link.id);
+        link.send_unsent_plans(commands);
+        let message = Message::PlanRequest(placement.plan_request.clone());
+        commands.push_back(NetworkCommand::Send(link.id, message));
+        true
+    }
+
+    /// Confirms the booking and shares it with the standbys. A silent standby is skipped: it
+    /// would only read a backlog of old plans, and the workers' reports restore its state.
+    pub fn announce_plan(
+        &mut self,
+        now: Timestamp,
+        placement: &mut Placement,
+        plan: &Arc<Plan>,
+        commands: &mut CommandQueue,
+    ) {
+        for link in &mut self.links {
+            if placement.booking_schedulers.contains(&link.id) {
+                let message = Message::PlanAdmitted(placement.plan_request.attempt);
+                commands.push_back(NetworkCommand::Send(link.id, message));
+            } else if !link.is_silent(now) {
+                placement.booking_schedulers.push(link.id);
+                let message = Message::PlanShared(placement.plan_request.clone(), plan.clone());
+                link.unsent_plans.push(message);
+                self.has_unsent_plans = true;
+            }
+        }
+        self.handle_timeout(now, commands);
+    }
+
+    /// Unsent plans go first, so that a scheduler knows the one that it cancels.
+    pub fn cancel_bookings(&mut self, placement: &mut Placement, commands: &mut CommandQueue) {
+        for scheduler in take(&mut placement.booking_schedulers) {
+            if let Some(link) = self.find_link(scheduler) {
+                link.send_unsent_plans(commands);
+                let message = Message::PlanCancelled(placement.plan_request.attempt);
+                commands.push_back(NetworkCommand::Send(scheduler, message));
+            }
+        }
+    }
+
+    /// Sends `message` to every scheduler that is not silent.
+    pub fn broadcast_message(&self, now: Timestamp, message: Message, commands: &mut CommandQueue) {
+        let links = self.links.iter().filter(|link| !link.is_silent(now));
+        commands.extend(links.map(|link| NetworkCommand::Send(link.id, message.clone())));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        self.has_unsent_plans.then_some(self.next_share_at)
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp, commands: &mut CommandQueue) {
+        if now >= self.next_share_at && take(&mut self.has_unsent_plans) {
+            self.next_share_at = now + SHARE_INTERVAL;
+            for link in &mut self.links {
+                link.send_unsent_plans(commands);
+            }
+        }
     }
 }

@@ -2,46 +2,61 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Message, NetworkCommand, Timestamp};
+use kvfleet_config::RequestsConfig;
+use kvfleet_protocol::{Timestamp, TrafficSummary};
 
-use super::{QueuedEvent, RequestManager};
+use super::request::Request;
+use super::table::QueuedEvent;
 
+/// The longest time from an outcome to the summary that has it.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
 /// A request with a longer gap between two chunks is not good.
 const MAX_GOOD_GAP: Duration = Duration::from_millis(250);
 
-impl<C> RequestManager<C> {
-    pub(super) fn record_outcome(&mut self, now: Timestamp, slot: usize, event: &QueuedEvent) {
+#[derive(Default)]
+pub(super) struct OutcomeSummary {
+    summary: TrafficSummary,
+    /// `None` while `summary` is empty.
+    due_at: Option<Timestamp>,
+}
+
+impl OutcomeSummary {
+    pub fn record_outcome<C>(
+        &mut self,
+        now: Timestamp,
+        request: &Request<C>,
+        event: &QueuedEvent,
+        targets: &RequestsConfig,
+        block_tokens: u32,
+    ) {
         match event {
             QueuedEvent::Refused(_) => self.summary.refused_count += 1,
             QueuedEvent::Failed(_) => self.summary.failed_count += 1,
             QueuedEvent::Completed(..) => {
-                let request = &self.requests[slot];
                 let first_token_after = request.first_token_at - request.submission.arrived_at;
                 let interval_count = request.output.len() as u32 - 1;
-                let is_good = first_token_after <= self.config.first_token_target
+                let is_good = first_token_after <= targets.first_token_target
                     && now - request.first_token_at
-                        <= self.config.token_interval_target * interval_count
-                    && Duration::from_nanos(request.max_token_gap) <= MAX_GOOD_GAP;
-                let prompt_tokens = request.submission.prompt.get_token_count(self.block_tokens);
+                        <= targets.token_interval_target * interval_count
+                    && request.max_token_gap <= MAX_GOOD_GAP;
                 self.summary.record_first_token(first_token_after);
                 self.summary.record_completion(
-                    prompt_tokens,
-                    request.get_cached_tokens(self.block_tokens),
+                    request.submission.prompt.get_token_count(block_tokens),
+                    request.get_cached_tokens(block_tokens),
                     is_good,
                 );
             }
             _ => return,
         }
-        self.summary_due_at.get_or_insert(now + SUMMARY_INTERVAL);
+        self.due_at.get_or_insert(now + SUMMARY_INTERVAL);
     }
 
-    pub(super) fn send_summary(&mut self, now: Timestamp) {
-        let summary = std::mem::take(&mut self.summary);
-        for link in self.schedulers.iter().filter(|link| !link.is_silent(now)) {
-            let message = Message::TrafficSummary(Box::new(summary));
-            self.outputs
-                .push_back(NetworkCommand::Send(link.id, message).into());
-        }
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        self.due_at
+    }
+
+    pub fn take_due_summary(&mut self, now: Timestamp) -> Option<TrafficSummary> {
+        self.due_at.take_if(|due_at| *due_at <= now)?;
+        Some(std::mem::take(&mut self.summary))
     }
 }

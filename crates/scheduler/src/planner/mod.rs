@@ -29,6 +29,7 @@ use crate::index::BlockIndex;
 use crate::replication::Pool;
 use bookings::Bookings;
 use context::{ChainSources, PlanContext};
+pub use control::Headroom;
 use control::OfferedDemand;
 use load::Fleet;
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};

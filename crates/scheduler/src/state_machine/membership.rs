@@ -14,6 +14,9 @@ use crate::WorkerIndex;
 
 /// The most workers that a joining worker connects to ahead of use. It dials others on demand.
 const MAX_PRECONNECTED_WORKERS: usize = 1024;
+/// A worker is quiet after this share of `scheduler.worker_timeout`. A standby asks for a report
+/// each half of it.
+const QUIET_TIMEOUT_SHARE: f64 = 0.6;
 
 impl Scheduler {
     pub(super) fn handle_connection(&mut self, peer: &NodeInfo) {
@@ -51,6 +54,8 @@ impl Scheduler {
     pub(super) fn check_workers(&mut self, now: Timestamp) -> FleetCounts {
         let mut counts = FleetCounts::default();
         let mut silent_workers = Vec::new();
+        let quiet_time = (self.config.scheduler.worker_timeout).mul_f64(QUIET_TIMEOUT_SHARE);
+        let mut quiet_count = 0;
         for (index, worker) in self.workers.iter() {
             let silence = self.silence_clock.get_time() - worker.last_seen_at;
             if silence > self.config.scheduler.worker_removal_timeout
@@ -58,11 +63,16 @@ impl Scheduler {
             {
                 silent_workers.push(index);
             } else if worker.is_active {
+                quiet_count += u32::from(silence > quiet_time);
                 counts.prefill_count += u32::from(worker.role == Role::Prefill);
                 counts.decode_count += u32::from(worker.role == Role::Decode);
                 counts.indexed_count += u32::from(worker.stream.is_indexed());
             }
         }
+        if 2 * quiet_count > counts.prefill_count + counts.decode_count {
+            counts.quiet_count = quiet_count;
+        }
+        (self.silence_clock).set_majority_quiet(counts.quiet_count > 0);
         for index in silent_workers {
             let worker = &self.workers[index];
             if worker.is_active {

@@ -27,7 +27,7 @@ use kvfleet_protocol::{
 
 use crate::health::HealthMonitor;
 use crate::index::{ChainLookup, LiveEvents, SharedIndex};
-use crate::planner::Planner;
+use crate::planner::{Headroom, Planner};
 use crate::status::Totals;
 use crate::telemetry::{DecisionLog, PlanState, PrefixSampler, TrafficHistory};
 use gateways::GatewayTable;
@@ -235,6 +235,7 @@ impl Scheduler {
         self.prefix_sampler.record_chain(now, &request.chain);
         let attempt = request.attempt;
         self.send(gateway, Message::PlanReply(PlanReply { attempt, result }));
+        self.outputs.extend(self.gateways.grant_credit(gateway));
     }
 
     fn handle_tick(&mut self, now: Timestamp) {
@@ -244,9 +245,17 @@ impl Scheduler {
         self.log_relay.handle_tick(now, &mut self.outputs);
         let counts = self.check_workers(now);
         self.check_health(now);
-        if self.readiness.update(now, counts) || now >= self.next_heartbeat_at {
+        let has_readiness_changed = self.readiness.update(now, counts);
+        let is_load_known =
+            self.readiness.heartbeat.is_ready && !self.silence_clock.is_majority_quiet();
+        self.gateways.set_headroom(match is_load_known {
+            true => self.planner.get_headroom(now),
+            false => Headroom::default(),
+        });
+        if has_readiness_changed || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + HEARTBEAT_INTERVAL;
             self.send_to_gateways(Message::SchedulerHeartbeat(self.readiness.heartbeat));
+            self.outputs.extend(self.gateways.grant_all_credits());
         }
     }
 

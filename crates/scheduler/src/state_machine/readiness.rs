@@ -16,6 +16,9 @@ pub(super) struct FleetCounts {
     pub decode_count: u32,
     /// Those whose extents are all in the index.
     pub indexed_count: u32,
+    /// Those that are spared suspension because most are silent. Gateways then prefer a scheduler
+    /// that hears them.
+    pub quiet_count: u32,
 }
 
 #[derive(Default)]
@@ -49,7 +52,7 @@ impl Readiness {
             is_ready,
             is_index_complete: is_ready
                 && counts.indexed_count * 100 >= active_worker_count * required_percent,
-            active_worker_count,
+            active_worker_count: active_worker_count - counts.quiet_count,
         };
         std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat
     }

@@ -1,4 +1,4 @@
-//! The clock on which a worker's silence is measured.
+//! The clock on which a worker's silence is measured. See `journal/relative-suspicion.md`.
 
 use std::time::Duration;
 
@@ -7,14 +7,16 @@ use kvfleet_protocol::Timestamp;
 /// A longer gap between two ticks means that this process did not run. Reports may be waiting in
 /// its sockets, so the excess does not count as any worker's silence.
 const MAX_TICK_GAP: Duration = Duration::from_millis(50);
-/// While reports queue up for this process, its workers' silence counts this many times slower.
-const BACKLOG_SILENCE_DIVISOR: u32 = 8;
+/// While this process or its network is the likelier cause of a silence, that silence counts this
+/// many times slower.
+const SELF_SUSPICION_DIVISOR: u32 = 8;
 
 /// Advances only while this process would have noticed a report.
 #[derive(Default)]
 pub(super) struct SilenceClock {
     time: Timestamp,
     is_input_backlogged: bool,
+    is_majority_quiet: bool,
 }
 
 impl SilenceClock {
@@ -26,9 +28,18 @@ impl SilenceClock {
         self.is_input_backlogged = is_backlogged;
     }
 
+    /// Suspending most workers at once would only refuse requests and start repairs.
+    pub fn set_majority_quiet(&mut self, is_quiet: bool) {
+        self.is_majority_quiet = is_quiet;
+    }
+
+    pub fn is_majority_quiet(&self) -> bool {
+        self.is_majority_quiet
+    }
+
     pub fn advance(&mut self, tick_gap: Duration) {
-        let divisor = match self.is_input_backlogged {
-            true => BACKLOG_SILENCE_DIVISOR,
+        let divisor = match self.is_input_backlogged || self.is_majority_quiet {
+            true => SELF_SUSPICION_DIVISOR,
             false => 1,
         };
         self.time += tick_gap.min(MAX_TICK_GAP) / divisor;

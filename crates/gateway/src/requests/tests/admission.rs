@@ -222,7 +222,7 @@ fn a_request_admitted_on_a_plan_moves_after_silence_or_a_rejection() {
 }
 
 #[test]
-fn a_plan_does_not_admit_after_a_rejection_or_while_workers_are_unreachable() {
+fn a_plan_does_not_admit_after_a_rejection_or_while_half_the_workers_are_unreachable() {
     let rejected = wait_with_plan(|harness| {
         harness.submit(REQUEST);
         harness.receive_plan(0, get_attempt(1), 1);
@@ -232,6 +232,7 @@ fn a_plan_does_not_admit_after_a_rejection_or_while_workers_are_unreachable() {
     assert_eq!(rejected.events, [Observed::Refused(Refusal::WorkersBusy)]);
     let cut_off = wait_with_plan(|harness| {
         harness.handle_event(NetworkEvent::Disconnected(get_decode(1)));
+        harness.handle_event(NetworkEvent::Disconnected(get_prefill(1)));
         harness.submit(REQUEST);
     });
     assert_eq!(cut_off.events, [Observed::Refused(Refusal::Unavailable)]);
@@ -269,15 +270,6 @@ fn a_fast_network_stops_waiting_before_the_window_ends() {
     harness.advance_milliseconds(100);
     assert_eq!(harness.events, [Observed::Refused(Refusal::Unavailable)]);
     assert_eq!(harness.last_event_at, Timestamp(25_000_000));
-}
-
-#[test]
-fn replies_that_waited_for_the_gateway_admit_until_the_window_ends() {
-    let mut harness = create_fast_network();
-    harness.submit(REQUEST);
-    harness.now += Duration::from_millis(39);
-    harness.accept_attempt(get_attempt(1), 0);
-    assert_eq!(harness.events, [Observed::Admitted]);
 }
 
 #[test]
@@ -331,13 +323,13 @@ fn refuses_after_repeated_rejections_without_starting() {
 }
 
 #[test]
-fn acceptance_after_the_window_is_a_refusal_even_before_the_timer_runs() {
+fn a_plan_that_waited_for_a_stalled_gateway_admits_after_the_window() {
     let mut harness = Harness::new();
     harness.submit(REQUEST);
-    harness.now += Duration::from_millis(46);
+    harness.now += Duration::from_millis(80);
     harness.accept_attempt(get_attempt(1), 0);
-    assert!(matches!(harness.events[..], [Observed::Refused(_)]));
-    assert_eq!(harness.find_recipients(is_start), []);
+    assert_eq!(harness.events, [Observed::Admitted]);
+    assert_eq!(harness.find_recipients(is_start).len(), 2);
 }
 
 #[test]

@@ -129,22 +129,36 @@ fn a_stream_finishes_with_every_scheduler_down() {
 }
 
 #[test]
-fn retries_without_capacity_are_spaced_and_bounded() {
-    let mut harness = start_streaming();
-    harness.handle_event(NetworkEvent::Disconnected(get_decode(0)));
-    for _ in 0..11_000 {
-        let (scheduler, request) = harness.get_last_plan_request();
-        let rank = scheduler.to_address().port() - 1;
-        harness.receive_refusal(rank, request.attempt, RefusalReason::DecodeOverload);
-        harness.advance_milliseconds(1);
+fn retries_are_spaced_and_only_a_deferred_request_waits_until_its_deadline() {
+    for (reason, expected, seconds) in [
+        (
+            RefusalReason::Unavailable,
+            Failure::RetriesExhausted,
+            10.0..11.0,
+        ),
+        (
+            RefusalReason::DecodeOverload,
+            Failure::DeadlineExceeded,
+            19.0..20.0,
+        ),
+        (
+            RefusalReason::OverFairShare,
+            Failure::RetriesExhausted,
+            0.0..0.1,
+        ),
+    ] {
+        let mut harness = start_streaming();
+        harness.handle_event(NetworkEvent::Disconnected(get_decode(0)));
+        while harness.events.is_empty() {
+            let (scheduler, request) = harness.get_last_plan_request();
+            harness.receive_refusal(scheduler.to_address().port() - 1, request.attempt, reason);
+            harness.advance_milliseconds(1);
+        }
+        assert_eq!(harness.events, [Observed::Failed(expected)]);
+        assert!(seconds.contains(&harness.last_event_at.as_secs_f64()));
+        assert!(f64::from(get_attempt_number(&harness)) < 10.0 + 3.0 * seconds.end);
+        harness.assert_idle();
     }
-    assert_eq!(
-        harness.events,
-        [Observed::Failed(Failure::RetriesExhausted)]
-    );
-    assert!(harness.last_event_at.as_secs_f64() > 10.0);
-    assert!(get_attempt_number(&harness) < 40);
-    harness.assert_idle();
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Drives the state machine with scripted schedulers and workers.
 
 mod admission;
+mod credit;
 mod migration;
+mod suspicion;
 
 use std::net::SocketAddr;
 

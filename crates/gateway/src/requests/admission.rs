@@ -1,0 +1,121 @@
+//! The decision on a new request. It is admitted by its workers' acceptance or, if the refusal cutoff
+//! comes first, on its plan or on credit. Otherwise it is refused. See `journal/admission-credit.md`.
+
+use kvfleet_protocol::{RefusalReason, Timestamp};
+
+use super::request::{Phase, Request};
+use super::round_trip::MIN_PLACEMENT_TIME;
+use super::table::QueuedEvent;
+use super::{ADMISSION_TIMEOUT, Refusal, RequestManager};
+
+impl<C> RequestManager<C> {
+    pub(super) fn open_request(&mut self, now: Timestamp, mut request: Request<C>) {
+        let arrived_at = request.submission.arrived_at;
+        request.placement_ends_at = self.round_trip.get_placement_end(now, arrived_at);
+        if now - arrived_at > ADMISSION_TIMEOUT / 2 {
+            request.refusal = Refusal::GatewayOverload;
+        }
+        let earliest_admission = now + MIN_PLACEMENT_TIME;
+        let is_deadline_too_short = earliest_admission > request.get_failure_time();
+        let is_past_cutoff = earliest_admission > request.get_expiry_time();
+        let slot = self.requests.insert(request);
+        self.retry_budget.record_new_request();
+        if is_deadline_too_short {
+            self.refuse_request(
+                now,
+                slot,
+                Refusal::Scheduler(RefusalReason::DeadlineTooShort),
+            );
+        } else if is_past_cutoff {
+            self.handle_cutoff(now, slot);
+        } else {
+            self.request_plan(now, slot);
+        }
+    }
+
+    /// Decides on a request that is not admitted, and can wait no longer for its live attempt.
+    pub(super) fn handle_cutoff(&mut self, now: Timestamp, slot: usize) {
+        let request = &self.requests[slot];
+        let (phase, asked_at) = (request.phase, request.asked_at);
+        // A rejection is a sign of overload that the scheduler's booking has missed.
+        let is_booked = phase == Phase::Reserving
+            && request.busy_workers.is_empty()
+            && now < request.get_failure_time()
+            && self.is_ready();
+        if !is_booked && !self.charge_credit(now, slot) {
+            return self.refuse_request(now, slot, self.requests[slot].refusal);
+        }
+        if !self.admit_request(now, slot) {
+            return;
+        }
+        let timeout_at = match phase {
+            Phase::Planning => self.requests[slot]
+                .phase_ends_at
+                .min(now + self.round_trip.get_reply_timeout()),
+            Phase::Reserving => asked_at + self.round_trip.get_admitted_reply_timeout(),
+            _ => return self.request_plan(now, slot),
+        };
+        self.requests.enter_phase(now, slot, phase, timeout_at);
+    }
+
+    /// Only a scheduler can tell whether a tight deadline can be met, so credit needs one that the
+    /// latency targets cover.
+    pub(super) fn can_use_credit(&self, now: Timestamp, slot: usize) -> bool {
+        let request = &self.requests[slot];
+        let (targets, submission) = (&self.config, &request.submission);
+        let decode_time =
+            (targets.token_interval_target).saturating_mul(submission.limits.max_tokens);
+        self.credit.can_admit(now, submission.tenant)
+            && now + targets.first_token_target + decode_time <= request.get_failure_time()
+            && self.is_ready()
+    }
+
+    /// Returns whether the credit covers the request.
+    fn charge_credit(&mut self, now: Timestamp, slot: usize) -> bool {
+        let is_covered = self.can_use_credit(now, slot);
+        if is_covered {
+            let request = &mut self.requests[slot];
+            request.charged_tokens = request.submission.prompt.get_token_count(self.block_tokens);
+            self.credit.charge_tokens(request.charged_tokens);
+            self.counters.credited_count += 1;
+        }
+        is_covered
+    }
+
+    pub(super) fn settle_credit(&mut self, slot: usize) {
+        let charged_tokens = std::mem::take(&mut self.requests[slot].charged_tokens);
+        self.credit.settle_charge(charged_tokens);
+    }
+
+    /// Admits the request unless it is admitted. Returns whether its attempt goes on, which one
+    /// for an estimate does not.
+    pub(super) fn admit_request(&mut self, now: Timestamp, slot: usize) -> bool {
+        let request = &mut self.requests[slot];
+        request.unplaced_attempt_count = 0;
+        let is_estimate = (request.placement.as_ref())
+            .map_or(request.is_estimate, |placement| placement.is_estimate);
+        if !std::mem::replace(&mut request.is_admitted, true) {
+            let after = now - request.submission.arrived_at;
+            self.requests.push_event(slot, QueuedEvent::Admitted(after));
+        }
+        if is_estimate {
+            self.abandon_attempt(now, slot);
+            self.resume_with_prompt(now, slot);
+        }
+        !is_estimate
+    }
+
+    /// Plans a request that was admitted on an estimate, or waits for its prompt.
+    pub(super) fn resume_with_prompt(&mut self, now: Timestamp, slot: usize) {
+        if self.requests[slot].is_estimate {
+            (self.requests).enter_phase(now, slot, Phase::Waiting, Timestamp::MAX);
+        } else {
+            self.requests[slot].unplaced_since = now;
+            self.request_plan(now, slot);
+        }
+    }
+
+    pub(super) fn refuse_request(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
+        self.finish_request(now, slot, QueuedEvent::Refused(refusal));
+    }
+}

@@ -1,0 +1,55 @@
+//! The gateway's admission credit: what it may admit while its plans are late.
+
+use kvfleet_protocol::{AdmissionCredit, NodeId, TenantId, Timestamp};
+
+/// The gateway does not know what is cached, so a request is charged its whole prompt, both as
+/// prefill and as decode memory.
+#[derive(Default)]
+pub(super) struct CreditAccount {
+    scheduler: Option<NodeId>,
+    expires_at: Timestamp,
+    granted_tokens: u64,
+    shed_tenants: Vec<TenantId>,
+    /// Charged to requests that have no plan yet. A grant does not know of them.
+    unplanned_tokens: u64,
+    /// Charged to requests that were planned after the last grant.
+    planned_tokens: u64,
+}
+
+impl CreditAccount {
+    /// Replaces the last grant, whichever scheduler made it.
+    pub fn accept_grant(&mut self, now: Timestamp, scheduler: NodeId, credit: AdmissionCredit) {
+        self.scheduler = Some(scheduler);
+        self.expires_at = now + credit.valid_for.min(AdmissionCredit::LIFETIME);
+        self.granted_tokens = credit.prefill_tokens.min(credit.decode_tokens);
+        self.shed_tenants = credit.shed_tenants;
+        self.planned_tokens = 0;
+    }
+
+    /// Ends the credit if it came from `scheduler`.
+    pub fn revoke_grant(&mut self, scheduler: NodeId) {
+        if self.scheduler == Some(scheduler) {
+            self.expires_at = Timestamp::ZERO;
+        }
+    }
+
+    /// The last request may overdraw the account, so that a small share does not exclude long
+    /// prompts.
+    pub fn has_balance(&self, now: Timestamp) -> bool {
+        now < self.expires_at && self.unplanned_tokens + self.planned_tokens < self.granted_tokens
+    }
+
+    pub fn can_admit(&self, now: Timestamp, tenant: TenantId) -> bool {
+        self.has_balance(now) && !self.shed_tenants.contains(&tenant)
+    }
+
+    pub fn charge_tokens(&mut self, token_count: u32) {
+        self.unplanned_tokens += u64::from(token_count);
+    }
+
+    /// A request that was charged `token_count` has got its plan, or has ended.
+    pub fn settle_charge(&mut self, token_count: u32) {
+        self.unplanned_tokens -= u64::from(token_count);
+        self.planned_tokens += u64::from(token_count);
+    }
+}

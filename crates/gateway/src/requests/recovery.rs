@@ -1,0 +1,186 @@
+//! An admitted request that has lost its attempt: migration, backoff and the retry budget.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{AbortReason, AttemptId, Backoff, NodeId, RefusalReason, Timestamp};
+use rand::Rng;
+
+use super::request::Phase;
+use super::{Failure, Refusal, RequestManager};
+
+/// Consecutive started attempts that yield no token before the request fails. Their backoffs total
+/// 6.3 s, which must outlast the DRAM pins of the prefills that caused an `OutOfMemory` abort.
+const MAX_STARTS_WITHOUT_TOKEN: u32 = 8;
+/// The wait from the second started attempt that yields no token on, so that reports can correct
+/// the scheduler's view before the attempts run out.
+const RESTART_BACKOFF: Backoff = Backoff {
+    min: Duration::from_millis(100),
+    max: Duration::from_millis(3200),
+};
+/// The wait after an attempt that got no plan or no reservations.
+const REFUSAL_BACKOFF: Backoff = Backoff {
+    min: Duration::from_millis(20),
+    max: Duration::from_millis(500),
+};
+/// How long an admitted request may stay without workers, unless a scheduler defers it.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Retries are paced only while more workers than this are excluded.
+const MAX_UNPACED_EXCLUSIONS: usize = 100;
+/// A gateway that has lost much of a large fleet replans thousands of streams, each with the list
+/// of lost workers, and must still refuse new requests in time. So each further excluded worker
+/// spreads the retries by this time.
+const PACING_PER_EXCLUSION: Duration = Duration::from_millis(3);
+
+impl<C> RequestManager<C> {
+    /// Moves the worker's requests, the oldest first.
+    pub(super) fn handle_worker_lost(&mut self, now: Timestamp, worker: NodeId) {
+        let mut slots = self
+            .workers
+            .handle_disconnection(worker, &mut self.commands);
+        if !slots.is_empty() {
+            self.counters.worker_failure_count += 1;
+            tracing::warn!(%worker, request_count = slots.len(), "worker lost");
+        }
+        slots.sort_unstable_by_key(|&slot| self.requests[slot].submission.arrived_at);
+        for slot in slots {
+            self.handle_participant_lost(now, slot, worker);
+        }
+    }
+
+    pub(super) fn handle_aborted(
+        &mut self,
+        now: Timestamp,
+        worker: NodeId,
+        attempt: AttemptId,
+        reason: AbortReason,
+    ) {
+        let Some(slot) = self.requests.find_slot(attempt.request) else {
+            return;
+        };
+        let request = &mut self.requests[slot];
+        if request.attempt != attempt {
+            return;
+        }
+        tracing::debug!(request_id = %attempt.request, %worker, ?reason, "attempt aborted");
+        match reason {
+            AbortReason::OutOfMemory | AbortReason::Draining => request.busy_workers.push(worker),
+            // Either end of the handoff may be cut off from other workers while it looks healthy
+            // to the scheduler, so successive attempts avoid each end in turn.
+            AbortReason::BlocksUnavailable if request.starts_without_token % 2 == 1 => {
+                let prefill_workers = request.participants.iter().skip(1);
+                request
+                    .busy_workers
+                    .extend(prefill_workers.map(|entry| entry.worker));
+            }
+            AbortReason::BlocksUnavailable => request.busy_workers = vec![worker],
+            AbortReason::TooLate | AbortReason::Expired => {}
+        }
+        self.handle_participant_lost(now, slot, worker);
+    }
+
+    fn handle_participant_lost(&mut self, now: Timestamp, slot: usize, worker: NodeId) {
+        let request = &mut self.requests[slot];
+        let Some(index) = request.find_participant(worker) else {
+            return;
+        };
+        let is_pending = request.participants.remove(index).is_pending;
+        if is_pending && request.phase == Phase::Prefilling {
+            request.count_unreported_prefill(self.block_tokens);
+        }
+        let phase = request.phase;
+        self.workers
+            .detach_request(worker, slot, &mut self.commands);
+        // A prefill worker that has finished is only a source. If its blocks are still needed,
+        // the reader computes them or aborts.
+        if phase == Phase::Reserving {
+            self.retry_placement(now, slot);
+        } else if index == 0 || is_pending {
+            self.migrate_request(now, slot);
+        }
+    }
+
+    /// Abandons a started attempt and continues from the prompt plus the tokens already relayed.
+    pub(super) fn migrate_request(&mut self, now: Timestamp, slot: usize) {
+        if self.requests[slot].has_pending_participant() {
+            self.requests[slot].count_unreported_prefill(self.block_tokens);
+        }
+        self.abandon_attempt(now, slot);
+        let request = &mut self.requests[slot];
+        if now >= request.get_failure_time() {
+            self.fail_request(now, slot, Failure::DeadlineExceeded);
+        } else if request.starts_without_token >= MAX_STARTS_WITHOUT_TOKEN {
+            self.fail_request(now, slot, Failure::RetriesExhausted);
+        } else {
+            (request.unplaced_since, request.backoff_count) = (now, 0);
+            self.counters.migration_count += 1;
+            let backoff = (request.starts_without_token.checked_sub(2))
+                .map_or(Duration::ZERO, |count| {
+                    RESTART_BACKOFF.compute_delay(count, 0.0)
+                });
+            self.schedule_retry(now, slot, backoff);
+        }
+    }
+
+    /// Retries an admitted request whose attempt got no workers, or fails it.
+    pub(super) fn retry_after_refusal(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {
+        let request = &mut self.requests[slot];
+        match refusal {
+            Refusal::Scheduler(RefusalReason::DeadlineTooShort) => {
+                return self.fail_request(now, slot, Failure::DeadlineExceeded);
+            }
+            // The stream was preempted, and its tenant still has more than its share.
+            Refusal::Scheduler(RefusalReason::OverFairShare) => {
+                return self.fail_request(now, slot, Failure::RetriesExhausted);
+            }
+            // The scheduler has workers, and defers the request until they have room.
+            Refusal::Scheduler(_) => request.unplaced_since = now,
+            _ if now - request.unplaced_since >= RECOVERY_TIMEOUT => {
+                return self.fail_request(now, slot, Failure::RetriesExhausted);
+            }
+            _ => {}
+        }
+        request.busy_workers.clear();
+        let backoff = REFUSAL_BACKOFF.compute_delay(request.backoff_count, self.random.random());
+        request.backoff_count += 1;
+        self.abandon_attempt(now, slot);
+        self.schedule_retry(now, slot, backoff);
+    }
+
+    fn schedule_retry(&mut self, now: Timestamp, slot: usize, backoff: Duration) {
+        let excluded_count = self.workers.get_excluded_workers().len();
+        let paced_count = excluded_count.saturating_sub(MAX_UNPACED_EXCLUSIONS) as u32;
+        match backoff + (PACING_PER_EXCLUSION * paced_count).mul_f64(self.random.random()) {
+            Duration::ZERO => self.start_next_attempt(now, slot),
+            delay => (self.requests).enter_phase(now, slot, Phase::Waiting, now + delay),
+        }
+    }
+
+    /// A request that has lost a started attempt waits for its turn in the retry budget.
+    pub(super) fn start_next_attempt(&mut self, now: Timestamp, slot: usize) {
+        let request = &self.requests[slot];
+        if request.started_attempt_count == 0 {
+            return self.request_plan(now, slot);
+        }
+        self.retry_budget.queue_resumption(request.submission.id);
+        (self.requests).enter_phase(now, slot, Phase::Queued, Timestamp::MAX);
+    }
+
+    #[inline]
+    pub(super) fn resume_queued_requests(&mut self, now: Timestamp) {
+        while let Some(id) = (self.retry_budget).start_resumption(self.requests.get_open_count()) {
+            match self.requests.find_slot(id) {
+                Some(slot) if self.requests[slot].phase == Phase::Queued => {
+                    self.requests[slot].is_resuming = true;
+                    self.request_plan(now, slot);
+                }
+                _ => self.retry_budget.end_resumption(),
+            }
+        }
+    }
+
+    pub(super) fn end_resumption(&mut self, slot: usize) {
+        if std::mem::take(&mut self.requests[slot].is_resuming) {
+            self.retry_budget.end_resumption();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Admission on credit.
+
+use super::*;
+
+const REFUSED: Observed = Observed::Refused(Refusal::Unavailable);
+
+fn grant_credit(harness: &mut Harness, rank: u16, request_count: u32, shed_tenants: &[TenantId]) {
+    let credit = AdmissionCredit {
+        prefill_tokens: u64::from(request_count * PROMPT_TOKENS),
+        decode_tokens: u64::MAX,
+        shed_tenants: shed_tenants.to_vec(),
+        valid_for: AdmissionCredit::LIFETIME,
+    };
+    harness.receive(get_scheduler(rank), Message::Credit(Box::new(credit)));
+}
+
+/// Returns the events of a request that no scheduler answers for 40 ms.
+fn submit_unanswered(harness: &mut Harness, id: u32) -> Vec<Observed> {
+    harness.submit(RequestId(id.into()));
+    harness.advance_milliseconds(40);
+    std::mem::take(&mut harness.events)
+}
+
+#[test]
+fn a_late_plan_serves_a_request_that_was_admitted_on_credit() {
+    let mut harness = Harness::new();
+    grant_credit(&mut harness, 0, 1, &[]);
+    harness.submit(REQUEST);
+    harness.advance_milliseconds(90);
+    assert_eq!(harness.events, [Observed::Admitted]);
+    harness.accept_attempt(get_attempt(1), 0);
+    let started = harness.find_recipients(|message| matches!(message, Message::Start(_)));
+    assert_eq!(started, [get_decode(0), get_prefill(0)]);
+    assert_eq!(harness.events, [Observed::Admitted]);
+}
+
+#[test]
+fn a_refusal_is_final_before_the_cutoff_but_not_after_admission() {
+    for delay in [5, 50] {
+        let mut harness = Harness::new();
+        grant_credit(&mut harness, 0, 1, &[]);
+        harness.submit(REQUEST);
+        harness.advance_milliseconds(delay);
+        harness.receive_refusal(0, get_attempt(1), RefusalReason::OverFairShare);
+        if delay == 5 {
+            assert!(matches!(harness.events[..], [Observed::Refused(_)]));
+        } else {
+            assert_eq!(harness.events, [Observed::Admitted]);
+            let request = harness.get_last_plan_request().1;
+            assert!(request.attempt.number == 2 && request.is_credited && request.is_resumed);
+        }
+    }
+}
+
+#[test]
+fn a_new_grant_does_not_forgive_requests_that_have_no_plan() {
+    let mut harness = Harness::new();
+    grant_credit(&mut harness, 0, 1, &[]);
+    assert_eq!(submit_unanswered(&mut harness, 7), [Observed::Admitted]);
+    for rank in 0..3 {
+        harness.receive_refusal(rank, get_attempt(9), RefusalReason::Unavailable);
+    }
+    grant_credit(&mut harness, 0, 1, &[]);
+    assert!(!harness.manager.has_credit(harness.now));
+    harness.accept_attempt(get_attempt(1), 0);
+    assert!(!harness.manager.has_credit(harness.now));
+    grant_credit(&mut harness, 0, 1, &[]);
+    assert!(harness.manager.has_credit(harness.now));
+}
+
+#[test]
+fn credit_expires_although_grants_arrive_through_a_one_way_partition() {
+    let mut harness = Harness::new();
+    for id in 0..20 {
+        for rank in 0..3 {
+            grant_credit(&mut harness, rank, 100, &[]);
+        }
+        let arrived_at = harness.now.as_secs_f64();
+        let events = submit_unanswered(&mut harness, id);
+        assert!(arrived_at > 0.3 || events == [Observed::Admitted]);
+        assert!(arrived_at < 0.5 || events == [REFUSED], "{arrived_at}");
+    }
+}
+
+#[test]
+fn credit_needs_the_preferred_scheduler_a_tenant_within_its_share_and_a_loose_deadline() {
+    let mut from_standby = Harness::new();
+    grant_credit(&mut from_standby, 1, 9, &[]);
+    assert_eq!(submit_unanswered(&mut from_standby, 1), [REFUSED]);
+
+    let mut disconnected = Harness::new();
+    grant_credit(&mut disconnected, 0, 9, &[]);
+    disconnected.handle_event(NetworkEvent::Disconnected(get_scheduler(0)));
+    assert_eq!(submit_unanswered(&mut disconnected, 1), [REFUSED]);
+
+    let mut shed = Harness::new();
+    grant_credit(&mut shed, 0, 9, &[TenantId::default()]);
+    assert_eq!(submit_unanswered(&mut shed, 1), [REFUSED]);
+
+    let mut tight = Harness::new();
+    grant_credit(&mut tight, 0, 9, &[]);
+    let mut submission = tight.create_submission(REQUEST);
+    submission.timeout = Duration::from_secs(2);
+    tight.manager.submit(tight.now, submission, ());
+    tight.advance_milliseconds(40);
+    assert_eq!(tight.events, [REFUSED]);
+}
+
+#[test]
+fn a_gateway_that_stalled_past_the_cutoff_admits_only_within_its_credit() {
+    let mut harness = Harness::new();
+    grant_credit(&mut harness, 0, 1, &[]);
+    let submissions = [REQUEST, RequestId(8)].map(|id| harness.create_submission(id));
+    harness.now += Duration::from_millis(100);
+    for submission in submissions {
+        harness.manager.submit(harness.now, submission, ());
+    }
+    harness.collect_outputs();
+    let refusal = Observed::Refused(Refusal::GatewayOverload);
+    assert_eq!(harness.events, [Observed::Admitted, refusal]);
+    assert!(harness.get_last_plan_request().1.is_credited);
+}
