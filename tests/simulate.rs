@@ -43,6 +43,105 @@ fn a_sweep_reports_each_policy_at_each_load() {
 }
 
 #[test]
+fn shards_of_a_seed_sweep_merge_and_their_baselines_are_reused() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name: &str| directory.path().join(name).display().to_string();
+    let read_lines = |name: &str| {
+        let text = std::fs::read_to_string(get_path(name)).unwrap();
+        text.lines().map(str::to_owned).collect::<Vec<_>>()
+    };
+    let sweep = "--workload random --warm-up 0s --duration 5s --sweep-seeds 1..3 --policies kvfleet,mooncake";
+    let shard_paths = ["0", "1"].map(get_path).join(" ");
+    let mut outputs = Vec::new();
+    for arguments in [
+        format!("{sweep} --shard 0/2 --results {}", get_path("0")),
+        format!("{sweep} --shard 1/2 --results {}", get_path("1")),
+        format!(
+            "{sweep} --reuse {shard_paths} --results {}",
+            get_path("same")
+        ),
+        format!(
+            "{sweep} --reuse {shard_paths} --jitter 5% --results {}",
+            get_path("other")
+        ),
+        format!("--compare {shard_paths}"),
+    ] {
+        let output = run_simulate(&arguments);
+        assert!(output.status.success(), "{output:?}");
+        outputs.push(String::from_utf8(output.stdout).unwrap());
+    }
+    assert!(
+        outputs[4].ends_with("of 2 runs.\n") && outputs[4] == outputs[2],
+        "{outputs:?}"
+    );
+    // A line has its run's wall-clock time, so only a reused one is equal.
+    let shard_lines = [read_lines("0"), read_lines("1")].concat();
+    let count_reused = |name| {
+        read_lines(name)
+            .iter()
+            .filter(|line| shard_lines.contains(line))
+            .count()
+    };
+    assert_eq!(
+        (
+            shard_lines.len(),
+            count_reused("same"),
+            count_reused("other")
+        ),
+        (4, 2, 0)
+    );
+}
+
+#[test]
+fn a_page_opens_with_its_verdict_and_a_failed_search_has_one_too() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("page.html");
+    for (flags, verdict, is_success) in [
+        ("--load 0.3", "Targets met", true),
+        ("--load 4", "Targets missed", true),
+        ("--rate 3 --find fleet", "Found", true),
+        ("--rate 3 --find fleet --max-ttft 1ms", "Not found", false),
+    ] {
+        let arguments = format!(
+            "--prefill 2 --warm-up 0s --duration 8s {flags} --html {}",
+            path.display()
+        );
+        assert_eq!(
+            run_simulate(&arguments).status.success(),
+            is_success,
+            "{flags}"
+        );
+        let page = std::fs::read_to_string(&path).unwrap();
+        let opening = page.split("<table").next().unwrap();
+        for expected in [verdict, "Simulated", "99% good"] {
+            assert!(opening.contains(expected), "{flags}: {opening}");
+        }
+        assert_eq!(page.contains("missed --max-ttft"), !is_success);
+    }
+}
+
+#[test]
+fn a_plot_keeps_fleet_sizes_apart() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["2", "4"].map(|count| {
+        let path = directory.path().join(count);
+        let report = read_report(&format!("--prefill {count} --duration 2s"));
+        std::fs::write(&path, report.to_string()).unwrap();
+        path
+    });
+    let svg_path = directory.path().join("plot.svg");
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kvfleet"));
+    command
+        .args(["bench", "--svg"])
+        .arg(&svg_path)
+        .arg("--plot")
+        .args(paths);
+    assert!(command.output().unwrap().status.success());
+    let svg = std::fs::read_to_string(svg_path).unwrap();
+    assert!(svg.contains("kvfleet, 2+3") && svg.contains("kvfleet, 4+6"));
+}
+
+#[test]
 fn the_hot_prefix_returns_after_its_holders_are_killed() {
     let report = read_report(
         "--prefill 2 --load 0.5 --workload hot-prefix --duration 12s --hot-start 6s --hot-end 12s --fault 4s:kill-empty-disk:hot-holder:1s",

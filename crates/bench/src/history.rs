@@ -70,7 +70,7 @@ impl HistoryWriter {
 /// Reads a JSONL file of [`Fault`]s whose times are seconds since the Unix epoch.
 pub fn read_faults(path: &Path) -> anyhow::Result<Vec<Fault>> {
     let mut faults = Vec::new();
-    read_jsonl(path, |fault: Fault| {
+    read_jsonl(path, |fault: Fault, _| {
         let Fault { start, end, .. } = fault;
         ensure!(
             start >= 1e9,
@@ -190,7 +190,7 @@ pub fn check_histories(
     let mut run: Option<MergedRun> = None;
     for path in paths {
         let mut file = None;
-        read_jsonl(path, |line: Box<serde_json::value::RawValue>| {
+        read_jsonl(path, |line: Box<serde_json::value::RawValue>, _| {
             if let (Some(run), Some(file)) = (&mut run, &mut file) {
                 return run.add_record(file, serde_json::from_str(line.get())?);
             }

@@ -1,10 +1,10 @@
 //! What a real cluster's admin ports, processes and audit logs show of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
 use kvfleet_admin::AdminClient;
 use kvfleet_protocol::{RequestId, Role, WorkerCounters};
@@ -18,6 +18,8 @@ const MAX_SCRAPES_PER_SECOND: usize = 200;
 /// Ends a round within 80% of its interval.
 const SCRAPE_SPACING: Duration = Duration::from_millis(800 / MAX_SCRAPES_PER_SECOND as u64);
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
+/// For the first and the last round, without which the totals are unknown.
+const BOUNDARY_SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
 const SCRAPE_CONCURRENCY: usize = 8;
 /// Covers the expiry of abandoned reservations and bookings.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -63,7 +65,11 @@ impl FleetMonitor {
         let (usage, processes) =
             tokio::join!(self.measure_usage(job, origin, finished), measure_processes);
         Ok(FleetObservations {
-            usage: Some(usage),
+            usage: usage
+                .inspect_err(|error| {
+                    eprintln!("warning: the report has no figures from the workers: {error:#}")
+                })
+                .ok(),
             processes,
             ..FleetObservations::default()
         })
@@ -74,7 +80,7 @@ impl FleetMonitor {
         job: &LoadJob,
         origin: Instant,
         finished: &CancellationToken,
-    ) -> FleetUsage {
+    ) -> anyhow::Result<FleetUsage> {
         let workers: Vec<_> = self
             .nodes
             .iter()
@@ -84,8 +90,11 @@ impl FleetMonitor {
         let mut meter = UsageMeter::new(&job.plan);
         // The first round runs before time 0, and the last after the last request.
         let mut round_time = Duration::ZERO;
+        // The workers whose counters do not cover the whole run.
+        let mut unread_workers = BTreeSet::new();
         loop {
             let is_last_round = finished.is_cancelled();
+            let is_boundary = is_last_round || round_time.is_zero();
             // A large fleet's scrapes in one burst would take several cores from its requests.
             let paced_from =
                 (interval_seconds > 1 && !round_time.is_zero()).then_some(origin + round_time);
@@ -96,7 +105,11 @@ impl FleetMonitor {
                         (finished.run_until_cancelled(sleep_until(start_time.into()))).await;
                     }
                     let text = timeout(
-                        SCRAPE_TIMEOUT,
+                        if is_boundary {
+                            BOUNDARY_SCRAPE_TIMEOUT
+                        } else {
+                            SCRAPE_TIMEOUT
+                        },
                         self.admin_client.get_text(&node.admin_url, "/metrics"),
                     )
                     .await;
@@ -105,20 +118,25 @@ impl FleetMonitor {
                 .collect();
             let mut samples = futures::stream::iter(scrapes).buffer_unordered(SCRAPE_CONCURRENCY);
             while let Some((index, now, text)) = samples.next().await {
-                // A worker that is down has its activity counted in its next sample.
-                if let Ok(Ok(text)) = text {
-                    meter.add_sample(
-                        now,
-                        index,
-                        &workers[index].name,
-                        workers[index].role,
-                        &parse_counters(&text),
-                    );
+                let MonitoredNode { name, role, .. } = workers[index];
+                match text {
+                    Ok(Ok(text)) => {
+                        let counters = parse_counters(&text)
+                            .with_context(|| format!("invalid /metrics of {name}"))?;
+                        meter.add_sample(now, index, name, *role, &counters);
+                    }
+                    _ if is_boundary => _ = unread_workers.insert(name),
+                    // A worker that is down has its activity counted in its next sample.
+                    _ => {}
                 }
             }
             meter.finish_round(round_time);
             if is_last_round {
-                return meter.into_usage();
+                ensure!(
+                    unread_workers.is_empty(),
+                    "cannot read /metrics of {unread_workers:?} at the start or the end of the run"
+                );
+                return Ok(meter.into_usage());
             }
             round_time = Duration::from_secs(
                 (origin.elapsed().as_secs() / interval_seconds + 1) * interval_seconds,
@@ -180,24 +198,30 @@ impl FleetMonitor {
 }
 
 /// Returns the counters that a [`UsageMeter`] reads, which have no labels.
-fn parse_counters(metrics: &str) -> WorkerCounters {
+fn parse_counters(metrics: &str) -> anyhow::Result<WorkerCounters> {
     let values: BTreeMap<&str, f64> = (metrics.lines())
         .filter_map(|line| line.strip_prefix("kvfleet_")?.split_once("_total "))
         .filter_map(|(name, value)| Some((name, value.parse().ok()?)))
         .collect();
-    let get_value = |name| values.get(name).copied().unwrap_or_default();
-    WorkerCounters {
-        prefill_tokens: get_value("prefill_tokens") as u64,
-        busy_time: Duration::try_from_secs_f64(get_value("compute_busy_seconds"))
-            .unwrap_or_default(),
-        decode_context_token_steps: get_value("decode_context_token_steps") as u64,
-        sent_bytes: get_value("transfer_sent_bytes") as u64,
-        received_bytes: get_value("transfer_received_bytes") as u64,
-        ssd_read_bytes: get_value("ssd_read_bytes") as u64,
-        evicted_dram_blocks: get_value("evicted_blocks") as u64,
-        evicted_ssd_blocks: get_value("ssd_evicted_blocks") as u64,
+    let get_value = |name| {
+        let value = values
+            .get(name)
+            .filter(|value| value.is_finite() && **value >= 0.0);
+        value
+            .copied()
+            .with_context(|| format!("kvfleet_{name}_total is missing or not a count"))
+    };
+    Ok(WorkerCounters {
+        prefill_tokens: get_value("prefill_tokens")? as u64,
+        busy_time: Duration::try_from_secs_f64(get_value("compute_busy_seconds")?)?,
+        decode_context_token_steps: get_value("decode_context_token_steps")? as u64,
+        sent_bytes: get_value("transfer_sent_bytes")? as u64,
+        received_bytes: get_value("transfer_received_bytes")? as u64,
+        ssd_read_bytes: get_value("ssd_read_bytes")? as u64,
+        evicted_dram_blocks: get_value("evicted_blocks")? as u64,
+        evicted_ssd_blocks: get_value("ssd_evicted_blocks")? as u64,
         ..WorkerCounters::default()
-    }
+    })
 }
 
 struct ProcessSnapshot<'a> {
@@ -264,4 +288,31 @@ pub fn read_audit_log(path: &Path) -> anyhow::Result<Vec<RequestId>> {
         }))
     });
     ids.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_missing_counter_is_an_error_that_names_it() {
+        let names = [
+            "prefill_tokens",
+            "compute_busy_seconds",
+            "decode_context_token_steps",
+            "transfer_sent_bytes",
+            "transfer_received_bytes",
+            "ssd_read_bytes",
+            "evicted_blocks",
+            "ssd_evicted_blocks",
+        ];
+        let metrics = names
+            .map(|name| format!("kvfleet_{name}_total 7\n"))
+            .concat();
+        assert_eq!(parse_counters(&metrics).unwrap().prefill_tokens, 7);
+        for name in names.map(|name| format!("kvfleet_{name}_total")) {
+            let error = parse_counters(&metrics.replace(&name, "other_total")).unwrap_err();
+            assert!(error.to_string().starts_with(&name), "{error}");
+        }
+    }
 }

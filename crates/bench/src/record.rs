@@ -8,12 +8,12 @@ use kvfleet_protocol::{FinishReason, MAX_PREFILL_SEGMENTS, RequestId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::report::get_token_rate;
+use crate::report::{PromptTokens, get_token_rate};
 use crate::{Arrival, RequestClass, RunPlan};
 
-const MAX_GOOD_FIRST_TOKEN_SECONDS: f64 = 2.0;
-const MAX_GOOD_TOKEN_INTERVAL_SECONDS: f64 = 0.05;
-const MAX_GOOD_GAP_SECONDS: f64 = 0.25;
+pub(crate) const MAX_GOOD_FIRST_TOKEN_SECONDS: f64 = 2.0;
+pub(crate) const MAX_GOOD_TOKEN_INTERVAL_SECONDS: f64 = 0.05;
+pub(crate) const MAX_GOOD_GAP_SECONDS: f64 = 0.25;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -282,9 +282,9 @@ impl RequestRecord {
         let hardware = &plan.hardware;
         let segment_count = plan.fleet.prefill_workers.min(MAX_PREFILL_SEGMENTS as u32);
         let speedup = (f64::from(segment_count) / SPLIT_OVERHEAD).max(1.0);
-        let uncached_tokens = f64::from(self.prompt_tokens.saturating_sub(self.cached_tokens));
-        let mut unavoidable_seconds =
-            uncached_tokens / hardware.prefill_tokens_per_second / speedup;
+        let mut uncached_tokens = PromptTokens::default();
+        uncached_tokens.add_range(self.cached_tokens, self.prompt_tokens);
+        let mut unavoidable_seconds = uncached_tokens.compute_seconds(hardware) / speedup;
         if hardware.rate_limiters {
             unavoidable_seconds +=
                 f64::from(self.prompt_tokens) / get_token_rate(hardware, hardware.link_rate);

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use kvfleet_bench::{
-    Arrival, Fault, FleetObservations, FleetSize, FleetState, HistoryWriter, LoadJob, MissedTarget,
-    Outcome, Recorder, Report, ReportOptions, RequestRecord, Shard, UsageMeter, Verdict,
-    ViolationKind, Workload, WorkloadOptions, check_histories,
+    Arrival, Comparison, Fault, FleetObservations, FleetSize, FleetState, HistoryWriter, LoadJob,
+    MissedTarget, Outcome, Recorder, Report, ReportOptions, RequestRecord, RunPlan, RunSummary,
+    Shard, UsageMeter, Verdict, ViolationKind, Workload, WorkloadOptions, check_histories,
 };
 use kvfleet_client::ClientOptions;
 use kvfleet_config::Config;
@@ -323,6 +323,108 @@ fn each_target_bounds_a_good_request() {
             expected
         );
     }
+}
+
+#[test]
+fn an_unavoidable_time_over_the_target_extends_the_budget() {
+    let mut plan = create_workload().get_plan().clone();
+    let get_budget = |plan: &RunPlan, cached_tokens| {
+        let mut record = modify_good_record(|_| {});
+        (record.prompt_tokens, record.cached_tokens) = (1_000_000, cached_tokens);
+        (record.get_first_token_budget(plan) * 100.0).round() / 100.0
+    };
+    // The link takes 0.72 s. Eight workers compute in 0.86 s, and two in 3.44 s.
+    assert_eq!(get_budget(&plan, 0), 2.0);
+    plan.fleet.prefill_workers = 2;
+    assert_eq!(
+        (get_budget(&plan, 0), get_budget(&plan, 900_000)),
+        (6.15, 2.0)
+    );
+}
+
+fn create_outage_report() -> Report {
+    let records = create_workload().map(create_record_with_outage);
+    create_report(records, Vec::new(), FleetObservations::default())
+}
+
+#[test]
+fn the_attainable_input_is_capped_by_the_ceiling_in_each_window() {
+    let mut report = create_outage_report();
+    report.ceiling.input_tokens_per_second = 10.0;
+    report.by_second.truncate(4);
+    for (second, (offered, good)) in
+        report
+            .by_second
+            .iter_mut()
+            .zip([(90, 12), (10, 6), (4, 4), (6, 5)])
+    {
+        (
+            second.counts.offered_input_tokens,
+            second.counts.good_input_tokens,
+        ) = (offered, good);
+    }
+    assert_eq!(report.compute_attainable_share(), Some(27.0 / 30.0));
+}
+
+#[test]
+fn the_prediction_error_covers_admitted_requests() {
+    let records = create_workload().take(100).map(|arrival| {
+        let mut record = create_good_record(&arrival);
+        let delay = [0.3, -0.3].get(arrival.index as usize).unwrap_or(&0.04);
+        record.predicted_first_token_at = record.first_token_at.map(|time| time - delay);
+        record
+    });
+    let prediction = create_report(records, Vec::new(), FleetObservations::default())
+        .prediction
+        .unwrap();
+    assert_eq!(prediction.late_share, 0.01);
+    assert!((prediction.absolute_error.p50.unwrap() - 0.04).abs() < 1e-4);
+}
+
+#[test]
+fn a_comparison_lists_the_seeds_that_miss_each_criterion() {
+    let base = RunSummary::new(&create_outage_report(), 0.85, String::new());
+    let create_run = |seed, policy: &str, modify: fn(&mut RunSummary)| {
+        let mut run = base.clone();
+        (run.seed, run.policy, run.good_share) = (seed, policy.to_owned(), 0.999);
+        (run.attainable_share, run.p99_ttft) = (Some(1.0), Some(1.0));
+        modify(&mut run);
+        run
+    };
+    let runs = vec![
+        create_run(1, "kvfleet", |run| run.admitted_good_share = 0.5),
+        create_run(1, "kvfleet", |run| run.p99_ttft = Some(0.16)),
+        create_run(1, "mooncake", |run| run.good_share = 0.9995),
+        create_run(2, "kvfleet", |run| run.good_share = 0.9975),
+        create_run(2, "mooncake", |_| {}),
+        create_run(3, "kvfleet", |run| run.admitted_good_share = 0.99),
+        create_run(4, "kvfleet", |run| run.wasted_prefill_share = Some(0.006)),
+        create_run(5, "kvfleet", |run| {
+            (run.load, run.attainable_share) = (2.0, Some(0.94))
+        }),
+        create_run(6, "kvfleet", |run| {
+            (run.load, run.by_length) = (2.0, [("long".to_owned(), (9, 0.49))].into())
+        }),
+    ];
+    let text = Comparison::new(runs).to_string();
+    for (heading, seed) in [
+        ("Missed: within 0.1 point", 2),
+        ("A baseline wins\n", 2),
+        ("Missed: 99.5% of admitted", 3),
+        ("Missed: at most 0.5%", 4),
+        ("Missed: overload: 95%", 5),
+        ("Missed: overload: each length", 6),
+    ] {
+        let section = text
+            .split("\n\n")
+            .find(|section| section.starts_with(heading))
+            .expect(heading);
+        assert!(
+            section.matches("seed").count() == 1 && section.contains(&format!("seed {seed},")),
+            "{section}"
+        );
+    }
+    assert!(text.contains("0.400 over 2 seeds"), "{text}");
 }
 
 /// Refuses the arrivals from 20 s to 22 s.

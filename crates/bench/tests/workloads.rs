@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::Parser;
-use kvfleet_bench::{Arrival, Corpus, FleetSize, RequestClass, Workload, WorkloadOptions};
+use kvfleet_bench::{
+    Arrival, Ceiling, Corpus, Demand, FleetSize, RequestClass, RequestRecord, Workload,
+    WorkloadOptions,
+};
 use kvfleet_config::Config;
 use kvfleet_model::build_prompt;
 use kvfleet_protocol::{Namespace, Prompt};
@@ -261,63 +264,83 @@ fn reference_hits_equal_a_block_lru_on_real_and_synthetic_keys() {
     }
 }
 
-const TRACE_ROWS: [&str; 2] = [
-    r#"{"timestamp": 1000, "input_length": 1100, "output_length": 5, "hash_ids": [0, 1, 2]}"#,
-    r#"{"timestamp": 5000, "input_length": 1024, "output_length": 9, "hash_ids": [0, 1]}"#,
-];
-
-fn read_trace(text: &str) -> Result<Vec<Arrival>, String> {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("trace.jsonl");
-    std::fs::write(&path, text).unwrap();
-    create_arrivals_with(
-        &format!("--speed 4 --trace {}", path.display()),
-        Config::default(),
-    )
-    .map_err(|error| format!("{error:#}"))
+fn compute_ceiling(arrivals: &[Arrival], config: &Config) -> Ceiling {
+    let mut demand = Demand::default();
+    for arrival in arrivals {
+        demand.add_record(&RequestRecord::new(arrival), &config.model);
+    }
+    demand.compute_ceiling(&config.hardware, FLEET)
 }
 
 #[test]
-fn trace_gives_the_same_arrivals_however_it_was_saved() {
-    let [first, second] = TRACE_ROWS;
-    let arrivals = read_trace(&format!("{first}\n{second}\n")).unwrap();
-    assert_eq!(
-        (arrivals[0].at, arrivals[1].at),
-        (Duration::ZERO, Duration::from_secs(1))
-    );
-    assert_eq!(
-        (arrivals[1].limits.max_tokens, arrivals[1].limits.ignore_eos),
-        (9, true)
-    );
-    assert_eq!(arrivals[1].reference_cached_tokens, 1023);
-    for text in [
-        format!("\u{feff}{first}\r\n\r\n{second}"),
-        format!("\n {second} \n{first}\n\n"),
-    ] {
-        assert_eq!(read_trace(&text).unwrap(), arrivals);
+fn bursty_doubles_its_rate_for_3_s_in_every_12() {
+    let arrivals = create_arrivals("--workload bursty --duration 240s");
+    assert_near(arrivals.len() as f64, 72_000.0, 0.02);
+    let burst_share = compute_share(&arrivals, |arrival| arrival.at.as_secs() % 12 >= 9);
+    assert_near(burst_share, 0.4, 0.02);
+}
+
+#[test]
+fn shifting_mix_moves_the_ideal_split_at_a_constant_total_demand() {
+    let arrivals = create_arrivals("--workload shifting-mix --load 0.9 --duration 40m");
+    // At 70%, the SSDs cannot write all new blocks, which would add recomputation to the demand.
+    let mut config = Config::default();
+    config.hardware.rate_limiters = false;
+    for (second, prefill_share) in [(510, 0.7), (1410, 0.2), (1800, 0.4), (2310, 0.7)] {
+        let slice = get_time_slice(&arrivals, second - 45, second + 45);
+        let ceiling = compute_ceiling(slice, &config);
+        assert_near(ceiling.ideal_prefill_share, prefill_share, 0.05);
+        assert_near(ceiling.fleet_requests_per_second, 348.0, 0.04);
     }
 }
 
 #[test]
-fn trace_errors_name_the_file_the_line_and_the_cause() {
-    let [first, second] = TRACE_ROWS;
-    for (old, new, cause) in [
-        ("[0, 1]", "[0]", "hash_ids has 1 entries"),
-        (
-            "\"output_length\": 9",
-            "\"output_length\": 0",
-            "output_length is 0",
-        ),
-        ("5000", "-1", "timestamp is -1"),
-        ("1024", "2000000", "context limit"),
-        ("input_length", "length", "missing field `input_length`"),
-        ("}", "", "EOF"),
-    ] {
-        let message = read_trace(&format!("{first}\n\n{}", second.replace(old, new))).unwrap_err();
-        assert!(
-            message.contains("trace.jsonl, line 3: ") && message.contains(cause),
-            "{message}"
-        );
+fn an_output_step_triples_the_decode_work() {
+    for workload in ["rated", "shifting-mix --mix-period 1000h"] {
+        let flags = format!("--workload {workload} --duration 300s --output-steps 100s:3,200s:1");
+        let arrivals = create_arrivals(&flags);
+        let limits = [0, 100, 200].map(|start| {
+            let slice = get_time_slice(&arrivals, start, start + 100);
+            compute_ceiling(slice, &Config::default()).decode_requests_per_second
+        });
+        assert_near(limits[0] / limits[1], 3.0, 0.04);
+        assert_near(limits[0], limits[2], 0.03);
     }
-    assert!(read_trace("\n").unwrap_err().contains("has no requests"));
+}
+
+#[test]
+fn slow_links_attention_and_slow_ssds_lower_the_ceiling() {
+    let mut config = Config::default();
+    config.hardware.link_rate = ByteSize::gb(5);
+    let arrivals = create_arrivals_with("--duration 60s", config.clone()).unwrap();
+    // 60 links carry 8.4 million tokens/s, and a prompt has 61,000.
+    assert_near(
+        compute_ceiling(&arrivals, &config).requests_per_second,
+        137.0,
+        0.03,
+    );
+
+    let mut config = Config::default();
+    config.hardware.dram_capacity = ByteSize::mb(20);
+    let arrivals = create_arrivals_with("--duration 60s", config.clone()).unwrap();
+    assert_near(
+        compute_ceiling(&arrivals, &config).requests_per_second,
+        345.0,
+        0.03,
+    );
+    // An upload's mean token is its 47,000th, and a follow-up's its 61,000th.
+    let mut attention_config = config.clone();
+    attention_config.hardware.prefill_context_tokens = 47_000;
+    assert_near(
+        compute_ceiling(&arrivals, &attention_config).requests_per_second,
+        172.0,
+        0.03,
+    );
+    // 6.4 million tokens/s are computed and 2.8 million are read.
+    config.hardware.ssd_read_rate = ByteSize::gb(1);
+    assert_near(
+        compute_ceiling(&arrivals, &config).requests_per_second,
+        151.0,
+        0.03,
+    );
 }

@@ -106,6 +106,7 @@ impl<E: PayloadMode> Simulation<E> {
                 .map(|(name, count)| (name, count as f64)),
         );
         report.figures.insert("times_real_time".to_owned(), speed);
+        report.is_simulated = Some(true);
         report.hot_prefix_copies = self.hot_prefix_copies;
         report
     }

@@ -13,16 +13,19 @@ use clap::value_parser;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 use kvfleet_bench::{Report, ReportOptions, WorkloadOptions};
-use kvfleet_config::{ConfigArgs, PolicyName};
+use kvfleet_config::{Config, ConfigArgs, PolicyName};
 use kvfleet_sim::{
-    FaultTarget, Objective, Scenario, ScriptedFault, Topology, add_random_faults, check_fault_run,
-    choose_thread_count, find_capacity, find_fleet, generate_scenario, parse_share, run_simulation,
+    FaultTarget, Objective, Scenario, ScriptedFault, Search, Topology, add_random_faults,
+    check_fault_run, choose_thread_count, generate_scenario, parse_share, run_simulation,
 };
 use rayon::prelude::*;
 use tracing::subscriber::NoSubscriber;
 
 /// The largest fleet whose fault runs use real payloads without `--real-payloads`.
 const MAX_REAL_PAYLOAD_WORKERS: u32 = 100;
+
+/// Coalescing chunks makes a run several times faster, and keeps their gaps within the target.
+const SEARCH_STREAM_INTERVAL: Duration = Duration::from_millis(100);
 
 /// About a hundred times what one seed takes.
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
@@ -139,7 +142,8 @@ struct RunArgs {
         conflicts_with = "policy"
     )]
     policies: Vec<PolicyName>,
-    /// Search for what meets the objective, starting from the given load and fleet
+    /// Search for what meets the objective. Without --warm-up, runs warm up for 20 minutes, and
+    /// other times count from then. The default --stream-interval is 100ms
     #[arg(long, value_name = "WHAT")]
     find: Option<SearchTarget>,
     /// Simulations at a time [default: one for each core]
@@ -200,13 +204,24 @@ fn run_scenarios(args: &Args) -> anyhow::Result<()> {
     let run = |scenario: &Scenario| {
         let report = run_quietly(|| run_simulation(scenario, &|| progress.inc(1)))?;
         if has_several_runs {
-            progress.suspend(|| eprintln!("{}", summarize_run(&report)));
+            let mut line = summarize_run(&report);
+            let misses = args.objective.list_misses(&report);
+            if args.runs.find.is_some() && !misses.is_empty() {
+                line = format!("{line}; missed {}", misses.join("; "));
+            }
+            progress.suspend(|| eprintln!("{line}"));
         }
         Ok(report)
     };
+    let search = Search {
+        objective: &args.objective,
+        run: &run,
+        core_count: (rayon::current_num_threads() / scenarios.len()).max(1),
+        thread_count: args.threads.map(usize::from),
+    };
     let reports = scenarios.par_iter().map(|scenario| match args.runs.find {
-        Some(SearchTarget::Capacity) => find_capacity(scenario, &args.objective, &run),
-        Some(SearchTarget::Fleet) => find_fleet(scenario, &args.objective, &run),
+        Some(SearchTarget::Capacity) => search.find_capacity(scenario),
+        Some(SearchTarget::Fleet) => search.find_fleet(scenario),
         None => run(scenario),
     });
     let reports = reports.collect::<anyhow::Result<Vec<_>>>()?;
@@ -216,8 +231,13 @@ fn run_scenarios(args: &Args) -> anyhow::Result<()> {
         reports => args.report.write_sweep(reports)?,
     }
     for (scenario, report) in scenarios.iter().zip(&reports) {
-        if args.runs.find.is_some() {
-            println!("found: {}", summarize_run(report));
+        if let Some(search) = &report.search {
+            ensure!(
+                search.answer.is_some(),
+                "no candidate met the objective; the one with the most headroom was {}, which missed {}",
+                summarize_run(report),
+                args.objective.list_misses(report).join("; ")
+            );
         }
         if args.faults.has_random_faults {
             run_quietly(|| check_fault_run(scenario, report))?;
@@ -312,7 +332,11 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
         prefill_workers,
         decode_workers: decode_workers.unwrap_or((prefill_workers * 3).div_ceil(2)),
     };
-    let mut config = args.config.load_config()?;
+    let mut defaults = Config::default();
+    if args.runs.find.is_some() {
+        defaults.worker.stream_interval = SEARCH_STREAM_INTERVAL;
+    }
+    let mut config = args.config.load_config_with_defaults(defaults)?;
     config.worker.jitter = args.jitter.unwrap_or(config.worker.jitter);
     config
         .validate()

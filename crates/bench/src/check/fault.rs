@@ -4,7 +4,7 @@ use kvfleet_protocol::RequestId;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::report::{LatencyHistogram, Tally};
+use crate::report::{GroupStatistics, LatencyHistogram};
 use crate::{GroupReport, LatencySummary, RequestRecord};
 
 /// The length of the windows before and after a fault, and the time allowed for recovery.
@@ -99,15 +99,15 @@ impl RecoveryReport {
 
 #[derive(Default)]
 struct AffectedTally {
-    requests: Tally,
+    requests: GroupStatistics,
     stall: LatencyHistogram,
 }
 
 #[derive(Default)]
 struct FaultTally {
-    before: Tally,
-    during: Tally,
-    after: Tally,
+    before: GroupStatistics,
+    during: GroupStatistics,
+    after: GroupStatistics,
     affected: AffectedTally,
 }
 
@@ -116,7 +116,7 @@ pub(crate) struct FaultTracker {
     faults: Vec<(Fault, FaultTally)>,
     max_fault_seconds: f64,
     healed_at: f64,
-    healed: Tally,
+    healed: GroupStatistics,
     affected: AffectedTally,
 }
 
@@ -133,7 +133,7 @@ impl FaultTracker {
                 .into_iter()
                 .map(|fault| (fault, FaultTally::default()))
                 .collect(),
-            healed: Tally::default(),
+            healed: GroupStatistics::default(),
             affected: AffectedTally::default(),
         }
     }
@@ -149,19 +149,19 @@ impl FaultTracker {
         let first_index = self
             .faults
             .partition_point(|(fault, _)| fault.start < earliest_start);
-        for (fault, tally) in self.faults[first_index..]
+        for (fault, statistics) in self.faults[first_index..]
             .iter_mut()
             .take_while(|(fault, _)| fault.start <= latest_start)
         {
             if (fault.start - RECOVERY_SECONDS..fault.start).contains(&arrival) {
-                tally.before.add_record(record, is_good);
+                statistics.before.add_record(record, is_good);
             } else if (fault.start..fault.end).contains(&arrival) {
-                tally.during.add_record(record, is_good);
+                statistics.during.add_record(record, is_good);
             } else if (fault.end..fault.end + RECOVERY_SECONDS).contains(&arrival) {
-                tally.after.add_record(record, is_good);
+                statistics.after.add_record(record, is_good);
             }
             if (arrival..ended_at).contains(&fault.start) && fault.is_affected(record) {
-                for affected in [&mut tally.affected, &mut self.affected] {
+                for affected in [&mut statistics.affected, &mut self.affected] {
                     affected.requests.add_record(record, is_good);
                     if let Some(first_token_at) =
                         record.first_token_at.filter(|_| record.is_completed())
@@ -176,16 +176,19 @@ impl FaultTracker {
     }
 
     pub fn create_report(self, completed_share: f64) -> RecoveryReport {
-        let faults = self.faults.into_iter().map(|(fault, tally)| FaultReport {
-            description: fault.description,
-            start: fault.start,
-            end: fault.end,
-            before: tally.before.create_report(),
-            during: tally.during.create_report(),
-            after: tally.after.create_report(),
-            affected: tally.affected.requests.create_report(),
-            stall: tally.affected.stall.create_summary(),
-        });
+        let faults = self
+            .faults
+            .into_iter()
+            .map(|(fault, statistics)| FaultReport {
+                description: fault.description,
+                start: fault.start,
+                end: fault.end,
+                before: statistics.before.create_report(),
+                during: statistics.during.create_report(),
+                after: statistics.after.create_report(),
+                affected: statistics.affected.requests.create_report(),
+                stall: statistics.affected.stall.create_summary(),
+            });
         RecoveryReport {
             faults: faults.collect(),
             completed_share,

@@ -19,22 +19,22 @@ pub struct Corpus {
     table: TokenTable,
 }
 
-enum Piece<'a> {
+enum TokenRun<'a> {
     Id(&'a [u32]),
     Corpus(Range<usize>),
 }
 
-fn visit_pieces(content: &PromptContent, mut visit: impl FnMut(Piece<'_>)) {
+fn visit_runs(content: &PromptContent, mut visit: impl FnMut(TokenRun<'_>)) {
     for segment in &content.segments {
         let id_tokens: [u32; ID_TOKENS] =
             std::array::from_fn(|index| u32::from((segment.content_id >> (16 * index)) as u16));
         let id_count = ID_TOKENS.min(segment.token_count as usize);
-        visit(Piece::Id(&id_tokens[..id_count]));
+        visit(TokenRun::Id(&id_tokens[..id_count]));
         let mut start = mix(segment.content_id) as usize % CORPUS_TOKENS;
         let mut remaining_count = segment.token_count as usize - id_count;
         while remaining_count > 0 {
             let count = remaining_count.min(CORPUS_TOKENS - start);
-            visit(Piece::Corpus(start..start + count));
+            visit(TokenRun::Corpus(start..start + count));
             remaining_count -= count;
             start = 0;
         }
@@ -54,35 +54,35 @@ impl Corpus {
 
     pub fn create_tokens(&self, content: &PromptContent) -> Vec<u32> {
         let mut tokens = Vec::with_capacity(content.get_token_count() as usize);
-        self.visit_tokens(content, 0, |piece| tokens.extend_from_slice(piece));
+        self.visit_tokens(content, 0, |run| tokens.extend_from_slice(run));
         tokens
     }
 
-    /// Passes the tokens of `content` from index `start` to `visit`, in pieces.
+    /// Passes the tokens of `content` from index `start` to `visit`, in runs.
     pub(super) fn visit_tokens(
         &self,
         content: &PromptContent,
         mut start: usize,
         mut visit: impl FnMut(&[u32]),
     ) {
-        visit_pieces(content, |piece| {
-            let piece = match piece {
-                Piece::Id(id_tokens) => id_tokens,
-                Piece::Corpus(range) => &self.tokens[range],
+        visit_runs(content, |run| {
+            let run = match run {
+                TokenRun::Id(id_tokens) => id_tokens,
+                TokenRun::Corpus(range) => &self.tokens[range],
             };
-            visit(piece.get(start..).unwrap_or_default());
-            start = start.saturating_sub(piece.len());
+            visit(run.get(start..).unwrap_or_default());
+            start = start.saturating_sub(run.len());
         });
     }
 
     pub fn encode_prompt(&self, content: &PromptContent) -> Vec<EncodedTokens> {
-        let mut pieces = Vec::new();
-        visit_pieces(content, |piece| {
-            pieces.push(match piece {
-                Piece::Id(id_tokens) => EncodedTokens::new(id_tokens),
-                Piece::Corpus(range) => self.table.get_range(range),
+        let mut runs = Vec::new();
+        visit_runs(content, |run| {
+            runs.push(match run {
+                TokenRun::Id(id_tokens) => EncodedTokens::new(id_tokens),
+                TokenRun::Corpus(range) => self.table.get_range(range),
             });
         });
-        pieces
+        runs
     }
 }

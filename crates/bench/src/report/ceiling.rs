@@ -25,17 +25,42 @@ pub struct Ceiling {
     pub ideal_prefill_share: f64,
 }
 
+/// Ranges of prompts, with what determines their compute time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PromptTokens {
+    count: f64,
+    /// The sum of each token's index in its prompt.
+    index_sum: f64,
+}
+
+impl PromptTokens {
+    pub fn add_range(&mut self, start: u32, end: u32) {
+        let count = f64::from(end.saturating_sub(start));
+        self.count += count;
+        self.index_sum += count * (f64::from(start) + (count - 1.0) / 2.0);
+    }
+
+    /// Returns the time that one prefill worker takes to compute them.
+    pub fn compute_seconds(&self, hardware: &HardwareProfile) -> f64 {
+        let attention_tokens = match hardware.prefill_context_tokens {
+            0 => 0.0,
+            context_tokens => self.index_sum / f64::from(context_tokens),
+        };
+        (self.count + attention_tokens) / hardware.prefill_tokens_per_second
+    }
+}
+
 /// The work that the offered requests need, whether they were served or not.
 #[derive(Clone, Debug, Default)]
 pub struct Demand {
     request_count: f64,
     input_tokens: f64,
     /// The tokens that an unlimited cache misses.
-    new_tokens: f64,
+    new_tokens: PromptTokens,
     /// The tokens that the reference cache misses in both tiers.
-    missed_tokens: f64,
+    missed_tokens: PromptTokens,
     /// The tokens that the reference cache reads from SSD.
-    ssd_tokens: f64,
+    ssd_tokens: PromptTokens,
     /// The expected number of decode steps.
     output_tokens: f64,
     /// The expected sum of the context length over a request's decode steps.
@@ -57,15 +82,23 @@ impl Demand {
             + (certain_steps + mean - 1.0) * further_steps
             - mean * max_further_steps * truncated_share;
         let step_count = certain_steps + further_steps;
-        let count_uncached = |cached| f64::from(record.prompt_tokens.saturating_sub(cached));
+        let (prompt_tokens, cached_tokens) = (record.prompt_tokens, record.reference_cached_tokens);
         self.request_count += 1.0;
         self.input_tokens += f64::from(record.prompt_tokens);
-        self.new_tokens += count_uncached(record.reusable_tokens);
-        self.missed_tokens += count_uncached(record.reference_cached_tokens);
-        self.ssd_tokens += f64::from(record.reference_ssd_tokens);
+        self.new_tokens
+            .add_range(record.reusable_tokens, prompt_tokens);
+        self.missed_tokens.add_range(cached_tokens, prompt_tokens);
+        self.ssd_tokens.add_range(
+            cached_tokens.saturating_sub(record.reference_ssd_tokens),
+            cached_tokens,
+        );
         self.output_tokens += step_count;
         self.context_token_steps +=
             f64::from(record.prompt_tokens) * step_count + output_token_steps;
+    }
+
+    pub fn get_request_count(&self) -> f64 {
+        self.request_count
     }
 
     /// Returns the mean prompt and output length.
@@ -81,8 +114,8 @@ impl Demand {
         let prefill_workers = f64::from(fleet.prefill_workers);
         let decode_workers = f64::from(fleet.decode_workers);
         let worker_count = prefill_workers + decode_workers;
-        let prefill_limit = prefill_workers * hardware.prefill_tokens_per_second
-            / (self.new_tokens / self.request_count);
+        let prefill_limit =
+            prefill_workers * self.request_count / self.new_tokens.compute_seconds(hardware);
         let decode_seconds =
             self.context_token_steps / self.request_count / compute_decode_capacity(hardware);
         let link_seconds = (hardware.rate_limiters).then(|| {
@@ -115,16 +148,17 @@ impl Demand {
         hardware: &HardwareProfile,
         worker_count: f64,
     ) -> f64 {
-        let missed_rate = rate * self.missed_tokens / self.request_count;
-        let ssd_hit_rate = rate * self.ssd_tokens / self.request_count;
-        let read_rate = if hardware.rate_limiters {
+        let scale = rate / self.request_count;
+        let read_share = if hardware.rate_limiters {
             let write_limit = worker_count * get_token_rate(hardware, hardware.ssd_write_rate);
             let read_limit = worker_count * get_token_rate(hardware, hardware.ssd_read_rate);
-            (ssd_hit_rate * (write_limit / missed_rate).min(1.0)).min(read_limit)
+            let written_share = write_limit / (scale * self.missed_tokens.count);
+            (written_share.min(read_limit / (scale * self.ssd_tokens.count))).min(1.0)
         } else {
-            ssd_hit_rate
+            1.0
         };
-        (missed_rate + ssd_hit_rate - read_rate) / hardware.prefill_tokens_per_second
+        let recompute_seconds = (1.0 - read_share) * self.ssd_tokens.compute_seconds(hardware);
+        scale * (self.missed_tokens.compute_seconds(hardware) + recompute_seconds)
     }
 }
 

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::tables::{Table, format_share};
-use super::{Ceiling, PredictionReport, Report, get_variant_name};
+use super::{Ceiling, PredictionReport, Report, describe_missed_targets};
 use crate::jsonl::read_jsonl;
 use crate::{FleetSize, MissedTarget};
 
@@ -104,17 +104,18 @@ impl RunSummary {
     }
 
     fn describe_misses(&self) -> String {
-        let misses = self.missed_targets.iter();
-        let mut misses =
-            misses.map(|(target, count)| format!("{count} {}", get_variant_name(target)));
-        format!("{} of {}", misses.join(", "), self.offered_count)
+        format!(
+            "{} of {}",
+            describe_missed_targets(&self.missed_targets),
+            self.offered_count
+        )
     }
 }
 
 pub fn read_run_summaries(paths: &[PathBuf]) -> anyhow::Result<Vec<RunSummary>> {
     let mut summaries = Vec::new();
     for path in paths {
-        read_jsonl(path, |summary| {
+        read_jsonl(path, |summary, _| {
             summaries.push(summary);
             Ok(())
         })?;

@@ -1,55 +1,78 @@
 //! Self-contained HTML pages, without scripts.
 
 use itertools::Itertools;
-use maud::{DOCTYPE, PreEscaped, html};
+use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::plot::{Plot, Series, format_number};
-use super::tables::{Table, create_sweep_table, create_tables, format_title};
+use super::tables::{Table, create_series_names, create_sweep_table, create_tables, format_title};
+use super::verdict::{Headline, create_target_table, describe_good_request, describe_sources};
 use super::{Report, SecondReport, UsageWindow};
 
 const STYLE: &str = "
 body { font: 14px/1.4 system-ui, sans-serif; color: #1a1a1a; background: #fff; max-width: 1160px; margin: 24px auto; padding: 0 16px }
 h1 { font-size: 20px }
-main { display: flex; flex-wrap: wrap; gap: 20px 36px; align-items: flex-start; margin-bottom: 24px }
+.row { display: flex; flex-wrap: wrap; gap: 20px 36px; align-items: flex-start; margin-bottom: 24px }
 table { border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #e4e4e4; text-align: left }
 .numeric :is(th, td):not(:first-child) { text-align: right }
 td:first-child { white-space: nowrap }
-.violated { color: #b00020; font-weight: bold }
+h2 { font-size: 16px; margin: 28px 0 8px }
+svg { max-width: 100%; height: auto }
+table { display: block; max-width: 100%; overflow-x: auto }
+.verdict { font-size: 18px; padding: 12px 16px; margin: 8px 0; border-left: 6px solid }
+.met { background: #e6f4ee; border-color: #009e73 }
+.missed { background: #fbeae3; border-color: #d55e00 }
 ";
 
-fn render_page(
-    title: &str,
-    error: Option<anyhow::Error>,
-    plots: &[Plot],
-    tables: &[Table],
-) -> anyhow::Result<String> {
+fn render_tables(tables: &[Table]) -> Markup {
+    html! {
+        div.row {
+            @for table in tables {
+                table.numeric[table.is_numeric] {
+                    tr { @for name in &table.header { th { (name) } } }
+                    @for row in &table.rows { tr { @for cell in row { td { (cell) } } } }
+                }
+            }
+        }
+    }
+}
+
+fn render_plots(plots: &[Plot]) -> anyhow::Result<Markup> {
+    Ok(html! { div.row { @for plot in plots { (PreEscaped(plot.render_svg()?)) } } })
+}
+
+/// The page opens with the verdicts, the source of the figures and what the searches tried.
+fn render_page(title: &str, reports: &[Report], headlines: &[Headline], content: Markup) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
                 title { "kvfleet: " (title) }
                 style { (PreEscaped(STYLE)) }
             }
             body {
                 h1 { (title) }
-                @if let Some(error) = error { p.violated { (error) } }
-                main {
-                    @for table in tables {
-                        table.numeric[table.is_numeric] {
-                            tr { @for name in &table.header { th { (name) } } }
-                            @for row in &table.rows { tr { @for cell in row { td { (cell) } } } }
-                        }
+                @for headline in headlines {
+                    p.verdict.met[headline.is_met].missed[!headline.is_met] {
+                        strong { (headline.label) ": " } (headline.text)
                     }
                 }
-                main {
-                    @for plot in plots { (PreEscaped(plot.render_svg()?)) }
+                p { (describe_sources(reports)) }
+                p { (describe_good_request()) }
+                @for report in reports {
+                    @if let Some(search) = &report.search {
+                        h2 { "Search with policy " (report.plan.policy) }
+                        p { "Objective: " (search.objective) "." }
+                        (render_tables(&[search.create_trial_table()]))
+                    }
                 }
+                (content)
             }
         }
     };
-    Ok(page.into_string())
+    page.into_string()
 }
 
 fn create_series(name: &str, points: impl Iterator<Item = (f64, f64)>) -> Series {
@@ -161,12 +184,29 @@ pub(super) fn render_report_html(report: &Report) -> anyhow::Result<String> {
     let mut tables = create_tables(report);
     // The terminal shows the summary and the checks last; a page shows them first.
     tables.rotate_right(2);
-    render_page(
-        &format_title(report),
-        report.require_no_violations().err(),
-        &create_report_plots(report),
-        &tables,
-    )
+    let (title, target_table) = match &report.search {
+        Some(_) => (format!("Search on {}", report.plan.workload), None),
+        None => (format_title(report), Some(create_target_table(report))),
+    };
+    let content = html! {
+        (render_tables(target_table.as_slice()))
+        h2 {
+            @match &report.search {
+                Some(search) if search.answer.is_some() => { "The answer's run: " (format_title(report)) }
+                Some(_) => { "The run with the most headroom: " (format_title(report)) }
+                None => "Figures",
+            }
+        }
+        (render_tables(&tables))
+        (render_plots(&create_report_plots(report))?)
+    };
+    let reports = std::slice::from_ref(report);
+    Ok(render_page(
+        &title,
+        reports,
+        &[Headline::from_report(report)],
+        content,
+    ))
 }
 
 /// The first plot is the main one.
@@ -179,13 +219,17 @@ pub(super) fn create_sweep_plots(reports: &[Report]) -> Vec<Plot> {
             .filter(|_| has_loads)
             .unwrap_or(report.offered_requests_per_second)
     };
-    let get_name = |report: &Report| format!("{}, {}", report.plan.workload, report.plan.policy);
+    let names = create_series_names(reports);
     let create_plot = |title, get_y: fn(&Report) -> Option<f64>| {
-        let series = reports.iter().map(get_name).unique().map(|name| {
-            let runs = reports.iter().filter(|report| get_name(report) == name);
+        let series = names.iter().unique().map(|name| {
+            let runs = reports
+                .iter()
+                .zip(&names)
+                .filter(|run| run.1 == name)
+                .map(|run| run.0);
             let points = runs.filter_map(|report| Some((get_x(report), get_y(report)?)));
             create_series(
-                &name,
+                name,
                 points.sorted_by(|first, second| first.0.total_cmp(&second.0)),
             )
         });
@@ -218,13 +262,15 @@ pub(super) fn create_sweep_plots(reports: &[Report]) -> Vec<Plot> {
 }
 
 pub(super) fn render_sweep_html(reports: &[Report]) -> anyhow::Result<String> {
-    let error = reports
-        .iter()
-        .find_map(|report| report.require_no_violations().err());
-    render_page(
+    let content = html! {
+        h2 { "Runs" }
+        (render_tables(&[create_sweep_table(reports)]))
+        (render_plots(&create_sweep_plots(reports))?)
+    };
+    Ok(render_page(
         "Goodput against load",
-        error,
-        &create_sweep_plots(reports),
-        &[create_sweep_table(reports)],
-    )
+        reports,
+        &Headline::list_for_sweep(reports),
+        content,
+    ))
 }

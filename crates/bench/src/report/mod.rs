@@ -6,24 +6,30 @@ mod html;
 mod plot;
 mod prediction;
 mod recorder;
+mod search;
+mod statistics;
 mod tables;
-mod tally;
 mod usage;
+mod verdict;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{CheckReport, MissedTarget, RecoveryReport, RunPlan};
-pub(crate) use ceiling::get_token_rate;
 pub use ceiling::{Ceiling, Demand};
+pub(crate) use ceiling::{PromptTokens, get_token_rate};
 pub use comparison::{Comparison, RunSummary, read_run_summaries};
+pub(crate) use plot::format_number;
 pub use prediction::PredictionReport;
 pub use recorder::{FleetObservations, Recorder};
-pub use tally::{GroupReport, LatencySummary, RequestCounts};
-pub(crate) use tally::{LatencyHistogram, Tally};
+pub use search::{SearchReport, SearchTrial};
+pub use statistics::{GroupReport, LatencySummary, RequestCounts};
+pub(crate) use statistics::{GroupStatistics, LatencyHistogram};
+pub use tables::format_share;
 pub use usage::{FleetUsage, LinkUsage, ProcessUsage, UsageMeter, UsageWindow};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +53,8 @@ pub struct SecondReport {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub plan: RunPlan,
+    /// Absent in a report of version 0.1.
+    pub is_simulated: Option<bool>,
     pub total: GroupReport,
     pub offered_requests_per_second: f64,
     pub good_requests_per_second: f64,
@@ -89,9 +97,24 @@ pub struct Report {
     pub check: CheckReport,
     /// Present if the run had faults.
     pub recovery: Option<RecoveryReport>,
+    /// Present if a search chose this run.
+    pub search: Option<SearchReport>,
 }
 
 impl Report {
+    /// Returns the number of requests that missed each target.
+    pub fn describe_missed_targets(&self) -> String {
+        describe_missed_targets(&self.missed_targets)
+    }
+
+    fn describe_source(&self) -> &'static str {
+        match self.is_simulated {
+            Some(true) => "simulated",
+            Some(false) => "real processes",
+            None => "source not recorded",
+        }
+    }
+
     pub fn count_violations(&self) -> u64 {
         self.check
             .violations
@@ -148,6 +171,11 @@ impl Report {
             .map(|(index, second)| (index, second.counts.get_good_share()))
             .min_by(|first, second| first.1.total_cmp(&second.1))
     }
+}
+
+fn describe_missed_targets(counts: &BTreeMap<MissedTarget, u64>) -> String {
+    let describe = |(target, count)| format!("{count} {}", get_variant_name(target));
+    counts.iter().map(describe).join(", ")
 }
 
 /// Returns a unit variant's name in JSON, with spaces for underscores.

@@ -114,6 +114,6 @@ impl Plot {
     }
 }
 
-pub(super) fn format_number(value: f64) -> String {
+pub(crate) fn format_number(value: f64) -> String {
     ((value * 1e4).round() / 1e4).to_string()
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::tally::{LatencyHistogram, LatencySummary, compute_share};
+use super::statistics::{LatencyHistogram, LatencySummary, compute_share};
 use crate::RequestRecord;
 
 /// A first token is late if it follows its prediction by more than this many seconds.

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::ceiling::Demand;
 use super::prediction::PredictionErrors;
-use super::tally::{LatencyHistogram, Tally, compute_share};
+use super::statistics::{GroupStatistics, LatencyHistogram, compute_share};
 use super::{FleetUsage, NamedGroup, ProcessUsage, Report, SecondReport};
 use crate::check::{Checker, FaultTracker};
 use crate::{Fault, FleetState, MissedTarget, RequestClass, RequestRecord, RunPlan};
@@ -35,11 +35,11 @@ pub struct Recorder {
     scored_seconds: std::ops::Range<f64>,
     checker: Checker,
     fault_tracker: Option<FaultTracker>,
-    total: Tally,
-    by_class: BTreeMap<RequestClass, Tally>,
-    by_length: [Tally; LENGTH_BUCKETS.len()],
-    by_tenant: Vec<Tally>,
-    ssd_follow_ups: Tally,
+    total: GroupStatistics,
+    by_class: BTreeMap<RequestClass, GroupStatistics>,
+    by_length: [GroupStatistics; LENGTH_BUCKETS.len()],
+    by_tenant: Vec<GroupStatistics>,
+    ssd_follow_ups: GroupStatistics,
     by_second: Vec<SecondReport>,
     missed_targets: BTreeMap<MissedTarget, u64>,
     demand: Demand,
@@ -63,11 +63,15 @@ impl Recorder {
                 ..plan.scored_time.end.as_secs_f64(),
             checker: Checker::new(&faults, is_audited),
             fault_tracker: (!faults.is_empty()).then(|| FaultTracker::new(faults)),
-            total: Tally::default(),
+            total: GroupStatistics::default(),
             by_class: BTreeMap::new(),
             by_length: Default::default(),
-            by_tenant: plan.tenants.iter().map(|_| Tally::default()).collect(),
-            ssd_follow_ups: Tally::default(),
+            by_tenant: plan
+                .tenants
+                .iter()
+                .map(|_| GroupStatistics::default())
+                .collect(),
+            ssd_follow_ups: GroupStatistics::default(),
             by_second: Vec::new(),
             missed_targets: BTreeMap::new(),
             demand: Demand::default(),
@@ -111,7 +115,7 @@ impl Recorder {
     fn add_scored_record(&mut self, record: &RequestRecord, missed_target: Option<MissedTarget>) {
         let length_index =
             LENGTH_BUCKETS.partition_point(|&(_, bound)| bound <= record.prompt_tokens);
-        let tallies = [
+        let groups = [
             Some(&mut self.total),
             Some(self.by_class.entry(record.class).or_default()),
             self.by_length.get_mut(length_index),
@@ -119,8 +123,8 @@ impl Recorder {
             (record.is_served_from_ssd && record.class == RequestClass::FollowUp)
                 .then_some(&mut self.ssd_follow_ups),
         ];
-        for tally in tallies.into_iter().flatten() {
-            tally.add_record(record, missed_target.is_none());
+        for statistics in groups.into_iter().flatten() {
+            statistics.add_record(record, missed_target.is_none());
         }
         if let Some(target) = missed_target {
             *self.missed_targets.entry(target).or_default() += 1;
@@ -164,6 +168,8 @@ impl Recorder {
                 priority => format!("{}, priority {priority}", tenant.name),
             });
         Report {
+            is_simulated: Some(false),
+            search: None,
             total: self.total.create_report(),
             offered_requests_per_second: counts.offered as f64 / seconds,
             good_requests_per_second: counts.good as f64 / seconds,
@@ -173,13 +179,12 @@ impl Recorder {
             admitted_good_share: compute_share(counts.good, counts.admitted),
             reference_hit_ratio: counts.get_reference_hit_ratio(),
             unlimited_hit_ratio: compute_share(self.reusable_tokens, counts.completed_input_tokens),
-            wasted_prefill_share: observations.usage.as_ref().map(|usage| {
-                compute_share(
-                    usage
-                        .prefill_tokens
-                        .saturating_sub(self.useful_prefill_tokens),
-                    usage.prefill_tokens,
-                )
+            // A killed worker takes its last counts with it, and then the total may be too low.
+            wasted_prefill_share: observations.usage.as_ref().and_then(|usage| {
+                let wasted_tokens = usage
+                    .prefill_tokens
+                    .checked_sub(self.useful_prefill_tokens)?;
+                Some(compute_share(wasted_tokens, usage.prefill_tokens))
             }),
             missed_targets: self.missed_targets,
             prediction: self.prediction_errors.create_report(),
@@ -212,13 +217,13 @@ impl Recorder {
 
 fn create_group_reports<'a>(
     names: impl Iterator<Item = String>,
-    tallies: impl Iterator<Item = &'a Tally>,
+    groups: impl Iterator<Item = &'a GroupStatistics>,
 ) -> Vec<NamedGroup> {
-    (names.zip(tallies))
-        .filter(|(_, tally)| tally.counts.offered > 0)
-        .map(|(name, tally)| NamedGroup {
+    (names.zip(groups))
+        .filter(|(_, statistics)| statistics.counts.offered > 0)
+        .map(|(name, statistics)| NamedGroup {
             name,
-            report: tally.create_report(),
+            report: statistics.create_report(),
         })
         .collect()
 }

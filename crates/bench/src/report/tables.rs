@@ -50,7 +50,7 @@ impl fmt::Display for Table {
 }
 
 /// Rounds down, so that 100% means all.
-pub(super) fn format_share(share: f64) -> String {
+pub fn format_share(share: f64) -> String {
     format!("{:.2}%", (share * 1e4 + 1e-9).floor() / 100.0)
 }
 
@@ -109,13 +109,7 @@ fn create_summary_table(report: &Report) -> Table {
         ),
     );
     if !report.missed_targets.is_empty() {
-        let misses = report.missed_targets.iter();
-        add_row(
-            "not good",
-            misses
-                .map(|(target, count)| format!("{count} {}", get_variant_name(target)))
-                .join(", "),
-        );
+        add_row("not good", report.describe_missed_targets());
     }
     if let Some((second, share)) = report.find_worst_second() {
         add_row(
@@ -177,9 +171,11 @@ fn create_summary_table(report: &Report) -> Table {
             format_share(report.unlimited_hit_ratio)
         ),
     );
-    if let Some(share) = report.wasted_prefill_share {
-        add_row("wasted prefill", format!("{:.2}%", share * 100.0));
-    }
+    let wasted_share = (report.wasted_prefill_share).map(|share| format!("{:.2}%", share * 100.0));
+    add_row(
+        "wasted prefill",
+        wasted_share.unwrap_or("not measured".to_owned()),
+    );
     if let Some(usage) = &report.usage {
         add_row(
             "blocks",
@@ -408,13 +404,9 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         .figures
         .iter()
         .map(|(name, &value)| vec![name.replace('_', " "), format_number(value)]);
-    let draws = report.plan.draws.iter().map(|line| vec![line.clone()]);
+    let notes = report.plan.notes.iter().map(|line| vec![line.clone()]);
     let tables = [
-        Some(Table::new(
-            "Workload (lengths are medians, in tokens)",
-            false,
-            draws,
-        )),
+        Some(Table::new("Workload", false, notes)),
         Some(create_group_table(report)),
         Some(Table::new("Figure|value", true, figures)),
         Some(create_process_table(report)),
@@ -437,33 +429,80 @@ impl fmt::Display for Report {
             "{}\n\n{}",
             format_title(self),
             create_tables(self).iter().join("\n\n")
-        )
+        )?;
+        self.search
+            .iter()
+            .try_for_each(|search| write!(formatter, "\n\n{search}"))
     }
 }
 
-pub(super) fn create_sweep_table(reports: &[Report]) -> Table {
-    let rows = reports.iter().map(|report| {
-        let length_shares = report.by_length.iter().map(|group| group.report.good_share);
-        vec![
-            format!("{}, {}", report.plan.workload, report.plan.policy),
-            report
-                .plan
-                .load
-                .map_or("-".to_owned(), |load| format!("{load:.2}")),
-            format!("{:.1}", report.offered_requests_per_second),
-            format_share(report.total.good_share),
-            format_share(length_shares.fold(1.0, f64::min)),
-            format_share(report.admitted_good_share),
-            format_share(report.ceiling_share),
-            format_p99(&report.total.completed_ttft),
-            format_share(report.total.hit_ratio),
-            report.count_violations().to_string(),
+/// Returns a name for each report, which is equal for runs that differ only in load or seed. It has
+/// the fleet, the kind of run and its source only where the reports differ in them.
+pub(super) fn create_series_names(reports: &[Report]) -> Vec<String> {
+    let list_parts = |report: &Report| {
+        let plan = &report.plan;
+        [
+            format!(
+                "{}+{}",
+                plan.fleet.prefill_workers, plan.fleet.decode_workers
+            ),
+            (if plan.is_short_run {
+                "short run"
+            } else {
+                "full-size caches"
+            })
+            .to_owned(),
+            report.describe_source().to_owned(),
         ]
-    });
+    };
+    let parts = reports.iter().map(list_parts).collect_vec();
+    let is_varied = |index: &usize| !parts.iter().map(|parts| &parts[*index]).all_equal();
+    let varied_indices = (0..3).filter(is_varied).collect_vec();
+    let create_name = |(report, parts): (&Report, &[String; 3])| {
+        let varied_parts = varied_indices.iter().map(|&index| &parts[index]);
+        [&report.plan.workload, &report.plan.policy]
+            .into_iter()
+            .chain(varied_parts)
+            .join(", ")
+    };
+    reports.iter().zip(&parts).map(create_name).collect()
+}
+
+pub(super) fn create_sweep_table(reports: &[Report]) -> Table {
+    let rows = reports
+        .iter()
+        .zip(create_series_names(reports))
+        .map(|(report, name)| {
+            let length_shares = report.by_length.iter().map(|group| group.report.good_share);
+            vec![
+                name,
+                report
+                    .plan
+                    .load
+                    .map_or("-".to_owned(), |load| format!("{load:.2}")),
+                format!("{:.1}", report.offered_requests_per_second),
+                format_share(report.total.good_share),
+                format_share(length_shares.fold(1.0, f64::min)),
+                format_share(report.admitted_good_share),
+                format_share(report.ceiling_share),
+                format_p99(&report.total.completed_ttft),
+                format_share(report.total.hit_ratio),
+                report.count_violations().to_string(),
+            ]
+        });
     let header = "Run|load|offered/s|good|worst length|of admitted|of ceiling|p99 TTFT, completed|hit ratio|violations";
     Table::new(header, true, rows)
 }
 
 pub(super) fn render_sweep_text(reports: &[Report]) -> String {
-    create_sweep_table(reports).to_string()
+    let searches = reports.iter().filter_map(|report| {
+        Some(format!(
+            "{}\n{}",
+            report.plan.policy,
+            report.search.as_ref()?
+        ))
+    });
+    searches
+        .chain([create_sweep_table(reports).to_string()])
+        .join("\n\n")
 }

@@ -22,6 +22,7 @@ use crate::{Demand, PromptContent, RequestRecord, Segment};
 pub use options::{LoadStep, OutputStep, TenantShare, WorkloadName, WorkloadOptions};
 use reference_cache::ReferenceTiers;
 use synthetic::SyntheticTraffic;
+pub use trace::TimeUnit;
 
 /// Keeps every sum of times far from overflow.
 const MAX_RUN_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -136,9 +137,9 @@ impl FleetSize {
 pub struct RunPlan {
     /// The built-in workload's name or the trace's file name.
     pub workload: String,
-    /// What the seed of a `random` workload drew.
+    /// What the seed of a `random` workload drew, or how a trace was read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub draws: Vec<String>,
+    pub notes: Vec<String>,
     pub policy: String,
     pub seed: u64,
     pub is_short_run: bool,
@@ -201,7 +202,8 @@ impl Workload {
             .collect();
         let traffic: Box<dyn Iterator<Item = Arrival> + Send> = match (&options.trace, random) {
             (Some(path), _) => {
-                let arrivals = trace::read_trace(path, options, &config.model)?;
+                let (arrivals, notes) = trace::read_trace(path, options, &config.model)?;
+                plan.notes = notes;
                 let (arrivals, last_arrival) = trace::repeat_arrivals(arrivals, options.repeat);
                 if options.duration.is_none() {
                     plan.scored_time.end = last_arrival.saturating_add(Duration::from_millis(1));
@@ -353,7 +355,7 @@ fn create_plan(
             Some(path) => path.file_name().unwrap_or_default().display().to_string(),
             None => get_value_name(&options.workload),
         },
-        draws: random
+        notes: random
             .map(|random| random.describe_draws())
             .unwrap_or_default(),
         policy: get_value_name(&config.policy.name),

@@ -10,8 +10,8 @@ use humantime::parse_duration;
 use kvfleet_config::Config;
 use serde::{Deserialize, Serialize};
 
-use super::FleetSize;
 use super::random::RandomWorkload;
+use super::{FleetSize, TimeUnit};
 
 /// A short run divides think time, DRAM and SSD by this.
 pub(super) const SHORT_RUN_DIVISOR: u32 = 10;
@@ -120,9 +120,17 @@ pub struct WorkloadOptions {
     /// Built-in workload
     #[arg(long, value_enum, default_value = "rated")]
     pub workload: WorkloadName,
-    /// Replay a Mooncake JSONL trace instead of a built-in workload
+    /// Replay a trace instead of a built-in workload: Mooncake or Bailian JSONL, or Azure or
+    /// BurstGPT CSV
     #[arg(long, value_name = "FILE", conflicts_with_all = ["workload", "load", "rate", "load_steps"])]
     pub trace: Option<PathBuf>,
+    /// The unit of the trace's timestamps [default: from its format and values]
+    #[arg(long, value_name = "UNIT", requires = "trace")]
+    pub trace_time_unit: Option<TimeUnit>,
+    /// The tokens for each entry of the trace's hash_ids [default: from its rows]
+    #[arg(long, value_name = "TOKENS", requires = "trace",
+        value_parser = clap::value_parser!(u32).range(1..))]
+    pub trace_block_tokens: Option<u32>,
     /// Divides the trace's timestamps
     #[arg(long, value_name = "FACTOR", default_value = "1", value_parser = parse_positive)]
     pub speed: f64,

@@ -185,7 +185,7 @@ impl RandomWorkload {
         })
     }
 
-    /// Returns one line for the arrivals and the cluster, and one for each application.
+    /// Returns lines on the arrivals, the cluster and each application.
     pub fn describe_draws(&self) -> Vec<String> {
         let applications = self.mix.applications.iter();
         let total_weight: f64 = applications
@@ -205,7 +205,8 @@ impl RandomWorkload {
                 application.weight / total_weight * 100.0
             )
         });
-        [summary].into_iter().chain(lines).collect()
+        let legend = "share of the requests: median lengths in tokens".to_owned();
+        [summary, legend].into_iter().chain(lines).collect()
     }
 }
 

@@ -142,12 +142,12 @@ pub struct GroupReport {
 }
 
 #[derive(Default)]
-pub(crate) struct Tally {
+pub(crate) struct GroupStatistics {
     pub counts: RequestCounts,
     pub ttft: LatencyHistogram,
 }
 
-impl Tally {
+impl GroupStatistics {
     pub fn add_record(&mut self, record: &RequestRecord, is_good: bool) {
         self.counts.add_record(record, is_good);
         self.ttft.add_seconds(record.get_first_token_latency());

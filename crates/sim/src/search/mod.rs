@@ -1,0 +1,375 @@
+//! Searches over simulations: the capacity of a fleet, and the fleet that a workload needs.
+
+mod grid;
+mod objective;
+mod steady_state;
+
+use std::iter::successors;
+
+use anyhow::{Context, ensure};
+use itertools::Itertools;
+use kvfleet_bench::{Ceiling, Report, SearchReport, SearchTrial, WorkloadName};
+use rayon::prelude::*;
+
+use crate::{Scenario, choose_thread_count};
+use grid::{Axis, Point, SearchGrid};
+pub use objective::Objective;
+use steady_state::add_warm_up;
+
+/// The ratio between neighboring loads of a capacity search.
+const LOAD_STEP: f64 = 1.005;
+/// A capacity search gives up at this share of the ceiling.
+const MIN_CEILING_SHARE: f64 = 0.01;
+/// A capacity search stops at this multiple of the ceiling, which only a lax objective reaches.
+const MAX_CEILING_SHARE: f64 = 20.0;
+/// The ratio between neighboring worker counts, before rounding.
+const WORKER_COUNT_STEP: f64 = 1.01;
+const MAX_WORKERS_PER_ROLE: f64 = 10_000.0;
+/// A search first covers up to this multiple of the resources that the ceiling needs.
+const FIRST_HEADROOM: f64 = 1.25;
+/// A search for a fleet over three times this size runs on a model of this many workers first.
+const MODEL_WORKER_COUNT: f64 = 80.0;
+/// Beyond this many workers for each core, fewer runs at a time save both time and memory.
+const WORKERS_PER_CORE: usize = 128;
+
+/// Runs one scenario.
+pub type RunScenario<'a> = &'a (dyn Fn(&Scenario) -> anyhow::Result<Report> + Sync);
+
+/// Each search returns the run of its answer, or else its last run with the most resources. The
+/// report's `search` tells which.
+#[derive(Clone, Copy)]
+pub struct Search<'a> {
+    pub objective: &'a Objective,
+    pub run: RunScenario<'a>,
+    /// The cores that simultaneous runs may use.
+    pub core_count: usize,
+    /// The threads of each run. By default the runs of a round divide the cores.
+    pub thread_count: Option<usize>,
+}
+
+/// One run and its verdict.
+struct Trial {
+    report: Report,
+    summary: SearchTrial,
+}
+
+impl Trial {
+    fn has_passed(&self) -> bool {
+        self.summary.misses.is_empty()
+    }
+}
+
+/// Returns the mean requests/s of `scenario` and its ceiling, without simulating it.
+fn measure_workload(scenario: &Scenario) -> anyhow::Result<(f64, Ceiling)> {
+    let (_, workload) = scenario.create_workload()?;
+    let plan = workload.get_plan().clone();
+    let demand = workload.measure_demand();
+    let seconds = (plan.scored_time.end - plan.scored_time.start).as_secs_f64();
+    let rate = demand.get_request_count() / seconds;
+    ensure!(
+        rate > 0.0,
+        "--find needs a workload with requests, but its scored time has none"
+    );
+    Ok((rate, demand.compute_ceiling(&plan.hardware, plan.fleet)))
+}
+
+/// A trace's speed stands for its load.
+fn multiply_load(scenario: &Scenario, factor: f64) -> Scenario {
+    let mut scenario = scenario.clone();
+    let workload = &mut scenario.workload;
+    workload.load *= factor;
+    workload.rate = workload.rate.map(|rate| rate * factor);
+    workload.speed *= factor;
+    for step in &mut workload.load_steps {
+        step.load *= factor;
+    }
+    scenario
+}
+
+/// `counts` holds the prefill and the decode workers.
+fn resize_fleet(scenario: &Scenario, counts: &[f64]) -> Scenario {
+    let mut scenario = scenario.clone();
+    scenario.topology.prefill_workers = counts[0].ceil() as u32;
+    scenario.topology.decode_workers = counts[1].ceil() as u32;
+    scenario
+}
+
+/// Returns `None` for `random`, whose next seed is another workload.
+fn change_seed(scenario: &Scenario) -> Option<Scenario> {
+    let mut scenario = scenario.clone();
+    scenario.workload.seed = scenario.workload.seed.wrapping_add(1);
+    (scenario.workload.workload != WorkloadName::Random).then_some(scenario)
+}
+
+fn describe_fleet(report: &Report) -> String {
+    let fleet = report.plan.fleet;
+    format!("{}+{} workers", fleet.prefill_workers, fleet.decode_workers)
+}
+
+impl Search<'_> {
+    /// Searches for the highest load at which the scenario's fleet meets the objective.
+    pub fn find_capacity(&self, scenario: &Scenario) -> anyhow::Result<Report> {
+        let (rate, ceiling) = measure_workload(scenario)?;
+        let ceiling_factor = ceiling.requests_per_second / rate;
+        // The resource is the ceiling over the load.
+        let values = successors(Some(1.0 / MAX_CEILING_SHARE), |value| {
+            Some(value * LOAD_STEP)
+        });
+        let values = values.take_while(|&value| value <= 1.0 / MIN_CEILING_SHARE);
+        let axis = Axis::new(values.collect(), 0.97, FIRST_HEADROOM);
+        let create_scenario = |values: &[f64]| {
+            let scenario = multiply_load(scenario, ceiling_factor / values[0]);
+            add_warm_up(&scenario, ceiling.requests_per_second)
+        };
+        let mut trials = Vec::new();
+        let answer = self.search_grid(vec![axis], &create_scenario, true, &mut trials)?;
+        let describe_answer = |trial: &Trial| {
+            let report = &trial.report;
+            format!(
+                "{:.1} requests/s on {}, which is {} and {:.1}% of the ceiling",
+                report.offered_requests_per_second,
+                describe_fleet(report),
+                trial.summary.load,
+                report.offered_requests_per_second / report.ceiling.requests_per_second * 100.0
+            )
+        };
+        self.create_report("the highest load", trials, answer, &describe_answer)
+    }
+
+    /// Searches for the fewest workers that meet the objective.
+    pub fn find_fleet(&self, scenario: &Scenario) -> anyhow::Result<Report> {
+        let workload = &scenario.workload;
+        ensure!(
+            workload.rate.is_some() && workload.load_steps.is_empty() || workload.trace.is_some(),
+            "--find fleet needs --rate or --trace, because a load is relative to the fleet"
+        );
+        let (rate, min_counts) = count_busy_workers(scenario)?;
+        let steady_scenario = add_warm_up(scenario, rate)?;
+        let scale = MODEL_WORKER_COUNT / (min_counts[0] + min_counts[1]);
+        let mut trials = Vec::new();
+        let answer = if scale < 1.0 / 3.0 {
+            let model = add_warm_up(&multiply_load(scenario, scale), rate * scale)?;
+            let model_counts = min_counts.map(|count| count * scale);
+            let model_answer = self.search_fleets(&model, model_counts, false, &mut trials)?;
+            for trial in &mut trials {
+                trial.summary.is_scale_model = true;
+            }
+            match model_answer.map(|index| trials[index].report.plan.fleet) {
+                Some(fleet) => {
+                    let counts = [fleet.prefill_workers, fleet.decode_workers];
+                    let counts = counts.map(|count| f64::from(count) / scale);
+                    self.confirm_scaled_fleet(&steady_scenario, min_counts, counts, &mut trials)?
+                }
+                None => None,
+            }
+        } else {
+            self.search_fleets(&steady_scenario, min_counts, true, &mut trials)?
+        };
+        let describe_answer = |trial: &Trial| {
+            format!(
+                "{} for {:.1} requests/s, which keep {:.1}+{:.1} fully busy",
+                describe_fleet(&trial.report),
+                trial.report.offered_requests_per_second,
+                min_counts[0],
+                min_counts[1]
+            )
+        };
+        self.create_report("the fewest workers", trials, answer, &describe_answer)
+    }
+
+    fn search_fleets(
+        &self,
+        scenario: &Scenario,
+        min_counts: [f64; 2],
+        is_confirmed: bool,
+        trials: &mut Vec<Trial>,
+    ) -> anyhow::Result<Option<usize>> {
+        let axes = min_counts.map(|min_count| {
+            // A burst or a TTFT objective can need several times the mean, and a split needs 8.
+            let max_count = (min_count * 8.0 + 16.0).min(MAX_WORKERS_PER_ROLE);
+            let counts = successors(Some(1.0), |count| Some(count * WORKER_COUNT_STEP));
+            let counts = counts
+                .map(f64::round)
+                .take_while(|&count| count <= max_count);
+            Axis::new(
+                counts.dedup().collect(),
+                min_count,
+                min_count * FIRST_HEADROOM + 1.0,
+            )
+        });
+        let create_scenario = |counts: &[f64]| Ok(resize_fleet(scenario, counts));
+        self.search_grid(axes.into(), &create_scenario, is_confirmed, trials)
+    }
+
+    /// Returns the index of the trial with the fewest resources that passed, on a second seed too
+    /// if `is_confirmed`.
+    fn search_grid(
+        &self,
+        axes: Vec<Axis>,
+        create_scenario: &dyn Fn(&[f64]) -> anyhow::Result<Scenario>,
+        is_confirmed: bool,
+        trials: &mut Vec<Trial>,
+    ) -> anyhow::Result<Option<usize>> {
+        let mut grid = SearchGrid::new(axes);
+        // The point and the trial index of each run on the first seed.
+        let mut first_runs: Vec<(Point, usize)> = Vec::new();
+        let mut confirmed_points = Vec::new();
+        let largest_point = grid
+            .choose_points(1)
+            .pop()
+            .context("the search has no candidate")?;
+        let width =
+            self.count_simultaneous_runs(&create_scenario(&grid.get_values(&largest_point))?);
+        loop {
+            let mut points = grid.choose_points(width);
+            let is_confirming = points.is_empty();
+            if is_confirming {
+                points = grid.list_best_points();
+                match points.first() {
+                    Some(best) if is_confirmed && !confirmed_points.contains(best) => {}
+                    best => {
+                        let run = first_runs.iter().find(|(point, _)| Some(point) == best);
+                        return Ok(run.map(|&(_, index)| index));
+                    }
+                }
+                points.retain(|point| !confirmed_points.contains(point));
+                points.truncate(width.min(4));
+            }
+            let mut scenarios = Vec::new();
+            for point in &points {
+                let scenario = create_scenario(&grid.get_values(point))?;
+                scenarios.extend(if is_confirming {
+                    change_seed(&scenario)
+                } else {
+                    Some(scenario)
+                });
+            }
+            if is_confirming {
+                confirmed_points.extend(points.clone());
+            }
+            for (point, trial) in points.into_iter().zip(self.run_round(scenarios)?) {
+                if !is_confirming {
+                    first_runs.push((point.clone(), trials.len()));
+                }
+                if !is_confirming || !trial.has_passed() {
+                    grid.record_result(point, trial.has_passed());
+                }
+                trials.push(trial);
+            }
+        }
+    }
+
+    /// Runs fleets with growing shares of a model's headroom at full size, on two seeds, and
+    /// returns the index of the first trial whose fleet passed on both. A large fleet averages its
+    /// load better than its model, so half of the headroom often suffices.
+    fn confirm_scaled_fleet(
+        &self,
+        scenario: &Scenario,
+        min_counts: [f64; 2],
+        scaled_counts: [f64; 2],
+        trials: &mut Vec<Trial>,
+    ) -> anyhow::Result<Option<usize>> {
+        let create_scenarios = |share: &f64| {
+            let counts = [0, 1].map(|role| {
+                let headroom =
+                    (scaled_counts[role] - min_counts[role]).max(0.02 * min_counts[role]);
+                (scaled_counts[role] + (share - 1.0) * headroom).max(1.0)
+            });
+            let scenario = resize_fleet(scenario, &counts);
+            let second_scenario = change_seed(&scenario);
+            [scenario].into_iter().chain(second_scenario)
+        };
+        let seed_count = create_scenarios(&1.0).count();
+        let width = self.count_simultaneous_runs(&resize_fleet(scenario, &scaled_counts));
+        for shares in [0.5, 1.0, 1.5, 2.0, 3.0, 5.0].chunks((width / seed_count).clamp(1, 2)) {
+            let first_index = trials.len();
+            trials.extend(self.run_round(shares.iter().flat_map(create_scenarios).collect())?);
+            let mut fleets = trials[first_index..].chunks(seed_count);
+            if let Some(position) = fleets.position(|runs| runs.iter().all(Trial::has_passed)) {
+                return Ok(Some(first_index + position * seed_count));
+            }
+        }
+        Ok(None)
+    }
+
+    fn count_simultaneous_runs(&self, scenario: &Scenario) -> usize {
+        let worker_count = scenario.topology.get_workers().len();
+        let cores_per_run = (self.thread_count).unwrap_or((worker_count / WORKERS_PER_CORE).max(1));
+        (self.core_count / cores_per_run).max(1)
+    }
+
+    fn run_round(&self, scenarios: Vec<Scenario>) -> anyhow::Result<Vec<Trial>> {
+        let cores_per_run = self.core_count / scenarios.len().max(1);
+        let run_trial = |mut scenario: Scenario| {
+            scenario.thread_count = (self.thread_count)
+                .unwrap_or(choose_thread_count(scenario.topology, cores_per_run));
+            let report = (self.run)(&scenario)?;
+            report.require_no_violations()?;
+            let load = match report.plan.load {
+                Some(load) => format!("load {load:.3}"),
+                None => format!("speed {:.3}", scenario.workload.speed),
+            };
+            let summary = SearchTrial::new(&report, load, self.objective.list_misses(&report));
+            Ok(Trial { report, summary })
+        };
+        scenarios
+            .into_par_iter()
+            .with_max_len(1)
+            .map(run_trial)
+            .collect()
+    }
+
+    fn create_report(
+        &self,
+        goal: &str,
+        trials: Vec<Trial>,
+        answer_index: Option<usize>,
+        describe_answer: &dyn Fn(&Trial) -> String,
+    ) -> anyhow::Result<Report> {
+        let get_headroom = |trial: &&Trial| {
+            let report = &trial.report;
+            f64::from(report.plan.fleet.get_worker_count()) / report.offered_requests_per_second
+        };
+        let answer = answer_index.map(|index| &trials[index]);
+        let failures = trials.iter().filter(|trial| !trial.has_passed());
+        let largest_failure =
+            failures.max_by(|first, second| get_headroom(first).total_cmp(&get_headroom(second)));
+        let mut report = answer
+            .or(largest_failure)
+            .context("the search ran nothing")?
+            .report
+            .clone();
+        report.search = Some(SearchReport {
+            objective: format!("{goal} with {}", self.objective),
+            answer: answer.map(describe_answer),
+            trials: trials.into_iter().map(|trial| trial.summary).collect(),
+        });
+        Ok(report)
+    }
+}
+
+/// Returns the mean requests/s of `scenario`, and the prefill and decode workers that it keeps busy.
+fn count_busy_workers(scenario: &Scenario) -> anyhow::Result<(f64, [f64; 2])> {
+    let count_workers = |scenario: &Scenario| {
+        let (rate, ceiling) = measure_workload(scenario)?;
+        let total =
+            scenario.topology.get_workers().len() as f64 * rate / ceiling.fleet_requests_per_second;
+        let counts = [
+            ceiling.ideal_prefill_share,
+            1.0 - ceiling.ideal_prefill_share,
+        ]
+        .map(|share| share * total);
+        ensure!(
+            counts
+                .iter()
+                .all(|&count| count <= MAX_WORKERS_PER_ROLE / FIRST_HEADROOM),
+            "{rate:.0} requests/s keep {:.0}+{:.0} workers busy, but a search is limited to {MAX_WORKERS_PER_ROLE} of each role",
+            counts[0],
+            counts[1]
+        );
+        Ok((rate, counts))
+    };
+    // The hit ratio depends on the fleet's size, and the mix on the warm-up.
+    let (rate, counts) = count_workers(scenario)?;
+    count_workers(&add_warm_up(&resize_fleet(scenario, &counts), rate)?)
+}
