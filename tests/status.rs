@@ -27,12 +27,13 @@ fn status_explains_a_request_and_survives_the_loss_of_nodes() {
     let body = json!({"model": "kvfleet-sim", "prompt": vec![7; 2000], "max_tokens": 1});
     let response = wait_until("a request is admitted", || {
         ureq::post(format!("{}/v1/completions", cluster.get_gateway_url(0)))
+            .header("x-request-id", "job/7 a")
             .content_type("application/json")
             .send(body.to_string())
             .ok()
     });
     let id = response.headers()["x-request-id"].to_str().unwrap();
-    let text = read_stdout(run_status(&cluster, &["--request", id]));
+    let text = read_stdout(run_status(&cluster, &["--json", "--request", id]));
     let decisions: Value = serde_json::from_str(&text).unwrap();
     let mut records =
         (decisions.as_object().unwrap().values()).flat_map(|records| records.as_array().unwrap());
@@ -41,9 +42,15 @@ fn status_explains_a_request_and_survives_the_loss_of_nodes() {
         .expect(&text);
     assert_eq!(admitted["prompt_tokens"], 2000);
 
+    let text = read_stdout(run_status(&cluster, &["--request", "job/7 a"]));
+    assert!(
+        text.contains(id) && text.contains("It completed") && text.contains("placed attempt 1"),
+        "{text}"
+    );
+
     let output = run_status(&cluster, &["--request", "0"]);
     assert!(!output.status.success());
-    assert!(String::from_utf8_lossy(&output.stderr).contains("no decision about request"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("No request has the id"));
 
     cluster.send_signal("scheduler-0", Signal::SIGKILL);
     cluster.send_signal("decode-1", Signal::SIGKILL);
@@ -55,6 +62,9 @@ fn status_explains_a_request_and_survives_the_loss_of_nodes() {
         };
         (has_row("http", "no status")
             && has_row("decode-1", "disconnected")
+            && has_row("scheduler-0", "lost")
+            && has_row("gateway-0", "active")
+            && text.contains("with impaired nodes")
             && has_row("decode ", "2 / 3"))
         .then_some(())
     });

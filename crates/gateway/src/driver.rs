@@ -5,7 +5,9 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{Clock, FinishReason, OutputLimits, Prompt, RequestId, Timestamp};
+use kvfleet_protocol::{
+    Clock, FinishReason, NetworkEvent, OutputLimits, Prompt, RequestId, Timestamp,
+};
 use kvfleet_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
@@ -14,6 +16,7 @@ use crate::answer_text::AnswerText;
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
 use crate::metrics::Metrics;
+use crate::monitoring::{REPORT_INTERVAL, Reporter};
 use crate::requests::{Output, RequestEvent, RequestManager, Submission};
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
@@ -268,10 +271,16 @@ pub(crate) struct Driver {
     commands: mpsc::UnboundedReceiver<Command>,
     clock: Clock,
     metrics: Arc<Metrics>,
+    reporter: Reporter,
 }
 
 impl Driver {
-    pub fn new(config: &Config, endpoint: Endpoint, metrics: Arc<Metrics>) -> (Self, Submitter) {
+    pub fn new(
+        config: &Config,
+        endpoint: Endpoint,
+        metrics: Arc<Metrics>,
+        reporter: Reporter,
+    ) -> (Self, Submitter) {
         let (sender, commands) = mpsc::unbounded_channel();
         let clock = Clock::start();
         let manager = RequestManager::new(config, rand::random());
@@ -282,6 +291,7 @@ impl Driver {
                 commands,
                 clock,
                 metrics,
+                reporter,
             },
             Submitter {
                 commands: sender,
@@ -294,6 +304,8 @@ impl Driver {
     pub async fn run(mut self) {
         let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now().into()));
         let mut timer_at = None;
+        let mut report_timer = tokio::time::interval(REPORT_INTERVAL);
+        report_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut commands = Vec::with_capacity(BATCH_SIZE);
         loop {
             tokio::select! {
@@ -301,17 +313,21 @@ impl Driver {
                     break;
                 },
                 event = self.endpoint.receive() => {
-                    self.manager.handle_network_event(self.clock.now(), event);
+                    self.handle_network_event(self.clock.now(), event);
                 }
                 () = &mut timer, if timer_at.is_some() => timer_at = None,
+                _ = report_timer.tick() => self.reporter.end_interval(self.clock.now(), &mut self.endpoint),
             }
             for command in commands.drain(..) {
                 self.handle_command(command);
             }
             // Messages that have already arrived go first: a peer that answered is not late.
             let now = self.clock.now();
-            for event in std::iter::from_fn(|| self.endpoint.try_receive()).take(BATCH_SIZE) {
-                self.manager.handle_network_event(now, event);
+            for _ in 0..BATCH_SIZE {
+                let Some(event) = self.endpoint.try_receive() else {
+                    break;
+                };
+                self.handle_network_event(now, event);
             }
             if self
                 .manager
@@ -332,7 +348,14 @@ impl Driver {
                     .reset(self.clock.to_instant(timeout_at).into());
             }
         }
+        self.reporter
+            .end_interval(self.clock.now(), &mut self.endpoint);
         self.endpoint.close().await;
+    }
+
+    fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
+        self.reporter.observe_event(now, &event, &mut self.endpoint);
+        self.manager.handle_network_event(now, event);
     }
 
     fn handle_command(&mut self, command: Command) {

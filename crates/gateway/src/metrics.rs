@@ -37,6 +37,7 @@ pub(crate) struct Metrics {
     pub ready: Gauge,
     pub has_credit: Gauge,
     credited_requests: Counter,
+    pub withdrawn: Gauge,
     hedges: Counter,
     failed_reservations: Counter,
     migrations: Counter,
@@ -127,6 +128,11 @@ impl Metrics {
                 registry,
                 "credited_requests",
                 "Requests admitted on credit",
+            ),
+            withdrawn: add_metric(
+                registry,
+                "withdrawn",
+                "1 while /health fails because this gateway cannot keep up",
             ),
             hedges: add_metric(
                 registry,

@@ -16,9 +16,9 @@ use tokio_util::sync::CancellationToken;
 use crate::cpu_pool::CpuPool;
 use crate::credentials::watch_credentials;
 use crate::driver::Driver;
-use crate::health::Health;
 use crate::http::{CompletionHandler, HttpThreads, Router, grow_receive_buffer, serve_connections};
 use crate::metrics::Metrics;
+use crate::monitoring::{Health, Reporter, RequestLog};
 use crate::priority::raise_thread_priority;
 use crate::tokenizer::Tokenizer;
 
@@ -61,7 +61,10 @@ pub async fn run_gateway(
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
     let metrics = Arc::new(Metrics::new(&mut registry));
-    let (driver, submitter) = Driver::new(&config, endpoint, metrics.clone());
+    let health = Arc::new(Health::new(metrics.ready.clone(), shutdown.clone()));
+    let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
+    let reporter = Reporter::new(health.clone(), log.clone(), metrics.clone());
+    let (driver, submitter) = Driver::new(&config, endpoint, metrics.clone(), reporter);
     let driver = tokio::spawn(driver.run());
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     // With two threads or more, one long prompt does not block the rest.
@@ -76,7 +79,6 @@ pub async fn run_gateway(
         thread_count => thread_count,
     })?;
     let config = Arc::new(config);
-    let health = Arc::new(Health::new(metrics.ready.clone(), shutdown.clone()));
     let completions = CompletionHandler::new(
         config.clone(),
         tokenizer,
@@ -89,6 +91,7 @@ pub async fn run_gateway(
         credentials.clone(),
         health.clone(),
         completions,
+        log,
         metrics.clone(),
     );
     // The accept loop runs on the first HTTP thread.

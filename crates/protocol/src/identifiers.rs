@@ -112,10 +112,14 @@ impl fmt::Display for RequestId {
     }
 }
 
+/// Also takes the `id` of an answer, which has a prefix.
 impl std::str::FromStr for RequestId {
     type Err = std::num::ParseIntError;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        u64::from_str_radix(text, 16).map(Self)
+        let digits = ["cmpl-", "chatcmpl-"]
+            .iter()
+            .find_map(|prefix| text.strip_prefix(prefix));
+        u64::from_str_radix(digits.unwrap_or(text), 16).map(Self)
     }
 }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, AdmissionCredit, AttemptId, DeletionMessage, HandoverMessage, MembershipUpdate,
-    NodeId, Plan, PlanReply, PlanRequest, PoolOrder, RejectionReason, Reservation, RoleProposal,
-    SchedulerHeartbeat, TokenBatch, TrafficSummary, WorkerReport,
+    AbortReason, AdmissionCredit, AttemptId, DeletionMessage, GatewayReport, HandoverMessage,
+    LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder,
+    RejectionReason, Reservation, RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficSummary,
+    WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -27,12 +28,20 @@ pub enum Message {
     PlanCancelled(AttemptId),
     /// To every scheduler, once a second.
     TrafficSummary(Box<TrafficSummary>),
+    GatewayReport(Box<GatewayReport>),
 
     // Scheduler to gateway.
     PlanReply(PlanReply),
     SchedulerHeartbeat(SchedulerHeartbeat),
     Membership(MembershipUpdate),
     Credit(Box<AdmissionCredit>),
+    /// Whether an overloaded gateway may fail `/health`. Sent when it changes.
+    WithdrawalPermit {
+        is_granted: bool,
+    },
+
+    /// Between a gateway and a scheduler.
+    Lookup(Box<LookupMessage>),
 
     // Gateway to worker.
     Reserve(Box<Reservation>),
@@ -65,6 +74,10 @@ pub enum Message {
     // Scheduler to worker.
     /// A clock value for the worker to echo.
     Ping(u64),
+    /// The scheduler's active workers, for [`WorkerReport::peer_worker_count`]. Sent with each ping.
+    FleetSize {
+        worker_count: u32,
+    },
     /// The shortest time between the stream's reports, once its snapshot is complete.
     ReportInterval(Duration),
     /// Asks for a new stream of reports.

@@ -148,6 +148,8 @@ pub struct WorkerReport {
     pub role: Option<Box<RoleStatus>>,
     /// Every extent has been sent on this stream.
     pub is_snapshot_complete: bool,
+    /// The most active workers that another scheduler has recently told this worker it has.
+    pub peer_worker_count: u32,
     pub echo: Option<PingEcho>,
     pub load: WorkerLoad,
     pub counters: WorkerCounters,

@@ -8,15 +8,13 @@ const BUCKET_COUNT: usize = 32;
 const FIRST_BUCKET_SECONDS: f64 = 0.01;
 const BUCKETS_PER_DOUBLING: f64 = 3.0;
 
-/// The requests of one gateway since its previous summary, or a sum of such summaries.
+/// The completed requests of one gateway since its previous summary, or a sum of such summaries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct TrafficSummary {
     pub completed_count: u64,
     /// Completed within the latency targets.
     pub good_count: u64,
-    pub refused_count: u64,
-    pub failed_count: u64,
     /// Of completed requests.
     pub prompt_tokens: u64,
     pub cached_tokens: u64,
@@ -41,8 +39,6 @@ impl TrafficSummary {
     pub fn add_summary(&mut self, other: &Self) {
         self.completed_count = self.completed_count.saturating_add(other.completed_count);
         self.good_count = self.good_count.saturating_add(other.good_count);
-        self.refused_count = self.refused_count.saturating_add(other.refused_count);
-        self.failed_count = self.failed_count.saturating_add(other.failed_count);
         self.prompt_tokens = self.prompt_tokens.saturating_add(other.prompt_tokens);
         self.cached_tokens = self.cached_tokens.saturating_add(other.cached_tokens);
         for (count, other) in std::iter::zip(&mut self.first_token_counts, other.first_token_counts)

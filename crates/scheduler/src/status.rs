@@ -1,24 +1,147 @@
 //! The JSON that a scheduler serves at `/status`, for `kvfleet status` and the live page.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kvfleet_config::PolicyName;
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{OutcomeTotals, Role};
 use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
 
 use crate::index::IndexSize;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SchedulerStatus {
+    /// Of the scheduler that answers.
+    pub name: String,
+    pub verdict: Verdict,
+    pub targets: Targets,
     pub policy: PolicyName,
     pub uptime_seconds: f64,
     pub overview: Overview,
+    /// The connected ones of `gateways`.
     pub gateway_names: Vec<String>,
+    pub gateways: Vec<GatewayStatus>,
+    /// As the gateways see them.
+    pub other_schedulers: Vec<PeerSchedulerStatus>,
     pub workers: Vec<WorkerStatus>,
     /// The most requested first.
     pub hot_prefixes: Vec<HotPrefix>,
+    /// The last 15 s.
+    pub recent_traffic: TrafficSample,
+    /// The most frequent first.
+    pub refusals: Vec<RefusalCount>,
     /// One sample for each second, the newest last.
     pub history: Vec<TrafficSample>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Verdict {
+    pub severity: Severity,
+    pub summary: String,
+    /// Sentences, the most severe first.
+    pub problems: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Severity {
+    /// Nothing is impaired, and no request has ended recently.
+    #[default]
+    Idle,
+    Good,
+    Warning,
+    Critical,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Targets {
+    pub good_ratio: f32,
+    pub first_token_seconds: f32,
+    pub token_interval_seconds: f32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefusalCount {
+    /// The `error.code`.
+    pub reason: String,
+    /// Per second, over the period of `recent_traffic`.
+    pub recent_rate: f32,
+    /// The sum over the listed gateways, each since its start.
+    pub total_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum GatewayCondition {
+    Active,
+    /// It refuses requests for causes of its own, but stays in its load balancer.
+    Overloaded,
+    /// It is overloaded, and fails `/health`.
+    Withdrawn,
+    /// It reaches no ready scheduler, or too few workers.
+    Unready,
+    Draining,
+    /// Connected, but without a recent report.
+    Silent,
+    /// It disconnected after it began to drain.
+    Stopped,
+    Lost,
+}
+
+impl GatewayCondition {
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Active | Self::Overloaded | Self::Withdrawn)
+    }
+}
+
+/// A gateway without a current report has no current figures.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    pub name: String,
+    pub address: SocketAddr,
+    pub condition: GatewayCondition,
+    /// The time since the last report, if that is not current.
+    pub absent_seconds: Option<f64>,
+    pub active_request_count: Option<u64>,
+    pub connected_worker_count: Option<u64>,
+    pub outcomes: OutcomeTotals,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum SchedulerCondition {
+    Ready,
+    /// It can plan, but its index lacks workers or their blocks.
+    Incomplete,
+    Unready,
+    /// No gateway reaches it.
+    Lost,
+    /// No gateway reports.
+    Unknown,
+}
+
+impl SchedulerCondition {
+    pub fn from_flags(is_ready: bool, is_index_complete: bool) -> Self {
+        match (is_ready, is_index_complete) {
+            (false, _) => Self::Unready,
+            (true, false) => Self::Incomplete,
+            (true, true) => Self::Ready,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerSchedulerStatus {
+    /// Its address, if no gateway has reached it.
+    pub name: String,
+    pub address: String,
+    pub condition: SchedulerCondition,
+    /// The time since a gateway reached it, if none does now.
+    pub absent_seconds: Option<f64>,
+    pub active_worker_count: Option<u32>,
 }
 
 /// The figures whose size does not depend on the fleet's.
@@ -28,6 +151,9 @@ pub struct Overview {
     pub is_index_complete: bool,
     pub prefill_workers: WorkerCounts,
     pub decode_workers: WorkerCounts,
+    /// The most active workers that another scheduler has.
+    pub peer_worker_count: u32,
+    pub degraded_worker_count: u32,
     pub gateway_count: u32,
     pub booking_count: u64,
     pub queued_event_count: u64,
@@ -55,8 +181,9 @@ pub struct Totals {
     pub good_request_count: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
 #[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
 pub enum WorkerCondition {
     Active,
     /// Active, but its extents are not all in the index yet.
@@ -66,23 +193,32 @@ pub enum WorkerCondition {
     Degraded,
     Suspended,
     Disconnected,
+    /// It disconnected after it began to drain.
+    Stopped,
+    /// Absent for longer than `scheduler.worker_removal_timeout`.
+    Lost,
 }
 
 impl WorkerCondition {
     pub fn is_available(self) -> bool {
-        !matches!(self, Self::Suspended | Self::Disconnected)
+        !matches!(
+            self,
+            Self::Suspended | Self::Disconnected | Self::Stopped | Self::Lost
+        )
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub name: Arc<str>,
-    pub address: std::net::SocketAddr,
+    pub address: SocketAddr,
     pub role: Role,
     pub condition: WorkerCondition,
     /// The evidence against a degraded worker, in words.
     #[serde(default)]
     pub degradation: Option<String>,
+    /// The time since the last report of a worker that is not available. Its figures are zero.
+    pub absent_seconds: Option<f64>,
     pub report_age_seconds: f32,
     pub usage: WorkerUsage,
 }
@@ -118,7 +254,7 @@ pub struct HotPrefix {
     pub target_replica_count: Option<u32>,
 }
 
-/// The whole fleet's traffic. Rates are per second, and ratios are shares of prompt tokens. A
+/// The whole fleet's traffic. Rates are per second, and hit ratios are shares of prompt tokens. A
 /// figure is absent if no request contributed to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TrafficSample {
@@ -126,6 +262,8 @@ pub struct TrafficSample {
     pub good_rate: f32,
     pub refused_rate: f32,
     pub failed_rate: f32,
+    /// Good requests over completed, refused and failed ones.
+    pub good_ratio: Option<f32>,
     pub first_token_p50_seconds: Option<f32>,
     pub first_token_p99_seconds: Option<f32>,
     pub hit_ratio: Option<f32>,

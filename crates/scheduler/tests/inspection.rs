@@ -7,7 +7,8 @@ use std::time::Duration;
 use common::harness::{GATEWAY, Harness, get_node_id};
 use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::{
-    BlockRange, FetchStep, Message, PoolQuery, RefusalReason, RequestId, Role, Tier, TrafficSummary,
+    BlockRange, FetchStep, GatewayReport, Message, PoolQuery, RefusalReason, RequestId, Role, Tier,
+    TrafficSummary,
 };
 use kvfleet_scheduler::telemetry::{DecisionResult, PlanState};
 
@@ -117,8 +118,13 @@ fn summaries_and_counters_become_rates_and_ratios() {
     let mut summary = TrafficSummary::default();
     summary.record_first_token(Duration::from_millis(300));
     summary.record_completion(2148, 1611, true);
-    summary.refused_count = 2;
-    for _ in 0..200 {
+    for index in 0..200 {
+        let mut report = GatewayReport::default();
+        report
+            .outcomes
+            .refused_counts
+            .insert("gateway_overload".into(), 1000 + 2 * index);
+        harness.receive_message(GATEWAY, Message::GatewayReport(report.into()));
         harness.plan_cached_blocks(&extend_chain(&[], 1, 4));
         harness.receive_message(GATEWAY, Message::TrafficSummary(Box::new(summary)));
         let counters = &mut harness.get_worker_mut(1).counters;
@@ -129,6 +135,8 @@ fn summaries_and_counters_become_rates_and_ratios() {
     let status = harness.scheduler.get_status(harness.now);
     let sample = status.history.last().unwrap();
     assert_eq!((sample.good_rate, sample.refused_rate), (20.0, 40.0));
+    assert_eq!(sample.good_ratio, Some(1.0 / 3.0));
+    assert_eq!(status.refusals[0].total_count, 1398);
     assert_eq!(
         (sample.hit_ratio, sample.ssd_hit_ratio),
         (Some(0.75), Some(512.0 / 2148.0))

@@ -249,6 +249,23 @@ impl Endpoint {
         self.connections.contains_key(&peer)
     }
 
+    /// Returns the addresses of the schedulers in rank order, each with its peer if connected.
+    pub fn list_schedulers(&self) -> Vec<(String, Option<NodeId>)> {
+        let find_peer = |origin| {
+            let mut connections = self.connections.iter();
+            connections
+                .find_map(|(&peer, connection)| (connection.origin == origin).then_some(peer))
+        };
+        (self.schedulers.iter_addresses())
+            .map(|(address, dialer_id)| {
+                (
+                    address.to_owned(),
+                    find_peer(Origin::Scheduler { dialer_id }),
+                )
+            })
+            .collect()
+    }
+
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.dialer_context.control.metrics.register(registry);
         if self.info.role.is_worker() {

@@ -48,6 +48,11 @@ impl SchedulerList {
         }
     }
 
+    /// Yields each address with its dialer's id.
+    pub fn iter_addresses(&self) -> impl Iterator<Item = (&str, u32)> {
+        (self.dialers.iter()).map(|dialer| (dialer.address.as_str(), dialer.id))
+    }
+
     /// Returns `None` if the dialer's address has left the list.
     pub fn find_rank(&self, dialer_id: u32) -> Option<u32> {
         let index = self

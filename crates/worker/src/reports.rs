@@ -14,6 +14,9 @@ use kvfleet_store::{SnapshotCursor, Store};
 /// A tick index at which every stream is due.
 pub(crate) const ALL_STREAMS: u64 = 0;
 
+/// A scheduler's count of workers is passed on to the others for this long.
+const FLEET_SIZE_LIFETIME: Duration = Duration::from_secs(3);
+
 struct ReportStream {
     scheduler: NodeId,
     next_sequence_number: u64,
@@ -23,6 +26,8 @@ struct ReportStream {
     snapshot_credit: u32,
     /// The last ping's value and arrival time.
     ping: Option<(u64, Timestamp)>,
+    /// The scheduler's last count of active workers, and its arrival time.
+    fleet_size: Option<(u32, Timestamp)>,
     /// A multiple of `Reporter::ticks_per_report`.
     ticks_per_report: u64,
     /// What other streams have reported, and this one has not.
@@ -95,6 +100,7 @@ impl Reporter {
             snapshot: Some(SnapshotCursor::default()),
             snapshot_credit: INITIAL_SNAPSHOT_BLOCKS,
             ping: previous.and_then(|stream| stream.ping),
+            fleet_size: None,
             ticks_per_report: self.ticks_per_report,
             updates: Vec::new(),
             events: Vec::new(),
@@ -114,6 +120,7 @@ impl Reporter {
         };
         match message {
             Message::Ping(value) => stream.ping = Some((value, now)),
+            Message::FleetSize { worker_count } => stream.fleet_size = Some((worker_count, now)),
             Message::ReportInterval(interval) => {
                 let report_count = interval.div_duration_f64(self.report_interval) as u32;
                 stream.ticks_per_report = self.ticks_per_report * u64::from(report_count.max(1));
@@ -135,7 +142,9 @@ impl Reporter {
     ) {
         let changes = (contents.updates, store.take_events());
         let copies = std::iter::repeat_n(changes, self.streams.len());
-        for (stream, (updates, events)) in self.streams.iter_mut().zip(copies) {
+        for (index, (updates, events)) in copies.enumerate() {
+            let peer_worker_count = self.find_peer_worker_count(now, index);
+            let stream = &mut self.streams[index];
             append_items(&mut stream.updates, updates);
             append_items(&mut stream.events, events);
             stream.fetches.extend_from_slice(&contents.fetches);
@@ -145,6 +154,7 @@ impl Reporter {
             let mut report = Box::new(WorkerReport {
                 load: contents.load.clone(),
                 counters: contents.counters,
+                peer_worker_count,
                 updates: std::mem::take(&mut stream.updates),
                 events: std::mem::take(&mut stream.events),
                 fetches: std::mem::take(&mut stream.fetches),
@@ -174,6 +184,13 @@ impl Reporter {
                 Message::Report(report),
             ));
         }
+    }
+
+    fn find_peer_worker_count(&self, now: Timestamp, stream_index: usize) -> u32 {
+        (self.streams.iter().enumerate())
+            .filter_map(|(index, stream)| stream.fleet_size.filter(|_| index != stream_index))
+            .filter(|&(_, received_at)| now - received_at < FLEET_SIZE_LIFETIME)
+            .fold(0, |largest, (worker_count, _)| largest.max(worker_count))
     }
 
     #[inline]

@@ -9,6 +9,7 @@ use super::response::{JsonResponse, build_error_response, insert_duration_header
 use crate::driver::Completion;
 use crate::error::{ApiError, ErrorKind};
 use crate::metrics::{GaugeGuard, Metrics};
+use crate::monitoring::{RequestEnd, RequestLog};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Usage {
@@ -31,20 +32,36 @@ pub(super) struct RequestRecord {
     pub admitted_after: Option<Duration>,
     pub active_requests: GaugeGuard,
     metrics: Arc<Metrics>,
+    log: Arc<RequestLog>,
+    log_index: usize,
     outcome: &'static str,
     reason: &'static str,
+    message: Option<Box<str>>,
+    token_counts: Option<[u32; 3]>,
 }
 
 impl RequestRecord {
-    pub fn new(id: RequestId, metrics: Arc<Metrics>) -> Self {
+    pub fn new(
+        id: RequestId,
+        caller_id: Option<&str>,
+        log: Arc<RequestLog>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        if let Some(caller_id) = caller_id {
+            tracing::debug!(request_id = %id, ?caller_id, "request started");
+        }
         Self {
             id,
             arrived_at: Instant::now(),
             admitted_after: None,
             active_requests: GaugeGuard::new(&metrics.active_requests),
             metrics,
+            log_index: log.record_start(id, caller_id),
+            log,
             outcome: "cancelled",
             reason: "disconnect",
+            message: None,
+            token_counts: None,
         }
     }
 
@@ -53,6 +70,11 @@ impl RequestRecord {
             "completed",
             get_finish_reason_name(completion.finish_reason),
         );
+        self.token_counts = Some([
+            usage.prompt_tokens,
+            completion.cached_tokens,
+            usage.completion_tokens,
+        ]);
         self.metrics
             .prompt_tokens
             .inc_by(usage.prompt_tokens.into());
@@ -76,6 +98,8 @@ impl RequestRecord {
 
     pub fn record_error(&mut self, error: &ApiError) {
         self.reason = error.code;
+        // The message of an invalid request may quote it.
+        self.message = (error.kind != ErrorKind::Invalid).then(|| error.message.as_str().into());
         self.outcome = match error.kind {
             ErrorKind::Invalid => "invalid",
             ErrorKind::Refused => {
@@ -95,6 +119,15 @@ impl RequestRecord {
 impl Drop for RequestRecord {
     fn drop(&mut self) {
         self.metrics.record_outcome(self.outcome, self.reason);
+        let end = RequestEnd {
+            outcome: self.outcome,
+            reason: self.reason,
+            message: self.message.take(),
+            admitted_after: self.admitted_after,
+            duration: self.arrived_at.elapsed(),
+            token_counts: self.token_counts,
+        };
+        self.log.record_end(self.log_index, end);
         if let Some(admitted_after) = self.admitted_after {
             self.metrics
                 .admission_seconds

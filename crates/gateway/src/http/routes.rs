@@ -20,18 +20,23 @@ use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response, get_unix_time};
 use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
-use crate::health::Health;
 use crate::metrics::Metrics;
+use crate::monitoring::{Health, RequestLog};
 use crate::parsing::Api;
 
 const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
 const MAX_TIMEOUT_MS: u64 = 7 * 24 * 3_600_000;
+/// The headers in which a caller gives its own id of a request. OpenAI documents the second.
+const CALLER_ID_HEADERS: [&str; 2] = ["x-request-id", "x-client-request-id"];
+/// A longer id of a caller is not recorded.
+const MAX_CALLER_ID_BYTES: usize = 512;
 
 pub(crate) struct Router {
     config: Arc<Config>,
     credentials: CurrentCredentials,
     health: Arc<Health>,
     completions: Arc<CompletionHandler>,
+    log: Arc<RequestLog>,
     metrics: Arc<Metrics>,
     backlog: BacklogMonitor,
     next_request_id: AtomicU64,
@@ -51,6 +56,7 @@ impl Router {
         credentials: CurrentCredentials,
         health: Arc<Health>,
         completions: Arc<CompletionHandler>,
+        log: Arc<RequestLog>,
         metrics: Arc<Metrics>,
     ) -> Self {
         Self {
@@ -58,6 +64,7 @@ impl Router {
             credentials,
             health,
             completions,
+            log,
             metrics,
             backlog: BacklogMonitor::default(),
             next_request_id: AtomicU64::new(rand::random()),
@@ -94,6 +101,7 @@ impl Router {
         }
         let is_last = connection.closing.is_cancelled()
             || self.health.is_draining()
+            || self.health.is_withdrawn()
             || matches!(
                 response.status(),
                 StatusCode::REQUEST_TIMEOUT | StatusCode::PAYLOAD_TOO_LARGE
@@ -117,7 +125,12 @@ impl Router {
         mut incoming: RequestBody,
         connection: &ConnectionState,
     ) -> Response {
-        let mut record = RequestRecord::new(id, self.metrics.clone());
+        let mut record = RequestRecord::new(
+            id,
+            get_caller_id(&headers),
+            self.log.clone(),
+            self.metrics.clone(),
+        );
         let socket = &connection.socket;
         match self.check_head(api, headers, &mut incoming, connection, &record) {
             Ok(head) => {
@@ -249,6 +262,16 @@ fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteErro
         _ => (method == Method::GET || method == Method::HEAD, "GET, HEAD"),
     };
     (is_allowed.then_some(route)).ok_or(RouteError::WrongMethod { allowed_methods })
+}
+
+fn get_caller_id(headers: &HeaderMap) -> Option<&str> {
+    let value = CALLER_ID_HEADERS
+        .iter()
+        .find_map(|&name| headers.get(name))?;
+    value
+        .to_str()
+        .ok()
+        .filter(|id| id.len() <= MAX_CALLER_ID_BYTES)
 }
 
 fn parse_timeout(value: &HeaderValue) -> Result<Duration, ApiError> {

@@ -30,8 +30,6 @@ impl OutcomeSummary {
         block_tokens: u32,
     ) {
         match event {
-            QueuedEvent::Refused(_) => self.summary.refused_count += 1,
-            QueuedEvent::Failed(_) => self.summary.failed_count += 1,
             QueuedEvent::Completed(..) => {
                 let first_token_after = request.first_token_at - request.submission.arrived_at;
                 let interval_count = request.output.len() as u32 - 1;

@@ -28,7 +28,7 @@ const MAX_REPORT_WAIT: Duration = Duration::from_millis(250);
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An admin request, which runs between decisions.
-pub(super) type Inspection = Box<dyn FnOnce(&Scheduler, Timestamp) + Send>;
+pub(super) type Inspection = Box<dyn FnOnce(&mut Scheduler, Timestamp) + Send>;
 
 pub(super) struct DecisionLoop {
     clock: Clock,
@@ -94,7 +94,7 @@ impl DecisionLoop {
             tokio::select! {
                 biased;
                 () = &mut cancellation => return self.gateways,
-                Some(inspect) = self.inspections.recv() => inspect(&self.scheduler, self.clock.now()),
+                Some(inspect) = self.inspections.recv() => inspect(&mut self.scheduler, self.clock.now()),
                 Some((query, answer)) = self.pool_queries.recv() => {
                     let _ = answer.send(self.scheduler.handle_pool_query(&query));
                 }

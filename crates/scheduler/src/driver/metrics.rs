@@ -112,6 +112,11 @@ impl Collector for OverviewCollector {
                 overview.gateway_count.into(),
             ),
             (
+                "degraded_workers",
+                "Workers that their peers cannot use, or whose SSD is slow.",
+                overview.degraded_worker_count.into(),
+            ),
+            (
                 "bookings",
                 "Plans whose capacity is booked.",
                 overview.booking_count,

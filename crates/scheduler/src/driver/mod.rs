@@ -5,6 +5,8 @@
 //! does handshakes, pool clients and the admin port.
 
 mod decision_loop;
+mod inspector;
+mod lookup;
 mod metrics;
 mod relay;
 mod routes;
@@ -22,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Scheduler;
 use crate::status::Overview;
 use decision_loop::DecisionLoop;
+use inspector::Inspector;
 use metrics::DecisionMetrics;
 use relay::Relay;
 use socket_threads::SocketThreads;
@@ -48,6 +51,10 @@ pub async fn run_scheduler(
 
     let (overview_sender, overview) = watch::channel(Overview::default());
     let (inspection_sender, inspections) = mpsc::channel(INSPECTION_QUEUE_CAPACITY);
+    let inspector = Inspector {
+        scheduler_name: endpoint.info().name.clone(),
+        inspections: inspection_sender,
+    };
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
     let metrics = DecisionMetrics::register(&mut registry, overview.clone());
@@ -78,7 +85,7 @@ pub async fn run_scheduler(
 
     let is_healthy = move || overview.borrow().is_ready;
     tokio::select! {
-        () = admin.serve(is_healthy, registry, routes::create_router(inspection_sender)) => {
+        () = admin.serve(is_healthy, registry, routes::create_router(inspector)) => {
             anyhow::bail!("the admin server stopped")
         }
         gateways = end_receiver => drop(gateways.context("the decision thread panicked")?),

@@ -1,16 +1,27 @@
 //! Read-only views of the scheduler, for the admin port and for checks.
 
+use std::collections::BTreeMap;
+
 use kvfleet_protocol::{RequestId, Role, SchedulerState, Tier, Timestamp};
 
 use super::Scheduler;
 use super::workers::Worker;
+use crate::WorkerIndex;
 use crate::index::ChainLookup;
-use crate::status::{HotPrefix, Overview, SchedulerStatus, WorkerCondition, WorkerStatus};
-use crate::telemetry::DecisionRecord;
+use crate::status::{
+    GatewayStatus, HotPrefix, Overview, RefusalCount, SchedulerStatus, Targets, Verdict,
+    WorkerCondition, WorkerStatus, WorkerUsage,
+};
+use crate::telemetry::{DecisionRecord, judge_status};
+
+/// The share of requests that must be good.
+const TARGET_GOOD_RATIO: f32 = 0.99;
 
 impl Worker {
     fn get_condition(&self, is_degraded: bool) -> WorkerCondition {
-        if !self.is_connected {
+        if !self.is_connected && self.is_draining {
+            WorkerCondition::Stopped
+        } else if !self.is_connected {
             WorkerCondition::Disconnected
         } else if !self.is_active {
             WorkerCondition::Suspended
@@ -24,25 +35,35 @@ impl Worker {
             WorkerCondition::Active
         }
     }
-
-    fn get_status(&self, degradation: Option<String>) -> WorkerStatus {
-        WorkerStatus {
-            name: self.name.clone(),
-            address: self.id.to_address(),
-            role: self.role,
-            condition: self.get_condition(degradation.is_some()),
-            degradation,
-            report_age_seconds: self.stream.get_report_age().as_secs_f32(),
-            usage: self
-                .meter
-                .as_ref()
-                .map(|meter| meter.usage)
-                .unwrap_or_default(),
-        }
-    }
 }
 
 impl Scheduler {
+    pub(super) fn get_worker_status(&self, index: WorkerIndex) -> WorkerStatus {
+        let (worker, degradation) = (
+            &self.workers[index],
+            self.health.describe_degradation(index),
+        );
+        let mut status = WorkerStatus {
+            name: worker.name.clone(),
+            address: worker.id.to_address(),
+            role: worker.role,
+            condition: worker.get_condition(degradation.is_some()),
+            degradation: None,
+            absent_seconds: None,
+            report_age_seconds: 0.0,
+            usage: WorkerUsage::default(),
+        };
+        if status.condition.is_available() {
+            status.degradation = degradation;
+            status.report_age_seconds = worker.stream.get_report_age().as_secs_f32();
+            status.usage = (worker.meter.as_ref()).map_or(status.usage, |meter| meter.usage);
+        } else {
+            let silence = self.silence_clock.get_time() - worker.last_seen_at;
+            status.absent_seconds = Some(silence.as_secs_f64());
+        }
+        status
+    }
+
     pub fn get_state(&self) -> SchedulerState {
         let connected = self
             .workers
@@ -63,6 +84,7 @@ impl Scheduler {
         let mut overview = Overview {
             is_ready: self.readiness.heartbeat.is_ready,
             is_index_complete: self.readiness.heartbeat.is_index_complete,
+            peer_worker_count: self.readiness.get_peer_worker_count(),
             gateway_count: self.gateways.iter_names().len() as u32,
             booking_count: self.planner.get_booking_count(),
             queued_event_count: self.index_feed.get_backlog().get_event_count() as u64,
@@ -70,7 +92,9 @@ impl Scheduler {
             totals: self.totals,
             ..Overview::default()
         };
-        for (_, worker) in self.workers.iter() {
+        for (index, worker) in self.workers.iter() {
+            overview.degraded_worker_count +=
+                u32::from(self.health.describe_degradation(index).is_some());
             let counts = match worker.role {
                 Role::Prefill => &mut overview.prefill_workers,
                 _ => &mut overview.decode_workers,
@@ -81,20 +105,34 @@ impl Scheduler {
         overview
     }
 
+    /// The name is left empty, for the driver.
     pub fn get_status(&self, now: Timestamp) -> SchedulerStatus {
-        SchedulerStatus {
+        let gateways = self.gateway_monitor.list_gateways(now);
+        let (recent_traffic, refusal_rates) = self.traffic.summarize_recent_traffic();
+        let workers = (self.workers.iter()).map(|(index, _)| self.get_worker_status(index));
+        let requests = &self.config.requests;
+        let mut status = SchedulerStatus {
+            name: String::new(),
+            verdict: Verdict::default(),
+            targets: Targets {
+                good_ratio: TARGET_GOOD_RATIO,
+                first_token_seconds: requests.first_token_target.as_secs_f32(),
+                token_interval_seconds: requests.token_interval_target.as_secs_f32(),
+            },
             policy: self.config.policy.name,
             uptime_seconds: (now - self.started_at).as_secs_f64(),
             overview: self.get_overview(),
             gateway_names: self.gateways.iter_names().cloned().collect(),
-            workers: self
-                .workers
-                .iter()
-                .map(|(index, worker)| worker.get_status(self.health.describe_degradation(index)))
-                .collect(),
+            refusals: count_refusals(&gateways, &refusal_rates),
+            gateways,
+            other_schedulers: self.gateway_monitor.list_schedulers(now),
+            workers: workers.chain(self.departures.iter_workers(now)).collect(),
             hot_prefixes: self.find_hot_prefixes(now),
+            recent_traffic,
             history: self.traffic.samples.iter().copied().collect(),
-        }
+        };
+        status.verdict = judge_status(&status);
+        status
     }
 
     /// Returns this scheduler's recorded decisions about `request`, the oldest first.
@@ -126,4 +164,24 @@ impl Scheduler {
         }
         hot_prefixes
     }
+}
+
+fn count_refusals(gateways: &[GatewayStatus], rates: &BTreeMap<String, f32>) -> Vec<RefusalCount> {
+    let mut totals = BTreeMap::<_, u64>::new();
+    for (reason, &count) in gateways
+        .iter()
+        .flat_map(|gateway| &gateway.outcomes.refused_counts)
+    {
+        let total = totals.entry(reason).or_default();
+        *total = total.saturating_add(count);
+    }
+    let mut refusals: Vec<_> = (totals.into_iter())
+        .map(|(reason, total_count)| RefusalCount {
+            reason: reason.clone(),
+            recent_rate: rates.get(reason).copied().unwrap_or(0.0),
+            total_count,
+        })
+        .collect();
+    refusals.sort_by_key(|refusal| std::cmp::Reverse(refusal.total_count));
+    refusals
 }

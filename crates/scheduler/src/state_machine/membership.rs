@@ -81,6 +81,8 @@ impl Scheduler {
                 tracing::info!(worker = ?worker.name, "removing a worker");
                 // If the worker still runs, it reconnects and starts a new stream.
                 self.outputs.push_back(NetworkCommand::Reset(worker.id));
+                self.departures
+                    .record_removal(now, self.get_worker_status(index));
                 self.remove_worker(index, true);
             }
         }

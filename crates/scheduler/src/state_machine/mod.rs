@@ -8,6 +8,7 @@ mod index_feed;
 mod inspection;
 mod log_relay;
 mod membership;
+mod monitoring;
 mod pool_queries;
 mod readiness;
 mod report_stream;
@@ -29,7 +30,9 @@ use crate::health::HealthMonitor;
 use crate::index::{ChainLookup, LiveEvents, SharedIndex};
 use crate::planner::{Headroom, Planner};
 use crate::status::Totals;
-use crate::telemetry::{DecisionLog, PlanState, PrefixSampler, TrafficHistory};
+use crate::telemetry::{
+    DecisionLog, Departures, GatewayMonitor, Lookups, PlanState, PrefixSampler, TrafficHistory,
+};
 use gateways::GatewayTable;
 use index_feed::IndexFeed;
 use log_relay::LogRelay;
@@ -63,6 +66,9 @@ pub struct Scheduler {
     decisions: DecisionLog,
     prefix_sampler: PrefixSampler,
     traffic: TrafficHistory,
+    gateway_monitor: GatewayMonitor,
+    departures: Departures,
+    lookups: Lookups,
 }
 
 impl Scheduler {
@@ -88,6 +94,9 @@ impl Scheduler {
             decisions: DecisionLog::new(config.scheduler.decision_history, now),
             prefix_sampler: PrefixSampler::default(),
             traffic: TrafficHistory::new(now),
+            gateway_monitor: GatewayMonitor::default(),
+            departures: Departures::default(),
+            lookups: Lookups::default(),
         }
     }
 
@@ -140,6 +149,7 @@ impl Scheduler {
                 }
             }
         }
+        self.observe_event(now, event);
     }
 
     /// Does a bounded amount of work. While index events are queued, the next timeout has passed.
@@ -216,7 +226,6 @@ impl Scheduler {
 
     fn handle_plan_request(&mut self, now: Timestamp, gateway: NodeId, request: &PlanRequest) {
         self.last_planned_at = now;
-        self.decisions.prefetch_next_record();
         let (result, explanation) = if self.readiness.heartbeat.is_ready {
             let decision = self
                 .planner

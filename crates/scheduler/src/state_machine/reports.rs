@@ -43,6 +43,7 @@ impl Scheduler {
         self.record_usage(now, index, report);
 
         let report_interval = self.select_report_interval(now);
+        let worker_count = self.readiness.heartbeat.active_worker_count;
         let worker = &mut self.workers[index];
         worker.is_draining = report.load.is_draining;
         let (id, stream) = (worker.id, &mut worker.stream);
@@ -51,6 +52,12 @@ impl Scheduler {
         self.index_feed
             .submit_events(index, stream.get_live_number(), events);
         stream.send_due_ping(now, report_interval, |message| {
+            if matches!(message, Message::Ping(_)) {
+                (self.outputs).push_back(NetworkCommand::Send(
+                    id,
+                    Message::FleetSize { worker_count },
+                ));
+            }
             self.outputs.push_back(NetworkCommand::Send(id, message))
         });
         let age = stream.get_report_age();

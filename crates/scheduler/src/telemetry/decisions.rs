@@ -8,7 +8,6 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use crate::planner::Explanation;
-use crate::prefetch::prefetch_value;
 
 /// A plan can be admitted and then cancelled.
 const STATE_CHANGES_PER_DECISION: usize = 2;
@@ -52,6 +51,61 @@ pub struct DecisionRecord {
     pub explanation: Option<Explanation>,
 }
 
+impl DecisionRecord {
+    /// Returns sentences whose subject is the scheduler.
+    pub(crate) fn describe_decision(
+        &self,
+        block_tokens: u32,
+        get_worker_name: impl Fn(SocketAddr) -> String,
+    ) -> String {
+        let subject = format!(
+            "attempt {} ({} prompt tokens)",
+            self.attempt, self.prompt_tokens
+        );
+        let figures = self.explanation.unwrap_or_default();
+        let mut text = match &self.result {
+            DecisionResult::Placed {
+                state,
+                prefill_workers,
+                decode_worker,
+            } => format!(
+                "placed {subject} on {} for prefill and {} for decode, expecting {} cached tokens. {}",
+                Vec::from_iter(prefill_workers.iter().copied().map(&get_worker_name)).join(" and "),
+                get_worker_name(*decode_worker),
+                figures.cached_blocks * block_tokens,
+                match state {
+                    PlanState::Proposed => "The gateway has not confirmed this plan.",
+                    PlanState::Admitted => "The gateway used this plan.",
+                    PlanState::Cancelled => "The gateway dropped this plan before the first token.",
+                },
+            ),
+            DecisionResult::Refused { reason } => {
+                format!("refused {subject}: {}.", describe_reason(*reason))
+            }
+        };
+        if figures.predicted_first_token_seconds > 0.0 {
+            text += &format!(
+                " It predicted the first token after {:.0} ms, with a budget of {:.0} ms.",
+                figures.predicted_first_token_seconds * 1e3,
+                figures.first_token_budget_seconds * 1e3,
+            );
+        }
+        text
+    }
+}
+
+fn describe_reason(reason: RefusalReason) -> &'static str {
+    match reason {
+        RefusalReason::Unavailable => "it was not ready, or reached no worker of one role",
+        RefusalReason::PrefillOverload => "the prefill workers had no capacity for it",
+        RefusalReason::DecodeOverload => "the decode workers had no capacity for it",
+        RefusalReason::OverFairShare => {
+            "the fleet was overloaded, and its tenant, priority or prompt length was over its share"
+        }
+        RefusalReason::DeadlineTooShort => "the answer could not end before its deadline",
+    }
+}
+
 pub(crate) struct DecisionLog {
     capacity: usize,
     started_at: Timestamp,
@@ -64,30 +118,12 @@ pub(crate) struct DecisionLog {
 
 impl DecisionLog {
     pub fn new(capacity: usize, now: Timestamp) -> Self {
-        // Written once, or this ring would fault in new pages long after `records` is full.
-        let attempt = AttemptId {
-            request: RequestId(0),
-            number: 0,
-        };
-        let mut state_changes = VecDeque::new();
-        state_changes.resize(
-            capacity * STATE_CHANGES_PER_DECISION,
-            (attempt, PlanState::Proposed),
-        );
-        state_changes.clear();
         Self {
             capacity,
             started_at: now,
             request_ids: VecDeque::with_capacity(capacity),
             records: VecDeque::with_capacity(capacity),
-            state_changes,
-        }
-    }
-
-    /// A full ring overwrites its oldest record.
-    pub fn prefetch_next_record(&self) {
-        if let Some(record) = self.records.front() {
-            prefetch_value(record);
+            state_changes: VecDeque::with_capacity(capacity * STATE_CHANGES_PER_DECISION),
         }
     }
 

@@ -1,13 +1,21 @@
-//! What the scheduler records for operators. Nothing here affects a decision.
+//! What the scheduler records for operators. Nothing here affects a plan.
 
 mod decisions;
+mod departures;
+mod gateways;
+mod lookups;
 mod prefixes;
 mod traffic;
 mod usage;
+mod verdict;
 
 pub use crate::planner::Explanation;
 pub(crate) use decisions::DecisionLog;
 pub use decisions::{DecisionRecord, DecisionResult, PlanState};
+pub(crate) use departures::Departures;
+pub(crate) use gateways::GatewayMonitor;
+pub(crate) use lookups::{LookupReply, LookupTarget, Lookups};
 pub(crate) use prefixes::PrefixSampler;
 pub(crate) use traffic::TrafficHistory;
 pub(crate) use usage::{USAGE_WINDOW, UsageMeter};
+pub(crate) use verdict::judge_status;

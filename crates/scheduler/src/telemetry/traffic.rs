@@ -1,9 +1,9 @@
 //! The fleet's recent goodput, latency and hit ratio, from gateways' summaries.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kvfleet_protocol::{Timestamp, TrafficSummary};
+use kvfleet_protocol::{OutcomeTotals, Timestamp, TrafficSummary};
 
 use crate::status::TrafficSample;
 
@@ -12,11 +12,15 @@ const SAMPLE_COUNT: usize = 300;
 /// A sample covers this many intervals. Gateways send summaries on their own clocks, so one
 /// interval can hold none or two of a gateway's.
 const SMOOTHED_INTERVAL_COUNT: usize = 5;
+/// The verdict covers this many intervals.
+const RECENT_INTERVAL_COUNT: usize = 15;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(crate) struct TrafficInterval {
     duration: Duration,
     pub summary: TrafficSummary,
+    failed_count: u64,
+    refused_counts: BTreeMap<String, u64>,
     pub ssd_hit_tokens: u64,
     /// The divisor of `ssd_hit_tokens`. The summary counts a prompt seconds later, when it ends.
     pub planned_tokens: u64,
@@ -39,13 +43,36 @@ impl TrafficHistory {
         }
     }
 
+    /// Counts the difference between two reports of one gateway.
+    pub fn record_outcomes(&mut self, previous: &OutcomeTotals, totals: &OutcomeTotals) {
+        let add_count = |sum: &mut u64, total: u64, earlier| {
+            *sum = sum.saturating_add(total.saturating_sub(earlier))
+        };
+        add_count(
+            &mut self.current.failed_count,
+            totals.failed_count,
+            previous.failed_count,
+        );
+        for (reason, &total) in &totals.refused_counts {
+            let earlier = previous.refused_counts.get(reason).copied().unwrap_or(0);
+            add_count(
+                self.current
+                    .refused_counts
+                    .entry(reason.clone())
+                    .or_default(),
+                total,
+                earlier,
+            );
+        }
+    }
+
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.current.duration = now - self.current_started_at;
         if self.current.duration < SAMPLE_INTERVAL {
             return;
         }
         self.current_started_at = now;
-        if self.recent_intervals.len() == SMOOTHED_INTERVAL_COUNT {
+        if self.recent_intervals.len() == RECENT_INTERVAL_COUNT {
             self.recent_intervals.pop_front();
         }
         self.recent_intervals
@@ -53,28 +80,59 @@ impl TrafficHistory {
         if self.samples.len() == SAMPLE_COUNT {
             self.samples.pop_front();
         }
-        self.samples.push_back(self.create_sample());
+        self.samples
+            .push_back(self.sum_intervals(SMOOTHED_INTERVAL_COUNT).to_sample());
     }
 
-    fn create_sample(&self) -> TrafficSample {
+    /// Returns the traffic that the verdict judges, and its rate of refusals by reason.
+    pub fn summarize_recent_traffic(&self) -> (TrafficSample, BTreeMap<String, f32>) {
+        let total = self.sum_intervals(RECENT_INTERVAL_COUNT);
+        let rates = (total.refused_counts.iter())
+            .map(|(reason, &count)| (reason.clone(), total.get_rate(count)));
+        (total.to_sample(), rates.collect())
+    }
+
+    fn sum_intervals(&self, interval_count: usize) -> TrafficInterval {
         let mut total = TrafficInterval::default();
-        for interval in &self.recent_intervals {
+        for interval in self.recent_intervals.iter().rev().take(interval_count) {
             total.duration += interval.duration;
             total.summary.add_summary(&interval.summary);
+            total.failed_count = total.failed_count.saturating_add(interval.failed_count);
+            for (reason, &count) in &interval.refused_counts {
+                let sum = total.refused_counts.entry(reason.clone()).or_default();
+                *sum = sum.saturating_add(count);
+            }
             total.ssd_hit_tokens += interval.ssd_hit_tokens;
             total.planned_tokens += interval.planned_tokens;
         }
-        let summary = total.summary;
-        let get_rate = |count: u64| count as f32 / total.duration.as_secs_f32();
+        total
+    }
+}
+
+impl TrafficInterval {
+    fn get_rate(&self, count: u64) -> f32 {
+        count as f32 / self.duration.max(SAMPLE_INTERVAL).as_secs_f32()
+    }
+
+    fn to_sample(&self) -> TrafficSample {
+        let summary = self.summary;
+        let refused_count = self
+            .refused_counts
+            .values()
+            .copied()
+            .fold(0, u64::saturating_add);
+        let ended_count = (summary.completed_count.saturating_add(refused_count))
+            .saturating_add(self.failed_count);
         let get_quantile = |quantile| Some(summary.estimate_first_token_quantile(quantile)? as f32);
         let divide = |part: u64, whole: u64| (whole > 0).then(|| part as f32 / whole as f32);
         let hit_ratio = divide(summary.cached_tokens, summary.prompt_tokens);
-        let ssd_hit_ratio = divide(total.ssd_hit_tokens, total.planned_tokens).unwrap_or(0.0);
+        let ssd_hit_ratio = divide(self.ssd_hit_tokens, self.planned_tokens).unwrap_or(0.0);
         TrafficSample {
-            completed_rate: get_rate(summary.completed_count),
-            good_rate: get_rate(summary.good_count),
-            refused_rate: get_rate(summary.refused_count),
-            failed_rate: get_rate(summary.failed_count),
+            completed_rate: self.get_rate(summary.completed_count),
+            good_rate: self.get_rate(summary.good_count),
+            refused_rate: self.get_rate(refused_count),
+            failed_rate: self.get_rate(self.failed_count),
+            good_ratio: divide(summary.good_count, ended_count),
             first_token_p50_seconds: get_quantile(0.5),
             first_token_p99_seconds: get_quantile(0.99),
             hit_ratio,

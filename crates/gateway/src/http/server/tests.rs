@@ -19,10 +19,10 @@ use super::http2::serve_http2;
 use crate::cpu_pool::{CpuPool, Job};
 use crate::credentials::watch_credentials;
 use crate::driver::Driver;
-use crate::health::Health;
 use crate::http::connection_state::ConnectionState;
 use crate::http::{CompletionHandler, Router};
 use crate::metrics::Metrics;
+use crate::monitoring::{Health, Reporter, RequestLog};
 use crate::tokenizer::Tokenizer;
 
 /// Returns the client's end of the connection.
@@ -38,7 +38,10 @@ async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
     };
     let endpoint = Endpoint::bind(&config, &options, Role::Gateway).await;
     let metrics = Arc::new(Metrics::new(&mut Registry::default()));
-    let (driver, submitter) = Driver::new(&config, endpoint.unwrap(), metrics.clone());
+    let health = Arc::new(Health::new(metrics.ready.clone(), Default::default()));
+    let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
+    let reporter = Reporter::new(health.clone(), log.clone(), metrics.clone());
+    let (driver, submitter) = Driver::new(&config, endpoint.unwrap(), metrics.clone(), reporter);
     tokio::spawn(driver.run());
     let tokenizer = Tokenizer::load(&config).unwrap();
     let completions = CompletionHandler::new(
@@ -48,13 +51,13 @@ async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
         submitter,
         metrics.clone(),
     );
-    let health = Arc::new(Health::new(metrics.ready.clone(), Default::default()));
     let credentials = watch_credentials(&config.security, &options.reloader).unwrap();
     let router = Arc::new(Router::new(
         config.clone(),
         credentials,
         health,
         completions,
+        log,
         metrics,
     ));
     let state = Arc::new(ConnectionState::new(

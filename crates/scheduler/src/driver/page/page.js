@@ -1,16 +1,50 @@
-// Polls /status and draws it. Text from the cluster reaches the page only as text nodes.
+// Polls /status and draws it.
+
+import { createChart, createElement, patchChildren, patchTable, patchText } from "./render.js";
 
 const POLL_INTERVAL_MS = 1000;
 const FETCH_TIMEOUT_MS = 5000;
-const MIN_HISTORY_SECONDS = 60;
-const MAX_WORKER_ROWS = 10;
+const ABSENT = "–";
 
 const getElement = (id) => document.getElementById(id);
-const formatCount = (value) => Math.round(value).toLocaleString("en-US");
+const countFormat = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
+const formatCount = (value) => (value === null ? ABSENT : countFormat.format(value));
 const formatRate = (value) => (value < 100 ? value.toFixed(1) : formatCount(value));
 const formatRatio = (value) => `${(value * 100).toFixed(0)}%`;
 const formatSeconds = (value) => (value < 1 ? `${Math.round(value * 1000)} ms` : `${value.toFixed(2)} s`);
+const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
 const divide = (amount, limit) => (limit > 0 ? amount / limit : 0);
+const addNumbers = (values) => values.reduce((sum, value) => sum + value, 0);
+const compareText = new Intl.Collator("en", { numeric: true }).compare;
+const sortByName = (nodes) => nodes.toSorted((left, right) => compareText(left.name, right.name));
+
+// The states of workers, gateways and schedulers that are not normal.
+const SEVERITIES = {
+  lost: "critical",
+  disconnected: "critical",
+  suspended: "critical",
+  silent: "critical",
+  unready: "critical",
+  degraded: "warning",
+  overloaded: "warning",
+  withdrawn: "warning",
+  incomplete: "warning",
+  stopped: "muted",
+  unknown: "muted",
+};
+const getSeverity = (node) => SEVERITIES[node.condition] ?? "";
+const isAbsent = (node) => (node.absent_seconds ?? null) !== null;
+
+let latestStatus = null;
+let receivedAt = null;
+
+function describeState(node) {
+  if (!isAbsent(node)) return node.degradation ? `${node.condition}: ${node.degradation}` : node.condition;
+  const seconds = node.absent_seconds;
+  const [unit, length] = seconds < 120 ? ["s", 1] : seconds < 7200 ? ["min", 60] : ["h", 3600];
+  const time = formatTime(receivedAt - seconds * 1000);
+  return `${node.condition}, last seen ${time} (${Math.floor(seconds / length)} ${unit} ago)`;
+}
 
 const CHARTS = [
   {
@@ -58,11 +92,15 @@ const WORKER_METRICS = {
   SSD: ({ usage }) => divide(usage.ssd_used_bytes, usage.ssd_capacity_bytes),
 };
 
-const WORKER_COLUMNS = {
-  Name: (worker) => worker.name,
-  Address: (worker) => worker.address,
-  Role: (worker) => worker.role,
-  State: (worker) => worker.condition,
+const createNodeTable = (kind, textColumns, figureColumns) => ({
+  columns: { Name: (node) => node.name, ...textColumns, State: describeState, ...figureColumns },
+  textColumnCount: Object.keys(textColumns).length + 2,
+  getKey: (node) => node.address,
+  getClassName: getSeverity,
+  emptyText: `No ${kind}.`,
+});
+
+const WORKER_FIGURES = {
   ...Object.fromEntries(
     Object.entries(WORKER_METRICS).map(([name, getRatio]) => [name, (worker) => formatRatio(getRatio(worker))]),
   ),
@@ -71,166 +109,175 @@ const WORKER_COLUMNS = {
   "Report age": (worker) => formatSeconds(worker.report_age_seconds),
 };
 
-const PREFIX_COLUMNS = {
-  Prefix: (prefix) => prefix.id,
-  Tokens: (prefix) => formatCount(prefix.token_count),
-  "Share of requests": (prefix) => formatRatio(prefix.request_ratio),
-  "DRAM replicas": (prefix) => formatCount(prefix.dram_replica_count),
-  Target: (prefix) => String(prefix.target_replica_count ?? "–"),
-  "SSD replicas": (prefix) => formatCount(prefix.ssd_replica_count),
+const WORKER_TABLE = createNodeTable(
+  "worker",
+  { Address: (worker) => worker.address, Role: (worker) => worker.role },
+  Object.fromEntries(
+    Object.entries(WORKER_FIGURES).map(([name, getText]) => [
+      name,
+      (worker) => (isAbsent(worker) ? ABSENT : getText(worker)),
+    ]),
+  ),
+);
+
+const GATEWAY_TABLE = createNodeTable(
+  "gateway has connected to this scheduler",
+  {},
+  {
+    Workers: (gateway) => formatCount(gateway.connected_worker_count),
+    "In progress": (gateway) => formatCount(gateway.active_request_count),
+    Completed: ({ outcomes }) => formatCount(outcomes.completed_count),
+    Refused: ({ outcomes }) => formatCount(addNumbers(Object.values(outcomes.refused_counts))),
+    Failed: ({ outcomes }) => formatCount(outcomes.failed_count),
+  },
+);
+
+const SCHEDULER_TABLE = createNodeTable("scheduler", {}, { Workers: (node) => formatCount(node.active_worker_count) });
+
+const REFUSAL_TABLE = {
+  columns: {
+    Reason: (refusal) => refusal.reason,
+    "Requests/s, last 15 s": (refusal) => formatRate(refusal.recent_rate),
+    "Since the gateways started": (refusal) => formatCount(refusal.total_count),
+  },
+  textColumnCount: 1,
+  getKey: (refusal) => refusal.reason,
+  emptyText: "No request has been refused.",
 };
 
-let latestStatus = null;
+const PREFIX_TABLE = {
+  columns: {
+    Prefix: (prefix) => prefix.id,
+    Tokens: (prefix) => formatCount(prefix.token_count),
+    "Share of requests": (prefix) => formatRatio(prefix.request_ratio),
+    "DRAM replicas": (prefix) => formatCount(prefix.dram_replica_count),
+    Target: (prefix) => formatCount(prefix.target_replica_count),
+    "SSD replicas": (prefix) => formatCount(prefix.ssd_replica_count),
+  },
+  textColumnCount: 1,
+  getKey: (prefix) => prefix.id,
+  emptyText: "No prefix is shared by several recent requests.",
+};
 
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-function createSvgElement(tag, attributes) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  return element;
-}
-
-function createChart({ title, format, maximum, series }, history) {
-  const seconds = Math.max(history.length, MIN_HISTORY_SECONDS);
-  const lines = series.map(([, , getValue]) => history.map(getValue));
-  const top = maximum ?? (Math.max(0, ...lines.flat()) || 1);
-  const svg = createSvgElement("svg", { viewBox: `0 0 ${seconds} 1`, preserveAspectRatio: "none", "aria-hidden": true });
-  const figures = series.map(([label, color], index) => {
-    const values = lines[index];
-    const commands = values.map((value, second) => {
-      if (value === null) return "";
-      const command = (values[second - 1] ?? null) === null ? "M" : "L";
-      return `${command}${seconds - values.length + second + 1} ${1 - value / top}`;
-    });
-    const path = createSvgElement("path", { d: commands.join("") });
-    svg.prepend(path);
-    const latest = values.at(-1) ?? null;
-    const figure = createElement("div", "", createElement("b", "", latest === null ? "–" : format(latest)), label);
-    path.style.color = figure.style.color = `var(--${color})`;
-    return figure;
-  });
-  const axis = [`last ${seconds} s`, `scale 0 to ${format(top)}`].map((text) => createElement("span", "", text));
-  return createElement(
-    "section",
-    "",
-    createElement("h2", "", title),
-    createElement("div", "figures", ...figures),
-    svg,
-    createElement("div", "axis muted", ...axis),
-  );
-}
-
-function renderTable(table, columns, items, getClassName = () => "") {
-  const createRow = (tag, className, texts) =>
-    createElement("tr", className, ...texts.map((text) => createElement(tag, "", text)));
-  const getTexts = (item) => Object.values(columns).map((getText) => getText(item));
-  table.replaceChildren(
-    createRow("th", "", Object.keys(columns)),
-    ...items.map((item) => createRow("td", getClassName(item), getTexts(item))),
-  );
-}
-
-const isUnavailable = (worker) => ["suspended", "disconnected"].includes(worker.condition);
-const compareNames = new Intl.Collator("en", { numeric: true }).compare;
-
-// Cells are reused, so that a tooltip stays open across polls.
 function renderCells(role, workers, metric) {
-  const container = getElement(`${role}-cells`);
-  while (container.children.length > workers.length) container.lastChild.remove();
-  while (container.children.length < workers.length) container.append(createElement("i", "cell"));
-  workers.forEach((worker, index) => {
-    const cell = container.children[index];
+  const expected = workers.filter((worker) => worker.condition !== "stopped");
+  const cells = expected.map((worker) => {
+    const cell = createElement("i", `cell ${getSeverity(worker)}`);
     const ratio = formatRatio(WORKER_METRICS[metric](worker));
-    cell.classList.toggle("unavailable", isUnavailable(worker));
     cell.style.setProperty("--ratio", ratio);
-    cell.title = `${worker.name} (${worker.condition}): ${metric} ${ratio}`;
-    cell.dataset.address = worker.address;
+    cell.title = `${worker.name} (${worker.condition})${isAbsent(worker) ? "" : `: ${metric} ${ratio}`}`;
+    cell.dataset.key = worker.address;
+    return cell;
   });
-  const ratios = workers.filter((worker) => !isUnavailable(worker)).map(WORKER_METRICS[metric]);
-  const mean = divide(ratios.reduce((sum, ratio) => sum + ratio, 0), ratios.length);
-  getElement(`${role}-title`).textContent =
-    `${formatCount(ratios.length)} of ${formatCount(workers.length)} ${role} available · ` +
-    `mean ${formatRatio(mean)} · highest ${formatRatio(Math.max(0, ...ratios))}`;
+  patchChildren(getElement(`${role}-cells`), cells);
+  const ratios = expected.filter((worker) => !isAbsent(worker)).map(WORKER_METRICS[metric]);
+  const degradedCount = expected.filter((worker) => worker.condition === "degraded").length;
+  const stoppedCount = workers.length - expected.length;
+  const parts = [
+    `${formatCount(ratios.length - degradedCount)} of ${formatCount(expected.length)} ${role} available`,
+    degradedCount > 0 && `${formatCount(degradedCount)} degraded`,
+    stoppedCount > 0 && `${formatCount(stoppedCount)} stopped`,
+    ratios.length > 0 && `mean ${formatRatio(addNumbers(ratios) / ratios.length)}`,
+    ratios.length > 0 && `highest ${formatRatio(Math.max(...ratios))}`,
+  ];
+  patchText(getElement(`${role}-title`), parts.filter(Boolean).join(" · "));
 }
 
 function renderWorkers() {
-  const metric = getElement("metric").value;
-  const workers = (latestStatus?.workers ?? []).toSorted((left, right) => compareNames(left.name, right.name));
+  const workers = sortByName(latestStatus?.workers ?? []);
   const cellSize = workers.length <= 100 ? 26 : workers.length <= 2000 ? 13 : 6;
   getElement("fleet").style.setProperty("--size", `${cellSize}px`);
   for (const role of ["prefill", "decode"]) {
-    renderCells(role, workers.filter((worker) => worker.role === role), metric);
+    renderCells(role, workers.filter((worker) => worker.role === role), getElement("metric").value);
   }
 
   const filter = getElement("filter").value.trim().toLowerCase();
-  const getRank = (worker) => (isUnavailable(worker) ? 2 : WORKER_METRICS[metric](worker));
+  const getRatio = WORKER_METRICS[getElement("order").value] ?? (() => 0);
+  const getRank = (worker) => ({ critical: 3, warning: 2, muted: -1 })[getSeverity(worker)] ?? getRatio(worker);
   const matches = workers
-    .filter((worker) => `${worker.name} ${worker.address}`.toLowerCase().includes(filter))
+    .filter((worker) => `${worker.name} ${worker.address} ${worker.condition}`.toLowerCase().includes(filter))
     .sort((left, right) => getRank(right) - getRank(left));
-  const rows = matches.slice(0, MAX_WORKER_ROWS);
-  renderTable(getElement("workers"), WORKER_COLUMNS, rows, (worker) => (isUnavailable(worker) ? "unavailable" : ""));
-  getElement("worker-caption").textContent =
-    `${rows.length} of ${formatCount(matches.length)} workers: unavailable first, then by ${metric}`;
+  patchTable(getElement("workers"), WORKER_TABLE, matches);
+  patchText(getElement("worker-caption"), `Showing ${formatCount(matches.length)} of ${formatCount(workers.length)}`);
 }
 
-function setCondition(className, text) {
-  Object.assign(getElement("condition"), { className: `badge ${className}`, textContent: text });
-  document.querySelector("main").classList.toggle("stale", className === "unreachable");
+function renderVerdict({ severity, summary, problems }, figures) {
+  document.title = `${summary} · kvfleet`;
+  getElement("verdict").className = severity;
+  patchText(getElement("summary"), summary);
+  patchChildren(getElement("problems"), problems.map((problem) => createElement("li", "", problem)));
+  const createFigure = ([value, label]) => createElement("div", "", createElement("b", "", value), label);
+  patchChildren(getElement("headline"), figures.map(createFigure));
 }
 
 function renderStatus() {
-  const { overview, policy, history, hot_prefixes: prefixes } = latestStatus;
-  if (overview.is_index_complete) setCondition("ready", "ready");
-  else setCondition("", overview.is_ready ? "index catching up" : "not ready");
-  getElement("overview").textContent = [
-    `policy ${policy}`,
-    `gateways ${overview.gateway_count}`,
+  const { overview, targets, recent_traffic: recent, history, name } = latestStatus;
+  // Rounded down, so that a missed target never reads as met.
+  const goodShare = recent.good_ratio === null ? ABSENT : `${(Math.floor(recent.good_ratio * 1000) / 10).toFixed(1)}%`;
+  const firstToken = recent.first_token_p99_seconds === null ? ABSENT : formatSeconds(recent.first_token_p99_seconds);
+  renderVerdict(latestStatus.verdict, [
+    [goodShare, `good in the last 15 s · target ${formatRatio(targets.good_ratio)}`],
+    [firstToken, `p99 first token · target ${formatSeconds(targets.first_token_seconds)}`],
+  ]);
+  const facts = [
+    `as seen by ${name}`,
+    `policy ${latestStatus.policy}`,
     `indexed blocks ${formatCount(overview.index.block_count)}`,
     `bookings ${formatCount(overview.booking_count)}`,
-  ].join(" · ");
-  getElement("charts").replaceChildren(...CHARTS.map((chart) => createChart(chart, history)));
+  ];
+  patchText(getElement("overview"), facts.join(" · "));
+  patchChildren(getElement("charts"), CHARTS.map((chart) => createChart(chart, history)));
+  const ownRow = {
+    name: `${name} (this one)`,
+    address: "",
+    condition: overview.is_index_complete ? "ready" : overview.is_ready ? "incomplete" : "unready",
+    active_worker_count: overview.prefill_workers.active + overview.decode_workers.active,
+  };
+  patchTable(getElement("gateways"), GATEWAY_TABLE, sortByName(latestStatus.gateways));
+  patchTable(getElement("schedulers"), SCHEDULER_TABLE, sortByName([ownRow, ...latestStatus.other_schedulers]));
   renderWorkers();
-  renderTable(getElement("prefixes"), PREFIX_COLUMNS, prefixes);
-  getElement("prefixes").hidden = prefixes.length === 0;
-  getElement("no-prefixes").hidden = prefixes.length > 0;
+  patchTable(getElement("refusals"), REFUSAL_TABLE, latestStatus.refusals);
+  patchTable(getElement("prefixes"), PREFIX_TABLE, latestStatus.hot_prefixes);
 }
 
 // fetch rejects a URL with credentials, which a relative URL would inherit from the address bar.
-async function fetchJson(path) {
+async function fetchText(path) {
   const url = new URL(path, location.origin + location.pathname);
   const response = await fetch(url, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
   if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  return response.text();
 }
 
 async function pollStatus() {
+  const main = document.querySelector("main");
   try {
-    latestStatus = await fetchJson("status");
+    latestStatus = JSON.parse(await fetchText("status"));
+    receivedAt = Date.now();
     renderStatus();
+    main.classList.remove("stale");
   } catch (error) {
-    setCondition("unreachable", `no status from the scheduler: ${error.message}`);
+    const problems = [error.message, receivedAt && `The figures below are from ${formatTime(receivedAt)}.`];
+    const summary = "No status from this scheduler";
+    renderVerdict({ severity: "critical", summary, problems: problems.filter(Boolean) }, []);
+    main.classList.add("stale");
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
-getElement("metric").append(...Object.keys(WORKER_METRICS).map((name) => new Option(name)));
-getElement("metric").addEventListener("change", renderWorkers);
+for (const id of ["metric", "order"]) {
+  getElement(id).append(...Object.keys(WORKER_METRICS).map((name) => new Option(name)));
+  getElement(id).addEventListener("change", renderWorkers);
+}
 getElement("filter").addEventListener("input", renderWorkers);
 getElement("fleet").addEventListener("click", ({ target }) => {
-  getElement("filter").value = target.dataset.address ?? "";
+  if (!target.dataset.key) return;
+  getElement("filter").value = target.dataset.key;
   renderWorkers();
 });
 getElement("request-form").addEventListener("submit", async (event) => {
   event.preventDefault();
   const id = encodeURIComponent(getElement("request-id").value.trim());
-  getElement("decisions").textContent = await fetchJson(`requests/${id}`).then(
-    (decisions) => JSON.stringify(decisions, null, 2),
-    (error) => error.message,
-  );
+  getElement("lookup").textContent = "Asking the gateways and schedulers…";
+  getElement("lookup").textContent = await fetchText(`lookup/${id}`).catch((error) => error.message);
 });
 pollStatus();

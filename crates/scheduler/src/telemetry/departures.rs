@@ -1,0 +1,47 @@
+//! The workers that a scheduler has removed, which stay listed for operators.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfleet_protocol::{NodeInfo, Timestamp};
+
+use crate::status::{WorkerCondition, WorkerStatus};
+
+/// How long a node that has not returned stays listed.
+pub(super) const DEPARTURE_RETENTION: Duration = Duration::from_hours(24);
+/// Beyond this number, the worker that left first is forgotten.
+const MAX_DEPARTURE_COUNT: usize = 10_000;
+
+/// Each worker's last status and its time, the oldest first.
+#[derive(Default)]
+pub(crate) struct Departures(VecDeque<(WorkerStatus, Timestamp)>);
+
+impl Departures {
+    pub fn record_removal(&mut self, now: Timestamp, mut status: WorkerStatus) {
+        if status.condition != WorkerCondition::Stopped {
+            status.condition = WorkerCondition::Lost;
+        }
+        if self.0.len() == MAX_DEPARTURE_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back((status, now));
+    }
+
+    /// A worker can return under its name at another address, or the other way round.
+    pub fn record_connection(&mut self, peer: &NodeInfo) {
+        (self.0).retain(|(status, _)| {
+            *status.name != peer.name && status.address != peer.id.to_address()
+        });
+    }
+
+    pub fn iter_workers(&self, now: Timestamp) -> impl Iterator<Item = WorkerStatus> {
+        let retained =
+            (self.0.iter()).filter(move |&&(_, removed_at)| now - removed_at < DEPARTURE_RETENTION);
+        retained.map(move |(status, removed_at)| WorkerStatus {
+            absent_seconds: Some(
+                status.absent_seconds.unwrap_or(0.0) + (now - *removed_at).as_secs_f64(),
+            ),
+            ..status.clone()
+        })
+    }
+}

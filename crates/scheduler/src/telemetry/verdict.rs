@@ -1,0 +1,139 @@
+//! Judges a scheduler's status against the targets, for the live page and `kvfleet status`.
+
+use crate::status::{
+    GatewayCondition, SchedulerCondition, SchedulerStatus, Severity, Verdict, WorkerCondition,
+};
+
+/// A lost node is a problem for this long. It may have been replaced under another name.
+const LOSS_WARNING_SECONDS: f64 = 3600.0;
+/// A problem names at most this many nodes.
+const MAX_NAMED_NODES: usize = 5;
+
+/// Returns a sentence about `nodes`, which are names with states, unless there is none.
+fn describe_nodes<'a>(
+    kind: &str,
+    nodes: impl Iterator<Item = (&'a str, &'static str)>,
+) -> Option<String> {
+    let mut texts: Vec<_> = nodes
+        .map(|(name, state)| format!("{name} ({state})"))
+        .collect();
+    let omitted_count = texts.len().saturating_sub(MAX_NAMED_NODES);
+    texts.truncate(MAX_NAMED_NODES);
+    texts.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
+    (!texts.is_empty()).then(|| format!("{kind}: {}.", texts.join(", ")))
+}
+
+fn is_recent(absent_seconds: Option<f64>) -> bool {
+    absent_seconds.is_none_or(|seconds| seconds < LOSS_WARNING_SECONDS)
+}
+
+fn find_outages(status: &SchedulerStatus) -> Vec<String> {
+    let overview = &status.overview;
+    let mut problems = Vec::new();
+    let is_pool_only = status.gateways.is_empty() && overview.totals.pool_query_count > 0;
+    if !is_pool_only
+        && !status
+            .gateways
+            .iter()
+            .any(|gateway| gateway.condition.is_serving())
+    {
+        problems.push("No gateway is serving.".to_owned());
+    }
+    for (role, counts) in [
+        ("prefill", overview.prefill_workers),
+        ("decode", overview.decode_workers),
+    ] {
+        if counts.active == 0 {
+            problems.push(format!("This scheduler reaches no {role} worker."));
+        }
+    }
+    problems
+}
+
+fn find_missed_target(status: &SchedulerStatus) -> Option<String> {
+    let (recent, target) = (&status.recent_traffic, status.targets.good_ratio);
+    let good_ratio = recent.good_ratio.filter(|&ratio| ratio < target)?;
+    let total_rate = recent.completed_rate + recent.refused_rate + recent.failed_rate;
+    let [refused, failed, slow] = [
+        recent.refused_rate,
+        recent.failed_rate,
+        recent.completed_rate - recent.good_rate,
+    ]
+    .map(|rate| rate / total_rate * 100.0);
+    Some(format!(
+        "{:.1}% of requests are good, against a target of {:.0}%: {refused:.1}% were refused, \
+         {failed:.1}% failed and {slow:.1}% were slow.",
+        (good_ratio * 1000.0).floor() / 10.0,
+        target * 100.0,
+    ))
+}
+
+fn find_node_problems(status: &SchedulerStatus) -> Vec<String> {
+    use {GatewayCondition as Gateway, WorkerCondition as Worker};
+    let gateways = (status.gateways.iter())
+        .filter(|node| {
+            !matches!(
+                node.condition,
+                Gateway::Active | Gateway::Draining | Gateway::Stopped
+            )
+        })
+        .filter(|node| is_recent(node.absent_seconds))
+        .map(|node| (node.name.as_str(), node.condition.into()));
+    let schedulers = (status.other_schedulers.iter())
+        .filter(|node| {
+            !matches!(
+                node.condition,
+                SchedulerCondition::Ready | SchedulerCondition::Unknown
+            )
+        })
+        .map(|node| (node.name.as_str(), node.condition.into()));
+    let workers = (status.workers.iter())
+        .filter(|node| {
+            !matches!(
+                node.condition,
+                Worker::Active | Worker::Syncing | Worker::Draining | Worker::Stopped
+            )
+        })
+        .filter(|node| is_recent(node.absent_seconds))
+        .map(|node| (&*node.name, node.condition.into()));
+    let overview = &status.overview;
+    let active_count = overview.prefill_workers.active + overview.decode_workers.active;
+    let index = (overview.is_ready && !overview.is_index_complete).then(|| match overview.peer_worker_count {
+        count if count > active_count => format!("This scheduler reaches {active_count} workers and another reaches {count}, so its index is incomplete."),
+        _ => "This scheduler's index is catching up.".to_owned(),
+    });
+    let problems = [
+        describe_nodes("Gateways", gateways),
+        describe_nodes("Schedulers", schedulers),
+        describe_nodes("Workers", workers),
+        index,
+    ];
+    problems.into_iter().flatten().collect()
+}
+
+pub(crate) fn judge_status(status: &SchedulerStatus) -> Verdict {
+    let (outages, missed_target) = (find_outages(status), find_missed_target(status));
+    let node_problems = find_node_problems(status);
+    let has_traffic = status.recent_traffic.good_ratio.is_some();
+    let (severity, summary) = if !outages.is_empty() {
+        (Severity::Critical, "Not serving")
+    } else if missed_target.is_some() {
+        (Severity::Critical, "Missing the target")
+    } else {
+        match (node_problems.is_empty(), has_traffic) {
+            (false, true) => (Severity::Warning, "Meeting the target, with impaired nodes"),
+            (false, false) => (Severity::Warning, "Idle, with impaired nodes"),
+            (true, true) => (Severity::Good, "Meeting the target"),
+            (true, false) => (Severity::Idle, "Idle"),
+        }
+    };
+    Verdict {
+        severity,
+        summary: summary.to_owned(),
+        problems: outages
+            .into_iter()
+            .chain(missed_target)
+            .chain(node_problems)
+            .collect(),
+    }
+}

@@ -1,0 +1,348 @@
+//! The text that `kvfleet status` prints.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::ValueEnum;
+use comfy_table::{CellAlignment, Table, presets};
+use kvfleet_protocol::Role;
+use kvfleet_scheduler::status::{
+    SchedulerCondition, SchedulerStatus, WorkerCondition, WorkerStatus,
+};
+
+/// The workers that are listed without `--all`, unless more are impaired.
+const DEFAULT_WORKER_ROWS: usize = 20;
+
+/// `status` is the chosen one of `results`, which are parallel to `urls`.
+pub fn format_status(
+    status: &SchedulerStatus,
+    urls: &[String],
+    results: &[anyhow::Result<SchedulerStatus>],
+    is_all: bool,
+) -> String {
+    let mut verdict = status.verdict.summary.clone();
+    for problem in &status.verdict.problems {
+        verdict += &format!("\n  {}", escape_controls(problem));
+    }
+    let sections = [
+        verdict,
+        format_traffic(status),
+        format_refusals(status),
+        format_schedulers(status, urls, results),
+        format_gateways(status),
+        format_roles(&status.workers),
+        format_workers(&status.workers, is_all),
+        format_hot_prefixes(status),
+    ];
+    sections.join("\n\n")
+}
+
+/// Keeps the names that nodes chose from acting on the terminal.
+pub fn escape_controls(text: &str) -> String {
+    let escape_character = |character: char| match character.is_control() {
+        true => character.escape_debug().to_string(),
+        false => character.to_string(),
+    };
+    text.chars().map(escape_character).collect()
+}
+
+fn format_state(condition: impl Into<&'static str>, absent_seconds: Option<f64>) -> String {
+    let age = absent_seconds
+        .map(|seconds| humantime::format_duration(Duration::from_secs(seconds as u64)));
+    match age {
+        Some(age) => format!("{}, last seen {age} ago", condition.into()),
+        None => condition.into().to_owned(),
+    }
+}
+
+fn format_count(count: Option<u64>) -> String {
+    count.map_or("-".to_owned(), |count| count.to_string())
+}
+
+fn format_refusals(status: &SchedulerStatus) -> String {
+    if status.refusals.is_empty() {
+        return "Refusals: none".to_owned();
+    }
+    let rows = (status.refusals.iter()).map(|refusal| {
+        [
+            escape_controls(&refusal.reason),
+            format!("{:.1}", refusal.recent_rate),
+            refusal.total_count.to_string(),
+        ]
+    });
+    format_table(["REFUSAL", "REQUESTS/S", "TOTAL"], 1, rows)
+}
+
+fn format_gateways(status: &SchedulerStatus) -> String {
+    let rows = status.gateways.iter().map(|gateway| {
+        [
+            escape_controls(&gateway.name),
+            format_state(gateway.condition, gateway.absent_seconds),
+            format_count(gateway.connected_worker_count),
+            format_count(gateway.active_request_count),
+            gateway.outcomes.completed_count.to_string(),
+            gateway.outcomes.get_refused_count().to_string(),
+            gateway.outcomes.failed_count.to_string(),
+        ]
+    });
+    let mut rows: Vec<_> = rows.collect();
+    rows.sort_by_key(|[name, ..]| (name.len(), name.clone()));
+    format_table(
+        [
+            "GATEWAY",
+            "STATE",
+            "WORKERS",
+            "IN PROGRESS",
+            "COMPLETED",
+            "REFUSED",
+            "FAILED",
+        ],
+        2,
+        rows,
+    )
+}
+
+/// The first `text_column_count` columns are aligned left, and the figures after them right.
+fn format_table<const N: usize>(
+    header: [&str; N],
+    text_column_count: usize,
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table
+        .load_style(presets::NOTHING)
+        .set_header(header)
+        .add_rows(rows);
+    for (index, column) in table.column_iter_mut().enumerate() {
+        column.set_padding((0, 2));
+        if index >= text_column_count {
+            column.set_cell_alignment(CellAlignment::Right);
+        }
+    }
+    table.trim_fmt()
+}
+
+fn format_ratio(ratio: f32) -> String {
+    format!("{:.0}%", ratio * 100.0)
+}
+
+fn format_capacity(used_bytes: u64, capacity_bytes: u64) -> String {
+    let [used, capacity] = [used_bytes, capacity_bytes].map(|bytes| ByteSize(bytes).display().si());
+    format!("{used} / {capacity}")
+}
+
+/// Lists the schedulers at `urls`, and then the others that `chosen` knows.
+fn format_schedulers(
+    chosen: &SchedulerStatus,
+    urls: &[String],
+    results: &[anyhow::Result<SchedulerStatus>],
+) -> String {
+    let rows = std::iter::zip(urls, results).map(|(url, result)| {
+        let status = match result {
+            Ok(status) => status,
+            Err(error) => {
+                let mut row = <[String; 6]>::default();
+                (row[0], row[1]) = (url.clone(), format!("no status: {}", error.root_cause()));
+                return row;
+            }
+        };
+        let overview = status.overview;
+        let condition =
+            SchedulerCondition::from_flags(overview.is_ready, overview.is_index_complete);
+        [
+            format!("{url} ({})", escape_controls(&status.name)),
+            format_state(condition, None),
+            status
+                .policy
+                .to_possible_value()
+                .map(|value| value.get_name().to_owned())
+                .unwrap_or_default(),
+            (overview.prefill_workers.active + overview.decode_workers.active).to_string(),
+            overview.index.block_count.to_string(),
+            overview.booking_count.to_string(),
+        ]
+    });
+    let others = (chosen.other_schedulers.iter())
+        .filter(|peer| {
+            !results
+                .iter()
+                .flatten()
+                .any(|status| status.name == peer.name)
+        })
+        .map(|peer| {
+            let mut row = <[String; 6]>::default();
+            (row[0], row[1]) = (
+                escape_controls(&peer.name),
+                format_state(peer.condition, peer.absent_seconds),
+            );
+            row[3] = format_count(peer.active_worker_count.map(u64::from));
+            row
+        });
+    let rows = rows.chain(others);
+    format_table(
+        [
+            "SCHEDULER",
+            "STATE",
+            "POLICY",
+            "WORKERS",
+            "INDEXED BLOCKS",
+            "BOOKINGS",
+        ],
+        3,
+        rows,
+    )
+}
+
+fn format_traffic(status: &SchedulerStatus) -> String {
+    let (sample, targets) = (status.recent_traffic, status.targets);
+    // Rounded down, so that a missed target never reads as met.
+    let good_share = sample.good_ratio.map_or("-".to_owned(), |ratio| {
+        format!("{:.1}%", (ratio * 1000.0).floor() / 10.0)
+    });
+    let format_seconds = |seconds: Option<f32>| {
+        seconds.map_or("-".to_owned(), |seconds| format!("{:.0} ms", seconds * 1e3))
+    };
+    let [hit_ratio, ssd_hit_ratio] = [sample.hit_ratio, sample.ssd_hit_ratio]
+        .map(|ratio| ratio.map_or("-".to_owned(), format_ratio));
+    format!(
+        "Good in the last 15 s: {good_share} (target {})\n\
+         Requests/s: {:.1} good, {:.1} slow, {:.1} refused, {:.1} failed\n\
+         Time to first token: p50 {}, p99 {} (target {})\n\
+         Token hit ratio: {hit_ratio} ({ssd_hit_ratio} from SSD)",
+        format_ratio(targets.good_ratio),
+        sample.good_rate,
+        sample.completed_rate - sample.good_rate,
+        sample.refused_rate,
+        sample.failed_rate,
+        format_seconds(sample.first_token_p50_seconds),
+        format_seconds(sample.first_token_p99_seconds),
+        format_seconds(Some(targets.first_token_seconds)),
+    )
+}
+
+fn format_roles(workers: &[WorkerStatus]) -> String {
+    let rows = [Role::Prefill, Role::Decode].map(|role| {
+        let members = || {
+            workers.iter().filter(move |worker| {
+                worker.role == role && worker.condition != WorkerCondition::Stopped
+            })
+        };
+        let degraded_count = members()
+            .filter(|worker| worker.condition == WorkerCondition::Degraded)
+            .count();
+        let usages: Vec<_> = members()
+            .filter(|worker| worker.condition.is_available())
+            .map(|worker| worker.usage)
+            .collect();
+        let load_sum: f32 = usages.iter().map(|usage| usage.load_ratio).sum();
+        let link_ratios = usages
+            .iter()
+            .map(|usage| usage.egress_ratio.max(usage.ingress_ratio));
+        [
+            role.as_str().to_owned(),
+            format!("{} / {}", usages.len() - degraded_count, members().count()),
+            format_ratio(load_sum / usages.len().max(1) as f32),
+            format_ratio(link_ratios.fold(0.0, f32::max)),
+            format_capacity(
+                usages.iter().map(|usage| usage.dram_used_bytes).sum(),
+                usages.iter().map(|usage| usage.dram_capacity_bytes).sum(),
+            ),
+            format_capacity(
+                usages.iter().map(|usage| usage.ssd_used_bytes).sum(),
+                usages.iter().map(|usage| usage.ssd_capacity_bytes).sum(),
+            ),
+        ]
+    });
+    format_table(
+        [
+            "ROLE",
+            "AVAILABLE",
+            "MEAN LOAD",
+            "BUSIEST LINK",
+            "DRAM",
+            "SSD",
+        ],
+        1,
+        rows,
+    )
+}
+
+fn format_workers(workers: &[WorkerStatus], is_all: bool) -> String {
+    let mut listed: Vec<_> = workers.iter().collect();
+    if !is_all {
+        let is_impaired = |worker: &WorkerStatus| {
+            worker.absent_seconds.is_some() && worker.condition != WorkerCondition::Stopped
+                || worker.degradation.is_some()
+        };
+        listed.sort_by(|left, right| {
+            (is_impaired(right).cmp(&is_impaired(left)))
+                .then(right.usage.load_ratio.total_cmp(&left.usage.load_ratio))
+        });
+        listed.truncate(
+            DEFAULT_WORKER_ROWS.max(workers.iter().filter(|worker| is_impaired(worker)).count()),
+        );
+    }
+    listed.sort_by_key(|worker| (worker.role, worker.name.len(), &worker.name));
+    let rows = listed.iter().map(|worker| {
+        let usage = worker.usage;
+        let mut row = [
+            escape_controls(&worker.name),
+            worker.address.to_string(),
+            format_state(worker.condition, worker.absent_seconds),
+            format_ratio(usage.load_ratio),
+            format_ratio(usage.egress_ratio),
+            format_ratio(usage.ingress_ratio),
+            format_capacity(usage.dram_used_bytes, usage.dram_capacity_bytes),
+            format_capacity(usage.ssd_used_bytes, usage.ssd_capacity_bytes),
+        ];
+        if worker.absent_seconds.is_some() {
+            row[3..].fill("-".to_owned());
+        }
+        row
+    });
+    let header = [
+        "WORKER", "ADDRESS", "STATE", "LOAD", "LINK OUT", "LINK IN", "DRAM", "SSD",
+    ];
+    let mut lines = vec![format_table(header, 3, rows)];
+    let omitted_count = workers.len() - listed.len();
+    lines.extend((omitted_count > 0).then(|| format!("{omitted_count} more; --all lists them")));
+    for worker in listed {
+        if let Some(evidence) = &worker.degradation {
+            lines.push(escape_controls(&format!(
+                "{} is degraded: {evidence}",
+                worker.name
+            )));
+        }
+    }
+    lines.join("\n")
+}
+
+fn format_hot_prefixes(status: &SchedulerStatus) -> String {
+    if status.hot_prefixes.is_empty() {
+        return "Hot prefixes: none".to_owned();
+    }
+    let rows = status.hot_prefixes.iter().map(|prefix| {
+        [
+            prefix.id.clone(),
+            prefix.token_count.to_string(),
+            format_ratio(prefix.request_ratio),
+            prefix.dram_replica_count.to_string(),
+            prefix
+                .target_replica_count
+                .map_or("-".to_owned(), |count| count.to_string()),
+            prefix.ssd_replica_count.to_string(),
+        ]
+    });
+    format_table(
+        [
+            "HOT PREFIX",
+            "TOKENS",
+            "REQUESTS",
+            "DRAM REPLICAS",
+            "TARGET",
+            "SSD REPLICAS",
+        ],
+        1,
+        rows,
+    )
+}
