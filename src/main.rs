@@ -49,6 +49,10 @@ enum Command {
     Simulate(commands::simulate::Args),
     /// Show the nodes, load, tiers and hot prefixes of a running cluster
     Status(commands::status::Args),
+    /// Delete a tenant's cached blocks, or those of one cache_salt
+    DeleteCache(commands::delete_cache::Args),
+    /// Hand a worker's blocks to the others, erase its disk and remove it from the fleet
+    Decommission(commands::decommission::Args),
     /// Create the certificates for TLS
     Certs(commands::certs::Args),
 }
@@ -85,6 +89,8 @@ fn main() -> ExitCode {
         Command::Chaos(args) => commands::chaos::run(args),
         Command::Simulate(args) => commands::simulate::run(args),
         Command::Status(args) => commands::status::run(args),
+        Command::DeleteCache(args) => commands::delete_cache::run(args),
+        Command::Decommission(args) => commands::decommission::run(args),
         Command::Certs(args) => commands::certs::run(args),
     };
     match result {

@@ -212,3 +212,24 @@ fn headers_are_limited_to_32_kib_however_they_are_segmented() {
         }
     }
 }
+
+#[test]
+fn a_request_that_no_worker_can_hold_is_invalid() {
+    let limits = [
+        ("hardware.decode_memory_tokens=50000", 50_000),
+        ("hardware.dram_capacity=2GB", 55_807),
+    ];
+    for (setting, expected_limit) in limits {
+        let (_cluster, client) = start_cluster(&[setting]);
+        let models = client.get("/v1/models").read_json(200);
+        assert_eq!(models["data"][0]["max_model_len"], expected_limit);
+        let create_body = |token_count| json!({"prompt": vec![7; token_count], "max_tokens": 16, "ignore_eos": true});
+        let reply = client.post(COMPLETIONS, &create_body(expected_limit - 15));
+        let error = reply.read_error(400, "invalid_request_error");
+        assert_eq!(error["code"], "context_length_exceeded");
+        let answer = client
+            .post(COMPLETIONS, &create_body(expected_limit - 16))
+            .read_json(200);
+        assert_eq!(answer["usage"]["total_tokens"], expected_limit);
+    }
+}

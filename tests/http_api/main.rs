@@ -10,6 +10,7 @@ mod http2;
 mod limits;
 mod prompts;
 mod reload;
+mod retention;
 mod security;
 mod stop;
 

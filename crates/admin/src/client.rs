@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use http::{Request, header};
+use http::{Method, Request, header};
 use http_body_util::{BodyExt, Empty};
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
@@ -28,11 +28,7 @@ impl AdminClient {
 
     /// Returns the body of `path` under `admin_url`. Any status but 2xx is an error.
     pub async fn get_text(&self, admin_url: &str, path: &str) -> anyhow::Result<String> {
-        let url = format!("{}{path}", admin_url.trim_end_matches('/'));
-        let result = tokio::time::timeout(REQUEST_TIMEOUT, self.send_request(&url)).await;
-        result
-            .unwrap_or_else(|elapsed| Err(elapsed.into()))
-            .with_context(|| format!("GET {url}"))
+        self.request_text(Method::GET, admin_url, path).await
     }
 
     pub async fn get_json<T: DeserializeOwned>(
@@ -40,12 +36,34 @@ impl AdminClient {
         admin_url: &str,
         path: &str,
     ) -> anyhow::Result<T> {
-        serde_json::from_str(&self.get_text(admin_url, path).await?)
+        self.request_json(Method::GET, admin_url, path).await
+    }
+
+    pub async fn request_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        admin_url: &str,
+        path: &str,
+    ) -> anyhow::Result<T> {
+        serde_json::from_str(&self.request_text(method, admin_url, path).await?)
             .with_context(|| format!("unexpected JSON from {admin_url}{path}"))
     }
 
-    async fn send_request(&self, url: &str) -> anyhow::Result<String> {
-        let mut request = Request::get(url);
+    async fn request_text(
+        &self,
+        method: Method,
+        admin_url: &str,
+        path: &str,
+    ) -> anyhow::Result<String> {
+        let url = format!("{}{path}", admin_url.trim_end_matches('/'));
+        let result = tokio::time::timeout(REQUEST_TIMEOUT, self.send_request(&method, &url)).await;
+        result
+            .unwrap_or_else(|elapsed| Err(elapsed.into()))
+            .with_context(|| format!("{method} {url}"))
+    }
+
+    async fn send_request(&self, method: &Method, url: &str) -> anyhow::Result<String> {
+        let mut request = Request::builder().method(method).uri(url);
         if let Some(token) = &self.token {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }

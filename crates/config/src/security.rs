@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::require;
 
+/// A node's metrics name at most this many tenants.
+pub const MAX_TENANT_LABELS: usize = 100;
+/// The label under which a node's metrics sum the tenants that they do not name.
+pub const OTHER_TENANTS_LABEL: &str = "other";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ApiKey {

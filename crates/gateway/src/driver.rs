@@ -6,18 +6,20 @@ use std::time::{Duration, Instant};
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Clock, FinishReason, NetworkEvent, OutputLimits, Prompt, RequestId, Timestamp,
+    CacheScope, Clock, FinishReason, NetworkEvent, OutputLimits, Prompt, RequestId, Timestamp,
 };
 use kvfleet_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::mpsc;
+use slab::Slab;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::answer_text::AnswerText;
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
 use crate::metrics::Metrics;
 use crate::monitoring::{REPORT_INTERVAL, Reporter};
-use crate::requests::{Output, RequestEvent, RequestManager, Submission};
+use crate::requests::{DeletionOutcome, Output, RequestEvent, RequestManager, Submission};
+use crate::tokenizer::Tokenizer;
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
 const BATCH_SIZE: usize = 256;
@@ -74,6 +76,7 @@ enum Command {
     Submit(Submission, Option<u32>, RequestContext),
     ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits),
     Cancel(RequestId),
+    Delete(CacheScope, oneshot::Sender<DeletionOutcome>),
 }
 
 /// Submits requests to a [`Driver`].
@@ -84,6 +87,12 @@ pub(crate) struct Submitter {
 }
 
 impl Submitter {
+    pub async fn delete_scope(&self, scope: CacheScope) -> DeletionOutcome {
+        let (sender, receiver) = oneshot::channel();
+        _ = self.commands.send(Command::Delete(scope, sender));
+        receiver.await.unwrap_or(DeletionOutcome::Unavailable)
+    }
+
     /// `stop_text` is needed if the request has a stop condition.
     pub fn submit(
         &self,
@@ -272,6 +281,8 @@ pub(crate) struct Driver {
     clock: Clock,
     metrics: Arc<Metrics>,
     reporter: Reporter,
+    deletions: Slab<oneshot::Sender<DeletionOutcome>>,
+    tokenizer: Arc<Tokenizer>,
 }
 
 impl Driver {
@@ -280,6 +291,7 @@ impl Driver {
         endpoint: Endpoint,
         metrics: Arc<Metrics>,
         reporter: Reporter,
+        tokenizer: Arc<Tokenizer>,
     ) -> (Self, Submitter) {
         let (sender, commands) = mpsc::unbounded_channel();
         let clock = Clock::start();
@@ -292,6 +304,8 @@ impl Driver {
                 clock,
                 metrics,
                 reporter,
+                deletions: Slab::new(),
+                tokenizer,
             },
             Submitter {
                 commands: sender,
@@ -372,10 +386,22 @@ impl Driver {
                 self.manager.provide_prompt(now, id, prompt, limits)
             }
             Command::Cancel(id) => self.manager.cancel(now, id),
+            Command::Delete(scope, sender) => {
+                let id = self.deletions.insert(sender) as u64;
+                self.manager.delete_scope(now, id, scope);
+            }
         }
     }
 
     fn dispatch_outputs(&mut self, now: Timestamp) {
+        while let Some((id, outcome)) = self.manager.poll_deletion_outcome() {
+            _ = self.deletions.remove(id as usize).send(outcome);
+        }
+        let scopes = self.manager.take_deleted_scopes();
+        if !scopes.is_empty() {
+            let tokenizer = self.tokenizer.clone();
+            tokio::task::spawn_blocking(move || tokenizer.prompt_builder.forget_scopes(scopes));
+        }
         while let Some(output) = self.manager.poll_output() {
             match output {
                 Output::Network(command) => self.endpoint.execute(command),

@@ -8,6 +8,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry, Unit};
 
+use crate::monitoring::TenantMetrics;
 use crate::requests::RequestManager;
 
 const ADMISSION_BUCKETS: [f64; 10] = [
@@ -35,6 +36,9 @@ pub(crate) struct Metrics {
     pub open_requests: Gauge,
     pub connected_workers: Gauge,
     pub ready: Gauge,
+    /// 0 until a scheduler has reported it.
+    pub max_context_tokens: Gauge,
+    pub tenants: TenantMetrics,
     pub has_credit: Gauge,
     credited_requests: Counter,
     pub withdrawn: Gauge,
@@ -114,6 +118,12 @@ impl Metrics {
                 "connected_workers",
                 "Workers with a control connection",
             ),
+            tenants: TenantMetrics::new(registry),
+            max_context_tokens: add_metric(
+                registry,
+                "max_context_tokens",
+                "The most tokens of one request that the workers can hold",
+            ),
             ready: add_metric(
                 registry,
                 "ready",
@@ -182,12 +192,19 @@ impl Metrics {
         self.open_requests.set(state.open_request_count as i64);
         self.connected_workers
             .set(state.connected_worker_count as i64);
+        if let Some(token_count) = manager.get_max_context_tokens() {
+            self.max_context_tokens.set(token_count.into());
+        }
         self.ready.set(manager.is_ready().into());
         self.has_credit.set(manager.has_credit(now).into());
     }
 }
 
-fn add_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+pub(crate) fn add_metric<M: Metric + Clone + Default>(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+) -> M {
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric

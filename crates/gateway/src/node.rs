@@ -42,7 +42,7 @@ pub async fn run_gateway(
     check_exposure(http_address, security)?;
     let credentials = watch_credentials(security, &options.reloader)?;
     // Loading blocks, so it precedes everything that peers or clients could wait for.
-    let tokenizer = Tokenizer::load(&config)?;
+    let tokenizer = Arc::new(Tokenizer::load(&config)?);
     let listener = bind_listener(http_address)
         .with_context(|| format!("cannot listen on --http-listen {http_address}"))?
         .into_std()?;
@@ -64,7 +64,13 @@ pub async fn run_gateway(
     let health = Arc::new(Health::new(metrics.ready.clone(), shutdown.clone()));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
     let reporter = Reporter::new(health.clone(), log.clone(), metrics.clone());
-    let (driver, submitter) = Driver::new(&config, endpoint, metrics.clone(), reporter);
+    let (driver, submitter) = Driver::new(
+        &config,
+        endpoint,
+        metrics.clone(),
+        reporter,
+        tokenizer.clone(),
+    );
     let driver = tokio::spawn(driver.run());
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     // With two threads or more, one long prompt does not block the rest.

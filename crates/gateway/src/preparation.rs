@@ -144,7 +144,13 @@ impl Preparer<'_> {
             }
         };
         let builder = &self.tokenizer.prompt_builder;
-        let text = builder.start_prompt(text, kind, adds_special_tokens, namespace);
+        let text = builder.start_prompt(
+            text,
+            kind,
+            adds_special_tokens,
+            namespace,
+            options.get_scope(self.tenant),
+        );
         self.continue_tokenizing(options, text)
     }
 

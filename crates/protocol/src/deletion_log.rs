@@ -26,8 +26,12 @@ impl CacheScope {
     pub fn new(tenant: &str, cache_salt: Option<&str>) -> Self {
         Self {
             tenant: TenantId::from_name(tenant),
-            salt: cache_salt.map_or(0, |salt| XxHash3_64::oneshot(salt.as_bytes()) | 1),
+            salt: Self::hash_salt(cache_salt),
         }
+    }
+
+    pub fn hash_salt(cache_salt: Option<&str>) -> u64 {
+        cache_salt.map_or(0, |salt| XxHash3_64::oneshot(salt.as_bytes()) | 1)
     }
 }
 

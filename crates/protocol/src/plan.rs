@@ -153,6 +153,8 @@ pub struct SchedulerHeartbeat {
     pub is_index_complete: bool,
     /// Workers that it can plan with now.
     pub active_worker_count: u32,
+    /// The most tokens of one request that a worker of each role can hold, or 0 if unknown.
+    pub max_context_tokens: u32,
 }
 
 /// A gateway's share of the fleet's headroom, within which it admits requests whose plans are late.

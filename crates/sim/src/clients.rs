@@ -10,8 +10,8 @@ use kvfleet_client::{CompletionError, CompletionState, ResumePacer};
 use kvfleet_gateway::requests::{RequestEvent, Submission};
 use kvfleet_model::extend_prompt;
 use kvfleet_protocol::{
-    BlockKey, FinishReason, NodeId, OutputLimits, Plan, Prompt, RequestId, Reservation, Role,
-    TenantId, Timestamp, TokenBatch,
+    BlockKey, CacheScope, FinishReason, NodeId, OutputLimits, Plan, Prompt, RequestId, Reservation,
+    Role, Timestamp, TokenBatch,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -398,7 +398,7 @@ impl Clients {
             arrived_at: now,
             prompt,
             limits: attempt.limits,
-            tenant: TenantId::from_name(&tenant.name),
+            scope: CacheScope::new(&tenant.name, None),
             priority: tenant.priority.into(),
             timeout: attempt.timeout,
         });

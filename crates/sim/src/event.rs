@@ -103,6 +103,10 @@ pub(crate) enum Input<P> {
     SsdRead(Box<SsdReadJob>),
     SsdWrite(Box<SsdWrite<P>>),
     SsdErasure(Box<SsdErasure>),
+    /// To a gateway.
+    Delete,
+    /// To a scheduler, with the worker.
+    Decommission(NodeIndex),
 }
 
 /// What a gateway's HTTP side passes to its state machine.

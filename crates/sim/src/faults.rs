@@ -254,6 +254,13 @@ impl<E: PayloadMode> Simulation<E> {
                     self.break_connections(&[node], |_, peer| !schedulers.contains(&peer));
                 }
                 FaultKind::Drain => shard.ready_inputs.push_back((node, Input::Drain)),
+                FaultKind::Delete => shard.ready_inputs.push_back((node, Input::Delete)),
+                FaultKind::Decommission => {
+                    for scheduler in self.setup.scenario.topology.get_nodes(Role::Scheduler) {
+                        let inputs = &mut self.get_shard(scheduler).ready_inputs;
+                        inputs.push_back((scheduler, Input::Decommission(node)));
+                    }
+                }
                 FaultKind::Reset => self.break_connections(&[node], |_, _| true),
                 FaultKind::Corrupt => shard.get_node_mut(node).is_corrupting = true,
                 FaultKind::FullDisk => shard.get_node_mut(node).disk.set_full(true),
@@ -301,7 +308,10 @@ impl<E: PayloadMode> Simulation<E> {
             let seed = self.random.random();
             let host = self.get_shard(node).get_node_mut(node);
             match kind {
-                FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Drain => {}
+                FaultKind::Kill
+                | FaultKind::PowerLoss
+                | FaultKind::Drain
+                | FaultKind::Decommission => {}
                 FaultKind::KillOldDisk | FaultKind::KillEmptyDisk => {
                     host.disk = old_disks.next().unwrap_or_default();
                     host.disk.set_full(false);

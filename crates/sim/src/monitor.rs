@@ -46,12 +46,33 @@ impl<E: PayloadMode> Simulation<E> {
     }
 
     pub(crate) fn is_settled(&self) -> bool {
-        self.find_unready_node().is_none() && self.get_fleet_state().is_clean()
+        self.find_unready_node().is_none()
+            && self.get_fleet_state().is_clean()
+            && self.find_deleted_block_holder().is_none()
+    }
+
+    /// Returns a worker whose store or disk has blocks from before a confirmed deletion.
+    fn find_deleted_block_holder(&self) -> Option<&Node<E>> {
+        let deleted_owners: Vec<_> = (self.shards.iter())
+            .flat_map(|shard| shard.deleted_owners.iter().copied().map(Some))
+            .collect();
+        let mut nodes = self.iter_nodes().filter(|_| !deleted_owners.is_empty());
+        nodes.find(|node| {
+            let stores = node
+                .get_worker()
+                .into_iter()
+                .map(|worker| worker.get_store());
+            let mut owners = stores
+                .flat_map(|store| store.list_owners())
+                .chain(node.disk.list_owners());
+            owners.any(|owner| deleted_owners.contains(&owner))
+        })
     }
 
     pub(crate) fn create_report(mut self, speed: f64) -> Report {
         let state = Some(self.get_fleet_state());
         let unready_node = self.find_unready_node().map(|node| node.name.clone());
+        let deleted_block_holder = (self.find_deleted_block_holder()).map(|node| node.name.clone());
         let mut figures = self.collect_figures();
         let clients = self
             .get_gateway_shard()
@@ -84,6 +105,11 @@ impl<E: PayloadMode> Simulation<E> {
         if let Some(name) = unready_node {
             violations.add_violation(ViolationKind::Leak, || {
                 format!("{name} did not rejoin the cluster")
+            });
+        }
+        if let Some(name) = deleted_block_holder {
+            violations.add_violation(ViolationKind::Leak, || {
+                format!("{name} holds deleted blocks")
             });
         }
         let shard_violations = self.shards.into_iter().flat_map(|shard| shard.violations.0);

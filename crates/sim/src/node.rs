@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kvfleet_gateway::requests::{Output, RequestCounters, RequestManager};
+use kvfleet_gateway::requests::{DeletionOutcome, Output, RequestCounters, RequestManager};
 use kvfleet_model::mix;
-use kvfleet_protocol::{Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp};
+use kvfleet_protocol::{
+    BlockOwner, CacheScope, Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp,
+};
 use kvfleet_scheduler::Scheduler;
 use kvfleet_store::MemoryDisk;
 use rand::{Rng, SeedableRng};
@@ -241,6 +243,7 @@ impl<E: PayloadMode> Shard<E> {
         match input {
             Input::Network(event) => scheduler.handle_network_event(self.now, event),
             Input::Timeout => scheduler.handle_timeout(self.now),
+            Input::Decommission(worker) => scheduler.decommission_worker(&self.setup.scenario.topology.get_name(worker)),
             _ => {}
         }
         while let Some(command) = scheduler.poll_output() {
@@ -291,7 +294,24 @@ impl<E: PayloadMode> Shard<E> {
             }
             Input::CloseListener => self.get_node_mut(node).drain_phase = DrainPhase::Closed,
             Input::Client(input) => apply_client_input(now, gateway, input),
+            Input::Delete => {
+                // The id lets the outcome name the epoch that the deletion has ended.
+                let scope = CacheScope::new(&self.setup.plan.tenants[0].name, None);
+                gateway.delete_scope(now, gateway.get_owner(scope).epoch, scope);
+            }
             _ => {}
+        }
+        while let Some((epoch, outcome)) = gateway.poll_deletion_outcome() {
+            if matches!(
+                outcome,
+                DeletionOutcome::Recorded {
+                    confirmed_count: 1..,
+                    ..
+                }
+            ) {
+                let scope = CacheScope::new(&self.setup.plan.tenants[0].name, None);
+                self.deleted_owners.push(BlockOwner { scope, epoch });
+            }
         }
         let status = match self.get_node(node).drain_phase {
             DrainPhase::Serving if gateway.is_ready() => GatewayStatus::Healthy,

@@ -52,6 +52,10 @@ pub enum FaultKind {
     SlowDisk,
     /// The processes pause together, again and again.
     Stalls,
+    /// Each gateway deletes the blocks of the workload's first tenant, once.
+    Delete,
+    /// The workers hand over their blocks and leave. They restart at the end.
+    Decommission,
 }
 
 /// The parameter of a fault, written after `=`.
@@ -77,7 +81,11 @@ impl FaultKind {
     /// Returns whether the fault affects the process itself. A gateway that is only cut off from
     /// the cluster still owes its clients their outcomes.
     pub fn is_process_fault(self) -> bool {
-        !self.is_partition() && !matches!(self, Self::Reset | Self::SlowLink | Self::PacketLoss)
+        !self.is_partition()
+            && !matches!(
+                self,
+                Self::Reset | Self::SlowLink | Self::PacketLoss | Self::Delete
+            )
     }
 
     pub fn get_default_level(self) -> FaultLevel {
@@ -127,6 +135,7 @@ impl FaultKind {
                 | PartitionWorkers
                 | Unreachable
                 | SlowDisk
+                | Decommission
         )
     }
 }

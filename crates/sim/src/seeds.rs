@@ -119,11 +119,10 @@ fn generate_faults(
     fault_count: usize,
 ) -> Vec<ScriptedFault> {
     let mut generate_fault = || {
-        let kind = pick(
-            random,
-            &FaultKind::value_variants()[..=FaultKind::DamageDisk as usize],
-        );
-        let role = if kind.is_for_workers_only() {
+        let kind = pick(random, FaultKind::value_variants());
+        let role = if kind == FaultKind::Delete {
+            Role::Gateway
+        } else if kind.is_for_workers_only() {
             pick(random, &[Role::Prefill, Role::Decode])
         } else {
             pick(random, &ROLES)

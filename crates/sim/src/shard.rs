@@ -57,6 +57,8 @@ pub(crate) struct Shard<E: PayloadMode> {
     /// `run_events` returns early when `frame_count` reaches this.
     pub frame_limit: u64,
     pub event_count: u64,
+    /// Those whose blocks a worker has confirmed as deleted.
+    pub deleted_owners: Vec<kvfleet_protocol::BlockOwner>,
     pub prefilled_requests: Vec<RequestId>,
     /// Those that no client's record shows.
     pub violations: Violations,
@@ -80,6 +82,7 @@ impl<E: PayloadMode> Shard<E> {
             frame_count: 0,
             frame_limit: u64::MAX,
             event_count: 0,
+            deleted_owners: Vec::new(),
             prefilled_requests: Vec::new(),
             violations: Violations::default(),
             first_node: nodes.start,

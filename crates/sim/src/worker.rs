@@ -283,7 +283,7 @@ impl<E: PayloadMode> Shard<E> {
                 self.get_node_mut(node).disk.erase(&job);
                 worker.handle_ssd_erasure(now, *job, true);
             }
-            Input::Client(_) | Input::CloseListener => {}
+            Input::Client(_) | Input::CloseListener | Input::Delete | Input::Decommission(_) => {}
         }
     }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    BlockKey, BlockRange, Payload, Retention, StoreDigest, TenantId, Tier, Timestamp, WorkerLoad,
-    WorkerProfile,
+    BlockKey, BlockOwner, BlockRange, Payload, Retention, StoreDigest, TenantId, Tier, Timestamp,
+    WorkerLoad, WorkerProfile,
 };
 use smallvec::SmallVec;
 
@@ -241,6 +241,11 @@ impl<P: Payload> Store<P> {
     /// Returns the bytes of each tenant's home and SSD copies. `None` is for unknown owners.
     pub fn list_tenant_bytes(&self) -> impl Iterator<Item = (Option<TenantId>, u64)> {
         self.queues.list_held_bytes()
+    }
+
+    /// Returns the owner of each extent.
+    pub fn list_owners(&self) -> impl Iterator<Item = Option<BlockOwner>> {
+        self.table.extents.iter().map(|(_, extent)| extent.owner)
     }
 
     /// Sets the fields of `load` that describe the tiers.

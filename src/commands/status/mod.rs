@@ -3,39 +3,20 @@
 mod tables;
 
 use std::io::Write as _;
-use std::path::PathBuf;
 
 use anyhow::{anyhow, bail};
-use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use kvfleet_admin::AdminClient;
-use kvfleet_protocol::{RequestId, Role};
+use http::Method;
+use kvfleet_protocol::RequestId;
 use kvfleet_scheduler::status::SchedulerStatus;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
-use crate::cluster::{ClusterManifest, DEFAULT_STATE_DIRECTORY};
+use super::scheduler_target::{SchedulerTarget, Schedulers};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// State directory of a cluster that `up` runs
-    #[arg(long, value_name = "DIR", default_value = DEFAULT_STATE_DIRECTORY)]
-    state_dir: PathBuf,
-    /// Admin URLs of schedulers, in rank order, in place of --state-dir
-    #[arg(
-        long,
-        value_name = "URL,...",
-        value_delimiter = ',',
-        conflicts_with = "state_dir"
-    )]
-    url: Vec<String>,
-    /// The cluster's security.admin_token
-    #[arg(
-        long,
-        value_name = "TOKEN",
-        env = "KVFLEET_ADMIN_TOKEN",
-        hide_env_values = true
-    )]
-    admin_token: Option<String>,
+    #[command(flatten)]
+    target: SchedulerTarget,
     /// List every worker, not only the unavailable and the busiest
     #[arg(long)]
     all: bool,
@@ -50,25 +31,16 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let urls = if args.url.is_empty() {
-        let manifest = ClusterManifest::read(&args.state_dir)?;
-        let schedulers = manifest.get_processes(Role::Scheduler);
-        schedulers
-            .map(|process| process.admin_url.clone())
-            .collect()
-    } else {
-        args.url.clone()
-    };
-    let client = AdminClient::new(args.admin_token.clone());
+    let schedulers = args.target.connect()?;
     let text = match &args.request {
         Some(id) if args.json => {
             let request = id.parse().map_err(|_| {
                 anyhow!("--request {id:?} is not an id from a gateway, which --json requires")
             })?;
-            list_decisions(&client, &urls, request).await?
+            list_decisions(&schedulers, request).await?
         }
-        Some(id) => describe_request(&client, &urls, id).await?,
-        None => describe_cluster(&client, &urls, &args).await?,
+        Some(id) => describe_request(&schedulers, id).await?,
+        None => describe_cluster(&schedulers, &args).await?,
     };
     match writeln!(std::io::stdout(), "{text}") {
         Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
@@ -76,32 +48,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-/// Asks every scheduler for `path`, and fails unless one answers.
-async fn query_schedulers<T: serde::de::DeserializeOwned>(
-    client: &AdminClient,
-    urls: &[String],
-    path: &str,
-) -> anyhow::Result<Vec<anyhow::Result<T>>> {
-    let results = join_all(urls.iter().map(|url| client.get_json(url, path))).await;
-    if results.iter().all(Result::is_err) {
-        let errors = results.iter().filter_map(|result| result.as_ref().err());
-        bail!(
-            errors
-                .map(|error| format!("{error:#}"))
-                .collect::<Vec<_>>()
-                .join("\n")
-        );
-    }
-    Ok(results)
-}
-
 /// Any scheduler asks the others, so the first answer suffices.
-async fn describe_request(
-    client: &AdminClient,
-    urls: &[String],
-    id: &str,
-) -> anyhow::Result<String> {
+async fn describe_request(schedulers: &Schedulers, id: &str) -> anyhow::Result<String> {
     let path = format!("/lookup/{}", utf8_percent_encode(id, NON_ALPHANUMERIC));
+    let Schedulers { urls, client } = schedulers;
     let queries = urls.iter().map(|url| Box::pin(client.get_text(url, &path)));
     let mut errors = Vec::new();
     let mut results: FuturesUnordered<_> = queries.collect();
@@ -120,24 +70,20 @@ async fn describe_request(
     bail!(errors.join("\n"))
 }
 
-async fn list_decisions(
-    client: &AdminClient,
-    urls: &[String],
-    request: RequestId,
-) -> anyhow::Result<String> {
-    let results = query_schedulers(client, urls, &format!("/requests/{request}")).await?;
-    let decisions: serde_json::Map<_, _> = std::iter::zip(urls, results)
+async fn list_decisions(schedulers: &Schedulers, request: RequestId) -> anyhow::Result<String> {
+    let results = schedulers
+        .query(Method::GET, &format!("/requests/{request}"))
+        .await?;
+    let decisions: serde_json::Map<_, _> = std::iter::zip(&schedulers.urls, results)
         .filter_map(|(url, result)| Some((url.clone(), result.ok()?)))
         .collect();
     Ok(serde_json::to_string_pretty(&decisions)?)
 }
 
-async fn describe_cluster(
-    client: &AdminClient,
-    urls: &[String],
-    args: &Args,
-) -> anyhow::Result<String> {
-    let results = query_schedulers::<SchedulerStatus>(client, urls, "/status").await?;
+async fn describe_cluster(schedulers: &Schedulers, args: &Args) -> anyhow::Result<String> {
+    let results = schedulers
+        .query::<SchedulerStatus>(Method::GET, "/status")
+        .await?;
     let status = (results.iter().flatten())
         .min_by_key(|status| {
             (
@@ -149,5 +95,10 @@ async fn describe_cluster(
     if args.json {
         return Ok(serde_json::to_string_pretty(status)?);
     }
-    Ok(tables::format_status(status, urls, &results, args.all))
+    Ok(tables::format_status(
+        status,
+        &schedulers.urls,
+        &results,
+        args.all,
+    ))
 }

@@ -3,6 +3,7 @@
 
 mod attempt;
 mod connection;
+mod deletion;
 mod gateway;
 mod request;
 mod response;
@@ -22,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use attempt::{AttemptEnd, Call};
 use connection::{Endpoint, create_tls_connector};
+pub use deletion::Deletion;
 use gateway::Gateway;
 pub use request::{CompletionRequest, EncodedTokens, TokenTable};
 pub use response::ResponseHead;

@@ -7,6 +7,7 @@ mod backlog;
 mod body;
 mod completion;
 mod connection_state;
+mod deletion;
 mod gzip;
 mod record;
 mod response;

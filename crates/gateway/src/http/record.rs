@@ -9,7 +9,7 @@ use super::response::{JsonResponse, build_error_response, insert_duration_header
 use crate::driver::Completion;
 use crate::error::{ApiError, ErrorKind};
 use crate::metrics::{GaugeGuard, Metrics};
-use crate::monitoring::{RequestEnd, RequestLog};
+use crate::monitoring::{RequestEnd, RequestLog, TenantCounters};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Usage {
@@ -34,6 +34,7 @@ pub(super) struct RequestRecord {
     metrics: Arc<Metrics>,
     log: Arc<RequestLog>,
     log_index: usize,
+    tenant_counters: Option<TenantCounters>,
     outcome: &'static str,
     reason: &'static str,
     message: Option<Box<str>>,
@@ -61,11 +62,22 @@ impl RequestRecord {
             outcome: "cancelled",
             reason: "disconnect",
             message: None,
+            tenant_counters: None,
             token_counts: None,
         }
     }
 
+    pub fn set_tenant(&mut self, tenant: &str) {
+        self.tenant_counters = Some(self.metrics.tenants.get_counters(tenant));
+    }
+
     pub fn record_completion(&mut self, completion: Completion, usage: Usage) {
+        if let Some(counters) = &self.tenant_counters {
+            counters.prompt_tokens.inc_by(usage.prompt_tokens.into());
+            counters
+                .cached_tokens
+                .inc_by(completion.cached_tokens.into());
+        }
         (self.outcome, self.reason) = (
             "completed",
             get_finish_reason_name(completion.finish_reason),
@@ -103,6 +115,9 @@ impl RequestRecord {
         self.outcome = match error.kind {
             ErrorKind::Invalid => "invalid",
             ErrorKind::Refused => {
+                if let Some(counters) = &self.tenant_counters {
+                    counters.refusals.inc();
+                }
                 self.metrics
                     .refusal_seconds
                     .observe(self.arrived_at.elapsed().as_secs_f64());

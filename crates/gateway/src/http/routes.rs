@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
 use http_body_util::Either;
 use kvfleet_config::Config;
@@ -16,6 +17,7 @@ use super::backlog::BacklogMonitor;
 use super::body::{EncodedBody, RequestBody, discard_body};
 use super::completion::{CompletionHandler, RequestHead, Response};
 use super::connection_state::ConnectionState;
+use super::deletion::delete_cache;
 use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response, get_unix_time};
 use crate::credentials::CurrentCredentials;
@@ -45,6 +47,7 @@ pub(crate) struct Router {
 
 enum Route<'a> {
     Completion(Api),
+    Cache,
     Health,
     ModelList,
     Model(Cow<'a, str>),
@@ -88,9 +91,9 @@ impl Router {
             }
             route => {
                 discard_body(incoming, self.config.gateway.client_timeout).await;
-                match route.map(|route| self.answer_query(route, &head.headers)) {
-                    Ok(Ok(value)) => build_json_response(value.to_string().into()),
-                    Ok(Err(error)) => build_error_response(&error),
+                match route {
+                    Ok(route) => (self.answer_query(route, &head).await)
+                        .unwrap_or_else(|error| build_error_response(&error)),
                     Err(error) => error.build_response(&head.method, head.uri.path()),
                 }
                 .map(Either::Left)
@@ -132,7 +135,7 @@ impl Router {
             self.metrics.clone(),
         );
         let socket = &connection.socket;
-        match self.check_head(api, headers, &mut incoming, connection, &record) {
+        match self.check_head(api, headers, &mut incoming, connection, &mut record) {
             Ok(head) => {
                 (self
                     .completions
@@ -155,9 +158,10 @@ impl Router {
         headers: HeaderMap,
         incoming: &mut RequestBody,
         connection: &ConnectionState,
-        record: &RequestRecord,
+        record: &mut RequestRecord,
     ) -> Result<RequestHead, ApiError> {
         let tenant = self.authenticate_tenant(&headers)?;
+        record.set_tenant(&tenant);
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
         if !connection.acquire_permit()
@@ -181,25 +185,29 @@ impl Router {
         })
     }
 
-    fn answer_query(&self, route: Route<'_>, headers: &HeaderMap) -> Result<Value, ApiError> {
+    async fn answer_query(&self, route: Route<'_>, head: &Parts) -> Result<JsonResponse, ApiError> {
+        let respond = |value: Value| Ok(build_json_response(value.to_string().into()));
         if let Route::Health = route {
             self.health.check_health()?;
-            return Ok(json!({"status": "ok"}));
+            return respond(json!({"status": "ok"}));
         }
-        self.authenticate_tenant(headers)?;
+        let tenant = self.authenticate_tenant(&head.headers)?;
+        if let Route::Cache = route {
+            return delete_cache(&self.completions.submitter, &tenant, head.uri.query()).await;
+        }
         let model = &self.config.model;
         let description = json!({
             "id": model.name,
             "object": "model",
             "created": self.started_at,
             "owned_by": "kvfleet",
-            "max_model_len": model.context_limit,
+            "max_model_len": self.completions.get_context_limit(),
             "kvfleet": model,
         });
         match route {
-            Route::Model(name) if name == model.name => Ok(description),
+            Route::Model(name) if name == model.name => respond(description),
             Route::Model(name) => Err(ApiError::reject_model(&name, &model.name)),
-            _ => Ok(json!({"object": "list", "data": [description]})),
+            _ => respond(json!({"object": "list", "data": [description]})),
         }
     }
 
@@ -250,6 +258,7 @@ fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteErro
     let route = match path {
         "/v1/completions" => Route::Completion(Api::Completions),
         "/v1/chat/completions" => Route::Completion(Api::Chat),
+        "/v1/cache" => Route::Cache,
         "/health" => Route::Health,
         "/v1/models" => Route::ModelList,
         _ => {
@@ -259,6 +268,7 @@ fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteErro
     };
     let (is_allowed, allowed_methods) = match route {
         Route::Completion(_) => (method == Method::POST, "POST"),
+        Route::Cache => (method == Method::DELETE, "DELETE"),
         _ => (method == Method::GET || method == Method::HEAD, "GET, HEAD"),
     };
     (is_allowed.then_some(route)).ok_or(RouteError::WrongMethod { allowed_methods })

@@ -4,7 +4,9 @@ mod health;
 mod overload;
 mod reporter;
 mod request_log;
+mod tenants;
 
 pub(crate) use health::Health;
 pub(crate) use reporter::{REPORT_INTERVAL, Reporter};
 pub(crate) use request_log::{RequestEnd, RequestLog};
+pub(crate) use tenants::{TenantCounters, TenantMetrics};

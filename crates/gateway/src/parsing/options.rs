@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kvfleet_model::{EngineKind, ModelConfig};
-use kvfleet_protocol::{OutputLimits, SamplingParameters};
+use kvfleet_protocol::{CacheScope, OutputLimits, SamplingParameters, TenantId};
 
 use super::Api;
 use super::fields::{Fields, StopStrings};
@@ -45,6 +45,8 @@ pub(crate) struct RequestOptions {
     pub text: Arc<TextOptions>,
     pub sampling: SamplingParameters,
     pub priority: i64,
+    /// [`CacheScope::salt`].
+    salt: u64,
     pub is_streaming: bool,
     /// A stream ends with a usage chunk.
     pub includes_usage: bool,
@@ -91,6 +93,7 @@ impl RequestOptions {
             },
             max_tokens_field,
             context_limit,
+            salt: CacheScope::hash_salt(fields.cache_salt.as_deref()),
             api,
             sampling: validate_sampling(fields, &text.stop_token_ids, model)?,
             text: Arc::new(text),
@@ -103,6 +106,13 @@ impl RequestOptions {
         };
         options.check_prompt_length(1, false)?;
         Ok(options)
+    }
+
+    pub fn get_scope(&self, tenant: &str) -> CacheScope {
+        CacheScope {
+            tenant: TenantId::from_name(tenant),
+            salt: self.salt,
+        }
     }
 
     /// Returns the room that the answer needs, and the field that asks for it.

@@ -1,6 +1,8 @@
 //! The decision on a new request. It is admitted by its workers' acceptance or, if the refusal cutoff
 //! comes first, on its plan or on credit. Otherwise it is refused. See `journal/admission-credit.md`.
 
+use std::sync::Arc;
+
 use kvfleet_protocol::{RefusalReason, Timestamp};
 
 use super::request::{Phase, Request};
@@ -10,7 +12,9 @@ use super::{ADMISSION_TIMEOUT, Refusal, RequestManager};
 
 impl<C> RequestManager<C> {
     pub(super) fn open_request(&mut self, now: Timestamp, mut request: Request<C>) {
-        let arrived_at = request.submission.arrived_at;
+        let submission = &mut request.submission;
+        Arc::make_mut(&mut submission.prompt).set_owner(self.deletions.get_owner(submission.scope));
+        let arrived_at = submission.arrived_at;
         request.placement_ends_at = self.round_trip.get_placement_end(now, arrived_at);
         if now - arrived_at > ADMISSION_TIMEOUT / 2 {
             request.refusal = Refusal::GatewayOverload;
@@ -65,7 +69,7 @@ impl<C> RequestManager<C> {
         let (targets, submission) = (&self.config, &request.submission);
         let decode_time =
             (targets.token_interval_target).saturating_mul(submission.limits.max_tokens);
-        self.credit.can_admit(now, submission.tenant)
+        self.credit.can_admit(now, submission.scope.tenant)
             && now + targets.first_token_target + decode_time <= request.get_failure_time()
             && self.is_ready()
     }

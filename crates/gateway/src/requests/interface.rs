@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    FinishReason, NetworkCommand, OutputLimits, Prompt, RefusalReason, RequestId, TenantId,
+    CacheScope, FinishReason, NetworkCommand, OutputLimits, Prompt, RefusalReason, RequestId,
     Timestamp,
 };
 
@@ -19,7 +19,7 @@ pub struct Submission {
     pub arrived_at: Timestamp,
     pub prompt: Arc<Prompt>,
     pub limits: OutputLimits,
-    pub tenant: TenantId,
+    pub scope: CacheScope,
     /// Lower goes first.
     pub priority: i64,
     /// The deadline, from `arrived_at`.

@@ -9,6 +9,7 @@
 
 mod admission;
 mod credit;
+mod deletions;
 mod execution;
 mod interface;
 mod placement;
@@ -31,13 +32,15 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, RequestsConfig};
 use kvfleet_protocol::{
-    BlockKey, GatewayState, Message, Namespace, NetworkCommand, NetworkEvent, NodeId, OutputLimits,
-    Prompt, RequestId, Timestamp,
+    BlockKey, BlockOwner, CacheScope, FinishReason, GatewayState, Message, Namespace,
+    NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt, RequestId, Timestamp,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use credit::CreditAccount;
+pub use deletions::DeletionOutcome;
+use deletions::Deletions;
 pub use interface::*;
 use readiness::Readiness;
 use request::{Phase, Request};
@@ -68,6 +71,7 @@ pub struct RequestManager<C> {
     round_trip: RoundTripEstimate,
     suspicion: Suspicion,
     credit: CreditAccount,
+    deletions: Deletions,
     retry_budget: RetryBudget,
     summary: OutcomeSummary,
     counters: RequestCounters,
@@ -75,6 +79,7 @@ pub struct RequestManager<C> {
 }
 
 impl<C> RequestManager<C> {
+    /// `seed` must differ from that of every other process.
     pub fn new(config: &Config, seed: u64) -> Self {
         Self {
             config: config.requests.clone(),
@@ -88,6 +93,7 @@ impl<C> RequestManager<C> {
             round_trip: RoundTripEstimate::default(),
             suspicion: Suspicion::new(config.requests.worker_timeout),
             credit: CreditAccount::default(),
+            deletions: Deletions::new(seed),
             retry_budget: RetryBudget::default(),
             summary: OutcomeSummary::default(),
             counters: RequestCounters::default(),
@@ -129,7 +135,7 @@ impl<C> RequestManager<C> {
         &mut self,
         now: Timestamp,
         id: RequestId,
-        prompt: Arc<Prompt>,
+        mut prompt: Arc<Prompt>,
         limits: OutputLimits,
     ) {
         let Some(slot) = self.requests.find_slot(id) else {
@@ -137,6 +143,7 @@ impl<C> RequestManager<C> {
         };
         let request = &mut self.requests[slot];
         if std::mem::take(&mut request.is_estimate) {
+            Arc::make_mut(&mut prompt).set_owner(request.submission.prompt.owner);
             request.submission.prompt = prompt;
             request.submission.limits = limits;
             if request.is_admitted {
@@ -156,10 +163,30 @@ impl<C> RequestManager<C> {
     /// Cancels the work on an answer that has met the client's stop condition. Unless it has ended
     /// already, the request yields `Completed` without tokens.
     pub fn complete_early(&mut self, now: Timestamp, id: RequestId) {
-        if let Some(&slot) = self.slots.get(&id) {
+        if let Some(slot) = self.requests.find_slot(id) {
             let end = self.requests[slot].output.len();
             self.finish_request(now, slot, QueuedEvent::Completed(end, FinishReason::Stop));
+            self.resume_queued_requests(now);
         }
+    }
+
+    /// Deletes the blocks of `scope`. [`Self::poll_deletion_outcome`] returns the outcome with `id`.
+    pub fn delete_scope(&mut self, now: Timestamp, id: u64, scope: CacheScope) {
+        self.deletions.delete_scope(now, id, scope);
+    }
+
+    /// Returns the owner of the blocks of a request of `scope` that is submitted now.
+    pub fn get_owner(&self, scope: CacheScope) -> BlockOwner {
+        self.deletions.get_owner(scope)
+    }
+
+    pub fn poll_deletion_outcome(&mut self) -> Option<(u64, DeletionOutcome)> {
+        self.deletions.poll_outcome()
+    }
+
+    /// Returns the scopes whose deletion, through any gateway, is new since the last call.
+    pub fn take_deleted_scopes(&mut self) -> Vec<CacheScope> {
+        self.deletions.take_deleted_scopes()
     }
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
@@ -177,7 +204,10 @@ impl<C> RequestManager<C> {
                 peer,
                 scheduler_rank,
             } => match scheduler_rank {
-                Some(rank) => self.schedulers.insert(now, peer.id, rank),
+                Some(rank) => {
+                    self.schedulers.insert(now, peer.id, rank);
+                    self.deletions.add_scheduler(peer.id);
+                }
                 None => self.workers.handle_connection(peer.id),
             },
             NetworkEvent::SchedulerRankChanged { peer, rank } => {
@@ -185,6 +215,7 @@ impl<C> RequestManager<C> {
             }
             NetworkEvent::Disconnected(peer) if self.schedulers.remove(peer) => {
                 self.credit.revoke_grant(peer);
+                self.deletions.remove_scheduler(peer);
                 self.workers.remove_scheduler(peer, &mut self.commands);
             }
             NetworkEvent::Disconnected(peer) => self.handle_worker_lost(now, peer),
@@ -208,6 +239,7 @@ impl<C> RequestManager<C> {
             (self.schedulers).broadcast_message(now, message, &mut self.commands);
         }
         self.schedulers.handle_timeout(now, &mut self.commands);
+        self.deletions.handle_timeout(now);
         while let Some(slot) = self.requests.pop_due_timer(now) {
             self.handle_request_timer(now, slot);
         }
@@ -220,13 +252,14 @@ impl<C> RequestManager<C> {
             self.workers.poll_timeout(),
             self.summary.poll_timeout(),
             self.schedulers.poll_timeout(),
+            self.deletions.poll_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
 
     #[inline]
     pub fn poll_output(&mut self) -> Option<Output<'_, C>> {
-        match self.commands.pop_front() {
+        match (self.commands.pop_front()).or_else(|| self.deletions.poll_command()) {
             Some(command) => Some(Output::Network(command)),
             None => self.requests.poll_event(self.block_tokens),
         }
@@ -241,6 +274,12 @@ impl<C> RequestManager<C> {
     /// Returns whether a request that is submitted after its refusal cutoff may still be admitted.
     pub fn has_credit(&self, now: Timestamp) -> bool {
         self.credit.has_balance(now) && self.is_ready()
+    }
+
+    /// Returns the most tokens, prompt and answer together, that the workers can hold for one
+    /// request, once a scheduler knows.
+    pub fn get_max_context_tokens(&self) -> Option<u32> {
+        self.schedulers.find_max_context_tokens()
     }
 
     pub fn get_state(&self) -> GatewayState {
@@ -269,6 +308,7 @@ impl<C> RequestManager<C> {
             Message::Membership(update) => {
                 (self.workers).apply_membership(scheduler, update, &mut self.commands);
             }
+            Message::Deletion(message) => self.deletions.handle_message(now, scheduler, *message),
             Message::PlanReply(reply) => self.handle_plan_reply(now, scheduler, reply),
             Message::Credit(credit) if self.schedulers.can_grant_credit(now, scheduler) => {
                 self.credit.accept_grant(now, scheduler, *credit);

@@ -43,7 +43,7 @@ impl<C> RequestManager<C> {
         }
         let plan_request = PlanRequest {
             attempt: request.attempt,
-            tenant: submission.tenant,
+            tenant: submission.scope.tenant,
             salt: prompt.owner.scope.salt,
             deletion_epoch: prompt.owner.epoch,
             priority: submission.priority,

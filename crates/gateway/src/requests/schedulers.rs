@@ -120,6 +120,12 @@ impl SchedulerSet {
         ready.map(|heartbeat| heartbeat.active_worker_count).max()
     }
 
+    pub fn find_max_context_tokens(&self) -> Option<u32> {
+        let heartbeats = self.links.iter().map(|link| link.heartbeat);
+        let ready = heartbeats.filter(|heartbeat| heartbeat.is_ready);
+        ready.map(|heartbeat| heartbeat.max_context_tokens).max()
+    }
+
     /// Returns whether `id` may grant credit: it is the first choice for plans, and it is not
     /// unresponsive. Its grants would still arrive through a one-way partition.
     pub fn can_grant_credit(&self, now: Timestamp, id: NodeId) -> bool {

@@ -19,7 +19,13 @@ static REFERENCE: LazyLock<tokenizers::Tokenizer> =
 pub(crate) fn encode_text(tokenizer: &Tokenizer, text: &str, namespace: u8) -> Vec<u32> {
     let namespace = Namespace([namespace; 32]);
     let builder = &tokenizer.prompt_builder;
-    let mut text = builder.start_prompt(text.into(), TextKind::Raw, true, namespace);
+    let mut text = builder.start_prompt(
+        text.into(),
+        TextKind::Raw,
+        true,
+        namespace,
+        Default::default(),
+    );
     let prompt = builder
         .advance_prompt(&mut text, usize::MAX)
         .unwrap()
@@ -145,7 +151,13 @@ fn text_without_spaces_is_cached_too() {
             encode_text(&BUILT_IN, &text, 0),
             encode_whole(&REFERENCE, &text)
         );
-        let follow_up = builder.start_prompt(text + "?", TextKind::Raw, true, Namespace([0; 32]));
+        let follow_up = builder.start_prompt(
+            text + "?",
+            TextKind::Raw,
+            true,
+            Namespace([0; 32]),
+            Default::default(),
+        );
         assert!(follow_up.get_remaining_bytes() < 10_000);
     }
 }
@@ -159,8 +171,13 @@ fn full_cache_keeps_a_new_document_until_its_first_follow_up() {
     for namespace in 0..200 {
         encode_text(&tokenizer, &text, namespace);
     }
-    let follow_up =
-        (tokenizer.prompt_builder).start_prompt(text, TextKind::Raw, true, Namespace([195; 32]));
+    let follow_up = (tokenizer.prompt_builder).start_prompt(
+        text,
+        TextKind::Raw,
+        true,
+        Namespace([195; 32]),
+        Default::default(),
+    );
     assert!(follow_up.get_remaining_bytes() < 10_000);
 }
 
@@ -179,7 +196,13 @@ fn cached_segments_are_shared_only_within_a_namespace() {
 fn step_ends_at_its_limit_and_an_unbounded_word_is_an_error() {
     let encode = |text: &str| {
         let builder = &BUILT_IN.prompt_builder;
-        let mut text = builder.start_prompt(text.into(), TextKind::Raw, true, Namespace([7; 32]));
+        let mut text = builder.start_prompt(
+            text.into(),
+            TextKind::Raw,
+            true,
+            Namespace([7; 32]),
+            Default::default(),
+        );
         (builder.advance_prompt(&mut text, 10_000))
             .map(|_| text.get_total_bytes() - text.get_remaining_bytes())
     };
@@ -227,7 +250,13 @@ fn control_tokens_and_markers_in_messages_stay_text() {
     let content = "a<|endoftext|>\u{FDD0}<|endoftext|>\u{FDD1}\u{FDD1} b";
     let text = render_chat(&BUILT_IN, json!([{"role": "user", "content": content}])).unwrap();
     let builder = &BUILT_IN.prompt_builder;
-    let mut prompt = builder.start_prompt(text, TextKind::Chat, false, Namespace::default());
+    let mut prompt = builder.start_prompt(
+        text,
+        TextKind::Chat,
+        false,
+        Namespace::default(),
+        Default::default(),
+    );
     builder.advance_prompt(&mut prompt, usize::MAX).unwrap();
     let ids: Vec<_> = prompt.get_token_ids().collect();
     assert!(!ids.contains(&end_id) && decode_ids(&BUILT_IN.decoder, &ids).contains(content));
@@ -266,8 +295,13 @@ fn custom_tokenizer_keeps_its_special_tokens_spaces_and_template() {
         let ids = encode_text(&tokenizer, &text, 0);
         assert_eq!(ids[..4], [1, 5, 2, 4]);
         let builder = &tokenizer.prompt_builder;
-        let mut plain =
-            builder.start_prompt(text.clone(), TextKind::Raw, false, Namespace([0; 32]));
+        let mut plain = builder.start_prompt(
+            text.clone(),
+            TextKind::Raw,
+            false,
+            Namespace([0; 32]),
+            Default::default(),
+        );
         let plain = builder.advance_prompt(&mut plain, usize::MAX).unwrap();
         let expected = kvfleet_model::build_prompt(Namespace([0; 32]), &ids[1..], 512);
         assert_eq!(plain.unwrap(), expected);
@@ -315,4 +349,23 @@ fn load_errors_name_the_source_and_the_cause() {
             "{message}"
         );
     }
+}
+
+#[test]
+fn a_deletion_removes_the_cached_ids_of_its_scope_only() {
+    use kvfleet_protocol::CacheScope;
+    let builder = Tokenizer::load(&Config::default()).unwrap().prompt_builder;
+    let scopes = [("a", Some("x")), ("a", Some("y")), ("b", Some("x"))];
+    for (tenant, salt) in scopes {
+        let (text, scope) = ("word ".repeat(5000), CacheScope::new(tenant, salt));
+        let mut prompt =
+            builder.start_prompt(text, TextKind::Raw, false, Namespace::default(), scope);
+        builder.advance_prompt(&mut prompt, usize::MAX).unwrap();
+    }
+    let segment_count = builder.get_cached_segment_count() / scopes.len();
+    assert!(segment_count > 0);
+    builder.forget_scopes(vec![CacheScope::new("a", Some("x"))]);
+    assert_eq!(builder.get_cached_segment_count(), 2 * segment_count);
+    builder.forget_scopes(vec![CacheScope::new("a", None)]);
+    assert_eq!(builder.get_cached_segment_count(), segment_count);
 }

@@ -1,10 +1,11 @@
 //! Tokenizes and hashes text, segment by segment. Each segment's result is cached under the whole
 //! prefix that it ends, so a follow-up pays only for its new text. See `journal/tokenizer.md`.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use kvfleet_model::{PrefixHasher, build_prompt};
-use kvfleet_protocol::{Namespace, Prompt};
+use kvfleet_protocol::{CacheScope, Namespace, Prompt};
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use twox_hash::XxHash3_128;
@@ -20,6 +21,7 @@ const REUSED_SHARE: f64 = 0.5;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct PrefixKey {
     namespace: Namespace,
+    scope: CacheScope,
     kind: TextKind,
     hash: u128,
 }
@@ -161,6 +163,7 @@ impl TextPromptBuilder {
         kind: TextKind,
         adds_special_tokens: bool,
         namespace: Namespace,
+        scope: CacheScope,
     ) -> TextPrompt {
         let [prefix, suffix] = match adds_special_tokens {
             true => self.encoder.get_special_tokens(),
@@ -174,6 +177,7 @@ impl TextPromptBuilder {
             suffix,
             key: PrefixKey {
                 namespace,
+                scope,
                 kind,
                 hash: prefix.len() as u128,
             },
@@ -225,6 +229,14 @@ impl TextPromptBuilder {
         let suffix = Segment::new(prompt.get_last_prompt(), suffix, self.block_tokens);
         prompt.append_segment(Arc::new(suffix), &self.encoder);
         Ok(Some(prompt.join_segments()))
+    }
+
+    /// Removes the cached token ids that deletions of `scopes` cover.
+    pub fn forget_scopes(&self, scopes: Vec<CacheScope>) {
+        let scopes = HashSet::<_>::from_iter(scopes);
+        self.cache.retain(|&PrefixKey { scope, .. }, _| {
+            !scopes.contains(&scope) && !scopes.contains(&CacheScope { salt: 0, ..scope })
+        });
     }
 
     /// Returns the cache key of the next segment. Only the last segment of a text can be short, and

@@ -1,7 +1,7 @@
 //! The scheduler's routes on the admin port.
 
 use axum::extract::{Path, State};
-use axum::http::{StatusCode, header};
+use axum::http::{Method, StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
@@ -36,6 +36,10 @@ pub(super) fn create_router(inspector: Inspector) -> Router {
         .route("/status", get(get_status))
         .route("/requests/{id}", get(get_decisions))
         .route("/lookup/{id}", get(look_up_request))
+        .route(
+            "/roster/{name}",
+            get(update_roster).put(update_roster).delete(update_roster),
+        )
         .with_state(inspector)
 }
 
@@ -60,6 +64,23 @@ async fn get_status(
         .await?;
     status.name = inspector.scheduler_name;
     Ok(Json(status))
+}
+
+/// PUT decommissions a connected worker, and DELETE an absent one. Every method returns its state.
+async fn update_roster(
+    State(inspector): State<Inspector>,
+    method: Method,
+    Path(name): Path<String>,
+) -> impl IntoResponse {
+    let state = inspector.access_scheduler(move |scheduler, now| {
+        match method {
+            Method::PUT => scheduler.decommission_worker(&name),
+            Method::DELETE => scheduler.forget_worker(now, &name),
+            _ => {}
+        }
+        scheduler.get_roster_state(&name)
+    });
+    state.await.map(Json)
 }
 
 async fn get_decisions(

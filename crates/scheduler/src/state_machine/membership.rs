@@ -58,6 +58,9 @@ impl Scheduler {
         let mut quiet_count = 0;
         for (index, worker) in self.workers.iter() {
             let silence = self.silence_clock.get_time() - worker.last_seen_at;
+            let role_index = usize::from(worker.role == Role::Decode);
+            let max_tokens = &mut counts.max_context_tokens[role_index];
+            *max_tokens = worker.max_context_tokens[role_index].max(*max_tokens);
             if silence > self.config.scheduler.worker_removal_timeout
                 || worker.is_active && silence > self.config.scheduler.worker_timeout
             {

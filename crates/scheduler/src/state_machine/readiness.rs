@@ -25,6 +25,8 @@ pub(super) struct FleetCounts {
     /// Those that are spared suspension because most are silent. Gateways then prefer a scheduler
     /// that hears them.
     pub quiet_count: u32,
+    /// The largest of a prefill worker and of a decode worker, those that are suspended included.
+    pub max_context_tokens: [u32; 2],
 }
 
 #[derive(Default)]
@@ -92,6 +94,7 @@ impl Readiness {
                 && is_fleet_covered
                 && counts.indexed_count * 100 >= active_worker_count * required_percent,
             active_worker_count: active_worker_count - counts.quiet_count,
+            max_context_tokens: counts.max_context_tokens[0].min(counts.max_context_tokens[1]),
         };
         std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat
     }

@@ -85,6 +85,12 @@ impl Scheduler {
         if let Some(status) = &report.role {
             worker.role = status.role;
         }
+        let model = &self.config.model;
+        let block_count = profile.dram_bytes / model.get_block_bytes();
+        // The tokens after the last full block take no DRAM.
+        let dram_tokens = (block_count + 1).saturating_mul(model.block_tokens.into()) - 1;
+        worker.max_context_tokens = [dram_tokens, dram_tokens.min(profile.decode_memory_tokens)]
+            .map(|token_count| u32::try_from(token_count).unwrap_or(u32::MAX));
         let meter = UsageMeter::new(worker.role, profile, report);
         worker.metered_at = now;
         if worker.meter.replace(meter).is_none() {

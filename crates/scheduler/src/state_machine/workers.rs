@@ -23,6 +23,8 @@ pub(super) struct Worker {
     /// The planner may use it.
     pub is_active: bool,
     pub is_draining: bool,
+    /// The most tokens of one request that it can hold as a prefill worker and as a decode worker.
+    pub max_context_tokens: [u32; 2],
     /// Present from the first report on, as is the planner's record of the worker.
     pub meter: Option<UsageMeter>,
     /// The start of the current window of `meter`.
@@ -50,6 +52,7 @@ impl WorkerTable {
             is_connected: true,
             is_active: false,
             is_draining: false,
+            max_context_tokens: [0; 2],
             meter: None,
             metered_at: Timestamp::ZERO,
             last_seen_at,

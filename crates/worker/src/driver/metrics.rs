@@ -1,8 +1,12 @@
 //! The worker's Prometheus metrics, read from the state machine at each scrape.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use kvfleet_config::{Config, MAX_TENANT_LABELS, OTHER_TENANTS_LABEL};
+use kvfleet_protocol::TenantId;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -13,16 +17,31 @@ use prometheus_client::registry::Registry;
 use super::engine::ProcessEngine;
 use super::node::Node;
 
-pub(super) fn register_metrics(node: &Arc<Node<impl ProcessEngine>>, registry: &mut Registry) {
+pub(super) fn register_metrics(
+    config: &Config,
+    node: &Arc<Node<impl ProcessEngine>>,
+    registry: &mut Registry,
+) {
     registry.register(
         "kvfleet_fetch_duration_seconds",
         "Time from opening a fetch stream to its last block",
         node.fetch_durations.clone(),
     );
-    registry.register_collector(Box::new(WorkerCollector(node.clone())));
+    let api_keys = &config.security.api_keys;
+    let names = api_keys.iter().map(|entry| entry.tenant.as_str());
+    let names = names.chain(kvfleet_transport::find_tenant(api_keys, None));
+    registry.register_collector(Box::new(WorkerCollector {
+        node: node.clone(),
+        tenant_names: names
+            .map(|name| (TenantId::from_name(name), name.to_owned()))
+            .collect(),
+    }));
 }
 
-struct WorkerCollector<E: ProcessEngine>(Arc<Node<E>>);
+struct WorkerCollector<E: ProcessEngine> {
+    node: Arc<Node<E>>,
+    tenant_names: BTreeMap<TenantId, String>,
+}
 
 impl<E: ProcessEngine> fmt::Debug for WorkerCollector<E> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -46,7 +65,7 @@ fn encode_metric(
 
 impl<E: ProcessEngine> Collector for WorkerCollector<E> {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let (counters, load, state) = (self.0).inspect_worker(|worker, now| {
+        let (counters, load, state) = (self.node).inspect_worker(|worker, now| {
             (
                 worker.get_counters(),
                 worker.get_load(now),
@@ -95,7 +114,7 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
             ("dram_pinned_bytes", "Pinned bytes in DRAM", load.dram_pinned_bytes),
             ("ssd_used_bytes", "Block bytes on the SSD", load.ssd_used_bytes),
             ("ssd_usable_bytes", "Bytes that the SSD tier can hold", load.ssd_usable_bytes),
-            ("buffer_pool_bytes", "Memory mapped for large blocks", self.0.buffers.get_mapped_bytes() as u64),
+            ("buffer_pool_bytes", "Memory mapped for large blocks", self.node.buffers.get_mapped_bytes() as u64),
             ("reservations", "Attempts that hold capacity", state.reservation_count),
             ("transfers", "Fetch streams, in both directions, in progress", state.transfer_count),
             ("draining", "1 while the worker drains", load.is_draining.into()),
@@ -114,6 +133,33 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
         ] {
             ConstCounter::new(value).encode(family.encode_family(&[("source", source)])?)?;
         }
+        let help = "Bytes of home copies in DRAM and on SSD, by tenant";
+        let name = "kvfleet_tenant_cache_bytes";
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for (tenant, byte_count) in self.sum_tenant_bytes() {
+            let labels = [("tenant", tenant)];
+            ConstGauge::new(byte_count as i64).encode(family.encode_family(&labels)?)?;
+        }
         Ok(())
+    }
+}
+
+impl<E: ProcessEngine> WorkerCollector<E> {
+    /// The tenants that hold the most get their own label: the name, or its hash if the
+    /// configuration at the start did not list it.
+    fn sum_tenant_bytes(&self) -> BTreeMap<String, u64> {
+        let mut tenants: Vec<_> = (self.node)
+            .inspect_worker(|worker, _| worker.get_store().list_tenant_bytes().collect());
+        tenants.sort_unstable_by_key(|&(_, byte_count)| Reverse(byte_count));
+        let mut bytes_by_label = BTreeMap::new();
+        for (rank, (tenant, byte_count)) in tenants.into_iter().enumerate() {
+            let label = match tenant.filter(|_| rank < MAX_TENANT_LABELS) {
+                Some(tenant) => (self.tenant_names.get(&tenant).cloned())
+                    .unwrap_or_else(|| format!("{:016x}", tenant.0)),
+                None => OTHER_TENANTS_LABEL.to_owned(),
+            };
+            *bytes_by_label.entry(label).or_default() += byte_count;
+        }
+        bytes_by_label
     }
 }

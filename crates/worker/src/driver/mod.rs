@@ -95,7 +95,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         create_engine,
     )?;
     let _stop_tasks = node.stopped.clone().drop_guard();
-    metrics::register_metrics(&node, &mut registry);
+    metrics::register_metrics(&config, &node, &mut registry);
     let (health_node, state_node) = (node.clone(), node.clone());
     let get_state = async move || Json(state_node.inspect_worker(|worker, _| worker.get_state()));
     let _admin_task = AbortOnDropHandle::new(tokio::spawn(admin.serve(

@@ -64,14 +64,14 @@ pub(crate) struct CompletionHandler {
     tokenizer: Arc<Tokenizer>,
     cpu_pool: CpuPool,
     body_memory: BodyMemory,
-    submitter: Submitter,
+    pub(super) submitter: Submitter,
     metrics: Arc<Metrics>,
 }
 
 impl CompletionHandler {
     pub fn new(
         config: Arc<Config>,
-        tokenizer: Tokenizer,
+        tokenizer: Arc<Tokenizer>,
         cpu_pool: CpuPool,
         submitter: Submitter,
         metrics: Arc<Metrics>,
@@ -79,7 +79,7 @@ impl CompletionHandler {
         Arc::new(Self {
             body_memory: BodyMemory::new(&config, metrics.body_bytes.clone()),
             config,
-            tokenizer: Arc::new(tokenizer),
+            tokenizer,
             cpu_pool,
             submitter,
             metrics,
@@ -130,7 +130,7 @@ impl CompletionHandler {
         let body = body?;
 
         let (id, arrived_at) = (record.id, record.arrived_at);
-        let timeout = head.timeout;
+        let (timeout, tenant_name) = (head.timeout, head.tenant.clone());
         let submit = |options: &RequestOptions,
                       limits: OutputLimits,
                       prompt: Arc<Prompt>,
@@ -140,7 +140,7 @@ impl CompletionHandler {
                 arrived_at: self.submitter.clock.to_timestamp(arrived_at),
                 prompt,
                 limits,
-                tenant,
+                scope: options.get_scope(&tenant_name),
                 priority: options.priority,
                 timeout: timeout.unwrap_or(BASE_TIMEOUT + TIMEOUT_PER_TOKEN * limits.max_tokens),
             };
@@ -210,6 +210,14 @@ impl CompletionHandler {
         Ok((request, writer))
     }
 
+    /// Returns the most tokens of a prompt and its answer that both the model and the workers allow.
+    pub(super) fn get_context_limit(&self) -> u32 {
+        match self.metrics.max_context_tokens.get() {
+            0 => self.config.model.context_limit,
+            max_tokens => self.config.model.context_limit.min(max_tokens as u32),
+        }
+    }
+
     fn check_backlog(&self, tenant: TenantId) -> Result<(), ApiError> {
         self.cpu_pool
             .check_backlog(tenant)
@@ -224,7 +232,7 @@ impl CompletionHandler {
             api: head.api,
             tenant: &head.tenant,
             model: &self.config.model,
-            context_limit: self.config.model.context_limit,
+            context_limit: self.get_context_limit(),
             tokenizer: &self.tokenizer,
         }
     }

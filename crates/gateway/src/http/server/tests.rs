@@ -41,9 +41,15 @@ async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
     let health = Arc::new(Health::new(metrics.ready.clone(), Default::default()));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
     let reporter = Reporter::new(health.clone(), log.clone(), metrics.clone());
-    let (driver, submitter) = Driver::new(&config, endpoint.unwrap(), metrics.clone(), reporter);
+    let tokenizer = Arc::new(Tokenizer::load(&config).unwrap());
+    let (driver, submitter) = Driver::new(
+        &config,
+        endpoint.unwrap(),
+        metrics.clone(),
+        reporter,
+        tokenizer.clone(),
+    );
     tokio::spawn(driver.run());
-    let tokenizer = Tokenizer::load(&config).unwrap();
     let completions = CompletionHandler::new(
         config.clone(),
         tokenizer,

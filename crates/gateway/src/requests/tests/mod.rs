@@ -149,6 +149,7 @@ impl Harness {
 
     fn receive_heartbeat(&mut self, rank: u16, is_index_complete: bool) {
         let heartbeat = SchedulerHeartbeat {
+            max_context_tokens: 0,
             is_ready: true,
             is_index_complete,
             active_worker_count: 4,
@@ -245,7 +246,7 @@ impl Harness {
                 min_tokens: 8,
                 ignore_eos: false,
             },
-            tenant: TenantId::default(),
+            scope: Default::default(),
             priority: 0,
             timeout: Duration::from_secs(20),
         }

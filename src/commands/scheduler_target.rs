@@ -1,0 +1,70 @@
+//! The flags that name a cluster's schedulers, and requests to all of their admin ports.
+
+use std::path::PathBuf;
+
+use anyhow::bail;
+use futures::future::join_all;
+use http::Method;
+use kvfleet_admin::AdminClient;
+use kvfleet_protocol::Role;
+
+use crate::cluster::{ClusterManifest, DEFAULT_STATE_DIRECTORY};
+
+#[derive(clap::Args)]
+pub struct SchedulerTarget {
+    /// State directory of a cluster that `up` runs
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_STATE_DIRECTORY)]
+    state_dir: PathBuf,
+    /// Admin URLs of schedulers, in rank order, in place of --state-dir
+    #[arg(
+        long,
+        value_name = "URL,...",
+        value_delimiter = ',',
+        conflicts_with = "state_dir"
+    )]
+    url: Vec<String>,
+    /// The cluster's security.admin_token
+    #[arg(
+        long,
+        value_name = "TOKEN",
+        env = "KVFLEET_ADMIN_TOKEN",
+        hide_env_values = true
+    )]
+    admin_token: Option<String>,
+}
+
+pub struct Schedulers {
+    pub urls: Vec<String>,
+    pub client: AdminClient,
+}
+
+impl SchedulerTarget {
+    pub fn connect(&self) -> anyhow::Result<Schedulers> {
+        let mut urls = self.url.clone();
+        if urls.is_empty() {
+            let manifest = ClusterManifest::read(&self.state_dir)?;
+            let schedulers = manifest.get_processes(Role::Scheduler);
+            urls.extend(schedulers.map(|process| process.admin_url.clone()));
+        }
+        let client = AdminClient::new(self.admin_token.clone());
+        Ok(Schedulers { urls, client })
+    }
+}
+
+impl Schedulers {
+    /// Sends the request to every scheduler, and fails unless one answers.
+    pub async fn query<T: serde::de::DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+    ) -> anyhow::Result<Vec<anyhow::Result<T>>> {
+        let requests =
+            (self.urls.iter()).map(|url| self.client.request_json(method.clone(), url, path));
+        let results = join_all(requests).await;
+        if results.iter().all(Result::is_err) {
+            let errors = results.iter().filter_map(|result| result.as_ref().err());
+            bail!(Vec::from_iter(errors.map(|error| format!("{error:#}"))).join("\n"));
+        }
+        Ok(results)
+    }
+}
