@@ -103,6 +103,11 @@ impl<'a> Injector<'a> {
             );
         }
         ensure!(
+            !matches!(script.kind, FaultKind::Delete | FaultKind::Decommission),
+            "--fault {script} is for `simulate`; on real processes, run `kvfleet delete-cache` or \
+             `kvfleet decommission`"
+        );
+        ensure!(
             self.proxies.is_some() || !needs_proxies(script.kind),
             "--fault {script} does not work with --packet-filter"
         );

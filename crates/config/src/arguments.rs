@@ -1,5 +1,6 @@
 //! Loading a [`Config`] from a file and from command-line overrides.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -40,9 +41,14 @@ pub struct ConfigArgs {
 impl ConfigArgs {
     /// Returns the validated configuration.
     pub fn load_config(&self) -> anyhow::Result<Config> {
+        self.load_config_over(&Config::default())
+    }
+
+    /// Like [`Self::load_config`], where `defaults` has the keys that the user has not set.
+    pub fn load_config_over(&self, defaults: &Config) -> anyhow::Result<Config> {
         let mut config = match &self.config {
-            Some(path) => read_config(path)?,
-            None => Config::default(),
+            Some(path) => read_config(path, defaults)?,
+            None => defaults.clone(),
         };
         for assignment in &self.assignments {
             // The value may be a secret.
@@ -71,10 +77,17 @@ impl ConfigArgs {
     }
 }
 
-fn read_config(path: &Path) -> anyhow::Result<Config> {
+fn read_config(path: &Path, defaults: &Config) -> anyhow::Result<Config> {
     let text = std::fs::read_to_string(path)
         .with_context(|| format!("cannot read the config file {}", path.display()))?;
-    parse_config(&text).with_context(|| format!("invalid config file {}", path.display()))
+    parse_config(&text).with_context(|| format!("invalid config file {}", path.display()))?;
+    let mut document = toml::Table::try_from(defaults)?;
+    for (section, keys) in toml::from_str::<BTreeMap<String, toml::Table>>(&text)? {
+        if let Some(toml::Value::Table(table)) = document.get_mut(&section) {
+            table.extend(keys);
+        }
+    }
+    Ok(document.try_into()?)
 }
 
 fn parse_config(text: &str) -> anyhow::Result<Config> {
@@ -144,6 +157,16 @@ mod tests {
         let mut config = Config::default();
         config.hardware.dram_capacity = ByteSize::b(51_234_567_891);
         assert_eq!(parse_config(&config.to_toml().unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn a_file_replaces_only_its_own_keys() {
+        let mut defaults = Config::default();
+        (defaults.model.vocab_size, defaults.model.block_tokens) = (7, 16);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "[model]\nblock_tokens = 512").unwrap();
+        let model = read_config(file.path(), &defaults).unwrap().model;
+        assert_eq!((model.vocab_size, model.block_tokens), (7, 512));
     }
 
     #[test]

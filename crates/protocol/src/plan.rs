@@ -86,6 +86,10 @@ pub struct Assignment {
     pub retention: Retention,
     /// Ranges kept as home copies whatever `retention` says.
     pub home_ranges: Vec<BlockRange>,
+    /// When the worker is predicted to hold every block and, for decode, the memory. Only
+    /// schedulers use it.
+    #[serde(default)]
+    pub ready_after: Duration,
     /// Compute, link and SSD queues serve the earliest due time first. Zero gives FIFO order.
     pub due_after: Duration,
 }

@@ -243,7 +243,9 @@ impl<E: PayloadMode> Shard<E> {
         match input {
             Input::Network(event) => scheduler.handle_network_event(self.now, event),
             Input::Timeout => scheduler.handle_timeout(self.now),
-            Input::Decommission(worker) => scheduler.decommission_worker(&self.setup.scenario.topology.get_name(worker)),
+            Input::Decommission(worker) => {
+                scheduler.decommission_worker(&self.setup.scenario.topology.get_name(worker))
+            }
             _ => {}
         }
         while let Some(command) = scheduler.poll_output() {

@@ -336,7 +336,7 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
     if args.runs.find.is_some() {
         defaults.worker.stream_interval = SEARCH_STREAM_INTERVAL;
     }
-    let mut config = args.config.load_config_with_defaults(defaults)?;
+    let mut config = args.config.load_config_over(&defaults)?;
     config.worker.jitter = args.jitter.unwrap_or(config.worker.jitter);
     config
         .validate()

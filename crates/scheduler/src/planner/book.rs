@@ -3,31 +3,67 @@
 //! Everything is derived from the plan, so a standby books a shared plan as its author did.
 
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{Assignment, Plan, PlanRequest, Tier};
+use kvfleet_protocol::{Assignment, FetchStep, Plan, PlanRequest, Tier};
 use smallvec::SmallVec;
 
 use super::Planner;
 use super::bookings::{Booking, Participant};
-use super::load::{PrefillJob, predict_final_tokens};
+use super::context::Delays;
+use super::load::{BookedSequence, PrefillJob, Transfer};
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
 
-/// The part of the first-token budget that must remain when a prefill job ends.
-const HANDOFF_SECONDS: f64 = 0.15;
 /// An admitted booking that no report ends expires this long after twice its predicted time.
 const EXPIRY_SLACK_SECONDS: f64 = 2.0;
 
-/// What the earlier assignments of a plan have booked.
-#[derive(Default)]
-struct PlanProgress {
+/// One plan while it is being booked.
+struct PlanBooking<'a> {
+    now: f64,
+    request: &'a PlanRequest,
+    plan: &'a Plan,
+    index: &'a BlockIndex,
+    /// When the workers receive their reservations, from which the plan's times count.
+    origin_time: f64,
+    /// When the workers begin.
+    start_time: f64,
+    /// The assignments that are booked so far.
     participants: SmallVec<[Participant; 2]>,
+    /// The blocks that those compute, and the part of the last one.
     computed_blocks: u32,
+    last_computed_blocks: u32,
     /// A participant's own read also serves the others.
     ssd_sources: SmallVec<[WorkerIndex; 8]>,
 }
 
+impl PlanBooking<'_> {
+    fn get_ready_time(&self, assignment: &Assignment) -> f64 {
+        self.origin_time + assignment.ready_after.as_secs_f64()
+    }
+
+    /// Returns the time up to which later plans may delay `assignment`.
+    fn get_promised_time(&self, assignment: &Assignment) -> f64 {
+        let decode = &self.plan.decode;
+        let slack = decode.due_after.saturating_sub(decode.ready_after);
+        self.origin_time
+            + (assignment
+                .due_after
+                .min(assignment.ready_after.saturating_add(slack)))
+            .as_secs_f64()
+    }
+
+    /// Returns a transfer of `block_count` stored blocks for `assignment`.
+    fn create_transfer(&self, assignment: &Assignment, block_count: u32) -> Transfer {
+        Transfer {
+            block_count,
+            release_time: self.start_time,
+            supply_time: self.start_time,
+            latest_end: self.get_promised_time(assignment),
+        }
+    }
+}
+
 impl Planner {
-    /// `self.sources` must describe the request's chain.
+    /// `self.sources` must describe the request's chain. An admitted plan has already started.
     pub(super) fn book_plan(
         &mut self,
         now: f64,
@@ -36,94 +72,123 @@ impl Planner {
         index: &BlockIndex,
         is_admitted: bool,
     ) {
-        let mut progress = PlanProgress::default();
+        let delays = Delays::new(request, self.forwarding_seconds);
+        let decision_time = now - f64::from(is_admitted) * delays.get_start_seconds();
+        let mut booking = PlanBooking {
+            now,
+            request,
+            plan,
+            index,
+            origin_time: decision_time + delays.get_reservation_seconds(),
+            start_time: decision_time + delays.get_start_seconds(),
+            participants: SmallVec::new(),
+            computed_blocks: 0,
+            last_computed_blocks: 0,
+            ssd_sources: SmallVec::new(),
+        };
+        let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
         for (position, assignment) in plan.prefill.iter().chain([&plan.decode]).enumerate() {
             let Some(worker) = self.fleet.find_worker(assignment.worker) else {
                 continue;
             };
-            let missing_blocks = self.book_fetches(now, worker, assignment, index, &mut progress);
-            self.book_pins(
-                now,
-                now + plan.predicted_first_token_after.as_secs_f64(),
-                worker,
-                assignment,
-            );
-            let due_time = now + assignment.due_after.as_secs_f64();
-            let attempt = request.attempt;
-            if position == plan.prefill.len() {
-                self.fleet.update_worker(now, worker, |view, lengths| {
-                    let final_tokens =
-                        predict_final_tokens(request.prompt_tokens, request.limits, lengths);
-                    view.decode.book_sequence(now, attempt, final_tokens);
-                });
+            let missing_blocks = self.book_fetches(&mut booking, worker, assignment);
+            self.book_pins(now, now + predicted_seconds, worker, assignment);
+            let ready_time = booking.get_ready_time(assignment);
+            if position < plan.prefill.len() {
+                booking.computed_blocks += missing_blocks;
+                booking.last_computed_blocks = missing_blocks;
+                self.book_compute(&booking, worker, position, missing_blocks);
             } else {
-                progress.computed_blocks += missing_blocks;
-                let is_last = position + 1 == plan.prefill.len();
-                let tail_tokens = if is_last {
-                    request.prompt_tokens % self.block_tokens
-                } else {
-                    0
+                let sequence = BookedSequence {
+                    tenant: request.tenant,
+                    prompt_tokens: request.prompt_tokens,
+                    limits: request.limits,
+                    start_time: ready_time,
                 };
-                let overhead = if plan.prefill.len() > 1 {
-                    SPLIT_OVERHEAD
-                } else {
-                    1.0
-                };
-                let tokens = f64::from(missing_blocks) * f64::from(self.block_tokens)
-                    + f64::from(tail_tokens);
-                let budget_end = now + request.first_token_budget.as_secs_f64();
-                self.fleet.update_worker(now, worker, |view, _| {
-                    let job = PrefillJob {
-                        attempt,
-                        compute_seconds: tokens * overhead * view.prefill.get_seconds_per_token(),
-                        due_time,
-                        latest_finish_time: due_time.max(budget_end - HANDOFF_SECONDS),
-                        finish_time: now,
-                    };
-                    view.prefill.book_job(now, job);
+                self.fleet.update_worker(now, worker, |view, lengths| {
+                    (view.decode).book_sequence(now, request.attempt, sequence, lengths);
                 });
             }
-            progress.participants.push(Participant {
+            booking.participants.push(Participant {
                 worker,
                 generation: self.fleet[worker].generation,
                 block_count: assignment.block_count,
-                ready_time: due_time,
+                ready_time,
                 is_finished: false,
             });
         }
         let booking = Booking {
             attempt: request.attempt,
             chain: request.chain.clone(),
-            participants: progress.participants,
+            participants: booking.participants,
             is_admitted,
-            expiry_time: now
-                + 2.0 * plan.predicted_first_token_after.as_secs_f64()
-                + EXPIRY_SLACK_SECONDS,
+            expiry_time: now + 2.0 * predicted_seconds + EXPIRY_SLACK_SECONDS,
+            prediction: None,
         };
         self.bookings.insert(now, booking);
+    }
+
+    /// Books the compute of the segment at `position`.
+    fn book_compute(
+        &mut self,
+        booking: &PlanBooking,
+        worker: WorkerIndex,
+        position: usize,
+        block_count: u32,
+    ) {
+        let (request, plan) = (booking.request, booking.plan);
+        let assignment = &plan.prefill[position];
+        let is_last = position + 1 == plan.prefill.len();
+        let tail_tokens =
+            f64::from(u32::from(is_last) * (request.prompt_tokens % self.block_tokens));
+        let count_tokens = |blocks| f64::from(blocks) * f64::from(self.block_tokens) + tail_tokens;
+        let overhead = if plan.prefill.len() > 1 {
+            SPLIT_OVERHEAD
+        } else {
+            1.0
+        };
+        let end_tokens = count_tokens(assignment.block_count);
+        let speed = &self.fleet[worker].prefill.speed;
+        let compute_seconds =
+            speed.predict_seconds(count_tokens(block_count), end_tokens) * overhead;
+        let latency_seconds = plan.predicted_first_token_after.as_secs_f64();
+        let spare_seconds = request.first_token_budget.as_secs_f64()
+            - latency_seconds
+            - self.accuracy.get_margin_seconds();
+        let ready_time = booking.get_ready_time(assignment);
+        let promised_time = booking.get_promised_time(assignment);
+        let job = PrefillJob {
+            attempt: request.attempt,
+            compute_seconds,
+            end_tokens,
+            due_time: booking.origin_time + assignment.due_after.as_secs_f64(),
+            ready_time,
+            promised_time,
+            latest_finish_time: promised_time.max(ready_time + spare_seconds),
+            latency_seconds,
+            finish_time: booking.start_time,
+        };
+        (self.fleet.prefill_usage).add_amount(booking.now, compute_seconds);
+        self.fleet.update_worker(booking.now, worker, |view, _| {
+            view.prefill.book_job(booking.start_time, job);
+        });
     }
 
     /// Books the first source of each step. Returns the number of blocks that are left to compute.
     fn book_fetches(
         &mut self,
-        now: f64,
+        booking: &mut PlanBooking,
         worker: WorkerIndex,
         assignment: &Assignment,
-        index: &BlockIndex,
-        progress: &mut PlanProgress,
     ) -> u32 {
-        let local = self.sources.get_local_blocks(index, worker);
-        let end_time = now + assignment.due_after.as_secs_f64();
+        let local = self.sources.get_local_blocks(booking.index, worker);
         let all_blocks = 0..assignment.block_count;
         let held_blocks = local.count_blocks(&all_blocks, None);
         let mut local_ssd_blocks = held_blocks - local.count_blocks(&all_blocks, Some(Tier::Dram));
         let mut missing_blocks = assignment.block_count - held_blocks;
-        let (mut received_blocks, mut received_queued_blocks) = (0, 0);
+        let mut received = booking.create_transfer(assignment, 0);
         for step in &assignment.fetches {
-            let source = step
-                .sources
-                .first()
-                .and_then(|&id| self.fleet.find_worker(id));
+            let source = (step.sources.first()).and_then(|&id| self.fleet.find_worker(id));
             let Some(source) = source.filter(|&source| source != worker) else {
                 continue;
             };
@@ -132,71 +197,84 @@ impl Planner {
             let unheld_blocks = step_blocks - local.count_blocks(&step.blocks, None);
             missing_blocks = missing_blocks.saturating_sub(unheld_blocks);
             local_ssd_blocks = local_ssd_blocks.saturating_sub(block_count - unheld_blocks);
-            if block_count == 0 {
-                continue;
+            if block_count > 0 {
+                let end_time = self.book_source(booking, assignment, step, source, block_count);
+                received.block_count += block_count;
+                received.supply_time = received.supply_time.max(end_time);
             }
-
-            let (mut queued_blocks, mut ssd_blocks) = (block_count, 0);
-            if progress
-                .participants
-                .iter()
-                .any(|participant| participant.worker == source)
-            {
-                queued_blocks = block_count.saturating_sub(progress.computed_blocks);
-            } else {
-                let held = self.sources.get_local_blocks(index, source);
-                ssd_blocks = held.count_blocks(&step.blocks, None)
-                    - held.count_blocks(&step.blocks, Some(Tier::Dram));
-            }
-            if ssd_blocks > 0 {
-                progress.ssd_sources.push(source);
-                self.book_ssd_read(now, source, ssd_blocks);
-            }
-            if let Some(view) = self.fleet.get_worker_mut(source) {
-                view.egress
-                    .book_transfer(now, end_time, block_count, queued_blocks);
-                if self
-                    .sources
-                    .get_in_flight_sources()
-                    .iter()
-                    .any(|in_flight| in_flight.worker == source)
-                {
-                    view.forward_free_time = view.forward_free_time.max(end_time);
-                }
-            }
-            received_blocks += block_count;
-            received_queued_blocks += queued_blocks;
         }
-        if let Some(view) = self.fleet.get_worker_mut(worker) {
-            view.ingress
-                .book_transfer(now, end_time, received_blocks, received_queued_blocks);
-        }
-        if local_ssd_blocks > 0 && !progress.ssd_sources.contains(&worker) {
-            self.book_ssd_read(now, worker, local_ssd_blocks);
-        }
+        let is_read_needed = !booking.ssd_sources.contains(&worker);
+        let read =
+            booking.create_transfer(assignment, u32::from(is_read_needed) * local_ssd_blocks);
+        let view = &mut self.fleet[worker];
+        view.ingress.book_transfer(booking.now, received);
+        view.ssd.book_transfer(booking.now, read);
         missing_blocks
+    }
+
+    /// Books `block_count` blocks of `step` on the link and the SSD of `source`. Returns when they
+    /// have left it.
+    fn book_source(
+        &mut self,
+        booking: &mut PlanBooking,
+        reader: &Assignment,
+        step: &FetchStep,
+        source: WorkerIndex,
+        block_count: u32,
+    ) -> f64 {
+        let now = booking.now;
+        let mut transfer = booking.create_transfer(reader, block_count);
+        let view = &mut self.fleet[source];
+        let mut in_flight = self.sources.get_in_flight_sources().iter();
+        let in_flight =
+            in_flight.find(|other| other.worker == source && other.blocks.end >= step.blocks.end);
+        let held = self.sources.get_stored_blocks(booking.index, source);
+        let held_blocks = held.count_blocks(&step.blocks, None);
+        if let Some(participant) = booking
+            .participants
+            .iter()
+            .find(|other| other.worker == source)
+        {
+            // The computed blocks are the last ones, and leave as they are finished.
+            let first_computed = participant
+                .block_count
+                .saturating_sub(booking.computed_blocks);
+            let computed_blocks = step
+                .blocks
+                .end
+                .saturating_sub(first_computed)
+                .min(block_count);
+            let stored = booking.create_transfer(reader, block_count - computed_blocks);
+            let stored_end = view.egress.book_transfer(now, stored);
+            let burst_seconds = view.egress.convert_to_seconds(booking.last_computed_blocks);
+            transfer.block_count = computed_blocks;
+            transfer.supply_time =
+                (participant.ready_time + burst_seconds).min(booking.get_ready_time(reader));
+            return view.egress.book_transfer(now, transfer).max(stored_end);
+        }
+        if let Some(ready_time) = in_flight.and_then(|in_flight| in_flight.ready_time)
+            && held_blocks < step.blocks.len() as u32
+        {
+            let release_time = ready_time - view.egress.convert_to_seconds(block_count);
+            transfer.release_time = transfer.release_time.max(release_time);
+        }
+        let ssd_blocks = held_blocks - held.count_blocks(&step.blocks, Some(Tier::Dram));
+        if ssd_blocks > 0 {
+            booking.ssd_sources.push(source);
+            transfer.supply_time =
+                (view.ssd).book_transfer(now, booking.create_transfer(reader, ssd_blocks));
+        }
+        view.egress.book_transfer(now, transfer)
     }
 
     /// Blocks that are in flight to the worker are pinned already.
     fn book_pins(&mut self, now: f64, end_time: f64, worker: WorkerIndex, assignment: &Assignment) {
-        let in_flight = self
-            .sources
-            .get_in_flight_sources()
-            .iter()
-            .filter(|source| source.worker == worker);
+        let in_flight = self.sources.get_in_flight_sources().iter();
+        let in_flight = in_flight.filter(|source| source.worker == worker);
         let shared_blocks = in_flight.map(|source| source.blocks.end).max().unwrap_or(0);
-        if let Some(view) = self.fleet.get_worker_mut(worker) {
-            view.pins.book_blocks(
-                now,
-                end_time,
-                assignment.block_count.saturating_sub(shared_blocks),
-            );
-        }
-    }
-
-    fn book_ssd_read(&mut self, now: f64, worker: WorkerIndex, block_count: u32) {
-        if let Some(view) = self.fleet.get_worker_mut(worker) {
-            view.ssd.book_transfer(now, now, block_count, block_count);
-        }
+        let block_count = assignment.block_count.saturating_sub(shared_blocks);
+        self.fleet[worker]
+            .pins
+            .book_blocks(now, end_time, block_count);
     }
 }

@@ -5,15 +5,16 @@ use std::collections::VecDeque;
 use kvfleet_protocol::{AttemptId, BlockKey, Chain};
 use smallvec::SmallVec;
 
+use super::accuracy::Prediction;
 use crate::WorkerIndex;
 use crate::chain::count_common_blocks;
 use crate::table::{ShardedTable, hash_identifier};
 
 /// The time between checks of a booking. One that is not admitted at its first check expires.
 const CHECK_INTERVAL_SECONDS: f64 = 1.0;
-/// As many as fit a cache line.
+/// The bookings in one bucket of the table of blocks in flight: as many as fit a cache line.
 const BOOKINGS_PER_BUCKET: usize = 5;
-/// Keeps an entry for about half a second at 30,000 requests/s.
+/// The buckets of the table of blocks in flight. It keeps an entry for about half a second at 30,000 requests/s.
 const BUCKET_COUNT: usize = 16_384;
 
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +35,8 @@ pub struct Booking {
     pub participants: SmallVec<[Participant; 2]>,
     pub is_admitted: bool,
     pub expiry_time: f64,
+    /// For a new request that this scheduler planned.
+    pub prediction: Option<Prediction>,
 }
 
 /// Identifies a booking in `Bookings::entries`. `serial_number` distinguishes reuses of one `position`.

@@ -8,10 +8,49 @@ use super::load::{Fleet, get_certain_tokens};
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup, SAMPLED_HOLDERS_PER_CLASS};
 
-/// Covers the messages between gateway and workers, and the wait for a prefill chunk to end.
-pub const MESSAGE_DELAY_SECONDS: f64 = 0.01;
-/// A request whose unavoidable time exceeds this share of the target gets that time added.
-const UNAVOIDABLE_TARGET_SHARE: f64 = 0.85;
+/// A decision compares this many workers of each role that hold the most of the prompt, this many
+/// random ones, and this many of the decode workers with the most and with the least room.
+pub const CANDIDATES_PER_KIND: usize = 3;
+
+/// The delays between a decision and its first token that are not work.
+#[derive(Clone, Copy, Debug)]
+pub struct Delays {
+    /// One way.
+    pub message_seconds: f64,
+    /// From a block's arrival at one worker to its arrival at the next.
+    pub hop_seconds: f64,
+}
+
+impl Delays {
+    /// `forwarding_seconds` is the link time of one slice of a transfer.
+    pub fn new(request: &PlanRequest, forwarding_seconds: f64) -> Self {
+        let message_seconds = request.round_trip.as_secs_f64() / 2.0;
+        Self {
+            message_seconds,
+            hop_seconds: message_seconds + forwarding_seconds,
+        }
+    }
+
+    /// The plan travels to the gateway, and its reservations to the workers.
+    pub fn get_reservation_seconds(self) -> f64 {
+        2.0 * self.message_seconds
+    }
+
+    /// The workers' replies follow, and then the order to start.
+    pub fn get_start_seconds(self) -> f64 {
+        4.0 * self.message_seconds
+    }
+
+    /// From the end of prefill until decode may start: through the link, and through the gateway.
+    pub fn get_activation_seconds(self) -> f64 {
+        self.hop_seconds.max(2.0 * self.message_seconds)
+    }
+
+    /// Returns all delays of a plan with one prefill worker, up to the token's arrival at the gateway.
+    pub fn get_total_seconds(self) -> f64 {
+        self.get_start_seconds() + self.get_activation_seconds() + self.message_seconds
+    }
+}
 
 /// A worker that holds blocks of the chain, or is booked to.
 #[derive(Clone, Debug)]
@@ -32,10 +71,6 @@ pub struct LocalBlocks {
 }
 
 impl LocalBlocks {
-    pub fn is_empty(&self) -> bool {
-        self.ranges.is_empty()
-    }
-
     /// Counts the held blocks of `blocks`, in `tier` or with `None` in any tier.
     pub fn count_blocks(&self, blocks: &BlockRange, tier: Option<Tier>) -> u32 {
         let (mut position, mut count) = (blocks.start, 0);
@@ -137,8 +172,22 @@ impl ChainSources {
 
     /// Returns what `worker` holds or is booked to hold.
     pub fn get_local_blocks(&self, index: &BlockIndex, worker: WorkerIndex) -> LocalBlocks {
+        self.collect_blocks(index, worker, self.get_in_flight_sources())
+    }
+
+    /// Returns what `worker` holds.
+    pub fn get_stored_blocks(&self, index: &BlockIndex, worker: WorkerIndex) -> LocalBlocks {
+        self.collect_blocks(index, worker, &[])
+    }
+
+    fn collect_blocks(
+        &self,
+        index: &BlockIndex,
+        worker: WorkerIndex,
+        in_flight: &[Source],
+    ) -> LocalBlocks {
         let mut ranges = SmallVec::new();
-        let (stored, in_flight) = self.sources.split_at(self.first_in_flight);
+        let stored = &self.sources[..self.first_in_flight];
         for source in in_flight
             .iter()
             .chain(if self.is_sampled { &[] } else { stored })
@@ -161,6 +210,11 @@ pub struct PlanContext<'a> {
     pub request: &'a PlanRequest,
     pub block_tokens: u32,
     pub first_token_target: f64,
+    pub delays: Delays,
+    /// The part of the first-token budget that a plan leaves for the error of its prediction.
+    pub margin_seconds: f64,
+    /// The plans that have not started to decode.
+    pub booking_count: usize,
     pub fleet: &'a Fleet,
     pub index: &'a BlockIndex,
     pub sources: &'a ChainSources,
@@ -180,12 +234,35 @@ impl PlanContext<'_> {
         (f64::from(self.request.prompt_tokens) - cached_tokens).max(1.0)
     }
 
+    /// Returns the unsplit prefill time on `worker` if `cached_blocks` blocks need none.
+    pub fn predict_compute_seconds(&self, worker: WorkerIndex, cached_blocks: u32) -> f64 {
+        let tokens = self.count_uncached_tokens(cached_blocks);
+        (self.fleet[worker].prefill.speed)
+            .predict_seconds(tokens, self.request.prompt_tokens.into())
+    }
+
+    /// Returns when the workers of a plan begin.
+    pub fn get_start_time(&self) -> f64 {
+        self.now + self.delays.get_start_seconds()
+    }
+
+    /// Returns when a source can send its first block.
+    pub fn get_fetch_time(&self) -> f64 {
+        self.get_start_time() + self.delays.message_seconds
+    }
+
+    /// Returns whether the request continues after a failure, and so has a stalled stream.
+    pub fn is_stalled(&self) -> bool {
+        self.request.is_resumed && !self.request.is_credited
+    }
+
     pub fn get_local_blocks(&self, worker: WorkerIndex) -> LocalBlocks {
         self.sources.get_local_blocks(self.index, worker)
     }
 
-    /// Returns up to `count` candidates of `role` with the longest holdings in DRAM.
-    pub fn find_holders(&self, role: Role, count: usize) -> SmallVec<[WorkerIndex; 16]> {
+    /// Returns the candidates of `role` with the longest holdings in DRAM.
+    pub fn find_holders(&self, role: Role) -> SmallVec<[WorkerIndex; 16]> {
+        let count = CANDIDATES_PER_KIND;
         let mut holders = SmallVec::<[(usize, WorkerIndex); 8]>::new();
         for source in &self.sources.sources {
             let position = holders.partition_point(|&(length, _)| length >= source.blocks.len());
@@ -223,17 +300,6 @@ impl PlanContext<'_> {
     pub fn iter_sampled(&self, role: Role) -> impl Iterator<Item = WorkerIndex> {
         let workers = self.sampled_workers.iter().copied();
         workers.filter(move |&worker| self.is_candidate(worker, role))
-    }
-
-    /// Returns the time allowed until the first token, given what an idle fleet would need.
-    pub fn get_first_token_budget(&self, unavoidable_seconds: f64) -> f64 {
-        let is_extended = unavoidable_seconds > self.first_token_target * UNAVOIDABLE_TARGET_SHARE;
-        self.request.first_token_budget.as_secs_f64()
-            + if is_extended {
-                unavoidable_seconds
-            } else {
-                0.0
-            }
     }
 
     /// Returns the latest first token after which the shortest allowed answer meets the deadline.

@@ -46,10 +46,10 @@ impl Planner {
         let end_time = now + self.first_token_target * HEADROOM_TARGET_SHARE;
         let prefill_tokens = fleet.prefill_ranking.iter().map(|worker| {
             let queue = &fleet[worker].prefill;
-            (end_time - queue.get_free_time(now)).max(0.0) / queue.get_seconds_per_token()
+            (end_time - queue.get_free_time(now)).max(0.0) / queue.speed.get_seconds_per_token(0.0)
         });
-        let decode_tokens = (fleet.decode_ranking.iter())
-            .map(|worker| fleet[worker].decode.get_free_tokens().max(0.0));
+        let decode_tokens =
+            (fleet.decode_ranking.iter()).map(|worker| fleet[worker].available_tokens.max(0.0));
         Headroom {
             prefill_tokens: prefill_tokens.sum::<f64>() as u64,
             decode_tokens: decode_tokens.sum::<f64>() as u64,
@@ -59,7 +59,7 @@ impl Planner {
 
     /// Returns the average over the last few seconds, under the `kvfleet` policy.
     pub fn get_offered_demand(&self, now: Timestamp) -> OfferedDemand {
-        (self.policy).get_offered_demand(now.as_secs_f64(), &self.fleet)
+        (self.policy).get_offered_demand(now.as_secs_f64())
     }
 
     /// Later plans predict and price the worker's transfers at these rates.

@@ -3,6 +3,7 @@
 //! The [`Planner`] keeps the load view and the bookings, which all policies share. A policy only
 //! reads them, and compares short lists of candidates.
 
+mod accuracy;
 mod book;
 mod bookings;
 mod context;
@@ -27,8 +28,10 @@ use smallvec::SmallVec;
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
 use crate::replication::Pool;
+pub use accuracy::PredictionErrors;
+use accuracy::{Accuracy, Prediction};
 use bookings::Bookings;
-use context::{ChainSources, PlanContext};
+use context::{CANDIDATES_PER_KIND, ChainSources, Delays, PlanContext};
 pub use control::Headroom;
 use control::OfferedDemand;
 use load::Fleet;
@@ -38,8 +41,6 @@ type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
 
 /// Expired bookings are collected in batches, at most this much later than they expire.
 const EXPIRY_BATCH_SECONDS: f64 = 0.02;
-/// The random candidates of each role.
-const SAMPLED_WORKER_COUNT: usize = 2;
 
 trait Policy: Send {
     fn plan(
@@ -50,7 +51,7 @@ trait Policy: Send {
     ) -> Result<Plan, RefusalReason>;
 
     /// Returns nothing under a policy that does not track demand.
-    fn get_offered_demand(&self, _now: f64, _fleet: &Fleet) -> OfferedDemand {
+    fn get_offered_demand(&self, _now: f64) -> OfferedDemand {
         OfferedDemand::default()
     }
 
@@ -71,8 +72,8 @@ pub struct Explanation {
     pub in_flight_blocks: u32,
     pub predicted_first_token_seconds: f32,
     pub first_token_budget_seconds: f32,
-    /// The backlog of each pool: shedding starts above 0, and at 1 spares only the tenants that
-    /// are within their fair share.
+    /// The fullest resource of each pool, against the level at which sustained overload holds it.
+    /// It is 0 unless demand has exceeded that resource for longer than the first-token target absorbs.
     pub prefill_pressure: f32,
     pub decode_pressure: f32,
     /// The demand that outranks this request, as a share of the capacity of the shedding pool.
@@ -94,6 +95,9 @@ pub struct Planner {
     is_pool_managed: bool,
     block_tokens: u32,
     first_token_target: f64,
+    /// The link time of one slice of a transfer.
+    forwarding_seconds: f64,
+    accuracy: Accuracy,
     fleet: Fleet,
     bookings: Bookings,
     sources: ChainSources,
@@ -116,7 +120,7 @@ impl Planner {
     pub fn new(config: &Config, seed: u64) -> Self {
         let mut rng = PlannerRng::seed_from_u64(seed);
         let policy: Box<dyn Policy> = match config.policy.name {
-            PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(&config.policy)),
+            PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(config)),
             PolicyName::Mooncake => Box::new(CacheAwarePolicy {
                 balancing_threshold: config.policy.balancing_threshold,
                 deduplicate_ssd_writes: config.policy.deduplicate_ssd_writes,
@@ -133,6 +137,8 @@ impl Planner {
             is_pool_managed: config.policy.name == PolicyName::Kvfleet,
             block_tokens: config.model.block_tokens,
             first_token_target: config.requests.first_token_target.as_secs_f64(),
+            forwarding_seconds: config.worker.transfer_quantum.as_secs_f64(),
+            accuracy: Accuracy::new(config.requests.first_token_target.as_secs_f64()),
             fleet: Fleet::new(config, rng.random()),
             bookings: Bookings::default(),
             sources: ChainSources::default(),
@@ -184,6 +190,16 @@ impl Planner {
             .get_worker(worker)
             .map_or(0.0, |view| view.usability.get_weight());
         self.pool.handle_load(worker, &report.load, usability);
+        for update in &report.updates {
+            if let AttemptUpdate::DecodeStarted { attempt, at_step } = *update
+                && let Some(view) = self.fleet.get_worker(worker)
+                && let Some(booking) = self.bookings.get_mut(attempt)
+                && let Some(prediction) = booking.prediction.take()
+            {
+                let time = view.decode.estimate_step_end_time(at_step);
+                self.accuracy.record_first_token(prediction, time);
+            }
+        }
         for attempt in iter_finished_attempts(report) {
             self.bookings.finish_participant(attempt, worker);
         }
@@ -201,11 +217,15 @@ impl Planner {
         let sampled_workers = self.sample_workers();
         let min_usability = self.fleet.select_min_usability(self.rng.random());
         self.prepare_attempt(now, request, index);
+        let delays = Delays::new(request, self.forwarding_seconds);
         let context = PlanContext {
             now: now.as_secs_f64(),
             request,
             block_tokens: self.block_tokens,
             first_token_target: self.first_token_target,
+            delays,
+            margin_seconds: self.accuracy.get_margin_seconds(),
+            booking_count: self.bookings.get_count(),
             fleet: &self.fleet,
             index,
             sources: &self.sources,
@@ -221,6 +241,14 @@ impl Planner {
                         .prepare_plan(now, request, &self.sources.lookup, &mut plan);
                 }
                 self.book_plan(now.as_secs_f64(), request, &plan, index, false);
+                if let Some(booking) = self.bookings.get_mut(request.attempt) {
+                    let (now, budget_seconds) =
+                        (now.as_secs_f64(), explanation.first_token_budget_seconds);
+                    booking.prediction = (!request.is_resumed).then(|| Prediction {
+                        first_token_time: now + plan.predicted_first_token_after.as_secs_f64(),
+                        latest_time: now + f64::from(budget_seconds),
+                    });
+                }
                 Arc::new(plan)
             });
         Decision {
@@ -265,9 +293,9 @@ impl Planner {
             .flat_map(|booking| booking.participants)
         {
             self.fleet
-                .update_worker(now, participant.worker, |view, _| {
+                .update_worker(now, participant.worker, |view, lengths| {
                     view.prefill.cancel_job(now, attempt);
-                    view.decode.cancel_sequence(attempt);
+                    view.decode.cancel_sequence(attempt, lengths);
                 });
         }
     }
@@ -303,14 +331,19 @@ impl Planner {
         self.pool.select_home(first_key)
     }
 
+    #[expect(dead_code, reason = "the metric is not exported yet")]
+    pub fn get_prediction_errors(&self) -> PredictionErrors {
+        self.accuracy.errors
+    }
+
     pub fn get_booking_count(&self) -> u64 {
         self.bookings.get_count() as u64
     }
 
-    fn sample_workers(&mut self) -> SmallVec<[WorkerIndex; 2 * SAMPLED_WORKER_COUNT]> {
+    fn sample_workers(&mut self) -> SmallVec<[WorkerIndex; 2 * CANDIDATES_PER_KIND]> {
         let mut workers = SmallVec::new();
         for ranking in [&self.fleet.prefill_ranking, &self.fleet.decode_ranking] {
-            for _ in 0..SAMPLED_WORKER_COUNT {
+            for _ in 0..CANDIDATES_PER_KIND {
                 if let Some(worker) = ranking.sample_worker(&mut self.rng) {
                     workers.push(worker);
                 }

@@ -114,6 +114,7 @@ impl Fixture {
     fn prepare_request(&mut self, chain: &Chain) -> AttemptId {
         let (request, lookup) = self.create_request(chain);
         let create_assignment = |worker| Assignment {
+            ready_after: Duration::ZERO,
             worker: get_node_id(worker),
             block_count: chain.len() as u32,
             fetches: Vec::new(),

@@ -50,6 +50,7 @@ pub fn create_assignment(
         sources: sources.iter().copied().map(to_node_id).collect(),
     };
     Assignment {
+        ready_after: Duration::ZERO,
         worker: to_node_id(worker),
         block_count,
         fetches: steps.iter().map(to_step).collect(),

@@ -175,6 +175,7 @@ impl Harness {
     /// Delivers a plan for the prefill and decode workers of `worker_index`.
     fn receive_plan(&mut self, rank: u16, attempt: AttemptId, worker_index: u16) {
         let create_assignment = |worker| Assignment {
+            ready_after: Duration::ZERO,
             worker,
             block_count: 1,
             fetches: Vec::new(),

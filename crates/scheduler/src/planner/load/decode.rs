@@ -1,76 +1,112 @@
 //! A decode worker's memory and step time: reported sequences and the bookings made since.
 
-use kvfleet_protocol::{AttemptId, AttemptUpdate, OutputLimits, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{
+    AttemptId, AttemptUpdate, OutputLimits, TenantId, WorkerProfile, WorkerReport,
+};
+use rustc_hash::FxHashMap;
 
-use super::UNCLAIMED_TIMEOUT_SECONDS;
-use super::attempt_map::AttemptMap;
-use super::output_lengths::{OutputLengths, get_certain_tokens};
+use super::memory_forecast::{MemoryForecast, SequenceShape};
+use super::output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 use super::speed::Slowdown;
+use super::{Targets, UNCLAIMED_TIMEOUT_SECONDS};
 
 /// The share of the token interval target that a predicted step may take. The rest covers jitter.
 const STEP_TARGET_SHARE: f64 = 0.9;
+/// The share of its memory that a worker keeps free for growth when it starts a sequence.
+const GROWTH_MEMORY_SHARE: f64 = 1.0 / 256.0;
+/// A promise of memory holds for an occupancy this many standard deviations above the forecast.
+pub const SAFE_DEVIATIONS: f64 = 2.5;
 /// The number of steps between visits of all running sequences, to record their tokens.
 const RECORDING_STEPS: u64 = 32;
+/// A forecast is rebuilt after this time for each of its sequences, which bounds the CPU time.
+const REBUILD_SECONDS_PER_SEQUENCE: f64 = 0.5e-3;
+
+/// A sequence that a plan puts on a worker.
+#[derive(Clone, Copy, Debug)]
+pub struct BookedSequence {
+    pub tenant: TenantId,
+    pub prompt_tokens: u32,
+    pub limits: OutputLimits,
+    pub start_time: f64,
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Sequence {
-    prompt_tokens: u32,
+    booking: BookedSequence,
     /// The prompt and the predicted output.
     final_tokens: u32,
-    limits: OutputLimits,
     start_step: Option<u64>,
     /// The output tokens that the distribution of lengths has counted.
     recorded_tokens: u32,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct UnreportedSequence {
-    attempt: AttemptId,
-    final_tokens: u32,
-    booking_time: f64,
-}
-
-/// The memory that running sequences will free, as a random variable.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct FreedTokens {
-    pub mean: f64,
-    pub variance: f64,
-}
-
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct DecodeLoad {
     pub memory_tokens: f64,
     step_base_seconds: f64,
     step_seconds_per_token: f64,
-    step_target_seconds: f64,
+    targets: Targets,
     slowdown: Slowdown,
-    sequences: AttemptMap<Sequence>,
+    sequences: FxHashMap<AttemptId, Sequence>,
     /// The sum of `final_tokens` over `sequences`.
     final_tokens: u64,
-    unreported_sequences: Vec<UnreportedSequence>,
+    /// The sequences that no report has listed yet, with the time of their booking.
+    unreported_sequences: FxHashMap<AttemptId, (Sequence, f64)>,
     /// The sum of `final_tokens` over `unreported_sequences`.
     unreported_tokens: u64,
-    /// The context of running and reserved sequences.
-    reported_tokens: u64,
+    running_tokens: u64,
+    reserved_tokens: u64,
     reported_steps: u64,
     /// The step at which the running sequences' tokens were last recorded.
     recorded_steps: u64,
     report_time: f64,
+    forecast: MemoryForecast,
+    /// The time of the forecast's step 0.
+    forecast_time: f64,
+    /// The forecast's step time, which is that of a full batch.
+    forecast_step_seconds: f64,
 }
 
-impl DecodeLoad {
-    pub fn new(profile: &WorkerProfile, token_interval_target: f64) -> Self {
+impl Sequence {
+    fn new(booking: BookedSequence, lengths: &OutputLengths) -> Self {
+        let output_tokens = lengths.predict_mean_tokens(booking.limits) as u32;
         Self {
-            memory_tokens: profile.decode_memory_tokens as f64,
-            step_base_seconds: profile.decode_step_base.as_secs_f64(),
-            step_seconds_per_token: profile.decode_step_seconds_per_token,
-            step_target_seconds: token_interval_target * STEP_TARGET_SHARE,
-            ..Self::default()
+            booking,
+            final_tokens: booking.prompt_tokens.saturating_add(output_tokens),
+            start_step: None,
+            recorded_tokens: 0,
         }
     }
 
-    fn get_slowdown(&self) -> f64 {
-        self.slowdown.get_factor()
+    /// Returns `None` unless the sequence runs.
+    fn count_output_tokens(&self, step_count: u64) -> Option<u32> {
+        Some(step_count.saturating_sub(self.start_step?) as u32)
+    }
+}
+
+impl DecodeLoad {
+    pub fn new(now: f64, profile: &WorkerProfile, targets: Targets) -> Self {
+        let mut load = Self {
+            memory_tokens: profile.decode_memory_tokens as f64,
+            step_base_seconds: profile.decode_step_base.as_secs_f64(),
+            step_seconds_per_token: profile.decode_step_seconds_per_token,
+            targets,
+            slowdown: Slowdown::new(targets.first_token_seconds),
+            sequences: FxHashMap::default(),
+            final_tokens: 0,
+            unreported_sequences: FxHashMap::default(),
+            unreported_tokens: 0,
+            running_tokens: 0,
+            reserved_tokens: 0,
+            reported_steps: 0,
+            recorded_steps: 0,
+            report_time: now,
+            forecast: MemoryForecast::new(0.0),
+            forecast_time: now,
+            forecast_step_seconds: 0.0,
+        };
+        load.forecast_step_seconds = load.predict_full_step_seconds();
+        load
     }
 
     pub fn get_sequence_count(&self) -> usize {
@@ -79,26 +115,74 @@ impl DecodeLoad {
 
     /// Returns the context that the worker holds or will hold if no sequence ends early.
     pub fn get_committed_tokens(&self) -> f64 {
-        self.reported_tokens.max(self.final_tokens) as f64 + self.unreported_tokens as f64
+        let reported_tokens = self.running_tokens.saturating_add(self.reserved_tokens);
+        reported_tokens.max(self.final_tokens) as f64 + self.unreported_tokens as f64
     }
 
     /// Returns the most context that fits the memory and meets the token interval target.
     pub fn get_capacity_tokens(&self) -> f64 {
-        let spare_seconds = self.step_target_seconds / self.get_slowdown() - self.step_base_seconds;
+        let target_seconds = self.targets.token_interval_seconds * STEP_TARGET_SHARE;
+        let spare_seconds = target_seconds / self.slowdown.get_factor() - self.step_base_seconds;
         // The floor keeps a worker that cannot meet the target at all in use, and measured.
         (spare_seconds / self.step_seconds_per_token)
             .min(self.memory_tokens)
             .max(self.memory_tokens / 16.0)
     }
 
+    /// Returns the capacity that is not committed.
     pub fn get_free_tokens(&self) -> f64 {
         self.get_capacity_tokens() - self.get_committed_tokens()
+    }
+
+    /// Returns the longest prompt that can start within half of the first-token target, and then
+    /// run for any time.
+    pub fn predict_available_tokens(&self, now: f64) -> f64 {
+        let step = self.convert_to_step(now + self.targets.first_token_seconds / 2.0);
+        let peak_tokens = self
+            .forecast
+            .predict_peak_tokens(step, SAFE_DEVIATIONS as f32);
+        self.get_startable_tokens() - f64::from(peak_tokens)
+    }
+
+    /// Returns the expected context of the batch at `time`.
+    pub fn predict_batch_tokens(&self, time: f64) -> f64 {
+        f64::from(
+            self.forecast
+                .predict_tokens(self.convert_to_step(time), 0.0),
+        )
+    }
+
+    /// Returns when `sequence` has memory for `run_steps`, if the occupancy is `deviations` standard
+    /// deviations above the forecast.
+    pub fn predict_start_time(
+        &self,
+        sequence: &BookedSequence,
+        run_steps: f64,
+        deviations: f64,
+    ) -> f64 {
+        if self.get_sequence_count() == 0 {
+            return sequence.start_time;
+        }
+        let shape = self.create_shape(sequence, None);
+        let capacity_tokens = self.get_startable_tokens() as f32;
+        let start_step = (self.forecast).find_start_step(
+            &shape,
+            run_steps as f32,
+            capacity_tokens,
+            deviations as f32,
+        );
+        sequence.start_time + f64::from(start_step - shape.start_step) * self.forecast_step_seconds
     }
 
     pub fn predict_step_seconds(&self, context_tokens: f64) -> f64 {
         let context_tokens = context_tokens.min(self.memory_tokens);
         (self.step_base_seconds + self.step_seconds_per_token * context_tokens)
-            * self.get_slowdown()
+            * self.slowdown.get_factor()
+    }
+
+    pub fn predict_full_step_seconds(&self) -> f64 {
+        // The floor keeps step counts finite for a profile whose steps take no time.
+        (self.predict_step_seconds(self.get_capacity_tokens())).max(1e-6)
     }
 
     /// Returns the number of steps between the last report and `time`.
@@ -106,44 +190,54 @@ impl DecodeLoad {
         (time - self.report_time).max(0.0) / self.predict_step_seconds(self.get_committed_tokens())
     }
 
-    /// Forecasts what the running sequences free between the last report and `time`.
-    pub fn forecast_freed_tokens(&self, time: f64, lengths: &OutputLengths) -> FreedTokens {
-        let step_count = self.predict_step_count(time);
-        let mut freed = FreedTokens::default();
+    /// Returns when the reported step number `step` ended or will end.
+    pub fn estimate_step_end_time(&self, step: u64) -> f64 {
+        // The report was written in the middle of a step, on average.
+        let step_count = step as f64 - self.reported_steps as f64 + 0.5;
+        self.report_time + step_count * self.predict_step_seconds(self.running_tokens as f64)
+    }
+
+    /// Returns the running context of each tenant: all of it, and that of the sequences that have
+    /// outlasted the forecast's horizon or are certain to.
+    pub fn sum_tokens_by_tenant(&self) -> FxHashMap<TenantId, (f64, f64)> {
+        let mut sums = FxHashMap::<_, (f64, f64)>::default();
         for sequence in self.sequences.values() {
-            let Some(start_step) = sequence.start_step else {
-                continue;
-            };
-            let output_tokens = self.reported_steps.saturating_sub(start_step) as u32;
-            let end_tokens = f64::from(output_tokens) + step_count;
-            let end_probability = if end_tokens >= f64::from(sequence.limits.max_tokens) {
-                1.0
-            } else {
-                let uncertain_tokens = end_tokens - f64::from(get_certain_tokens(sequence.limits));
-                let exposure =
-                    uncertain_tokens.clamp(0.0, step_count) * lengths.get_hazard(output_tokens);
-                exposure / (1.0 + exposure)
-            };
-            let tokens = f64::from(sequence.prompt_tokens);
-            freed.mean += end_probability * tokens;
-            freed.variance += end_probability * (1.0 - end_probability) * tokens * tokens;
+            let booking = &sequence.booking;
+            let output_tokens = sequence.count_output_tokens(self.reported_steps);
+            if let Some(output_tokens) = output_tokens {
+                let tokens = f64::from(booking.prompt_tokens) + f64::from(output_tokens);
+                let sum = sums.entry(booking.tenant).or_default();
+                sum.0 += tokens;
+                if f64::from(output_tokens.max(get_certain_tokens(booking.limits))) > HORIZON_STEPS
+                {
+                    sum.1 += tokens;
+                }
+            }
         }
-        freed
+        sums
     }
 
-    pub fn book_sequence(&mut self, now: f64, attempt: AttemptId, final_tokens: u32) {
-        if !self.sequences.contains_key(attempt) {
-            self.unreported_tokens += u64::from(final_tokens);
-            self.unreported_sequences.push(UnreportedSequence {
-                attempt,
-                final_tokens,
-                booking_time: now,
-            });
+    pub fn book_sequence(
+        &mut self,
+        now: f64,
+        attempt: AttemptId,
+        booking: BookedSequence,
+        lengths: &OutputLengths,
+    ) {
+        if self.sequences.contains_key(&attempt) || self.unreported_sequences.contains_key(&attempt)
+        {
+            return;
         }
+        let sequence = Sequence::new(booking, lengths);
+        self.unreported_tokens += u64::from(sequence.final_tokens);
+        self.unreported_sequences.insert(attempt, (sequence, now));
+        (self.forecast).add_sequence(&self.create_shape(&booking, None), lengths);
     }
 
-    pub fn cancel_sequence(&mut self, attempt: AttemptId) {
-        self.retain_unreported(|sequence| sequence.attempt != attempt);
+    pub fn cancel_sequence(&mut self, attempt: AttemptId, lengths: &OutputLengths) {
+        if self.take_unreported(attempt).is_some() {
+            self.rebuild_forecast(lengths);
+        }
     }
 
     pub fn record_work(&mut self, busy_seconds: f64, step_count: u64, context_token_steps: u64) {
@@ -160,88 +254,125 @@ impl DecodeLoad {
     ) {
         self.report_time = report_time;
         self.reported_steps = report.counters.decode_steps;
-        self.reported_tokens = (report.load.running_context_tokens)
-            .saturating_add(report.load.reserved_context_tokens);
+        self.running_tokens = report.load.running_context_tokens;
+        self.reserved_tokens = report.load.reserved_context_tokens;
+        let mut has_unbooked_sequence = false;
         for update in &report.updates {
-            match *update {
-                AttemptUpdate::Reserved {
-                    attempt,
-                    prompt_tokens,
-                    limits,
-                    ..
-                } => {
-                    let final_tokens = predict_final_tokens(prompt_tokens, limits, lengths);
-                    let sequence = Sequence {
-                        prompt_tokens,
-                        final_tokens,
-                        limits,
-                        start_step: None,
-                        recorded_tokens: 0,
-                    };
-                    let replaced = self.sequences.insert(attempt, sequence);
-                    self.final_tokens += u64::from(final_tokens);
-                    self.final_tokens -= replaced.map_or(0, |old| u64::from(old.final_tokens));
-                    self.cancel_sequence(attempt);
-                }
-                AttemptUpdate::DecodeStarted { attempt, at_step } => {
-                    if let Some(sequence) = self.sequences.get_mut(attempt) {
-                        sequence.start_step = Some(at_step);
-                    }
-                }
-                AttemptUpdate::Ended {
-                    attempt,
-                    output_tokens,
-                    is_end_of_sequence,
-                } => {
-                    if let Some(sequence) = self.sequences.remove(attempt) {
-                        self.final_tokens -= u64::from(sequence.final_tokens);
-                        lengths.record_tokens(
-                            sequence.limits,
-                            sequence.recorded_tokens..output_tokens,
-                            is_end_of_sequence,
-                        );
-                    }
-                }
-                AttemptUpdate::PrefillFinished { .. } => {}
-            }
+            has_unbooked_sequence |= self.apply_update(update, lengths);
         }
         if self.reported_steps.abs_diff(self.recorded_steps) >= RECORDING_STEPS {
             self.record_running_tokens(lengths);
         }
-        self.retain_unreported(|sequence| {
-            report_time - sequence.booking_time < UNCLAIMED_TIMEOUT_SECONDS
+        self.unreported_sequences
+            .retain(|_, (sequence, booking_time)| {
+                let is_expired = report_time - *booking_time >= UNCLAIMED_TIMEOUT_SECONDS;
+                self.unreported_tokens -= u64::from(is_expired) * u64::from(sequence.final_tokens);
+                !is_expired
+            });
+        let interval = (self.get_sequence_count() as f64 * REBUILD_SECONDS_PER_SEQUENCE)
+            .min(self.targets.first_token_seconds / 4.0);
+        if has_unbooked_sequence || (report_time - self.forecast_time).abs() >= interval {
+            self.rebuild_forecast(lengths);
+        }
+    }
+
+    /// Returns whether `update` adds a sequence that was not booked.
+    fn apply_update(&mut self, update: &AttemptUpdate, lengths: &mut OutputLengths) -> bool {
+        match *update {
+            AttemptUpdate::Reserved {
+                attempt,
+                prompt_tokens,
+                limits,
+                tenant,
+            } => {
+                let booked = self.take_unreported(attempt);
+                let booking = BookedSequence {
+                    tenant,
+                    prompt_tokens,
+                    limits,
+                    start_time: booked.map_or(self.report_time, |booked| booked.booking.start_time),
+                };
+                let sequence = Sequence::new(booking, lengths);
+                let replaced = self.sequences.insert(attempt, sequence);
+                self.final_tokens += u64::from(sequence.final_tokens);
+                self.final_tokens -= replaced.map_or(0, |old| u64::from(old.final_tokens));
+                return booked.is_none();
+            }
+            AttemptUpdate::DecodeStarted { attempt, at_step } => {
+                if let Some(sequence) = self.sequences.get_mut(&attempt) {
+                    sequence.start_step = Some(at_step);
+                }
+            }
+            AttemptUpdate::Ended {
+                attempt,
+                output_tokens,
+                is_end_of_sequence,
+            } => {
+                if let Some(sequence) = self.sequences.remove(&attempt) {
+                    self.final_tokens -= u64::from(sequence.final_tokens);
+                    let tokens = sequence.recorded_tokens..output_tokens;
+                    lengths.record_tokens(sequence.booking.limits, tokens, is_end_of_sequence);
+                }
+            }
+            AttemptUpdate::PrefillFinished { .. } => {}
+        }
+        false
+    }
+
+    fn get_startable_tokens(&self) -> f64 {
+        (self.get_capacity_tokens()).min(self.memory_tokens * (1.0 - GROWTH_MEMORY_SHARE))
+    }
+
+    fn convert_to_step(&self, time: f64) -> f32 {
+        ((time - self.forecast_time).max(0.0) / self.forecast_step_seconds) as f32
+    }
+
+    /// `output_tokens` are those of a running sequence at the forecast's step 0.
+    fn create_shape(&self, booking: &BookedSequence, output_tokens: Option<u32>) -> SequenceShape {
+        SequenceShape {
+            prompt_tokens: booking.prompt_tokens,
+            limits: booking.limits,
+            start_step: match output_tokens {
+                Some(tokens) => -(tokens as f32),
+                None => self.convert_to_step(booking.start_time),
+            },
+        }
+    }
+
+    fn rebuild_forecast(&mut self, lengths: &OutputLengths) {
+        self.forecast_time = self.report_time;
+        self.forecast_step_seconds = self.predict_full_step_seconds();
+        let known_tokens = self.sequences.values().filter_map(|sequence| {
+            let output_tokens = sequence.count_output_tokens(self.reported_steps)?;
+            Some(u64::from(sequence.booking.prompt_tokens) + u64::from(output_tokens))
         });
+        let unknown_tokens = self.running_tokens.saturating_sub(known_tokens.sum());
+        let mut forecast = MemoryForecast::new(unknown_tokens as f32);
+        let unreported = self.unreported_sequences.values().map(|entry| &entry.0);
+        for sequence in self.sequences.values().chain(unreported) {
+            let output_tokens = sequence.count_output_tokens(self.reported_steps);
+            forecast.add_sequence(
+                &self.create_shape(&sequence.booking, output_tokens),
+                lengths,
+            );
+        }
+        self.forecast = forecast;
     }
 
     fn record_running_tokens(&mut self, lengths: &mut OutputLengths) {
         self.recorded_steps = self.reported_steps;
         for sequence in self.sequences.values_mut() {
-            if let Some(start_step) = sequence.start_step {
-                let output_tokens = self.reported_steps.saturating_sub(start_step) as u32;
-                lengths.record_tokens(
-                    sequence.limits,
-                    sequence.recorded_tokens..output_tokens,
-                    false,
-                );
+            if let Some(output_tokens) = sequence.count_output_tokens(self.reported_steps) {
+                let tokens = sequence.recorded_tokens..output_tokens;
+                lengths.record_tokens(sequence.booking.limits, tokens, false);
                 sequence.recorded_tokens = output_tokens;
             }
         }
     }
 
-    fn retain_unreported(&mut self, is_retained: impl Fn(&UnreportedSequence) -> bool) {
-        self.unreported_sequences.retain(is_retained);
-        let sequences = self.unreported_sequences.iter();
-        self.unreported_tokens = sequences
-            .map(|sequence| u64::from(sequence.final_tokens))
-            .sum();
+    fn take_unreported(&mut self, attempt: AttemptId) -> Option<Sequence> {
+        let (sequence, _) = self.unreported_sequences.remove(&attempt)?;
+        self.unreported_tokens -= u64::from(sequence.final_tokens);
+        Some(sequence)
     }
-}
-
-/// Returns the expected context of a sequence when it ends.
-pub fn predict_final_tokens(
-    prompt_tokens: u32,
-    limits: OutputLimits,
-    lengths: &OutputLengths,
-) -> u32 {
-    prompt_tokens.saturating_add(lengths.predict_mean_tokens(limits) as u32)
 }

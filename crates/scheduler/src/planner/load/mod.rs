@@ -2,9 +2,10 @@
 //!
 //! Times are seconds on the scheduler's clock.
 
-mod attempt_map;
-mod channel;
+mod average;
+mod calendar;
 mod decode;
+mod memory_forecast;
 mod output_lengths;
 mod pins;
 mod prefill;
@@ -12,38 +13,43 @@ mod ranking;
 mod speed;
 mod usability;
 
-use std::cell::Cell;
-use std::ops::Index;
+use std::ops::{Index, IndexMut};
 
-use kvfleet_config::Config;
+use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{NodeId, Role, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
 
-pub use channel::Channel;
-pub use decode::{DecodeLoad, predict_final_tokens};
-pub use output_lengths::{OutputLengths, get_certain_tokens};
+pub use average::{DecayingRate, RecentSamples};
+pub use calendar::{Calendar, Transfer};
+pub use decode::{BookedSequence, DecodeLoad, SAFE_DEVIATIONS};
+pub use output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};
 use ranking::Ranking;
+use speed::PrefillSpeed;
 use usability::Usability;
 
 use crate::WorkerIndex;
-use crate::table::hash_identifier;
 
 /// A booking ends if a report written this long after it does not list its attempt.
 const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
-/// Bounds what cancelled readers can leave booked on a worker that forwards blocks.
-const MAX_FORWARD_WAIT_SECONDS: f64 = 2.0;
-/// The rates assumed for workers without rate limiters, in bytes per second.
+/// The link rate that is assumed for a worker without rate limiters, in bytes per second.
 const UNLIMITED_LINK_RATE: f64 = 50e9;
+/// The SSD read rate that is assumed for a worker without rate limiters, in bytes per second.
 const UNLIMITED_SSD_RATE: f64 = 7e9;
-/// The resolution of the rankings. Workers that are closer than this are in random order.
+/// The resolution of the prefill ranking. Workers whose queues are closer are in random order.
 const PREFILL_KEY_SECONDS: f64 = 0.004;
+/// The resolution of the decode ranking. Workers whose free memory is closer are in random order.
 const DECODE_KEY_TOKENS: f64 = 1024.0;
-/// Several times the workers that one plan names.
-const NAMED_WORKER_SLOTS: usize = 256;
+
+/// The latency targets. The planner's time constants are multiples of the first.
+#[derive(Clone, Copy, Debug)]
+pub struct Targets {
+    pub first_token_seconds: f64,
+    pub token_interval_seconds: f64,
+}
 
 /// Sums over the available workers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,6 +57,8 @@ pub struct FleetTotals {
     pub prefill_tokens_per_second: f64,
     pub decode_capacity_tokens: f64,
     pub decode_committed_tokens: f64,
+    /// The sum of the workers' `available_tokens`.
+    pub decode_available_tokens: f64,
     /// Context tokens times steps per second, with every worker full.
     pub decode_token_steps_per_second: f64,
 }
@@ -60,6 +68,7 @@ impl FleetTotals {
         self.prefill_tokens_per_second += factor * other.prefill_tokens_per_second;
         self.decode_capacity_tokens += factor * other.decode_capacity_tokens;
         self.decode_committed_tokens += factor * other.decode_committed_tokens;
+        self.decode_available_tokens += factor * other.decode_available_tokens;
         self.decode_token_steps_per_second += factor * other.decode_token_steps_per_second;
     }
 }
@@ -69,13 +78,12 @@ impl FleetTotals {
 struct WorkCounters {
     busy_seconds: f64,
     prefill_charged_tokens: u64,
+    prefill_context_token_products: u64,
     decode_steps: u64,
     decode_context_token_steps: u64,
 }
 
-/// A decision reads dozens of views, so fields that are used together share cache lines.
 #[derive(Clone, Debug)]
-#[repr(C)]
 pub struct WorkerView {
     pub id: NodeId,
     pub role: Role,
@@ -85,14 +93,14 @@ pub struct WorkerView {
     pub usability: Usability,
     /// Distinguishes the workers and report streams that have had one index.
     pub generation: u64,
-    /// When the booked readers of blocks that are in flight to this worker have received them.
-    pub forward_free_time: f64,
-    pub egress: Channel,
-    pub ssd: Channel,
-    pub ingress: Channel,
+    pub egress: Calendar,
+    pub ssd: Calendar,
+    pub ingress: Calendar,
     pub pins: PinnedBlocks,
     pub prefill: PrefillQueue,
     pub decode: DecodeLoad,
+    /// The decode memory that a new sequence can have.
+    pub available_tokens: f64,
     /// This worker's part of the fleet's totals.
     totals: FleetTotals,
     counters: WorkCounters,
@@ -112,11 +120,11 @@ impl WorkerView {
 
 pub struct Fleet {
     pub block_bytes: u64,
-    token_interval_target: f64,
+    pub targets: Targets,
+    /// Whether the decode ranking is by forecast memory. The baselines use committed memory.
+    is_ranked_by_forecast: bool,
     workers: Vec<Option<WorkerView>>,
     indices: FxHashMap<NodeId, WorkerIndex>,
-    /// A direct-mapped cache of `indices`, with the workers that the last plans named.
-    named_workers: [Cell<WorkerIndex>; NAMED_WORKER_SLOTS],
     next_generation: u64,
     rng: Xoshiro256PlusPlus,
     /// Available prefill workers, the earliest free first.
@@ -125,6 +133,8 @@ pub struct Fleet {
     pub decode_ranking: Ranking,
     pub totals: FleetTotals,
     pub output_lengths: OutputLengths,
+    /// The booked prefill time, as a number of busy workers.
+    pub prefill_usage: DecayingRate,
 }
 
 impl Index<WorkerIndex> for Fleet {
@@ -136,14 +146,27 @@ impl Index<WorkerIndex> for Fleet {
     }
 }
 
+/// For changes to the calendars and pins, which do not affect the rankings.
+impl IndexMut<WorkerIndex> for Fleet {
+    fn index_mut(&mut self, worker: WorkerIndex) -> &mut WorkerView {
+        self.get_worker_mut(worker)
+            .expect("participants and sources are known workers")
+    }
+}
+
 impl Fleet {
     pub fn new(config: &Config, seed: u64) -> Self {
+        let targets = Targets {
+            first_token_seconds: config.requests.first_token_target.as_secs_f64(),
+            token_interval_seconds: config.requests.token_interval_target.as_secs_f64(),
+        };
         Self {
             block_bytes: config.model.get_block_bytes(),
-            token_interval_target: config.requests.token_interval_target.as_secs_f64(),
+            targets,
+            is_ranked_by_forecast: config.policy.name == PolicyName::Kvfleet,
+            prefill_usage: DecayingRate::new(targets.first_token_seconds),
             workers: Vec::new(),
             indices: FxHashMap::default(),
-            named_workers: [const { Cell::new(WorkerIndex::MAX) }; NAMED_WORKER_SLOTS],
             next_generation: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             prefill_ranking: Ranking::default(),
@@ -157,7 +180,6 @@ impl Fleet {
         self.workers.get(worker as usize)?.as_ref()
     }
 
-    /// For changes to the channels, which do not affect the rankings.
     pub fn get_worker_mut(&mut self, worker: WorkerIndex) -> Option<&mut WorkerView> {
         self.workers.get_mut(worker as usize)?.as_mut()
     }
@@ -170,23 +192,12 @@ impl Fleet {
         }
     }
 
-    /// Returns the id of `worker` for a plan. Booking the plan then finds it without a cache miss.
-    pub fn name_worker(&self, worker: WorkerIndex) -> NodeId {
-        let id = self[worker].id;
-        self.get_named_slot(id).set(worker);
-        id
-    }
-
     pub fn find_worker(&self, id: NodeId) -> Option<WorkerIndex> {
-        let named = self.get_named_slot(id).get();
-        match self.get_worker(named) {
-            Some(view) if view.id == id => Some(named),
-            _ => self.indices.get(&id).copied(),
-        }
+        self.indices.get(&id).copied()
     }
 
-    fn get_named_slot(&self, id: NodeId) -> &Cell<WorkerIndex> {
-        &self.named_workers[hash_identifier(id) as usize % NAMED_WORKER_SLOTS]
+    pub fn count_workers(&self, role: Role) -> f64 {
+        self.get_ranking(role).get_worker_count() as f64
     }
 
     /// Returns whether each role has an available worker that is not in `excluded_workers`.
@@ -229,13 +240,18 @@ impl Fleet {
         if self.workers.len() <= worker as usize {
             self.workers.resize(worker as usize + 1, None);
         }
-        let link = Channel::new(
-            profile.link_bytes_per_second.unwrap_or(UNLIMITED_LINK_RATE),
-            self.block_bytes,
+        let window_seconds = self.targets.first_token_seconds;
+        let create_calendar = |rate: Option<f64>, unlimited_rate| {
+            let seconds_per_block = self.block_bytes as f64 / rate.unwrap_or(unlimited_rate);
+            Calendar::new(seconds_per_block, window_seconds / 2.0)
+        };
+        let link = create_calendar(profile.link_bytes_per_second, UNLIMITED_LINK_RATE);
+        let ssd = create_calendar(profile.ssd_read_bytes_per_second, UNLIMITED_SSD_RATE);
+        let speed = PrefillSpeed::new(
+            profile.prefill_tokens_per_second,
+            profile.prefill_context_tokens,
+            window_seconds,
         );
-        let ssd_rate = profile
-            .ssd_read_bytes_per_second
-            .unwrap_or(UNLIMITED_SSD_RATE);
         self.next_generation += 1;
         self.indices.insert(id, worker);
         self.workers[worker as usize] = Some(WorkerView {
@@ -248,13 +264,13 @@ impl Fleet {
             usability: Usability::default(),
             counters: WorkCounters::default(),
             totals: FleetTotals::default(),
-            prefill: PrefillQueue::new(profile.prefill_tokens_per_second),
-            decode: DecodeLoad::new(profile, self.token_interval_target),
+            prefill: PrefillQueue::new(speed),
+            decode: DecodeLoad::new(now, profile, self.targets),
             egress: link.clone(),
             ingress: link,
             pins: PinnedBlocks::new(profile.dram_bytes / self.block_bytes),
-            forward_free_time: 0.0,
-            ssd: Channel::new(ssd_rate, self.block_bytes),
+            available_tokens: 0.0,
+            ssd,
         });
         self.update_worker(now, worker, |_, _| {});
     }
@@ -286,12 +302,16 @@ impl Fleet {
         report_time: f64,
         report: &WorkerReport,
     ) {
-        let block_bytes = self.block_bytes as f64;
+        let (block_bytes, tolerance_seconds) = (
+            self.block_bytes as f64,
+            self.targets.first_token_seconds * 2.0,
+        );
         self.update_worker(now, worker, |view, lengths| {
             let load = &report.load;
             let counters = WorkCounters {
                 busy_seconds: report.counters.busy_time.as_secs_f64(),
                 prefill_charged_tokens: report.counters.prefill_charged_tokens,
+                prefill_context_token_products: report.counters.prefill_context_token_products,
                 decode_steps: report.counters.decode_steps,
                 decode_context_token_steps: report.counters.decode_context_token_steps,
             };
@@ -300,29 +320,23 @@ impl Fleet {
             let busy_seconds = (counters.busy_seconds - previous.busy_seconds).max(0.0);
             view.is_draining = load.is_draining;
             view.usability.advance_slow_start(now);
-            view.forward_free_time = view
-                .forward_free_time
-                .min(report_time + MAX_FORWARD_WAIT_SECONDS);
-            view.ingress.reconcile_backlog(
-                now,
-                report_time,
-                load.ingress_backlog_bytes as f64 / block_bytes,
-            );
-            view.egress.reconcile_backlog(
-                now,
-                report_time,
-                load.egress_backlog_bytes as f64 / block_bytes,
-            );
-            view.ssd.reconcile_backlog(
-                now,
-                report_time,
-                load.ssd_read_backlog_bytes as f64 / block_bytes,
-            );
+            for (calendar, backlog_bytes) in [
+                (&mut view.ingress, load.ingress_backlog_bytes),
+                (&mut view.egress, load.egress_backlog_bytes),
+                (&mut view.ssd, load.ssd_read_backlog_bytes),
+            ] {
+                let backlog_blocks = backlog_bytes as f64 / block_bytes;
+                calendar.reconcile_backlog(now, report_time, backlog_blocks, tolerance_seconds);
+            }
             if view.role == Role::Prefill {
                 let tokens = counters
                     .prefill_charged_tokens
                     .saturating_sub(previous.prefill_charged_tokens);
-                view.prefill.record_work(busy_seconds, tokens);
+                let products = (counters.prefill_context_token_products)
+                    .wrapping_sub(previous.prefill_context_token_products);
+                view.prefill
+                    .speed
+                    .record_work(busy_seconds, tokens, products);
                 view.prefill.reconcile_report(report_time, report);
             } else {
                 view.decode.record_work(
@@ -354,7 +368,8 @@ impl Fleet {
             self.prefill_ranking.remove_worker(worker);
             self.decode_ranking.remove_worker(worker);
         } else if view.role == Role::Prefill {
-            view.totals.prefill_tokens_per_second = 1.0 / view.prefill.get_seconds_per_token();
+            view.totals.prefill_tokens_per_second =
+                1.0 / view.prefill.speed.get_seconds_per_token(0.0);
             let key = convert_to_prefill_key(view.prefill.get_free_time(now));
             let old_key = self.prefill_ranking.get_key(worker);
             // A worker that stays idle keeps its position, so the longest idle is first.
@@ -366,8 +381,13 @@ impl Fleet {
             view.totals.decode_capacity_tokens = capacity_tokens;
             view.totals.decode_committed_tokens = view.decode.get_committed_tokens();
             view.totals.decode_token_steps_per_second =
-                capacity_tokens / view.decode.predict_step_seconds(capacity_tokens);
-            let key = convert_to_decode_key(capacity_tokens - view.totals.decode_committed_tokens);
+                capacity_tokens / view.decode.predict_full_step_seconds();
+            view.available_tokens = match self.is_ranked_by_forecast {
+                true => view.decode.predict_available_tokens(now),
+                false => view.decode.get_free_tokens(),
+            };
+            view.totals.decode_available_tokens = view.available_tokens;
+            let key = convert_to_decode_key(view.available_tokens);
             self.decode_ranking.set_key(worker, key, &mut self.rng);
         }
         self.totals.add_scaled(&view.totals, 1.0);

@@ -4,14 +4,30 @@ use std::ops::Range;
 
 use kvfleet_protocol::OutputLimits;
 
+/// The number of future steps at which decode memory is forecast.
+pub const POINT_COUNT: usize = 36;
+/// Those steps: 4 apart at first, and then each about a quarter later than the one before.
+pub const FORECAST_STEPS: [f32; POINT_COUNT] = {
+    let mut steps = [0.0; POINT_COUNT];
+    let mut point = 1;
+    while point < POINT_COUNT {
+        steps[point] = steps[point - 1] * 1.22 + 4.0;
+        point += 1;
+    }
+    steps
+};
+/// The last step that is forecast, about 19,000.
+pub const HORIZON_STEPS: f64 = FORECAST_STEPS[POINT_COUNT - 1] as f64;
+
 /// Bucket `b` covers the output tokens after the first `2^b - 1`, up to `2^(b+1) - 1`.
 const BUCKET_COUNT: usize = 22;
+/// The mean output length that is assumed before any answer has ended.
 const PRIOR_MEAN_TOKENS: f64 = 500.0;
 /// The weight of a prior hazard, as a number of ends.
 const PRIOR_END_COUNT: f64 = 4.0;
 /// Estimates are refreshed after the tokens of this many mean sequences.
 const SEQUENCES_PER_REFRESH: f64 = 32.0;
-/// Applied at each refresh, so that about the last 4,000 sequences count.
+/// The weight that the counts keep at each refresh, so that about the last 4,000 sequences count.
 const RETAINED_WEIGHT: f64 = 0.992;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,10 +37,6 @@ struct Bucket {
     exposed_tokens: f64,
     /// The probability that a sequence ends at one token.
     hazard: f64,
-    /// The probability that a sequence reaches this bucket.
-    survival: f64,
-    /// The mean length if every sequence were cut at the start of this bucket.
-    truncated_mean: f64,
 }
 
 /// A piecewise-constant hazard. Sequences that still run, or that a limit or a cancellation
@@ -32,6 +44,9 @@ struct Bucket {
 #[derive(Clone, Debug)]
 pub struct OutputLengths {
     buckets: [Bucket; BUCKET_COUNT],
+    /// For a sequence in the middle of each bucket: the probability that it runs for each of
+    /// `FORECAST_STEPS` more.
+    survival_curves: [[f32; POINT_COUNT]; BUCKET_COUNT],
     tokens_until_refresh: f64,
 }
 
@@ -56,6 +71,7 @@ impl Default for OutputLengths {
     fn default() -> Self {
         let mut lengths = Self {
             buckets: Default::default(),
+            survival_curves: [[0.0; POINT_COUNT]; BUCKET_COUNT],
             tokens_until_refresh: 0.0,
         };
         lengths.refresh_estimates();
@@ -90,9 +106,10 @@ impl OutputLengths {
         }
     }
 
-    /// Returns the probability that a sequence with `output_tokens` ends at its next token.
-    pub fn get_hazard(&self, output_tokens: u32) -> f64 {
-        self.buckets[find_bucket(output_tokens)].hazard
+    /// Returns the probability that a sequence with `output_tokens` runs for each of
+    /// `FORECAST_STEPS` more, if no limit applies.
+    pub fn get_survival_curve(&self, output_tokens: u32) -> &[f32; POINT_COUNT] {
+        &self.survival_curves[find_bucket(output_tokens)]
     }
 
     pub fn predict_mean_tokens(&self, limits: OutputLimits) -> f64 {
@@ -100,29 +117,36 @@ impl OutputLengths {
         if certain_tokens == limits.max_tokens {
             return f64::from(certain_tokens);
         }
-        let (survival, mean_at_start) = self.evaluate_at(certain_tokens);
-        let (_, mean_at_end) = self.evaluate_at(limits.max_tokens);
-        let further_tokens = (mean_at_end - mean_at_start) / survival.max(1e-9);
+        let (mut survival, mut further_tokens) = (1.0, 0.0);
+        for (hazard, token_count) in self.iter_hazards(certain_tokens..limits.max_tokens) {
+            let ended_share = survival * -(-hazard * token_count).exp_m1();
+            further_tokens += ended_share / hazard;
+            survival -= ended_share;
+        }
         (f64::from(certain_tokens) + further_tokens).min(f64::from(limits.max_tokens))
     }
 
     /// Returns the length that an answer exceeds with at most `probability`.
     pub fn predict_tail_tokens(&self, limits: OutputLimits, probability: f64) -> f64 {
-        let position = self
-            .buckets
-            .partition_point(|bucket| bucket.survival > probability)
-            .max(1)
-            - 1;
-        let bucket = &self.buckets[position];
-        let tokens = f64::from(get_bucket_start(position))
-            + (bucket.survival / probability).ln() / bucket.hazard;
-        (f64::from(get_certain_tokens(limits)) + tokens).min(f64::from(limits.max_tokens))
+        let certain_tokens = get_certain_tokens(limits);
+        let (mut tokens, mut exposure) = (f64::from(certain_tokens), -probability.ln());
+        for (hazard, token_count) in self.iter_hazards(certain_tokens..limits.max_tokens) {
+            tokens += token_count.min(exposure / hazard);
+            exposure = (exposure - hazard * token_count).max(0.0);
+        }
+        tokens
     }
 
-    /// Returns the survival and the truncated mean at `token_count`.
-    fn evaluate_at(&self, token_count: u32) -> (f64, f64) {
-        let position = find_bucket(token_count);
-        self.buckets[position].extrapolate(token_count - get_bucket_start(position))
+    /// Returns the hazard and the length of each part of `tokens` that is in one bucket.
+    fn iter_hazards(&self, tokens: Range<u32>) -> impl Iterator<Item = (f64, f64)> {
+        (find_bucket(tokens.start)..=find_bucket(tokens.end)).map(move |bucket| {
+            let start = get_bucket_start(bucket).max(tokens.start);
+            let end = get_bucket_start(bucket + 1).min(tokens.end);
+            (
+                self.buckets[bucket].hazard,
+                f64::from(end.saturating_sub(start)),
+            )
+        })
     }
 
     fn refresh_estimates(&mut self) {
@@ -135,25 +159,21 @@ impl OutputLengths {
         let mean_tokens =
             (exposed_tokens + PRIOR_END_COUNT * PRIOR_MEAN_TOKENS) / (end_count + PRIOR_END_COUNT);
         self.tokens_until_refresh = SEQUENCES_PER_REFRESH * mean_tokens;
-        let (mut survival, mut truncated_mean) = (1.0, 0.0);
-        for (position, bucket) in self.buckets.iter_mut().enumerate() {
+        for bucket in &mut self.buckets {
             bucket.hazard = (bucket.end_count + PRIOR_END_COUNT)
                 / (bucket.exposed_tokens + PRIOR_END_COUNT * mean_tokens);
-            (bucket.survival, bucket.truncated_mean) = (survival, truncated_mean);
-            (survival, truncated_mean) = bucket.extrapolate(1 << position);
             bucket.end_count *= RETAINED_WEIGHT;
             bucket.exposed_tokens *= RETAINED_WEIGHT;
         }
-    }
-}
-
-impl Bucket {
-    /// Returns the survival and the truncated mean `token_count` tokens into the bucket.
-    fn extrapolate(&self, token_count: u32) -> (f64, f64) {
-        let survival = self.survival * (-self.hazard * f64::from(token_count)).exp();
-        (
-            survival,
-            self.truncated_mean + (self.survival - survival) / self.hazard,
-        )
+        for bucket in 0..BUCKET_COUNT {
+            let first_token = get_bucket_start(bucket) * 3 / 2;
+            let (mut start, mut exposure) = (first_token, 0.0);
+            self.survival_curves[bucket] = FORECAST_STEPS.map(|step| {
+                let end = first_token + step as u32;
+                let hazards = self.iter_hazards(std::mem::replace(&mut start, end)..end);
+                exposure += hazards.map(|(hazard, count)| hazard * count).sum::<f64>();
+                (-exposure as f32).exp()
+            });
+        }
     }
 }

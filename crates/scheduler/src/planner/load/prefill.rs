@@ -3,23 +3,30 @@
 use kvfleet_protocol::{AttemptId, AttemptUpdate, WorkerReport};
 
 use super::UNCLAIMED_TIMEOUT_SECONDS;
-use super::speed::Slowdown;
+use super::speed::PrefillSpeed;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PrefillJob {
     pub attempt: AttemptId,
     pub compute_seconds: f64,
+    /// The context at the job's last token.
+    pub end_tokens: f64,
     /// The worker serves the earliest due time first.
     pub due_time: f64,
+    /// When the plan expects the worker to hold its blocks. An earlier finish gains nothing.
+    pub ready_time: f64,
+    /// New requests may delay the finish up to this time.
+    pub promised_time: f64,
     /// A later finish misses the time-to-first-token target.
     pub latest_finish_time: f64,
+    /// The request's predicted time to first token.
+    pub latency_seconds: f64,
     pub finish_time: f64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct PrefillQueue {
-    nominal_seconds_per_token: f64,
-    slowdown: Slowdown,
+    pub speed: PrefillSpeed,
     /// In service order. Leading jobs may have finished.
     jobs: Vec<PrefillJob>,
     /// Jobs that no report has listed yet, with the time of their booking.
@@ -27,15 +34,12 @@ pub struct PrefillQueue {
 }
 
 impl PrefillQueue {
-    pub fn new(tokens_per_second: f64) -> Self {
+    pub fn new(speed: PrefillSpeed) -> Self {
         Self {
-            nominal_seconds_per_token: 1.0 / tokens_per_second,
-            ..Self::default()
+            speed,
+            jobs: Vec::new(),
+            unreported_jobs: Vec::new(),
         }
-    }
-
-    pub fn get_seconds_per_token(&self) -> f64 {
-        self.nominal_seconds_per_token * self.slowdown.get_factor()
     }
 
     pub fn get_free_time(&self, now: f64) -> f64 {
@@ -43,15 +47,10 @@ impl PrefillQueue {
     }
 
     pub fn get_unfinished_jobs(&self, now: f64) -> &[PrefillJob] {
-        let unfinished = self
-            .jobs
-            .iter()
-            .rev()
-            .take_while(|job| job.finish_time > now);
-        &self.jobs[self.jobs.len() - unfinished.count()..]
+        &self.jobs[self.jobs.partition_point(|job| job.finish_time <= now)..]
     }
 
-    /// Adds `job` and sets its finish time, unless a report has already listed its attempt.
+    /// Adds `job`, which starts at `now` at the earliest, and sets its finish time, unless a report has already listed its attempt.
     pub fn book_job(&mut self, now: f64, job: PrefillJob) {
         if self.jobs.iter().all(|queued| queued.attempt != job.attempt) {
             self.unreported_jobs.push((job, now));
@@ -71,11 +70,6 @@ impl PrefillQueue {
         }
     }
 
-    pub fn record_work(&mut self, busy_seconds: f64, charged_tokens: u64) {
-        let nominal_seconds = charged_tokens as f64 * self.nominal_seconds_per_token;
-        self.slowdown.record_work(busy_seconds, nominal_seconds);
-    }
-
     /// Replaces the queue by the reported one, and replays the bookings that it does not include.
     pub fn reconcile_report(&mut self, report_time: f64, report: &WorkerReport) {
         let queue = &report.load.prefill_queue;
@@ -87,7 +81,6 @@ impl PrefillQueue {
             !is_claimed && report_time - booking_time < UNCLAIMED_TIMEOUT_SECONDS
         });
 
-        let seconds_per_token = self.get_seconds_per_token();
         let old_job_count = self.jobs.len();
         let mut finish_time = report_time;
         // Both lists have nearly the same order, so each search starts after the last match.
@@ -98,16 +91,25 @@ impl PrefillQueue {
                 positions.find(|&position| self.jobs[position].attempt == queued.attempt);
             search_start = old_position.unwrap_or(search_start);
             let old_job = old_position.map(|position| self.jobs[position]);
-            let compute_seconds = f64::from(queued.remaining_tokens) * seconds_per_token;
+            let due_time = report_time + queued.due_after.as_secs_f64();
+            let job = old_job.unwrap_or(PrefillJob {
+                attempt: queued.attempt,
+                compute_seconds: 0.0,
+                end_tokens: 0.0,
+                due_time,
+                ready_time: report_time,
+                promised_time: due_time,
+                latest_finish_time: f64::INFINITY,
+                latency_seconds: 0.0,
+                finish_time,
+            });
+            let tokens = f64::from(queued.remaining_tokens);
+            let compute_seconds = self.speed.predict_seconds(tokens, job.end_tokens);
             finish_time += compute_seconds;
             self.jobs.push(PrefillJob {
-                attempt: queued.attempt,
                 compute_seconds,
-                due_time: old_job.map_or(report_time + queued.due_after.as_secs_f64(), |job| {
-                    job.due_time
-                }),
-                latest_finish_time: old_job.map_or(f64::INFINITY, |job| job.latest_finish_time),
                 finish_time,
+                ..job
             });
         }
         self.jobs.drain(..old_job_count);

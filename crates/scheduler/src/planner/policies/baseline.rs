@@ -12,11 +12,14 @@ use rand::Rng;
 use smallvec::{SmallVec, smallvec};
 
 use crate::WorkerIndex;
-use crate::planner::context::{MESSAGE_DELAY_SECONDS, PlanContext, Source};
+use crate::planner::context::{PlanContext, Source};
 use crate::planner::{Explanation, PlannerRng, Policy, convert_to_duration};
 
 /// The first entries of the ranking that are compared, because their speeds may differ.
 const LEAST_LOADED_CANDIDATES: usize = 4;
+/// A prompt whose compute exceeds this share of the first-token target gets that time added.
+const LONG_PROMPT_TARGET_SHARE: f64 = 0.85;
+/// How long a copy that is not a home stays in DRAM before homes may displace it.
 const REPLICA_RETENTION_TIME: Duration = Duration::from_secs(1);
 
 /// Mooncake's Algorithm 1: the least predicted sum of queue, transfer and compute time, with
@@ -119,7 +122,7 @@ impl CacheAwarePolicy {
             cached_blocks,
             seconds: queue.get_free_time(context.now) - context.now
                 + fetch_seconds.max(predict_ssd_seconds(context, local))
-                + context.count_uncached_tokens(cached_blocks) * queue.get_seconds_per_token(),
+                + context.predict_compute_seconds(local.worker, cached_blocks),
         }
     }
 
@@ -179,11 +182,12 @@ impl Policy for CacheAwarePolicy {
             return Ok(plan);
         }
 
-        let view = &context.fleet[prefill.worker];
         let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
-        let compute_seconds = context.count_uncached_tokens(prefill.cached_blocks)
-            * view.prefill.get_seconds_per_token();
-        let budget = context.get_first_token_budget(compute_seconds);
+        let compute_seconds =
+            context.predict_compute_seconds(prefill.worker, prefill.cached_blocks);
+        let is_long = compute_seconds > context.first_token_target * LONG_PROMPT_TARGET_SHARE;
+        let budget =
+            request.first_token_budget.as_secs_f64() + f64::from(is_long) * compute_seconds;
         explanation.first_token_budget_seconds = budget as f32;
         if predicted_seconds > budget {
             return Err(RefusalReason::PrefillOverload);
@@ -225,7 +229,7 @@ impl Policy for LeastLoadedPolicy {
             .ok_or(RefusalReason::PrefillOverload)?;
         let queue = &context.fleet[worker].prefill;
         let seconds = queue.get_free_time(context.now) - context.now
-            + context.count_uncached_tokens(0) * queue.get_seconds_per_token();
+            + context.predict_compute_seconds(worker, 0);
         build_plan(
             context,
             &PrefillChoice {
@@ -304,12 +308,14 @@ fn build_plan(
             .collect(),
         retention: Retention::Home,
         home_ranges: Vec::new(),
+        ready_after: convert_to_duration(prefill.seconds),
         due_after: Duration::ZERO,
     };
     let decode_worker = select_decode(context)?;
     let decode = &fleet[decode_worker].decode;
     let step_seconds = decode.predict_step_seconds(decode.get_committed_tokens());
-    let predicted_seconds = prefill.seconds + 2.0 * step_seconds + MESSAGE_DELAY_SECONDS;
+    let predicted_seconds =
+        prefill.seconds + 2.0 * step_seconds + context.delays.get_total_seconds();
     explanation.cached_blocks = prefill.cached_blocks;
     explanation.predicted_first_token_seconds = predicted_seconds as f32;
     Ok(Plan {

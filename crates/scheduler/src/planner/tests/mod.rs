@@ -195,11 +195,11 @@ impl Harness {
         let (now, view) = (self.now.as_secs_f64(), &self.planner.fleet[worker]);
         WorkerSummary {
             relative_speed: 1.0
-                / (view.prefill.get_seconds_per_token() * self.prefill_tokens_per_second),
+                / (view.prefill.speed.get_seconds_per_token(0.0) * self.prefill_tokens_per_second),
             prefill_backlog_seconds: view.prefill.get_free_time(now) - now,
             decode_memory_share: view.decode.get_committed_tokens() / view.decode.memory_tokens,
-            egress_load: view.egress.get_load(now),
-            ssd_read_load: view.ssd.get_load(now),
+            egress_load: view.egress.predict_utilization(now, 0),
+            ssd_read_load: view.ssd.predict_utilization(now, 0),
         }
     }
 }

@@ -1,106 +1,88 @@
-//! The times by which a request's stages must end.
+//! The time by which a request needs its first token.
 
-use kvfleet_protocol::RefusalReason;
+use kvfleet_model::SPLIT_OVERHEAD;
+use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, RefusalReason, Role};
 
-use super::decode::DecodeChoice;
-use super::fetch::{Route, count_routed_blocks};
-use super::prefill::EarliestWorkers;
-use super::split;
 use crate::WorkerIndex;
-use crate::planner::context::{MESSAGE_DELAY_SECONDS, PlanContext};
+use crate::planner::context::PlanContext;
 
-/// The share of the first-token budget that a plan leaves for errors of its prediction.
-const MARGIN_SHARE: f64 = 0.04;
+/// Later requests may delay a plan by this share of the first-token target.
+const SLACK_SHARE: f64 = 0.04;
+/// A stalled request's work is due at this share of its predicted time, so that it overtakes other
+/// work on links and SSDs.
+const STALLED_DUE_SHARE: f64 = 0.3;
 
 pub struct Budget {
-    /// The lesser of `target_seconds` and `limit_seconds`, which placement aims for.
-    pub first_token_seconds: f64,
-    /// With a later first token, the request misses the first-token target.
+    /// With a later first token, the request misses its target.
     pub target_seconds: f64,
-    /// From the end of prefill to the first token, on a full decode worker.
-    pub handoff_seconds: f64,
+    /// The same, less the margin for errors of prediction.
+    pub safe_seconds: f64,
     /// With a later first token, the answer cannot meet its deadline.
     pub limit_seconds: f64,
+    /// Not even an idle fleet would meet the first-token target.
+    is_extended: bool,
 }
 
 impl Budget {
-    /// Fails if not even an idle fleet would meet the deadline.
+    /// `prefill` and `decode` stand for their pools. Fails if not even an idle fleet would meet the
+    /// deadline.
     pub fn compute(
         context: &PlanContext,
-        earliest: &EarliestWorkers,
-        decode: WorkerIndex,
-        routes: &[Route],
+        [prefill, decode]: [WorkerIndex; 2],
+        cached_blocks: u32,
+        can_split: bool,
     ) -> Result<Self, RefusalReason> {
-        let (request, view) = (context.request, &context.fleet[earliest.workers[0]]);
-        let computed_tokens = context.count_uncached_tokens(count_routed_blocks(routes));
-        let decode = &context.fleet[decode].decode;
-        let idle_step_seconds = decode.predict_step_seconds(f64::from(request.prompt_tokens));
-        let limit_seconds = context.get_first_token_limit(idle_step_seconds);
-        let mut prefill_seconds = computed_tokens * view.prefill.get_seconds_per_token();
-        if prefill_seconds > context.first_token_target.min(limit_seconds) / 2.0
-            && let Some(split_seconds) = split::predict_idle_seconds(
-                context,
-                earliest.workers[0],
-                earliest.workers.len(),
-                computed_tokens,
-            )
-        {
-            prefill_seconds = prefill_seconds.min(split_seconds);
-        }
-        if prefill_seconds + idle_step_seconds > limit_seconds {
+        let (request, fleet) = (context.request, context.fleet);
+        let segment_count = fleet
+            .count_workers(Role::Prefill)
+            .min(MAX_PREFILL_SEGMENTS as f64);
+        let speedup = (f64::from(can_split) * segment_count / SPLIT_OVERHEAD).max(1.0);
+        let compute_seconds = context.predict_compute_seconds(prefill, cached_blocks) / speedup;
+        let decode = &fleet[decode];
+        let step_seconds = (decode.decode).predict_step_seconds(request.prompt_tokens.into());
+        let limit_seconds = context.get_first_token_limit(step_seconds);
+        if compute_seconds + step_seconds > limit_seconds && !request.is_credited {
             return Err(RefusalReason::DeadlineTooShort);
         }
-        let read_seconds = |route: &Route| {
-            route.blocks.len() as f64 * context.fleet[route.source].ssd.seconds_per_block
+        let unavoidable_seconds =
+            compute_seconds + decode.ingress.convert_to_seconds(context.get_block_count());
+        let is_extended = unavoidable_seconds > context.first_token_target;
+        let base_seconds = match context.is_stalled() {
+            true => context.first_token_target,
+            false => request
+                .first_token_budget
+                .saturating_sub(request.round_trip)
+                .as_secs_f64(),
         };
-        let ssd_seconds = routes
-            .iter()
-            .filter(|route| route.is_from_ssd)
-            .map(read_seconds)
-            .fold(0.0, f64::max);
-        let link_seconds = f64::from(context.get_block_count()) * view.egress.seconds_per_block;
-        let budget_seconds = context.get_first_token_budget(
-            prefill_seconds.max(link_seconds).max(ssd_seconds) + 2.0 * idle_step_seconds,
-        );
-        let target_seconds = budget_seconds * (1.0 - MARGIN_SHARE);
+        let target_seconds = base_seconds + f64::from(is_extended) * unavoidable_seconds;
         Ok(Self {
-            first_token_seconds: target_seconds.min(limit_seconds),
             target_seconds,
-            handoff_seconds: 2.0 * decode.predict_step_seconds(decode.get_capacity_tokens())
-                + MESSAGE_DELAY_SECONDS,
+            safe_seconds: target_seconds - context.margin_seconds,
             limit_seconds,
+            is_extended,
         })
     }
 
-    /// Checks a plan whose prefill ends at `prefill_time`, and whose first token is predicted after
-    /// `predicted_seconds`.
-    pub fn check_plan(
-        &self,
-        context: &PlanContext,
-        decode: &DecodeChoice,
-        prefill_time: f64,
-        predicted_seconds: f64,
-    ) -> Result<(), RefusalReason> {
-        // The prediction allows for a running step and for messages that queue. An idle worker
-        // has neither.
-        let is_idle = context.fleet[decode.worker].decode.get_sequence_count() == 0;
-        let first_token_seconds = match is_idle {
-            true => prefill_time.max(decode.link_time) - context.now + decode.step_seconds,
-            false => predicted_seconds,
-        };
-        if predicted_seconds > self.target_seconds {
-            Err(RefusalReason::PrefillOverload)
-        } else if first_token_seconds > self.limit_seconds {
-            Err(RefusalReason::DeadlineTooShort)
-        } else if !is_idle && predicted_seconds > context.get_first_token_limit(decode.step_seconds)
-        {
-            Err(RefusalReason::DecodeOverload)
-        } else {
-            Ok(())
-        }
+    /// Returns the latest first token that placement aims for.
+    pub fn get_latest_time(&self, now: f64) -> f64 {
+        now + self.safe_seconds.min(self.limit_seconds)
     }
 
-    pub fn get_latest_prefill_time(&self, now: f64) -> f64 {
-        now + self.first_token_seconds - self.handoff_seconds
+    /// Returns the delay that later requests may add to a first token at `first_token_time`. A
+    /// request with an extended budget would otherwise block its workers for more than the target.
+    pub fn get_slack_seconds(&self, context: &PlanContext, first_token_time: f64) -> f64 {
+        let spare_seconds = (self.get_latest_time(context.now) - first_token_time).max(0.0);
+        match self.is_extended {
+            true => spare_seconds / 2.0,
+            false => spare_seconds.min(context.first_token_target * SLACK_SHARE),
+        }
+    }
+}
+
+/// Returns the due time of work that is predicted to end at `ready_time`.
+pub fn compute_due_time(context: &PlanContext, ready_time: f64, slack_seconds: f64) -> f64 {
+    match context.is_stalled() {
+        true => context.now + (ready_time - context.now) * STALLED_DUE_SHARE,
+        false => ready_time + slack_seconds,
     }
 }

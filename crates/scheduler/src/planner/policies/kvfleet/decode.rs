@@ -1,213 +1,205 @@
 //! Chooses the decode worker. See journal/decode-forecast.md.
 
-use kvfleet_config::{DecodeForecast, DecodePacking, PolicyConfig};
-use kvfleet_protocol::{Role, Tier};
+use kvfleet_protocol::{Role, TenantId, Tier};
 use smallvec::SmallVec;
 
-use super::fetch::{price_link_time, price_pins};
+use super::cost::{Prices, price_pins, price_transfer, price_utilization};
+use super::prefill::Segment;
 use crate::WorkerIndex;
-use crate::planner::PlannerRng;
-use crate::planner::context::PlanContext;
-use crate::planner::load::DecodeLoad;
+use crate::planner::context::{CANDIDATES_PER_KIND, PlanContext};
+use crate::planner::load::{BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS};
 
-const LEAST_LOADED_CANDIDATES: usize = 3;
-const BEST_FIT_CANDIDATES: usize = 3;
-/// What filling a worker's whole capacity costs, in seconds of latency.
-const FILL_COST_SECONDS: f64 = 0.25;
-/// Keeps the link of a worker that has just started from saturating while its memory fills.
-const INGRESS_PRICE_FACTOR: f64 = 4.0;
-/// While packing: what leaving a worker's whole capacity free costs.
-const GAP_COST_SECONDS: f64 = 2.0;
-/// Packing starts when the least loaded worker has less free than this many of the longest prompts...
+/// A sequence's memory is checked, and its deadline, up to the length that it exceeds with this
+/// probability.
+const TAIL_PROBABILITY: f64 = 0.005;
+/// The pool packs its sequences once no worker has room for this many of the longest recent
+/// prompts. Until then, even batches give the most throughput.
 const PACKING_PROMPT_COUNT: f64 = 1.5;
-/// ...and less than this share of its memory. Until then, even batches give the most throughput.
-const PACKING_FREE_SHARE: f64 = 0.35;
-/// The weight of one sample in the mean credit.
-const CREDIT_SMOOTHING: f64 = 0.01;
 /// The share of the longest prompt's length that is remembered at each further request.
 const LONGEST_PROMPT_RETENTION: f64 = 0.9995;
-/// The memory that a worker keeps free for each running sequence before it starts another.
-const GROWTH_TOKENS_PER_SEQUENCE: f64 = 256.0;
-/// The forecast counts on this many standard deviations less than the mean.
-const FORECAST_DEVIATIONS: f64 = 2.3;
-/// What a sequence that may wait for memory costs, in seconds of latency.
-const OVERBOOKING_COST_SECONDS: f64 = 0.02;
 
 /// What a request needs from the decode pool.
-pub struct DecodeWork<'a> {
-    /// The candidates that hold the most blocks.
-    pub holders: &'a [WorkerIndex],
-    /// The prompt and the predicted output.
-    pub final_tokens: f64,
-    /// When the blocks arrive.
-    pub ready_time: f64,
-    /// The sequence must have its memory by then.
-    pub latest_start_time: f64,
-    /// With slower steps, a long answer would miss its deadline.
-    pub max_step_seconds: f64,
+pub struct DecodeWork {
+    /// The expected sum of its context over its steps, as far as memory is forecast.
+    pub token_steps: f64,
+    /// The output that it is unlikely to exceed.
+    pub tail_tokens: f64,
 }
+
+impl DecodeWork {
+    pub fn new(context: &PlanContext) -> Self {
+        let (request, lengths) = (context.request, &context.fleet.output_lengths);
+        let step_count = lengths
+            .predict_mean_tokens(request.limits)
+            .min(HORIZON_STEPS);
+        Self {
+            token_steps: (f64::from(request.prompt_tokens) + step_count / 2.0) * step_count,
+            tail_tokens: lengths.predict_tail_tokens(request.limits, TAIL_PROBABILITY),
+        }
+    }
+}
+
+/// A decode worker, and the blocks that it lacks.
+pub type DecodeCandidates = SmallVec<[(WorkerIndex, u32); 16]>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct DecodeChoice {
     pub worker: WorkerIndex,
-    /// Whether the memory will be free by the latest start time.
-    pub has_room: bool,
+    pub received_blocks: u32,
+    /// When it has the blocks.
+    pub block_time: f64,
+    /// When it is expected to have the memory too.
+    pub start_time: f64,
+    /// When it is nearly certain to.
+    pub safe_start_time: f64,
     pub step_seconds: f64,
-    /// When the worker's link can have received the blocks that it lacks.
-    pub link_time: f64,
+    /// From the start to the first token.
+    pub first_step_seconds: f64,
+    /// With these steps, a long answer would miss its deadline.
+    pub is_too_slow: bool,
     cost: f64,
-}
-
-/// Returns the memory beyond its free memory that `decode` can promise for `time`.
-fn forecast_credit_tokens(
-    context: &PlanContext,
-    config: &PolicyConfig,
-    decode: &DecodeLoad,
-    time: f64,
-) -> f64 {
-    let deviations = match config.decode_forecast {
-        DecodeForecast::Hazard => FORECAST_DEVIATIONS,
-        DecodeForecast::Mean => 0.0,
-        DecodeForecast::None => return 0.0,
-    };
-    // A worker that its step time limits starts sequences without waiting for memory.
-    if decode.get_capacity_tokens() < decode.memory_tokens {
-        return 0.0;
-    }
-    let freed = decode.forecast_freed_tokens(time, &context.fleet.output_lengths);
-    (freed.mean - deviations * freed.variance.sqrt()).max(0.0)
-}
-
-fn count_needed_tokens(decode: &DecodeLoad, work: &DecodeWork) -> f64 {
-    work.final_tokens + GROWTH_TOKENS_PER_SEQUENCE * decode.get_sequence_count() as f64
-}
-
-fn evaluate_worker(
-    context: &PlanContext,
-    config: &PolicyConfig,
-    work: &DecodeWork,
-    worker: WorkerIndex,
-    is_packing: bool,
-) -> DecodeChoice {
-    let view = &context.fleet[worker];
-    let decode = &view.decode;
-    let spare_tokens = decode.get_free_tokens() - count_needed_tokens(decode, work);
-    let is_overbooked = spare_tokens < 0.0 && decode.get_sequence_count() > 0;
-    let has_room = !is_overbooked
-        || spare_tokens + forecast_credit_tokens(context, config, decode, work.latest_start_time)
-            >= 0.0;
-    let step_seconds =
-        decode.predict_step_seconds(decode.get_committed_tokens() + work.final_tokens);
-
-    let blocks = 0..context.get_block_count();
-    let received_blocks = blocks.end
-        - context
-            .get_local_blocks(worker)
-            .count_blocks(&blocks, Some(Tier::Dram));
-    let link_seconds = f64::from(received_blocks) * view.ingress.seconds_per_block;
-    let link_time = if received_blocks == 0 {
-        context.now
-    } else {
-        view.ingress.get_free_time(context.now) + link_seconds
-    };
-    let spare_share = spare_tokens / decode.get_capacity_tokens();
-    let cost = (link_time - work.ready_time).max(0.0)
-        + link_seconds
-        + price_pins(context, worker, received_blocks)
-        + price_link_time(&view.ingress, context.now, received_blocks) * INGRESS_PRICE_FACTOR
-        + spare_share
-            * if is_packing && has_room {
-                GAP_COST_SECONDS
-            } else {
-                -FILL_COST_SECONDS
-            }
-        + if is_overbooked {
-            OVERBOOKING_COST_SECONDS
-        } else {
-            0.0
-        }
-        + (step_seconds / work.max_step_seconds - 1.0).max(0.0) * context.first_token_target;
-    DecodeChoice {
-        worker,
-        has_room,
-        step_seconds,
-        link_time,
-        cost,
-    }
 }
 
 #[derive(Debug, Default)]
 pub struct DecodePlacer {
-    /// A moving average of the workers' forecast credit while the pool is nearly full.
-    credit_tokens: f64,
     longest_prompt_tokens: f64,
+    is_packing: bool,
 }
 
 impl DecodePlacer {
-    /// Returns the share of the pool's capacity that is committed beyond what will be freed in time.
-    pub fn forecast_occupancy(&self, context: &PlanContext) -> f64 {
-        let fleet = context.fleet;
-        let credit_tokens = self.credit_tokens * fleet.decode_ranking.get_worker_count() as f64;
-        (fleet.totals.decode_committed_tokens - credit_tokens) / fleet.totals.decode_capacity_tokens
-    }
-
-    /// Compares the least loaded workers, those that hold the most, and random ones or, in a
-    /// nearly full pool, those that the sequence fits most tightly.
-    pub fn select_worker(
-        &mut self,
-        context: &PlanContext,
-        config: &PolicyConfig,
-        work: &DecodeWork,
-        rng: &mut PlannerRng,
-    ) -> Option<DecodeChoice> {
-        let fleet = context.fleet;
-        let least_loaded = &fleet[context.iter_least_loaded(Role::Decode).next()?].decode;
+    /// Returns the workers that hold the most of the prompt, have the most room, or were drawn at
+    /// random, and in a nearly full pool those that the prompt fits most tightly.
+    pub fn find_candidates(&mut self, context: &PlanContext) -> DecodeCandidates {
+        let (fleet, prompt_tokens) = (context.fleet, f64::from(context.request.prompt_tokens));
         self.longest_prompt_tokens =
-            (self.longest_prompt_tokens * LONGEST_PROMPT_RETENTION).max(work.final_tokens);
-        let kept_tokens = (self.longest_prompt_tokens * PACKING_PROMPT_COUNT)
-            .min(least_loaded.memory_tokens * PACKING_FREE_SHARE);
-        let is_nearly_full = least_loaded.get_free_tokens() + self.credit_tokens < kept_tokens;
-        if is_nearly_full && let Some(worker) = fleet.decode_ranking.sample_worker(rng) {
-            let credit_tokens = forecast_credit_tokens(
-                context,
-                config,
-                &fleet[worker].decode,
-                work.latest_start_time,
-            );
-            self.credit_tokens += (credit_tokens - self.credit_tokens) * CREDIT_SMOOTHING;
+            (self.longest_prompt_tokens * LONGEST_PROMPT_RETENTION).max(prompt_tokens);
+        let mut workers = context.find_holders(Role::Decode);
+        let mut least_loaded = context.iter_least_loaded(Role::Decode).peekable();
+        self.is_packing = least_loaded.peek().is_some_and(|&worker| {
+            fleet[worker].available_tokens < self.longest_prompt_tokens * PACKING_PROMPT_COUNT
+        });
+        workers.extend(least_loaded.take(CANDIDATES_PER_KIND));
+        workers.extend(context.iter_sampled(Role::Decode));
+        if self.is_packing {
+            let fits = fleet.iter_decode_fits(prompt_tokens);
+            let fits = fits.filter(|&worker| context.is_candidate(worker, Role::Decode));
+            workers.extend(fits.take(CANDIDATES_PER_KIND));
         }
-
-        let is_packing = is_nearly_full && config.decode_packing == DecodePacking::BestFit;
-        let mut candidates = SmallVec::<[_; 16]>::from_slice(work.holders);
-        candidates.extend(
-            context
-                .iter_least_loaded(Role::Decode)
-                .take(LEAST_LOADED_CANDIDATES),
-        );
-        if is_packing {
-            let needed_tokens = count_needed_tokens(least_loaded, work);
-            for free_tokens in [needed_tokens - self.credit_tokens, needed_tokens] {
-                let fits = fleet
-                    .iter_decode_fits(free_tokens)
-                    .filter(|&worker| context.is_candidate(worker, Role::Decode));
-                candidates.extend(fits.take(BEST_FIT_CANDIDATES));
+        let (mut candidates, blocks) = (DecodeCandidates::new(), 0..context.get_block_count());
+        for worker in workers {
+            if fleet[worker].decode.memory_tokens > prompt_tokens
+                && candidates.iter().all(|other| other.0 != worker)
+            {
+                let local = context.get_local_blocks(worker);
+                candidates.push((
+                    worker,
+                    blocks.end - local.count_blocks(&blocks, Some(Tier::Dram)),
+                ));
             }
-        } else {
-            // Workers that have just joined stay the least loaded for seconds, far beyond the
-            // rate at which their links can take handoffs.
-            candidates.extend(context.iter_sampled(Role::Decode));
         }
         candidates
-            .into_iter()
-            .filter(|&worker| {
-                fleet[worker].decode.memory_tokens > f64::from(context.request.prompt_tokens)
-            })
-            .map(|worker| evaluate_worker(context, config, work, worker, is_packing))
-            .min_by(|first, second| {
-                second
-                    .has_room
-                    .cmp(&first.has_room)
-                    .then(first.cost.total_cmp(&second.cost))
-            })
     }
+
+    /// Returns the cheapest of `candidates` for the blocks of the `last` prefill segment.
+    pub fn select_worker(
+        &self,
+        context: &PlanContext,
+        prices: &Prices,
+        work: &DecodeWork,
+        candidates: &DecodeCandidates,
+        last: &Segment,
+    ) -> DecodeChoice {
+        let choices = candidates.iter().map(|&(worker, received_blocks)| {
+            let link_time =
+                last.predict_handoff(context, &context.fleet[worker].ingress, received_blocks);
+            let block_time =
+                link_time.max(last.ready_time + context.delays.get_activation_seconds());
+            self.evaluate_worker(context, prices, work, (worker, received_blocks), block_time)
+        });
+        (choices.min_by(|first, second| first.cost.total_cmp(&second.cost)))
+            .expect("the caller has a candidate")
+    }
+
+    /// Predicts and prices a sequence whose blocks are on the candidate at `block_time`.
+    pub fn evaluate_worker(
+        &self,
+        context: &PlanContext,
+        prices: &Prices,
+        work: &DecodeWork,
+        (worker, received_blocks): (WorkerIndex, u32),
+        block_time: f64,
+    ) -> DecodeChoice {
+        let (request, view) = (context.request, &context.fleet[worker]);
+        let (decode, prompt_tokens) = (&view.decode, f64::from(request.prompt_tokens));
+        let sequence = BookedSequence {
+            tenant: request.tenant,
+            prompt_tokens: request.prompt_tokens,
+            limits: request.limits,
+            start_time: block_time,
+        };
+        let predict_start =
+            |deviations| decode.predict_start_time(&sequence, work.tail_tokens, deviations);
+        let mut safe_start_time = predict_start(SAFE_DEVIATIONS);
+        let start_time = match safe_start_time > block_time {
+            true => predict_start(SAFE_DEVIATIONS / 2.0),
+            false => block_time,
+        };
+        let capacity_tokens = decode.get_capacity_tokens();
+        // A worker that its step time limits does not make a sequence wait for memory.
+        if safe_start_time > block_time && capacity_tokens < decode.memory_tokens {
+            safe_start_time = safe_start_time.max(block_time + 2.0 * context.first_token_target);
+        }
+        let batch_tokens = decode.predict_batch_tokens(start_time);
+        let step_seconds = decode.predict_step_seconds(batch_tokens + prompt_tokens);
+        // A sequence that joins a running batch waits for half a step, on average.
+        let first_step_seconds = step_seconds
+            * if decode.get_sequence_count() > 0 {
+                1.5
+            } else {
+                1.0
+            };
+        let decode_seconds = context.now + request.deadline_after.as_secs_f64() - start_time;
+        let overrun_share =
+            (step_seconds * work.tail_tokens / decode_seconds.max(step_seconds) - 1.0).max(0.0);
+
+        let free_share = (view.available_tokens / capacity_tokens).max(0.0);
+        let worker_seconds =
+            work.token_steps * decode.predict_full_step_seconds() / capacity_tokens;
+        let memory_cost = match self.is_packing {
+            // The tightest fit keeps the largest gaps for long prompts.
+            true => free_share * context.first_token_target,
+            false => worker_seconds * price_utilization(1.0 - free_share),
+        };
+        DecodeChoice {
+            worker,
+            received_blocks,
+            block_time,
+            start_time,
+            safe_start_time,
+            step_seconds,
+            first_step_seconds,
+            is_too_slow: overrun_share > 0.0,
+            cost: prices.price_first_token(safe_start_time + first_step_seconds)
+                + memory_cost
+                + overrun_share * context.first_token_target
+                + price_transfer(&view.ingress, context.now, received_blocks)
+                + price_pins(context, worker, received_blocks),
+        }
+    }
+}
+
+/// Returns the tenant whose very long answers hold the most memory of `worker`, if they hold more
+/// than the request's tenant would with the request. Refusals do not free such memory for hours.
+pub fn find_dominant_tenant(context: &PlanContext, worker: WorkerIndex) -> Option<TenantId> {
+    let (request, decode) = (context.request, &context.fleet[worker].decode);
+    let sums = decode.sum_tokens_by_tenant();
+    let (&tenant, &(_, lasting_tokens)) =
+        (sums.iter()).max_by(|first, second| first.1.1.total_cmp(&second.1.1))?;
+    let own_tokens = match tenant == request.tenant {
+        true => decode.get_capacity_tokens() / 2.0,
+        false => {
+            sums.get(&request.tenant).map_or(0.0, |sum| sum.0) + f64::from(request.prompt_tokens)
+        }
+    };
+    (lasting_tokens > own_tokens).then_some(tenant)
 }

@@ -1,41 +1,60 @@
-//! The offered demand for each pool, by tenant, priority and kind of request.
+//! The offered demand for each resource, by tenant and class of request.
 
 use kvfleet_protocol::TenantId;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
-/// Bounds the time over which an arrival loses a factor of e in weight.
-const MIN_WINDOW_SECONDS: f64 = 0.4;
-const MAX_WINDOW_SECONDS: f64 = 5.0;
-const REFRESH_SECONDS: f64 = 0.1;
-/// A refresh visits every tenant, so it is rarer when there are many.
+/// The rates are refreshed this many times in one averaging window.
+const REFRESHES_PER_WINDOW: f64 = 8.0;
+/// A refresh visits every tenant, so refreshes are at least this far apart for each.
 const REFRESH_SECONDS_PER_TENANT: f64 = 1e-3;
-/// Clients choose priorities freely. Further ones count with the next worse class.
-const MAX_CLASSES_PER_TENANT: usize = 16;
-/// A class is forgotten this long after its last request.
-const IDLE_CLASS_SECONDS: f64 = 4.0 * MAX_WINDOW_SECONDS;
+/// Clients choose priorities freely. A tenant's further classes count with its next worse class.
+const MAX_CLASSES_PER_TENANT: usize = 128;
+/// A class is forgotten once its last request has decayed to this weight.
+const NEGLIGIBLE_WEIGHT: f64 = 0.01;
 
-/// One value for each pool: prefill tokens, and decode context tokens times steps.
-pub type PerPool = [f64; 2];
-pub const PREFILL_POOL: usize = 0;
-pub const DECODE_POOL: usize = 1;
+/// The resources that admission shares out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resource {
+    PrefillTime,
+    PrefillIngress,
+    DecodeMemory,
+    DecodeIngress,
+}
+
+impl Resource {
+    pub const ALL: [Self; 4] = [
+        Self::PrefillTime,
+        Self::PrefillIngress,
+        Self::DecodeMemory,
+        Self::DecodeIngress,
+    ];
+}
+
+/// One value for each of `Resource::ALL`.
+pub type PerResource<T = f64> = [T; Resource::ALL.len()];
 
 /// Within a tenant, a lower class is admitted first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Class {
     pub priority: i64,
+    /// Prompts of this length have had their share of the recent admissions.
+    pub has_share: bool,
+    /// Most of the prompt is not cached.
     pub is_new_session: bool,
+    /// The binary logarithm of the prompt's length.
+    pub length_class: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct ClassDemand {
     class: Class,
-    rate: PerPool,
-    cost_since_refresh: PerPool,
-    last_request_time: f64,
+    rate: PerResource,
+    cost_since_refresh: PerResource,
+    /// The weight of its last request.
+    last_weight: f64,
 }
 
-/// Where a request stands among all offered demand, in demand per second.
+/// Where a request stands among all offered demand, as a number of busy workers.
 #[derive(Clone, Copy, Debug)]
 pub struct Rank {
     /// The demand that max-min fairness admits before this request.
@@ -47,33 +66,35 @@ pub struct Rank {
 #[derive(Debug, Default)]
 pub struct DemandTable {
     /// Each tenant's classes, in order.
-    tenants: FxHashMap<TenantId, SmallVec<[ClassDemand; 2]>>,
-    /// For each pool: the tenants' rates in ascending order, each with the sum of the lower ones.
-    sorted_rates: [Vec<(f64, f64)>; 2],
+    tenants: FxHashMap<TenantId, Vec<ClassDemand>>,
+    /// The tenants' rates in ascending order, each with the sum of the lower ones.
+    sorted_rates: PerResource<Vec<(f64, f64)>>,
     refresh_time: f64,
+    window_seconds: f64,
 }
 
-fn sum_rates(classes: &[ClassDemand], pool: usize) -> f64 {
-    classes.iter().map(|demand| demand.rate[pool]).sum()
+fn sum_rates(classes: &[ClassDemand], resource: Resource) -> f64 {
+    classes
+        .iter()
+        .map(|demand| demand.rate[resource as usize])
+        .sum()
 }
 
 impl DemandTable {
-    /// `window_seconds` is the time in which the fleet serves enough requests for a steady estimate.
+    /// `cost` is in worker-seconds. Rates are averages over `window_seconds`.
     pub fn record_request(
         &mut self,
         now: f64,
         window_seconds: f64,
         tenant: TenantId,
         class: Class,
-        cost: PerPool,
+        cost: PerResource,
     ) {
+        self.window_seconds = window_seconds;
         let interval = (self.tenants.len() as f64 * REFRESH_SECONDS_PER_TENANT)
-            .clamp(REFRESH_SECONDS, MAX_WINDOW_SECONDS);
+            .max(window_seconds / REFRESHES_PER_WINDOW);
         if now - self.refresh_time >= interval {
-            self.refresh_rates(
-                now,
-                window_seconds.clamp(MIN_WINDOW_SECONDS, MAX_WINDOW_SECONDS),
-            );
+            self.refresh_rates(now);
         }
         let classes = self.tenants.entry(tenant).or_default();
         let position = match classes.binary_search_by_key(&class, |demand| demand.class) {
@@ -84,85 +105,82 @@ impl DemandTable {
             Err(position) => {
                 let demand = ClassDemand {
                     class,
-                    rate: [0.0; 2],
-                    cost_since_refresh: [0.0; 2],
-                    last_request_time: now,
+                    rate: PerResource::default(),
+                    cost_since_refresh: PerResource::default(),
+                    last_weight: 1.0,
                 };
                 classes.insert(position, demand);
                 position
             }
         };
         let demand = &mut classes[position];
-        demand.last_request_time = now;
+        demand.last_weight = 1.0;
         for (sum, cost) in demand.cost_since_refresh.iter_mut().zip(cost) {
             *sum += cost;
         }
     }
 
-    /// `draw`, uniform in `0..1`, places the request within its class whatever its length.
-    pub fn get_rank(&self, pool: usize, tenant: TenantId, class: Class, draw: f64) -> Rank {
+    /// `draw`, uniform in `0..1`, places the request within its class.
+    pub fn get_rank(&self, resource: Resource, tenant: TenantId, class: Class, draw: f64) -> Rank {
         let classes = self.tenants.get(&tenant).map_or(&[][..], |classes| classes);
-        let position = classes
-            .partition_point(|demand| demand.class < class)
+        let position = (classes.partition_point(|demand| demand.class < class))
             .min(classes.len().saturating_sub(1));
-        let class_rate = classes
-            .get(position)
-            .map_or(0.0, |demand| demand.rate[pool]);
+        let class_rate =
+            (classes.get(position)).map_or(0.0, |demand| demand.rate[resource as usize]);
+        let earlier_rate = sum_rates(&classes[..position], resource) + draw * class_rate;
         Rank {
-            request: self.sum_capped_rates(
-                pool,
-                sum_rates(&classes[..position], pool) + draw * class_rate,
-            ),
-            tenant: self.sum_capped_rates(pool, sum_rates(classes, pool)),
+            request: self.sum_capped_rates(resource, earlier_rate),
+            tenant: self.sum_capped_rates(resource, sum_rates(classes, resource)),
         }
     }
 
-    pub fn get_total_rates(&self, now: f64) -> PerPool {
-        let retained = (-(now - self.refresh_time) / MAX_WINDOW_SECONDS).exp();
-        [PREFILL_POOL, DECODE_POOL].map(|pool| self.sum_capped_rates(pool, f64::MAX) * retained)
+    /// Returns the demand of all tenants, as a number of busy workers.
+    pub fn get_total_rate(&self, now: f64, resource: Resource) -> f64 {
+        // Only requests cause refreshes, so the rates of an idle fleet decay here.
+        let idle_windows = (now - self.refresh_time) / self.window_seconds - 1.0;
+        self.sum_capped_rates(resource, f64::MAX) * (-idle_windows.max(0.0)).exp()
     }
 
+    /// Returns the tenants whose demand does not fit their fair share of `capacity`.
     pub fn iter_tenants_over_share(
         &self,
-        pool: usize,
+        resource: Resource,
         capacity: f64,
     ) -> impl Iterator<Item = TenantId> {
         (self.tenants.iter())
             .filter(move |(_, classes)| {
-                self.sum_capped_rates(pool, sum_rates(classes, pool)) > capacity
+                self.sum_capped_rates(resource, sum_rates(classes, resource)) > capacity
             })
             .map(|(&tenant, _)| tenant)
     }
 
     /// Returns the total demand if no tenant could have more than `cap`.
-    fn sum_capped_rates(&self, pool: usize, cap: f64) -> f64 {
-        let rates = &self.sorted_rates[pool];
+    fn sum_capped_rates(&self, resource: Resource, cap: f64) -> f64 {
+        let rates = &self.sorted_rates[resource as usize];
         let position = rates.partition_point(|&(rate, _)| rate <= cap);
-        let lower_sum = rates[..position]
-            .last()
-            .map_or(0.0, |(rate, sum)| rate + sum);
+        let lower_sum = (rates[..position].last()).map_or(0.0, |(rate, sum)| rate + sum);
         lower_sum + cap * (rates.len() - position) as f64
     }
 
-    fn refresh_rates(&mut self, now: f64, window_seconds: f64) {
-        let elapsed = now - self.refresh_time;
-        let retained = (-elapsed / window_seconds).exp();
-        self.refresh_time = now;
+    fn refresh_rates(&mut self, now: f64) {
+        let elapsed = now - std::mem::replace(&mut self.refresh_time, now);
+        let retained = (-elapsed / self.window_seconds).exp();
         self.tenants.retain(|_, classes| {
-            classes.retain(|demand| {
+            classes.retain_mut(|demand| {
                 for (rate, cost) in demand.rate.iter_mut().zip(&mut demand.cost_since_refresh) {
                     *rate = *rate * retained + std::mem::take(cost) / elapsed * (1.0 - retained);
                 }
-                now - demand.last_request_time < IDLE_CLASS_SECONDS
+                demand.last_weight *= retained;
+                demand.last_weight > NEGLIGIBLE_WEIGHT
             });
             !classes.is_empty()
         });
-        for (pool, rates) in self.sorted_rates.iter_mut().enumerate() {
+        for (resource, rates) in Resource::ALL.into_iter().zip(&mut self.sorted_rates) {
             rates.clear();
             rates.extend(
                 self.tenants
                     .values()
-                    .map(|classes| (sum_rates(classes, pool), 0.0)),
+                    .map(|classes| (sum_rates(classes, resource), 0.0)),
             );
             rates.sort_unstable_by(|first, second| first.0.total_cmp(&second.0));
             let mut sum = 0.0;

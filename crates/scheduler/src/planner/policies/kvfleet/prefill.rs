@@ -1,273 +1,385 @@
-//! Chooses one prefill worker for a prompt, and the prompt's position in that worker's queue.
+//! Predicts and prices a prompt's way through one or several prefill workers, and picks the cheapest.
 
-use kvfleet_config::{PolicyConfig, PrefillScoring, QueueOrder};
+use kvfleet_model::SPLIT_OVERHEAD;
 use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role, Tier};
 use smallvec::SmallVec;
 
-use super::fetch::{Route, price_link_time, price_pins};
+use super::cost::{Prices, price_pins, price_transfer};
+use super::routes::{Route, count_routed_blocks};
+use super::split::divide_blocks;
 use crate::WorkerIndex;
-use crate::planner::context::PlanContext;
-use crate::planner::load::PrefillJob;
+use crate::planner::context::{LocalBlocks, PlanContext};
+use crate::planner::load::Calendar;
 
 /// A worker below this share of the mean speed is a straggler.
 const STRAGGLER_SPEED_SHARE: f64 = 0.75;
-/// The most entries of the ranking that are examined, stragglers included.
+/// The most entries of the prefill ranking that are examined, stragglers included.
 const MAX_SCANNED_WORKERS: usize = 48;
-const EARLIEST_CANDIDATES: usize = 3;
-/// A job's due time is later than its predicted finish by this, and by a share of its wait, so
-/// that short jobs can overtake it without making it late.
-const SLACK_SECONDS: f64 = 0.01;
-const SLACK_SHARE: f64 = 0.08;
-/// What a second of another job's lateness costs, in seconds of this job's latency.
-const LATENESS_WEIGHT: f64 = 20.0;
-/// A resumed request has a stalled stream, so it overtakes any job that stays within its target.
-const RESUMED_LATENESS_WEIGHT: f64 = 0.1;
-/// It is due at this share of its predicted time, so that it also overtakes on links and SSDs.
-const RESUMED_DUE_SHARE: f64 = 0.3;
-/// A job is never due before the one ahead of it, and a later due time delays its transfers. This
-/// is what a second of that costs a resumed request, in seconds of latency.
-const RESUMED_DUE_DELAY_WEIGHT: f64 = 0.5;
+/// The most queued jobs that a new one is considered to overtake.
+const MAX_OVERTAKEN_JOBS: usize = 16;
 /// Due times that are closer than this may be swapped by message delays.
 const DUE_TIME_RESOLUTION: f64 = 0.002;
 
-/// The prefill workers that are free first.
-pub struct EarliestWorkers {
-    /// In order of free time, without stragglers unless there are only stragglers.
-    pub workers: SmallVec<[WorkerIndex; MAX_PREFILL_SEGMENTS]>,
-    straggler: Option<WorkerIndex>,
+/// A prefill worker that a decision considers.
+pub struct Candidate {
+    pub worker: WorkerIndex,
+    local: LocalBlocks,
 }
 
-impl EarliestWorkers {
+/// The prefill workers that hold the most of the prompt, are free first, or were drawn at random.
+pub struct Candidates {
+    list: SmallVec<[Candidate; 16]>,
+    /// The first free worker that is no straggler, unless all are.
+    pub earliest: WorkerIndex,
+}
+
+impl Candidates {
     pub fn find(context: &PlanContext) -> Option<Self> {
         let fleet = context.fleet;
-        let mean_speed = fleet.totals.prefill_tokens_per_second
-            / fleet.prefill_ranking.get_worker_count() as f64;
-        let mut found = Self {
-            workers: SmallVec::new(),
-            straggler: None,
+        let mean_speed =
+            fleet.totals.prefill_tokens_per_second / fleet.count_workers(Role::Prefill);
+        let is_straggler = |&worker: &WorkerIndex| {
+            let seconds = fleet[worker].prefill.speed.get_seconds_per_token(0.0);
+            seconds * mean_speed * STRAGGLER_SPEED_SHARE > 1.0
         };
-        for worker in context
+        let first = context.iter_least_loaded(Role::Prefill).next()?;
+        // Stragglers are idle more often, and would fill the list.
+        let scanned = context
             .iter_least_loaded(Role::Prefill)
-            .take(MAX_SCANNED_WORKERS)
-        {
-            if fleet[worker].prefill.get_seconds_per_token() * mean_speed * STRAGGLER_SPEED_SHARE
-                > 1.0
-            {
-                found.straggler.get_or_insert(worker);
-                continue;
-            }
-            found.workers.push(worker);
-            if found.workers.len() == MAX_PREFILL_SEGMENTS {
-                break;
+            .take(MAX_SCANNED_WORKERS);
+        let fast = scanned.filter(|worker| !is_straggler(worker));
+        let fast = SmallVec::<[_; 16]>::from_iter(fast.take(MAX_PREFILL_SEGMENTS));
+        let mut candidates = Self {
+            list: SmallVec::new(),
+            earliest: fast.first().copied().unwrap_or(first),
+        };
+        let holders = context.find_holders(Role::Prefill);
+        let others = context.iter_sampled(Role::Prefill).chain([first]);
+        for worker in holders.into_iter().chain(fast).chain(others) {
+            if candidates.list.iter().all(|other| other.worker != worker) {
+                let local = context.get_local_blocks(worker);
+                candidates.list.push(Candidate { worker, local });
             }
         }
-        if found.workers.is_empty() {
-            found.workers.push(found.straggler.take()?);
-        }
-        Some(found)
-    }
-
-    pub fn are_all_idle(&self, context: &PlanContext) -> bool {
-        self.workers
-            .iter()
-            .all(|&worker| context.fleet[worker].prefill.get_free_time(context.now) <= context.now)
+        Some(candidates)
     }
 
     /// Returns how long a job at the end of the shortest queue waits.
     pub fn get_wait_seconds(&self, context: &PlanContext) -> f64 {
-        context.fleet[self.workers[0]]
+        context.fleet[self.earliest]
             .prefill
             .get_free_time(context.now)
             - context.now
     }
 }
 
-/// What a request needs from the prefill pool.
-pub struct PrefillWork<'a> {
-    pub routes: &'a [Route],
-    /// The candidates that hold the most blocks.
-    pub holders: &'a [WorkerIndex],
-    pub fetched_blocks: u32,
-    /// When the last route ends.
-    pub fetch_time: f64,
-    pub computed_tokens: f64,
-    /// A later finish misses the first-token budget.
-    pub latest_finish_time: f64,
+/// A position in a worker's queue.
+#[derive(Clone, Copy, Debug)]
+pub struct QueuePosition {
+    pub start_time: f64,
+    /// The due times that put a job there.
+    pub due_range: (f64, f64),
+    /// The cost of delaying the jobs after it.
+    delay_cost: f64,
 }
 
 /// One worker's part of a prompt.
 #[derive(Clone, Copy, Debug)]
 pub struct Segment {
     pub worker: WorkerIndex,
+    /// The blocks up to its end.
     pub block_count: u32,
-    /// When the worker has all of its blocks.
-    pub finish_time: f64,
-    pub due_time: f64,
+    pub position: QueuePosition,
+    /// The blocks that its link receives.
+    pub received_blocks: u32,
+    /// The blocks that it computes.
+    computed_blocks: u32,
+    /// The same, with those of earlier segments.
+    new_blocks: u32,
+    /// When the first segment starts to compute.
+    first_compute_time: f64,
+    /// When it holds every block that it does not compute.
+    receive_time: f64,
+    /// When it holds all of its blocks.
+    pub ready_time: f64,
 }
 
-pub type Segments = SmallVec<[Segment; MAX_PREFILL_SEGMENTS]>;
+impl Segment {
+    /// Returns when `link` can have carried the last `block_count` blocks of this segment. A computed
+    /// block exists only once its worker holds every earlier one.
+    pub fn predict_handoff(&self, context: &PlanContext, link: &Calendar, block_count: u32) -> f64 {
+        let releases = [
+            (context.get_fetch_time(), block_count),
+            (self.first_compute_time, self.new_blocks),
+            (
+                self.receive_time.max(self.position.start_time),
+                self.computed_blocks,
+            ),
+        ];
+        let finish_times = (releases.into_iter())
+            .map(|(time, count)| (time, count.min(block_count)))
+            .filter(|&(_, count)| count > 0)
+            .map(|(time, count)| link.predict_finish_time(time, count));
+        finish_times.fold(self.ready_time, f64::max) + context.delays.hop_seconds
+    }
+}
 
-/// Returns a due time that puts a job between `previous` and `next`.
-pub fn compute_due_time(
-    context: &PlanContext,
-    finish_time: f64,
-    previous: Option<&PrefillJob>,
-    next: Option<&PrefillJob>,
-) -> f64 {
-    let seconds = finish_time - context.now;
-    let due_time = context.now
-        + SLACK_SECONDS
-        + seconds
-            * if context.request.is_resumed {
-                RESUMED_DUE_SHARE
-            } else {
-                1.0 + SLACK_SHARE
+/// The prefill part of a plan.
+#[derive(Clone, Debug, Default)]
+pub struct Pipeline {
+    pub segments: SmallVec<[Segment; MAX_PREFILL_SEGMENTS]>,
+    /// The cost of the resources that the segments use.
+    resource_cost: f64,
+    /// The same, with the handoff and the latency.
+    pub cost: f64,
+}
+
+impl Pipeline {
+    pub fn get_last_segment(&self) -> &Segment {
+        self.segments.last().expect("a pipeline has a segment")
+    }
+}
+
+/// Places one prompt, given the sources of its cached blocks.
+pub struct PrefillPlacer<'a> {
+    pub context: &'a PlanContext<'a>,
+    pub prices: &'a Prices,
+    pub routes: &'a [Route],
+    /// No decode worker's link can have the prompt earlier.
+    pub decode_link_time: f64,
+    /// From the start of decode to the first token.
+    pub decode_seconds: f64,
+}
+
+impl PrefillPlacer<'_> {
+    /// Returns the cheapest pipeline with one segment.
+    pub fn place_unsplit(&self, candidates: &Candidates) -> Pipeline {
+        let block_count = self.context.get_block_count();
+        (candidates.list.iter())
+            .map(|candidate| self.evaluate_pipeline(&[candidate], &[block_count]))
+            .min_by(|first, second| first.cost.total_cmp(&second.cost))
+            .expect("the earliest worker is a candidate")
+    }
+
+    /// Returns the cheapest of `unsplit` and the pipelines with more segments.
+    pub fn place_split(&self, candidates: &Candidates, unsplit: Pipeline) -> Pipeline {
+        let (context, single) = (self.context, *unsplit.get_last_segment());
+        let compute_seconds =
+            context.predict_compute_seconds(single.worker, count_routed_blocks(self.routes));
+        // No split ends before its first segment has the cached blocks and has started.
+        let earliest_time = single.receive_time.max(context.get_start_time());
+        let least_cost = self.price_latency(earliest_time + context.delays.hop_seconds)
+            + compute_seconds * SPLIT_OVERHEAD * self.prices.compute;
+        if single.computed_blocks < 2 || least_cost >= unsplit.cost {
+            return unsplit;
+        }
+        let share = 1.0 / candidates.list.len().min(MAX_PREFILL_SEGMENTS) as f64;
+        let ranked = candidates.list.iter().map(|candidate| {
+            let view = &context.fleet[candidate.worker];
+            let seconds = share
+                * context.predict_compute_seconds(
+                    candidate.worker,
+                    context.get_block_count() - single.computed_blocks,
+                );
+            let start_time = self
+                .find_position(candidate.worker, seconds, 0.0)
+                .start_time;
+            let all_blocks = 0..context.get_block_count();
+            let block_count =
+                all_blocks.end - candidate.local.count_blocks(&all_blocks, Some(Tier::Dram));
+            let links = [&view.ingress, &view.egress];
+            let link_times = links.map(|link| link.predict_finish_time(context.now, block_count));
+            let finish_time = link_times.into_iter().fold(start_time + seconds, f64::max);
+            (
+                finish_time + price_transfer(&view.ingress, context.now, block_count),
+                start_time,
+                candidate,
+            )
+        });
+        let mut ranked = SmallVec::<[_; 16]>::from_iter(ranked);
+        ranked.sort_unstable_by(|first, second| first.0.total_cmp(&second.0));
+        let (mut best, mut previous_cost) = (unsplit, f64::INFINITY);
+        for segment_count in 2..=ranked.len().min(MAX_PREFILL_SEGMENTS) {
+            let ranked = &ranked[..segment_count];
+            let starts = ranked.iter().map(|entry| (entry.2.worker, entry.1));
+            let Some(block_counts) = divide_blocks(context, self.routes, starts) else {
+                break;
             };
-    let due_time = next.map_or(due_time, |next| {
-        due_time.min(next.due_time - DUE_TIME_RESOLUTION)
-    });
-    previous.map_or(due_time, |previous| due_time.max(previous.due_time))
-}
+            let members = SmallVec::<[_; 8]>::from_iter(ranked.iter().map(|entry| entry.2));
+            let pipeline = self.evaluate_pipeline(&members, &block_counts);
+            if pipeline.cost >= std::mem::replace(&mut previous_cost, pipeline.cost) {
+                break;
+            } else if pipeline.cost < best.cost {
+                best = pipeline;
+            }
+        }
+        best
+    }
 
-/// Returns when `worker` has the routed blocks, and how many of them it receives.
-fn predict_fetch(context: &PlanContext, work: &PrefillWork, worker: WorkerIndex) -> (f64, u32) {
-    let local = context.get_local_blocks(worker);
-    let (mut fetch_time, mut received_blocks) = (work.fetch_time, work.fetched_blocks);
-    if !local.is_empty() {
-        (fetch_time, received_blocks) = (context.now, 0);
-        for route in work.routes {
-            let missing_blocks =
-                route.blocks.len() as u32 - local.count_blocks(&route.blocks, Some(Tier::Dram));
-            received_blocks += missing_blocks;
+    /// Returns the cost of the latency if the last prefill worker has sent its blocks at `time`.
+    pub fn price_latency(&self, time: f64) -> f64 {
+        (self.prices).price_first_token(time.max(self.decode_link_time) + self.decode_seconds)
+    }
+
+    /// Returns whether blocks that leave the last prefill worker at `time` miss the budget.
+    pub fn is_too_late(&self, time: f64) -> bool {
+        time + self.decode_seconds > self.prices.latest_time
+    }
+
+    /// `block_counts` are the ends of the members' segments.
+    fn evaluate_pipeline(&self, members: &[&Candidate], block_counts: &[u32]) -> Pipeline {
+        let mut pipeline = Pipeline::default();
+        for (index, (member, &block_count)) in members.iter().zip(block_counts).enumerate() {
+            self.append_segment(
+                &mut pipeline,
+                member,
+                block_count,
+                [index + 1, members.len()],
+            );
+        }
+        let (context, last) = (self.context, pipeline.get_last_segment());
+        // The decode worker takes the stored DRAM blocks from their holders.
+        let relayed = self.routes.iter().filter(|route| route.is_from_ssd);
+        let sent_blocks = last.new_blocks + count_routed_blocks(relayed);
+        let egress = &context.fleet[last.worker].egress;
+        pipeline.cost = pipeline.resource_cost
+            + price_transfer(egress, context.now, sent_blocks)
+            + self.price_latency(last.predict_handoff(context, egress, sent_blocks));
+        pipeline
+    }
+
+    /// Appends segment `number` of `segment_count`, which fetches all earlier blocks from the one
+    /// before it and its own cached blocks from their sources.
+    fn append_segment(
+        &self,
+        pipeline: &mut Pipeline,
+        candidate: &Candidate,
+        block_count: u32,
+        [number, segment_count]: [usize; 2],
+    ) {
+        let (context, now) = (self.context, self.context.now);
+        let (view, previous) = (&context.fleet[candidate.worker], pipeline.segments.last());
+        let first_block = previous.map_or(0, |previous| previous.block_count);
+        let count_missing = |start: u32, end: u32| {
+            let local_blocks = candidate
+                .local
+                .count_blocks(&(start..end), Some(Tier::Dram));
+            end - start - local_blocks
+        };
+        let (mut receive_time, mut cost) = (context.get_start_time(), 0.0);
+        let (mut received_blocks, mut computed_blocks) = (0, block_count - first_block);
+        for route in self.routes {
+            let (start, end) = (
+                route.blocks.start.max(first_block),
+                route.blocks.end.min(block_count),
+            );
+            if start >= end {
+                continue;
+            }
+            let missing_blocks = count_missing(start, end);
+            computed_blocks -= end - start;
+            received_blocks += u32::from(route.source != candidate.worker) * missing_blocks;
+            cost += route.cost * f64::from(missing_blocks) / route.blocks.len() as f64;
             if missing_blocks > 0 || route.is_in_flight {
-                fetch_time = fetch_time.max(route.finish_time);
+                receive_time = receive_time.max(route.finish_time);
             }
         }
-    }
-    if received_blocks > 0 {
-        let ingress = &context.fleet[worker].ingress;
-        fetch_time = fetch_time.max(
-            ingress.get_free_time(context.now)
-                + f64::from(received_blocks) * ingress.seconds_per_block,
-        );
-    }
-    (fetch_time, received_blocks)
-}
+        if let Some(previous) = previous {
+            let (egress, missing_blocks) = (
+                &context.fleet[previous.worker].egress,
+                count_missing(0, first_block),
+            );
+            for link in [egress, &view.ingress] {
+                receive_time =
+                    receive_time.max(previous.predict_handoff(context, link, missing_blocks));
+            }
+            received_blocks += missing_blocks;
+            cost += price_transfer(egress, now, missing_blocks);
+        }
+        if received_blocks > 0 {
+            let link_time =
+                (view.ingress).predict_finish_time(context.get_fetch_time(), received_blocks);
+            receive_time = receive_time.max(link_time + context.delays.hop_seconds);
+        }
 
-/// Returns the best queue position on `worker`, and its cost in seconds of latency.
-fn evaluate_worker(
-    context: &PlanContext,
-    config: &PolicyConfig,
-    work: &PrefillWork,
-    worker: WorkerIndex,
-) -> (Segment, f64) {
-    let (now, view) = (context.now, &context.fleet[worker]);
-    let (fetch_time, received_blocks) = predict_fetch(context, work, worker);
-    let compute_seconds = work.computed_tokens * view.prefill.get_seconds_per_token();
-    let jobs = view.prefill.get_unfinished_jobs(now);
-    let predict_finish = |position: usize| {
-        (jobs[..position].last().map_or(now, |job| job.finish_time) + compute_seconds)
-            .max(fetch_time)
-    };
-    let lateness_weight = if context.request.is_resumed {
-        RESUMED_LATENESS_WEIGHT
-    } else {
-        LATENESS_WEIGHT
-    };
-    let compute_cost = |position: usize, lateness: f64| {
-        let finish_time = predict_finish(position);
-        let miss_cost = if finish_time > work.latest_finish_time {
-            context.first_token_target * LATENESS_WEIGHT
+        let end_tokens = match number == segment_count {
+            true => f64::from(context.request.prompt_tokens),
+            false => f64::from(block_count) * f64::from(context.block_tokens),
+        };
+        let uncomputed_tokens =
+            f64::from(block_count - computed_blocks) * f64::from(context.block_tokens);
+        let overhead = if segment_count > 1 {
+            SPLIT_OVERHEAD
         } else {
-            0.0
+            1.0
         };
-        let due_delay = match jobs[..position].last() {
-            Some(previous) if context.request.is_resumed => {
-                (previous.due_time - now - (finish_time - now) * RESUMED_DUE_SHARE).max(0.0)
+        let tokens = (end_tokens - uncomputed_tokens).max(1.0);
+        let compute_seconds = view.prefill.speed.predict_seconds(tokens, end_tokens) * overhead;
+        let position = self.find_position(candidate.worker, compute_seconds, receive_time);
+        pipeline.resource_cost += cost
+            + position.delay_cost
+            + compute_seconds * self.prices.compute
+            + price_transfer(&view.ingress, now, received_blocks)
+            + price_pins(context, candidate.worker, received_blocks + computed_blocks);
+        pipeline.segments.push(Segment {
+            worker: candidate.worker,
+            block_count,
+            position,
+            received_blocks,
+            computed_blocks,
+            new_blocks: computed_blocks + previous.map_or(0, |previous| previous.new_blocks),
+            first_compute_time: previous
+                .map_or(position.start_time, |previous| previous.first_compute_time),
+            receive_time,
+            ready_time: receive_time.max(position.start_time + compute_seconds),
+        });
+    }
+
+    /// Returns the cheapest position for a job that gains nothing by ending before `receive_time`.
+    /// It delays no job beyond its promise, or, for a stalled request, beyond its budget.
+    fn find_position(
+        &self,
+        worker: WorkerIndex,
+        compute_seconds: f64,
+        receive_time: f64,
+    ) -> QueuePosition {
+        let (context, start_time) = (self.context, self.context.get_start_time());
+        let jobs = context.fleet[worker]
+            .prefill
+            .get_unfinished_jobs(start_time);
+        let evaluate_position = |index: usize, delay_cost: f64| {
+            let previous = jobs[..index].last();
+            let position = QueuePosition {
+                start_time: previous.map_or(start_time, |job| job.finish_time),
+                due_range: (
+                    previous.map_or(start_time, |job| job.due_time),
+                    jobs.get(index)
+                        .map_or(f64::INFINITY, |job| job.due_time - DUE_TIME_RESOLUTION),
+                ),
+                delay_cost,
+            };
+            let ready_time = receive_time.max(position.start_time + compute_seconds);
+            (position, self.price_latency(ready_time) + delay_cost)
+        };
+        let (mut best, mut delay_cost) = (evaluate_position(jobs.len(), 0.0), 0.0);
+        for (index, job) in jobs.iter().enumerate().rev().take(MAX_OVERTAKEN_JOBS) {
+            let finish_time = job.finish_time + compute_seconds;
+            let latest_time = match context.is_stalled() {
+                true => job.latest_finish_time,
+                false => job.promised_time,
+            };
+            if finish_time > latest_time || job.due_time < start_time + DUE_TIME_RESOLUTION {
+                break;
             }
-            _ => 0.0,
-        };
-        finish_time - now
-            + lateness * lateness_weight
-            + due_delay * RESUMED_DUE_DELAY_WEIGHT
-            + miss_cost
-    };
-    let (mut best_position, mut best_cost) = (jobs.len(), compute_cost(jobs.len(), 0.0));
-    let mut lateness = 0.0;
-    for (position, job) in jobs.iter().enumerate().rev() {
-        let delayed_finish = job.finish_time + compute_seconds;
-        if config.queue_order == QueueOrder::Fifo
-            || delayed_finish > job.latest_finish_time
-            || job.due_time < now + DUE_TIME_RESOLUTION
-        {
-            break;
+            if !context.is_stalled() {
+                let delay_seconds = (finish_time - job.finish_time.max(job.ready_time)).max(0.0);
+                delay_cost += self.prices.price_delay(job.latency_seconds, delay_seconds);
+            }
+            let (position, cost) = evaluate_position(index, delay_cost);
+            if cost <= best.1 && position.due_range.0 <= position.due_range.1 {
+                best = (position, cost);
+            }
         }
-        lateness += (delayed_finish - job.due_time.max(job.finish_time)).max(0.0);
-        let cost = compute_cost(position, lateness);
-        if cost < best_cost {
-            (best_position, best_cost) = (position, cost);
-        }
+        best.0
     }
-
-    let finish_time = predict_finish(best_position);
-    let block_count = context.get_block_count();
-    let segment = Segment {
-        worker,
-        block_count,
-        finish_time,
-        due_time: compute_due_time(
-            context,
-            finish_time,
-            jobs[..best_position].last(),
-            jobs.get(best_position),
-        ),
-    };
-    let cost = match config.prefill_scoring {
-        PrefillScoring::Cost => {
-            best_cost
-                + price_pins(
-                    context,
-                    worker,
-                    received_blocks + block_count - work.fetched_blocks,
-                )
-                + price_link_time(&view.ingress, now, received_blocks)
-                + price_link_time(&view.egress, now, block_count - work.fetched_blocks)
-        }
-        PrefillScoring::Lmetric => {
-            let queued_tokens =
-                (view.prefill.get_free_time(now) - now) / view.prefill.get_seconds_per_token();
-            let new_tokens =
-                work.computed_tokens + f64::from(received_blocks) * f64::from(context.block_tokens);
-            (queued_tokens + new_tokens) * (jobs.len() + 1) as f64
-        }
-    };
-    (segment, cost)
-}
-
-/// Compares the workers that are free first, those that hold the most, and a random sample.
-pub fn select_worker(
-    context: &PlanContext,
-    config: &PolicyConfig,
-    work: &PrefillWork,
-    earliest: &EarliestWorkers,
-) -> Segment {
-    let mut candidates = SmallVec::<[_; 16]>::from_slice(work.holders);
-    let others = earliest
-        .workers
-        .iter()
-        .copied()
-        .take(EARLIEST_CANDIDATES)
-        .chain(earliest.straggler);
-    for worker in others.chain(context.iter_sampled(Role::Prefill)) {
-        if !candidates.contains(&worker) {
-            candidates.push(worker);
-        }
-    }
-    let evaluated = candidates
-        .into_iter()
-        .map(|worker| evaluate_worker(context, config, work, worker));
-    evaluated
-        .min_by(|first, second| first.1.total_cmp(&second.1))
-        .expect("`earliest` is not empty")
-        .0
 }

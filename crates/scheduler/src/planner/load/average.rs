@@ -1,0 +1,61 @@
+//! Averages that forget old samples exponentially.
+
+/// An amount per second.
+#[derive(Clone, Copy, Debug)]
+pub struct DecayingRate {
+    /// The time in which an amount loses a factor of e in weight.
+    window_seconds: f64,
+    amount: f64,
+    update_time: f64,
+}
+
+impl DecayingRate {
+    pub fn new(window_seconds: f64) -> Self {
+        Self {
+            window_seconds,
+            amount: 0.0,
+            update_time: 0.0,
+        }
+    }
+
+    pub fn add_amount(&mut self, now: f64, amount: f64) {
+        self.amount = self.predict_rate(now, amount) * self.window_seconds;
+        self.update_time = now;
+    }
+
+    /// Returns the rate if `amount` were added.
+    pub fn predict_rate(&self, now: f64, amount: f64) -> f64 {
+        let retained = ((self.update_time - now).min(0.0) / self.window_seconds).exp();
+        (self.amount * retained + amount) / self.window_seconds
+    }
+}
+
+/// A sample's weight falls by a factor of e over this many further samples.
+const WINDOW_SAMPLES: f64 = 256.0;
+
+/// The first two moments of the recent samples.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecentSamples {
+    weight: f64,
+    sum: f64,
+    squared_sum: f64,
+}
+
+impl RecentSamples {
+    pub fn add_sample(&mut self, value: f64) {
+        let retained = 1.0 - 1.0 / WINDOW_SAMPLES;
+        self.weight = self.weight * retained + 1.0;
+        self.sum = self.sum * retained + value;
+        self.squared_sum = self.squared_sum * retained + value * value;
+    }
+
+    /// Returns `None` before the first sample.
+    pub fn get_mean(&self) -> Option<f64> {
+        (self.weight > 0.0).then(|| self.sum / self.weight)
+    }
+
+    /// Returns the mean with each sample weighted by its own value, or 0 if all were 0.
+    pub fn get_size_biased_mean(&self) -> f64 {
+        self.squared_sum / self.sum.max(f64::MIN_POSITIVE)
+    }
+}

@@ -1,0 +1,144 @@
+//! A decode worker's memory over its next steps.
+
+use kvfleet_protocol::OutputLimits;
+
+use super::output_lengths::{FORECAST_STEPS, OutputLengths, POINT_COUNT, get_certain_tokens};
+
+/// A sequence that is less likely than this to reach a step needs no memory there.
+const NEGLIGIBLE_SURVIVAL: f32 = 0.002;
+
+/// One sequence, with steps counted from the forecast's origin.
+#[derive(Clone, Copy, Debug)]
+pub struct SequenceShape {
+    pub prompt_tokens: u32,
+    pub limits: OutputLimits,
+    /// Negative for a running sequence.
+    pub start_step: f32,
+}
+
+impl SequenceShape {
+    /// Visits each point at which the sequence may be running, with its context and the probability
+    /// that it is.
+    fn visit_points(&self, lengths: &OutputLengths, mut visit: impl FnMut(usize, f32, f32)) {
+        let certain_end = (self.start_step + get_certain_tokens(self.limits) as f32).max(0.0);
+        let end = self.start_step + self.limits.max_tokens as f32;
+        let survival = lengths.get_survival_curve((certain_end - self.start_step) as u32);
+        let mut lower = 0;
+        for (point, &step) in FORECAST_STEPS.iter().enumerate() {
+            if step < self.start_step {
+                continue;
+            }
+            let exposed_steps = step - certain_end;
+            let probability = if step >= end {
+                return;
+            } else if exposed_steps <= 0.0 {
+                1.0
+            } else if certain_end == 0.0 {
+                survival[point]
+            } else {
+                while FORECAST_STEPS[lower + 1] < exposed_steps {
+                    lower += 1;
+                }
+                let share = (exposed_steps - FORECAST_STEPS[lower])
+                    / (FORECAST_STEPS[lower + 1] - FORECAST_STEPS[lower]);
+                survival[lower] + (survival[lower + 1] - survival[lower]) * share
+            };
+            if probability < NEGLIGIBLE_SURVIVAL {
+                return;
+            }
+            let tokens = self.prompt_tokens as f32 + step - self.start_step;
+            visit(point, tokens, probability);
+        }
+    }
+}
+
+/// The context of all sequences at one step, as a random variable.
+#[derive(Clone, Copy, Debug, Default)]
+struct Occupancy {
+    mean: f32,
+    variance: f32,
+    /// If no sequence ends before its limit.
+    maximum: f32,
+}
+
+/// The occupancy at each of `FORECAST_STEPS`.
+#[derive(Clone, Debug)]
+pub struct MemoryForecast([Occupancy; POINT_COUNT]);
+
+impl MemoryForecast {
+    /// `constant_tokens` are occupied at every step.
+    pub fn new(constant_tokens: f32) -> Self {
+        let occupancy = Occupancy {
+            mean: constant_tokens,
+            variance: 0.0,
+            maximum: constant_tokens,
+        };
+        Self([occupancy; POINT_COUNT])
+    }
+
+    pub fn add_sequence(&mut self, shape: &SequenceShape, lengths: &OutputLengths) {
+        shape.visit_points(lengths, |point, tokens, probability| {
+            let occupancy = &mut self.0[point];
+            occupancy.mean += probability * tokens;
+            occupancy.variance += probability * (1.0 - probability) * tokens * tokens;
+            occupancy.maximum += tokens;
+        });
+    }
+
+    /// Returns the occupancy at `point` that is `deviations` standard deviations above its mean.
+    fn get_bound(&self, point: usize, deviations: f32) -> f32 {
+        let occupancy = &self.0[point];
+        (occupancy.mean + deviations * occupancy.variance.sqrt()).min(occupancy.maximum)
+    }
+
+    /// Returns the bound at any `step`, by interpolation.
+    pub fn predict_tokens(&self, step: f32, deviations: f32) -> f32 {
+        let upper =
+            (FORECAST_STEPS.partition_point(|&point| point <= step)).clamp(1, POINT_COUNT - 1);
+        let share = (step - FORECAST_STEPS[upper - 1])
+            / (FORECAST_STEPS[upper] - FORECAST_STEPS[upper - 1]);
+        let lower_bound = self.get_bound(upper - 1, deviations);
+        lower_bound + (self.get_bound(upper, deviations) - lower_bound) * share.clamp(0.0, 1.0)
+    }
+
+    /// Returns the highest bound from `first_step` on.
+    pub fn predict_peak_tokens(&self, first_step: f32, deviations: f32) -> f32 {
+        (0..POINT_COUNT)
+            .filter(|&point| FORECAST_STEPS[point] > first_step)
+            .map(|point| self.get_bound(point, deviations))
+            .fold(self.predict_tokens(first_step, deviations), f32::max)
+    }
+
+    /// Returns the first step from `shape.start_step` at which a sequence can start, so that the
+    /// bound stays within `capacity_tokens` for the next `run_steps`.
+    pub fn find_start_step(
+        &self,
+        shape: &SequenceShape,
+        run_steps: f32,
+        capacity_tokens: f32,
+        deviations: f32,
+    ) -> f32 {
+        let free_tokens = capacity_tokens - shape.prompt_tokens as f32;
+        let mut start_step = shape.start_step;
+        let mut previous_step = start_step;
+        let mut previous_excess = self.predict_tokens(start_step, deviations) - free_tokens;
+        for (point, &step) in FORECAST_STEPS.iter().enumerate() {
+            if step <= shape.start_step {
+                continue;
+            }
+            let excess = self.get_bound(point, deviations) - free_tokens;
+            if previous_excess > 0.0 {
+                let share = previous_excess / (previous_excess - excess.min(0.0));
+                start_step = previous_step + (step - previous_step) * share;
+            }
+            if step > start_step + run_steps {
+                return start_step;
+            }
+            (previous_step, previous_excess) = (step, excess + step - start_step);
+        }
+        match previous_excess > 0.0 {
+            true => previous_step,
+            false => start_step,
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Decides who yields when demand exceeds a resource for longer than the first-token target absorbs.
+//!
+//! Until then only infeasible requests are refused. After it, a proportional controller holds each
+//! resource's backlog at a level at which long prompts still fit. Bookings move the backlog at once,
+//! so the loop has no delay and does not oscillate. See journal/admission.md.
+
+use kvfleet_protocol::{RefusalReason, Role, TenantId};
+use rand::Rng;
+
+use super::demand::{Class, DemandTable, PerResource, Resource};
+use crate::planner::context::PlanContext;
+use crate::planner::load::{DecayingRate, Fleet, RecentSamples};
+use crate::planner::{Explanation, OfferedDemand, PlannerRng};
+
+/// Beyond the first-token target, an excess of this many typical requests still counts as a burst.
+const BURST_REQUESTS: f64 = 8.0;
+/// In sustained overload, a queue is held at this share of the first-token target, plus
+/// `BURST_REQUESTS` halves of a typical request.
+const OVERLOAD_QUEUE_SHARE: f64 = 0.2;
+/// In sustained overload, this share of the decode memory stays available, plus a typical prompt.
+const OVERLOAD_FREE_MEMORY_SHARE: f64 = 0.02;
+/// Demand is averaged over the service time of this many typical requests.
+const DEMAND_WINDOW_REQUESTS: f64 = 80.0;
+/// A length of prompt goes first while its admitted share is below this share of the overall one.
+const MIN_LENGTH_SHARE: f64 = 0.8;
+/// The most admissions that a length of prompt can be owed, or can have had in advance.
+const MAX_OWED_ADMISSIONS: f64 = 4.0;
+/// While new requests wait for prefill, stalled ones get at most this share of it.
+const MAX_STALLED_SHARE: f64 = 0.7;
+
+/// The backlog that a resource would have if every request were admitted.
+#[derive(Clone, Copy, Debug, Default)]
+struct ExcessDemand {
+    seconds: f64,
+    update_time: f64,
+    /// Each request's cost over the resource's capacity.
+    costs: RecentSamples,
+}
+
+impl ExcessDemand {
+    /// Returns the most excess that counts as a burst.
+    fn get_burst_seconds(&self, target: f64) -> f64 {
+        target + BURST_REQUESTS * self.costs.get_size_biased_mean()
+    }
+
+    fn get_seconds(&self, now: f64) -> f64 {
+        (self.seconds - (now - self.update_time)).max(0.0)
+    }
+
+    /// Returns 0 for a burst, and up to 1 for sustained overload.
+    fn get_overload(&self, now: f64, target: f64) -> f64 {
+        (self.get_seconds(now) / self.get_burst_seconds(target) - 1.0).clamp(0.0, 1.0)
+    }
+
+    fn record_request(&mut self, now: f64, target: f64, cost_seconds: f64) {
+        self.costs.add_sample(cost_seconds);
+        self.seconds =
+            (self.get_seconds(now) + cost_seconds).min(2.0 * self.get_burst_seconds(target));
+        self.update_time = now;
+    }
+}
+
+/// What one request would use.
+pub struct RequestDemand {
+    /// In worker-seconds.
+    pub cost: PerResource,
+    pub is_new_session: bool,
+    /// The length of the shortest prefill queue.
+    pub wait_seconds: f64,
+}
+
+#[derive(Debug)]
+pub struct Admission {
+    target: f64,
+    demand: DemandTable,
+    excess: PerResource<ExcessDemand>,
+    /// The prefill time of stalled requests, as a number of busy workers.
+    stalled_usage: DecayingRate,
+    prompt_lengths: RecentSamples,
+    /// 1 for each admitted request and 0 for each refused one.
+    outcomes: RecentSamples,
+    /// By length class.
+    owed_admissions: [f64; u32::BITS as usize],
+}
+
+fn get_role(resource: Resource) -> Role {
+    match resource {
+        Resource::PrefillTime | Resource::PrefillIngress => Role::Prefill,
+        Resource::DecodeMemory | Resource::DecodeIngress => Role::Decode,
+    }
+}
+
+fn get_length_class(context: &PlanContext) -> usize {
+    context.request.prompt_tokens.max(1).ilog2() as usize
+}
+
+impl Admission {
+    pub fn new(first_token_target: f64) -> Self {
+        Self {
+            target: first_token_target,
+            demand: DemandTable::default(),
+            excess: PerResource::default(),
+            stalled_usage: DecayingRate::new(first_token_target / 2.0),
+            prompt_lengths: RecentSamples::default(),
+            outcomes: RecentSamples::default(),
+            owed_admissions: Default::default(),
+        }
+    }
+
+    pub fn is_overloaded(&self, now: f64, resource: Resource) -> bool {
+        self.excess[resource as usize].get_overload(now, self.target) > 0.0
+    }
+
+    pub fn get_offered_demand(&self, now: f64) -> OfferedDemand {
+        let [prefill, _, memory, ingress] =
+            Resource::ALL.map(|resource| self.demand.get_total_rate(now, resource));
+        OfferedDemand {
+            prefill_workers: prefill,
+            decode_workers: memory.max(ingress),
+        }
+    }
+
+    pub fn list_shed_tenants(&self, now: f64, fleet: &Fleet) -> Vec<TenantId> {
+        let overloaded =
+            (Resource::ALL.into_iter()).filter(|&resource| self.is_overloaded(now, resource));
+        let tenants = overloaded.flat_map(|resource| {
+            (self.demand).iter_tenants_over_share(resource, self.get_capacity(now, fleet, resource))
+        });
+        let mut tenants = Vec::from_iter(tenants);
+        tenants.sort_unstable_by_key(|tenant| tenant.0);
+        tenants.dedup();
+        tenants
+    }
+
+    /// Counts a new request. Refuses it if the demand that outranks it fills an overloaded resource.
+    pub fn check_new_request(
+        &mut self,
+        context: &PlanContext,
+        demand: &RequestDemand,
+        rng: &mut PlannerRng,
+        explanation: &mut Explanation,
+    ) -> Result<(), RefusalReason> {
+        let (now, request, length_class) =
+            (context.now, context.request, get_length_class(context));
+        let class = Class {
+            priority: request.priority,
+            has_share: self.owed_admissions[length_class] <= 0.0,
+            is_new_session: demand.is_new_session,
+            length_class: length_class as u8,
+        };
+        self.record_request(context, class, demand.cost);
+        let draw = rng.random();
+        for resource in Resource::ALL {
+            if !self.is_overloaded(now, resource) {
+                continue;
+            }
+            let pressure = self.measure_pressure(context, resource, demand.wait_seconds);
+            let (pool_pressure, reason) = match get_role(resource) {
+                Role::Prefill => (
+                    &mut explanation.prefill_pressure,
+                    RefusalReason::PrefillOverload,
+                ),
+                _ => (
+                    &mut explanation.decode_pressure,
+                    RefusalReason::DecodeOverload,
+                ),
+            };
+            *pool_pressure = pool_pressure.max(pressure as f32);
+            let capacity = self.get_capacity(now, context.fleet, resource);
+            let rank = self.demand.get_rank(resource, request.tenant, class, draw);
+            let admitted_rank = pressure.powi(-2).min(f32::MAX.into());
+            explanation.demand_rank = (rank.request / capacity) as f32;
+            explanation.admitted_rank = admitted_rank as f32;
+            if rank.tenant > capacity && rank.request > admitted_rank * capacity {
+                return Err(match rank.request > capacity {
+                    true => RefusalReason::OverFairShare,
+                    false => reason,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Records whether a request that `check_new_request` counted was admitted in the end.
+    pub fn record_outcome(&mut self, context: &PlanContext, is_admitted: bool) {
+        self.outcomes.add_sample(is_admitted.into());
+        let due_share = self.outcomes.get_mean().unwrap_or(1.0) * MIN_LENGTH_SHARE;
+        let owed = &mut self.owed_admissions[get_length_class(context)];
+        *owed = (*owed + due_share - f64::from(is_admitted)).clamp(-1.0, MAX_OWED_ADMISSIONS);
+    }
+
+    /// Defers a stalled request while such requests take most of a prefill pool that others wait for.
+    pub fn check_stalled_request(
+        &self,
+        context: &PlanContext,
+        demand: &RequestDemand,
+    ) -> Result<(), RefusalReason> {
+        let usage = self.stalled_usage.predict_rate(context.now, 0.0);
+        let is_over_share = usage > MAX_STALLED_SHARE * context.fleet.count_workers(Role::Prefill);
+        let is_long = demand.cost[Resource::PrefillTime as usize] > context.delays.hop_seconds;
+        match is_over_share && is_long && demand.wait_seconds > 0.0 {
+            true => Err(RefusalReason::PrefillOverload),
+            false => Ok(()),
+        }
+    }
+
+    pub fn record_stalled_request(&mut self, now: f64, compute_seconds: f64) {
+        self.stalled_usage.add_amount(now, compute_seconds);
+    }
+
+    fn record_request(&mut self, context: &PlanContext, class: Class, cost: PerResource) {
+        let (now, request) = (context.now, context.request);
+        self.prompt_lengths.add_sample(request.prompt_tokens.into());
+        let mut typical_seconds = 0.0_f64;
+        for resource in Resource::ALL {
+            let cost_seconds =
+                cost[resource as usize] / self.get_capacity(now, context.fleet, resource);
+            let excess = &mut self.excess[resource as usize];
+            excess.record_request(now, self.target, cost_seconds);
+            typical_seconds = typical_seconds.max(excess.costs.get_size_biased_mean());
+        }
+        let window_seconds =
+            self.target * OVERLOAD_QUEUE_SHARE + DEMAND_WINDOW_REQUESTS * typical_seconds;
+        (self.demand).record_request(now, window_seconds, request.tenant, class, cost);
+    }
+
+    /// Returns the workers that `resource` has for new requests.
+    fn get_capacity(&self, now: f64, fleet: &Fleet, resource: Resource) -> f64 {
+        let worker_count = fleet.count_workers(get_role(resource));
+        let stalled_workers = f64::from(resource == Resource::PrefillTime)
+            * self.stalled_usage.predict_rate(now, 0.0);
+        worker_count - stalled_workers.min(worker_count * MAX_STALLED_SHARE)
+    }
+
+    /// Returns the backlog of an overloaded resource over the level at which it is to be held.
+    fn measure_pressure(
+        &self,
+        context: &PlanContext,
+        resource: Resource,
+        wait_seconds: f64,
+    ) -> f64 {
+        let (now, fleet, excess) = (context.now, context.fleet, &self.excess[resource as usize]);
+        let overload = excess.get_overload(now, self.target);
+        let queue_seconds = match resource {
+            Resource::PrefillTime => wait_seconds,
+            Resource::DecodeMemory => {
+                let kept_tokens = fleet.totals.decode_capacity_tokens * OVERLOAD_FREE_MEMORY_SHARE
+                    + self.prompt_lengths.get_size_biased_mean();
+                return (overload * kept_tokens / fleet.totals.decode_available_tokens.max(1.0))
+                    .sqrt();
+            }
+            _ => {
+                let backlogs = (context.iter_sampled(get_role(resource)))
+                    .map(|worker| fleet[worker].ingress.get_backlog_seconds(now));
+                backlogs.reduce(f64::min).unwrap_or(0.0)
+            }
+        };
+        let spare_seconds = BURST_REQUESTS / 2.0 * excess.costs.get_size_biased_mean();
+        let held_seconds =
+            (self.target * OVERLOAD_QUEUE_SHARE + spare_seconds).min(self.target / 2.0);
+        queue_seconds / (self.target + (held_seconds - self.target) * overload)
+    }
+}

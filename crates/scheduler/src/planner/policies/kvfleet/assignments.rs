@@ -1,0 +1,86 @@
+//! Turns the chosen workers and routes into a plan's assignments.
+
+use kvfleet_protocol::{Assignment, BlockRange, FetchStep, Retention};
+use smallvec::{SmallVec, smallvec};
+
+use super::budget::compute_due_time;
+use super::prefill::Segment;
+use super::routes::Route;
+use crate::WorkerIndex;
+use crate::chain::append_fetch_step;
+use crate::planner::context::PlanContext;
+use crate::planner::convert_to_duration;
+
+/// Returns the assignment with which `worker` fetches the parts of `routes` that are in `blocks`.
+pub fn create_assignment(
+    context: &PlanContext,
+    worker: WorkerIndex,
+    routes: &[Route],
+    blocks: BlockRange,
+    [ready_time, due_time]: [f64; 2],
+) -> Assignment {
+    let mut fetches = Vec::with_capacity(routes.len());
+    for route in routes {
+        let blocks = route.blocks.start.max(blocks.start)..route.blocks.end.min(blocks.end);
+        // As a source, the reader's own id means its SSD. Its DRAM needs no step.
+        let source = Some(route.source).filter(|&source| source != worker || route.is_from_ssd);
+        let fallback = route.fallback.filter(|&fallback| fallback != worker);
+        let sources = SmallVec::from_iter(
+            source
+                .into_iter()
+                .chain(fallback)
+                .map(|source| context.fleet[source].id),
+        );
+        if !blocks.is_empty() && !sources.is_empty() {
+            append_fetch_step(&mut fetches, FetchStep { blocks, sources });
+        }
+    }
+    // A worker counts from the arrival of its reservation.
+    let origin_time = context.now + context.delays.get_reservation_seconds();
+    Assignment {
+        worker: context.fleet[worker].id,
+        block_count: blocks.end,
+        fetches,
+        // The pool sets the retention.
+        retention: Retention::Home,
+        home_ranges: Vec::new(),
+        ready_after: convert_to_duration(ready_time - origin_time),
+        due_after: convert_to_duration(due_time - origin_time),
+    }
+}
+
+pub fn create_prefill_assignments(
+    context: &PlanContext,
+    segments: &[Segment],
+    routes: &[Route],
+    slack_seconds: f64,
+) -> Vec<Assignment> {
+    let mut assignments = Vec::<Assignment>::with_capacity(segments.len());
+    for segment in segments {
+        let (earliest_due, latest_due) = segment.position.due_range;
+        let due_time = compute_due_time(context, segment.ready_time, slack_seconds);
+        let times = [
+            segment.ready_time,
+            due_time.min(latest_due).max(earliest_due),
+        ];
+        let first_block = assignments
+            .last()
+            .map_or(0, |previous| previous.block_count);
+        let mut assignment = create_assignment(
+            context,
+            segment.worker,
+            routes,
+            first_block..segment.block_count,
+            times,
+        );
+        if let Some(previous) = assignments.last() {
+            let step = FetchStep {
+                blocks: 0..first_block,
+                sources: smallvec![previous.worker],
+            };
+            assignment.fetches.insert(0, step);
+        }
+        assignments.push(assignment);
+    }
+    assignments
+}
