@@ -29,6 +29,7 @@ answer, and the length of the most popular one would set the decode load of that
 
 **The ceiling** comes from the offered requests and the cost model, with an unlimited cache. The
 reference LRU would be wrong here: at load 3 it sees three times the uploads that any fleet admits.
+(Links and SSDs came later: `random-workloads.md`.)
 For `rated` at 400+600 it is 3,454 requests/s and 211 million input tokens/s.
 
 **Wasted prefill** covers the whole run. Over a 60 s window, the prefills in flight at its edges

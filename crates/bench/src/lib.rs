@@ -1,6 +1,6 @@
 //! Workloads, the load generator, reports and the history checker.
 //!
-//! A [`Workload`] yields [`Arrival`]s. The load generator or the simulator turns each into a
+//! A [`Workload`] yields [`ScheduledRequest`]s. The load generator or the simulator turns each into a
 //! [`RequestRecord`], and a [`Recorder`] turns the records into a [`Report`].
 
 mod check;

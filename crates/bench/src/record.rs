@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::report::{PromptTokens, get_token_rate};
-use crate::{Arrival, RequestClass, RunPlan};
+use crate::{RequestClass, RunPlan, ScheduledRequest};
 
 pub(crate) const MAX_GOOD_FIRST_TOKEN_SECONDS: f64 = 2.0;
 pub(crate) const MAX_GOOD_TOKEN_INTERVAL_SECONDS: f64 = 0.05;
@@ -109,7 +109,7 @@ pub struct RequestRecord {
 }
 
 impl RequestRecord {
-    pub fn new(arrival: &Arrival) -> Self {
+    pub fn new(arrival: &ScheduledRequest) -> Self {
         Self {
             index: arrival.index,
             class: arrival.class,

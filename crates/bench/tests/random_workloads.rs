@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use kvfleet_bench::{Arrival, RunPlan, Workload, WorkloadName, WorkloadOptions};
+use kvfleet_bench::{RunPlan, ScheduledRequest, Workload, WorkloadName, WorkloadOptions};
 use kvfleet_config::Config;
 use kvfleet_model::mix;
 
@@ -110,7 +110,7 @@ fn the_seeds_span_the_stated_ranges() {
     };
     let list_plans = |get: fn(&RunPlan) -> u64| plans.iter().map(get).collect();
     let list_arrivals =
-        |get: fn(&Arrival) -> u32| arrivals.iter().map(get).map(u64::from).collect();
+        |get: fn(&ScheduledRequest) -> u32| arrivals.iter().map(get).map(u64::from).collect();
     assert_range(
         list_plans(|plan| plan.fleet.get_worker_count().into()),
         [5, 200],

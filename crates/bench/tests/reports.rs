@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use kvfleet_bench::{
-    Arrival, Comparison, Fault, FleetObservations, FleetSize, FleetState, HistoryWriter, LoadJob,
+    Comparison, Fault, FleetObservations, FleetSize, FleetState, HistoryWriter, LoadJob,
     MissedTarget, Outcome, Recorder, Report, ReportOptions, RequestRecord, RunPlan, RunSummary,
-    Shard, UsageMeter, Verdict, ViolationKind, Workload, WorkloadOptions, check_histories,
+    ScheduledRequest, Shard, UsageMeter, Verdict, ViolationKind, Workload, WorkloadOptions,
+    check_histories,
 };
 use kvfleet_client::ClientOptions;
 use kvfleet_config::Config;
@@ -23,7 +24,7 @@ fn create_workload() -> Workload {
     Workload::new(&WorkloadOptions::default(), &Config::default(), FLEET).unwrap()
 }
 
-fn start_record(arrival: &Arrival) -> RequestRecord {
+fn start_record(arrival: &ScheduledRequest) -> RequestRecord {
     let mut record = RequestRecord::new(arrival);
     record.record_attempt(arrival.at, 0);
     record.record_sent(arrival.at);
@@ -31,7 +32,7 @@ fn start_record(arrival: &Arrival) -> RequestRecord {
 }
 
 /// Returns a request with its first token after 500 ms and its last 100 ms later.
-fn create_good_record(arrival: &Arrival) -> RequestRecord {
+fn create_good_record(arrival: &ScheduledRequest) -> RequestRecord {
     let at = |milliseconds| arrival.at + Duration::from_millis(milliseconds);
     let mut record = start_record(arrival);
     record.record_response(
@@ -47,7 +48,7 @@ fn create_good_record(arrival: &Arrival) -> RequestRecord {
     record
 }
 
-fn create_refused_record(arrival: &Arrival, latency_milliseconds: u64) -> RequestRecord {
+fn create_refused_record(arrival: &ScheduledRequest, latency_milliseconds: u64) -> RequestRecord {
     let mut record = start_record(arrival);
     record.record_response(Some(RequestId(arrival.index)), None, true);
     record.record_outcome(
@@ -428,7 +429,7 @@ fn a_comparison_lists_the_seeds_that_miss_each_criterion() {
 }
 
 /// Refuses the arrivals from 20 s to 22 s.
-fn create_record_with_outage(arrival: Arrival) -> RequestRecord {
+fn create_record_with_outage(arrival: ScheduledRequest) -> RequestRecord {
     match arrival.at.as_secs() {
         20 | 21 => create_refused_record(&arrival, 3),
         _ => create_good_record(&arrival),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use kvfleet_bench::{Arrival, FleetSize, Workload, WorkloadOptions};
+use kvfleet_bench::{FleetSize, ScheduledRequest, Workload, WorkloadOptions};
 use kvfleet_config::Config;
 
 const MOONCAKE_ROWS: [&str; 2] = [
@@ -28,7 +28,7 @@ fn create_workload(text: &str, flags: &str) -> Result<Workload, String> {
     Workload::new(&options, &Config::default(), fleet).map_err(|error| format!("{error:#}"))
 }
 
-fn read_trace(text: &str, flags: &str) -> Vec<Arrival> {
+fn read_trace(text: &str, flags: &str) -> Vec<ScheduledRequest> {
     create_workload(text, flags).unwrap().collect()
 }
 
@@ -40,7 +40,7 @@ fn get_error(text: &str, flags: &str) -> String {
 
 /// Returns the milliseconds, the prompt tokens, the reusable tokens and `max_tokens` of each arrival.
 fn summarize_trace(text: &str, flags: &str) -> Vec<[u32; 4]> {
-    let summarize = |arrival: Arrival| {
+    let summarize = |arrival: ScheduledRequest| {
         let milliseconds = (arrival.at.as_secs_f64() * 1e3).round() as u32;
         [
             milliseconds,

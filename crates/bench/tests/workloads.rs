@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::Parser;
 use kvfleet_bench::{
-    Arrival, Ceiling, Corpus, Demand, FleetSize, RequestClass, RequestRecord, Workload,
+    Ceiling, Corpus, Demand, FleetSize, RequestClass, RequestRecord, ScheduledRequest, Workload,
     WorkloadOptions,
 };
 use kvfleet_config::Config;
@@ -24,14 +24,17 @@ struct Command {
     options: WorkloadOptions,
 }
 
-fn create_arrivals_with(arguments: &str, mut config: Config) -> anyhow::Result<Vec<Arrival>> {
+fn create_arrivals_with(
+    arguments: &str,
+    mut config: Config,
+) -> anyhow::Result<Vec<ScheduledRequest>> {
     let options =
         Command::try_parse_from([""].into_iter().chain(arguments.split_whitespace()))?.options;
     options.adjust_config(&mut config);
     Ok(Workload::new(&options, &config, FLEET)?.collect())
 }
 
-fn create_arrivals(arguments: &str) -> Vec<Arrival> {
+fn create_arrivals(arguments: &str) -> Vec<ScheduledRequest> {
     create_arrivals_with(arguments, Config::default()).unwrap()
 }
 
@@ -43,7 +46,10 @@ fn assert_near(actual: f64, expected: f64, tolerance: f64) {
     );
 }
 
-fn compute_share(arrivals: &[Arrival], is_counted: impl Fn(&Arrival) -> bool) -> f64 {
+fn compute_share(
+    arrivals: &[ScheduledRequest],
+    is_counted: impl Fn(&ScheduledRequest) -> bool,
+) -> f64 {
     arrivals
         .iter()
         .filter(|arrival| is_counted(arrival))
@@ -51,7 +57,7 @@ fn compute_share(arrivals: &[Arrival], is_counted: impl Fn(&Arrival) -> bool) ->
         / arrivals.len() as f64
 }
 
-fn get_time_slice(arrivals: &[Arrival], start: u64, end: u64) -> &[Arrival] {
+fn get_time_slice(arrivals: &[ScheduledRequest], start: u64, end: u64) -> &[ScheduledRequest] {
     let find_index =
         |seconds| arrivals.partition_point(|arrival| arrival.at < Duration::from_secs(seconds));
     &arrivals[find_index(start)..find_index(end)]
@@ -115,7 +121,7 @@ fn seed_determines_the_arrivals() {
 #[test]
 fn hot_prefix_is_seeded_once_and_takes_a_quarter_of_its_window() {
     let arrivals = create_arrivals("--workload hot-prefix --duration 80s");
-    let is_hot = |arrival: &Arrival| arrival.class == RequestClass::HotPrefix;
+    let is_hot = |arrival: &ScheduledRequest| arrival.class == RequestClass::HotPrefix;
     assert_near(
         compute_share(get_time_slice(&arrivals, 20, 60), is_hot),
         0.25,
@@ -228,14 +234,14 @@ fn reference_hits_equal_a_block_lru_on_real_and_synthetic_keys() {
         "--workload shared-documents --rate 10 --duration 150s --burst 3 --burst-tokens 1000";
     let arrivals = create_arrivals_with(arguments, config).unwrap();
     let corpus = Corpus::new(50_000);
-    let build_real = |arrival: &Arrival| {
+    let build_real = |arrival: &ScheduledRequest| {
         build_prompt(
             Namespace::default(),
             &corpus.create_tokens(&arrival.prompt),
             512,
         )
     };
-    let build_synthetic = |arrival: &Arrival| {
+    let build_synthetic = |arrival: &ScheduledRequest| {
         arrival
             .prompt
             .build_synthetic_prompt(Namespace::default(), 512)
@@ -264,7 +270,7 @@ fn reference_hits_equal_a_block_lru_on_real_and_synthetic_keys() {
     }
 }
 
-fn compute_ceiling(arrivals: &[Arrival], config: &Config) -> Ceiling {
+fn compute_ceiling(arrivals: &[ScheduledRequest], config: &Config) -> Ceiling {
     let mut demand = Demand::default();
     for arrival in arrivals {
         demand.add_record(&RequestRecord::new(arrival), &config.model);

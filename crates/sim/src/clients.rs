@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_bench::{Arrival, Outcome, RequestRecord, RunPlan, ViolationKind, Violations};
+use kvfleet_bench::{Outcome, RequestRecord, RunPlan, ScheduledRequest, ViolationKind, Violations};
 use kvfleet_client::{CompletionError, CompletionState, ResumePacer};
 use kvfleet_gateway::requests::{RequestEvent, Submission};
 use kvfleet_model::extend_prompt;
@@ -93,7 +93,7 @@ pub(crate) struct Clients {
     origin: Timestamp,
     random: Xoshiro256PlusPlus,
     arrivals: Arrivals,
-    next_arrival: Option<(Arrival, Arc<Prompt>)>,
+    next_arrival: Option<(ScheduledRequest, Arc<Prompt>)>,
     serial_number: u64,
     first_gateway: NodeIndex,
     gateway_statuses: Vec<GatewayStatus>,
@@ -331,7 +331,7 @@ impl Clients {
     fn open_client(
         &mut self,
         now: Timestamp,
-        arrival: &Arrival,
+        arrival: &ScheduledRequest,
         prompt: Arc<Prompt>,
         is_scored: bool,
     ) -> ClientKey {

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use itertools::Itertools;
-use kvfleet_bench::{Arrival, Outcome, Recorder, RequestRecord, Workload};
+use kvfleet_bench::{Outcome, Recorder, RequestRecord, ScheduledRequest, Workload};
 use kvfleet_model::{derive_namespace, generate_answer, mix};
 use kvfleet_protocol::{FinishReason, OutputLimits, Prompt};
 
@@ -18,7 +18,7 @@ const ARRIVALS_PER_BATCH: usize = 256;
 const OBSERVATIONS_PER_BATCH: usize = 8192;
 const MAX_QUEUED_BATCHES: usize = 8;
 
-pub(crate) type Arrivals = Box<dyn Iterator<Item = (Arrival, Arc<Prompt>)> + Send>;
+pub(crate) type Arrivals = Box<dyn Iterator<Item = (ScheduledRequest, Arc<Prompt>)> + Send>;
 
 pub(crate) fn spawn_arrival_thread<E: PayloadMode>(workload: Workload) -> Arrivals {
     let (sender, receiver) = sync_channel::<Vec<_>>(MAX_QUEUED_BATCHES);

@@ -98,26 +98,26 @@ impl RecoveryReport {
 }
 
 #[derive(Default)]
-struct AffectedTally {
+struct AffectedStatistics {
     requests: GroupStatistics,
     stall: LatencyHistogram,
 }
 
 #[derive(Default)]
-struct FaultTally {
+struct FaultStatistics {
     before: GroupStatistics,
     during: GroupStatistics,
     after: GroupStatistics,
-    affected: AffectedTally,
+    affected: AffectedStatistics,
 }
 
 pub(crate) struct FaultTracker {
     /// In order of start.
-    faults: Vec<(Fault, FaultTally)>,
+    faults: Vec<(Fault, FaultStatistics)>,
     max_fault_seconds: f64,
     healed_at: f64,
     healed: GroupStatistics,
-    affected: AffectedTally,
+    affected: AffectedStatistics,
 }
 
 impl FaultTracker {
@@ -131,10 +131,10 @@ impl FaultTracker {
             healed_at: faults.iter().map(|fault| fault.end).fold(0.0, f64::max) + RECOVERY_SECONDS,
             faults: faults
                 .into_iter()
-                .map(|fault| (fault, FaultTally::default()))
+                .map(|fault| (fault, FaultStatistics::default()))
                 .collect(),
             healed: GroupStatistics::default(),
-            affected: AffectedTally::default(),
+            affected: AffectedStatistics::default(),
         }
     }
 

@@ -9,13 +9,13 @@ use tokio::task::JoinSet;
 
 use super::verifier::Verifier;
 use super::{Corpus, LoadJob};
-use crate::{Arrival, Outcome, RequestRecord, Workload};
+use crate::{Outcome, RequestRecord, ScheduledRequest, Workload};
 
 /// Ended requests are verified together, because each hand-over costs two thread switches.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(25);
 
 struct EndedRequest {
-    arrival: Arrival,
+    arrival: ScheduledRequest,
     record: RequestRecord,
     tokens: Vec<u32>,
     finish_reason: Option<FinishReason>,
@@ -84,7 +84,7 @@ pub async fn generate_load(
 }
 
 impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
-    async fn run_request(self: Arc<Self>, arrival: Arrival) -> EndedRequest {
+    async fn run_request(self: Arc<Self>, arrival: ScheduledRequest) -> EndedRequest {
         let (priority, api_key) = self.tenants[usize::from(arrival.tenant_index)].clone();
         let request = CompletionRequest {
             model: self.model_name.clone(),
@@ -159,7 +159,7 @@ impl<Sink: Fn(RequestRecord) + Send + Sync + 'static> Generator<Sink> {
 
     fn verify_request(&self, mut request: EndedRequest) {
         if !request.tokens.is_empty() || request.finish_reason.is_some() {
-            let Arrival { prompt, limits, .. } = &request.arrival;
+            let ScheduledRequest { prompt, limits, .. } = &request.arrival;
             let expected = self.verifier.compute_answer(&self.corpus, prompt, *limits);
             (request.record).check_answer(&request.tokens, request.finish_reason, &expected);
         }

@@ -8,7 +8,7 @@ use kvfleet_client::ClientOptions;
 use kvfleet_config::Config;
 use serde::{Deserialize, Serialize};
 
-use crate::{Arrival, FleetSize, RunPlan, Workload, WorkloadOptions};
+use crate::{FleetSize, RunPlan, ScheduledRequest, Workload, WorkloadOptions};
 
 /// The time that generator processes get to start.
 const START_DELAY: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ pub struct Shard {
 impl Shard {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
-    pub fn contains_arrival(self, arrival: &Arrival) -> bool {
+    pub fn contains_arrival(self, arrival: &ScheduledRequest) -> bool {
         let last_segment = arrival.prompt.segments.last();
         last_segment.map_or(0, |segment| segment.content_id) % self.count == self.index
     }

@@ -41,7 +41,7 @@ pub enum RequestClass {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Arrival {
+pub struct ScheduledRequest {
     /// The position in the workload, from 0.
     pub index: u64,
     /// The scheduled time, from the start of the run.
@@ -61,7 +61,7 @@ pub struct Arrival {
     pub reference_ssd_tokens: u32,
 }
 
-impl Arrival {
+impl ScheduledRequest {
     /// `shared_tokens` is the longest prefix that an earlier prompt of the tenant had.
     /// [`Workload`] rounds it to blocks and fills in the fields that depend on the whole stream.
     fn new(
@@ -159,7 +159,7 @@ pub struct RunPlan {
 /// An iterator of arrivals in time order. The same options give the same arrivals.
 pub struct Workload {
     plan: RunPlan,
-    arrivals: Box<dyn Iterator<Item = Arrival> + Send>,
+    arrivals: Box<dyn Iterator<Item = ScheduledRequest> + Send>,
     next_index: u64,
     /// For each entry of `plan.tenants`, the index of the first entry with its name.
     namespace_indices: Vec<u16>,
@@ -200,26 +200,28 @@ impl Workload {
             })
             .map(|index| index as u16)
             .collect();
-        let traffic: Box<dyn Iterator<Item = Arrival> + Send> = match (&options.trace, random) {
-            (Some(path), _) => {
-                let (arrivals, notes) = trace::read_trace(path, options, &config.model)?;
-                plan.notes = notes;
-                let (arrivals, last_arrival) = trace::repeat_arrivals(arrivals, options.repeat);
-                if options.duration.is_none() {
-                    plan.scored_time.end = last_arrival.saturating_add(Duration::from_millis(1));
+        let traffic: Box<dyn Iterator<Item = ScheduledRequest> + Send> =
+            match (&options.trace, random) {
+                (Some(path), _) => {
+                    let (arrivals, notes) = trace::read_trace(path, options, &config.model)?;
+                    plan.notes = notes;
+                    let (arrivals, last_arrival) = trace::repeat_arrivals(arrivals, options.repeat);
+                    if options.duration.is_none() {
+                        plan.scored_time.end =
+                            last_arrival.saturating_add(Duration::from_millis(1));
+                    }
+                    Box::new(arrivals)
                 }
-                Box::new(arrivals)
-            }
-            (None, Some(random)) => {
-                let load = plan.load.unwrap_or_default();
-                Box::new(random.create_arrivals(load, &options.load_steps, rate_at_full_load))
-            }
-            (None, None) => Box::new(SyntheticTraffic::new(
-                options,
-                &plan,
-                namespace_indices.clone(),
-            )?),
-        };
+                (None, Some(random)) => {
+                    let load = plan.load.unwrap_or_default();
+                    Box::new(random.create_arrivals(load, &options.load_steps, rate_at_full_load))
+                }
+                (None, None) => Box::new(SyntheticTraffic::new(
+                    options,
+                    &plan,
+                    namespace_indices.clone(),
+                )?),
+            };
         let Range { start, end } = plan.scored_time;
         ensure!(
             start < end,
@@ -286,9 +288,9 @@ impl Workload {
 }
 
 impl Iterator for Workload {
-    type Item = Arrival;
+    type Item = ScheduledRequest;
 
-    fn next(&mut self) -> Option<Arrival> {
+    fn next(&mut self) -> Option<ScheduledRequest> {
         let mut arrival = self.arrivals.next()?;
         arrival.index = self.next_index;
         self.next_index += 1;

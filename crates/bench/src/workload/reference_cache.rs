@@ -7,7 +7,7 @@ use kvfleet_config::Config;
 use kvfleet_model::mix;
 use rustc_hash::FxHashMap;
 
-use crate::{Arrival, FleetSize, PromptContent};
+use crate::{FleetSize, PromptContent, ScheduledRequest};
 
 /// One cache with the fleet's DRAM, and one with its DRAM and SSD.
 pub(super) struct ReferenceTiers {
@@ -30,7 +30,7 @@ impl ReferenceTiers {
     }
 
     /// Caches the prompt, sets the reference hits of `arrival` and rounds its `reusable_tokens`.
-    pub fn record_hits(&mut self, namespace_index: u16, arrival: &mut Arrival) {
+    pub fn record_hits(&mut self, namespace_index: u16, arrival: &mut ScheduledRequest) {
         let block_tokens = self.total.block_tokens;
         // A request computes at least one token.
         let max_cached_tokens = arrival.prompt.get_token_count() - 1;

@@ -15,7 +15,7 @@ use super::options::SHORT_RUN_DIVISOR;
 use super::schedule::{ArrivalClock, RateCycle};
 use super::sessions::SessionPool;
 use super::{
-    Arrival, ContentKind, FleetSize, RequestClass, RunPlan, WorkloadName, WorkloadOptions,
+    ContentKind, FleetSize, RequestClass, RunPlan, ScheduledRequest, WorkloadName, WorkloadOptions,
     create_segment,
 };
 use crate::{PromptContent, Segment};
@@ -84,7 +84,7 @@ fn create_arrival(
     tenant_index: u16,
     prompt: PromptContent,
     shared_tokens: u32,
-) -> Arrival {
+) -> ScheduledRequest {
     let max_tokens = match workload {
         WorkloadName::DecodeBound => 6144,
         WorkloadName::TightDeadlines => 1000,
@@ -95,7 +95,7 @@ fn create_arrival(
         min_tokens: 0,
         ignore_eos: false,
     };
-    let mut arrival = Arrival::new(at, class, tenant_index, prompt, limits, shared_tokens);
+    let mut arrival = ScheduledRequest::new(at, class, tenant_index, prompt, limits, shared_tokens);
     if workload == WorkloadName::TightDeadlines {
         arrival.timeout = Duration::from_secs(30);
     }
@@ -104,7 +104,10 @@ fn create_arrival(
 
 /// Returns the arrivals with set times, in order: the hot prefix's seeding request and the burst.
 /// They belong to the first tenant.
-pub(super) fn create_fixed_arrivals(options: &WorkloadOptions, plan: &RunPlan) -> Vec<Arrival> {
+pub(super) fn create_fixed_arrivals(
+    options: &WorkloadOptions,
+    plan: &RunPlan,
+) -> Vec<ScheduledRequest> {
     let seed = options.seed;
     let document = create_segment(seed, ContentKind::BurstDocument, 0, options.burst_tokens);
     let burst_at = options.burst_at.unwrap_or(plan.scored_time.start);
@@ -142,7 +145,7 @@ pub(super) fn create_fixed_arrivals(options: &WorkloadOptions, plan: &RunPlan) -
         arrival.limits.max_tokens = 1;
         arrival
     });
-    let mut arrivals: Vec<Arrival> = burst.chain(hot_seed).collect();
+    let mut arrivals: Vec<ScheduledRequest> = burst.chain(hot_seed).collect();
     arrivals.sort_by_key(|arrival| arrival.at);
     arrivals
 }
@@ -319,9 +322,9 @@ impl SyntheticTraffic {
 }
 
 impl Iterator for SyntheticTraffic {
-    type Item = Arrival;
+    type Item = ScheduledRequest;
 
-    fn next(&mut self) -> Option<Arrival> {
+    fn next(&mut self) -> Option<ScheduledRequest> {
         // Gaps are memoryless, so a gap that crosses a change of the rate is drawn again.
         let gap = self.random.sample(Exp1);
         let at = self.clock.advance_time(gap, |_| self.random.sample(Exp1))?;

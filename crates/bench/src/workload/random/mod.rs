@@ -20,7 +20,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::reference_cache::ReferenceTiers;
 use super::schedule::ArrivalClock;
-use super::{Arrival, FleetSize, LoadStep, TenantShare};
+use super::{FleetSize, LoadStep, ScheduledRequest, TenantShare};
 use crate::{Ceiling, Demand, RequestRecord};
 use application::{Application, MAX_OUTPUT_LIMIT, MAX_PROMPT_TOKENS};
 use arrivals::ArrivalProcess;
@@ -174,14 +174,14 @@ impl RandomWorkload {
         load: f64,
         load_steps: &[LoadStep],
         rate_at_full_load: f64,
-    ) -> impl Iterator<Item = Arrival> + use<> {
+    ) -> impl Iterator<Item = ScheduledRequest> + use<> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(!self.mix.content_seed);
         let process = self.arrival_process;
         let cycle = process.create_cycle(self.scored_duration.as_secs_f64(), &mut random);
         let mut clock = ArrivalClock::new(load, load_steps, rate_at_full_load, cycle);
         RandomRequests::new(self.mix.clone(), self.nominal_rate).map_while(move |arrival| {
             let at = clock.advance_time(process.sample_gap(&mut random), |rest| rest)?;
-            Some(Arrival { at, ..arrival })
+            Some(ScheduledRequest { at, ..arrival })
         })
     }
 

@@ -14,7 +14,7 @@ use super::RequestMix;
 use super::application::{MAX_PROMPT_TOKENS, Sharing};
 use crate::workload::sessions::SessionPool;
 use crate::workload::{ContentKind, create_segment};
-use crate::{Arrival, PromptContent, RequestClass, Segment};
+use crate::{PromptContent, RequestClass, ScheduledRequest, Segment};
 
 #[derive(Clone)]
 struct Session {
@@ -152,9 +152,9 @@ impl RandomRequests {
 }
 
 impl Iterator for RandomRequests {
-    type Item = Arrival;
+    type Item = ScheduledRequest;
 
-    fn next(&mut self) -> Option<Arrival> {
+    fn next(&mut self) -> Option<ScheduledRequest> {
         self.request_count += 1;
         let application_index = self.random.sample(&self.application_distribution);
         let (class, session, shared_tokens) = match self.extend_session(application_index) {
@@ -165,7 +165,7 @@ impl Iterator for RandomRequests {
         if let Some(pool) = &mut self.session_pools[application_index] {
             pool.insert_session(now, session.clone());
         }
-        Some(Arrival::new(
+        Some(ScheduledRequest::new(
             Duration::ZERO,
             class,
             session.tenant_index,

@@ -12,7 +12,9 @@ use kvfleet_model::{ModelConfig, mix};
 use kvfleet_protocol::OutputLimits;
 use rustc_hash::FxHashMap;
 
-use super::{Arrival, ContentKind, RequestClass, WorkloadOptions, create_segment, get_value_name};
+use super::{
+    ContentKind, RequestClass, ScheduledRequest, WorkloadOptions, create_segment, get_value_name,
+};
 use crate::PromptContent;
 use rows::{TraceRow, read_rows};
 pub use units::TimeUnit;
@@ -44,9 +46,9 @@ fn create_prompt(row: &TraceRow, block_tokens: u32, seed: u64) -> PromptContent 
 
 /// Returns `pass_count` passes over `arrivals` that share no block, and the last arrival's time.
 pub(super) fn repeat_arrivals(
-    arrivals: Vec<Arrival>,
+    arrivals: Vec<ScheduledRequest>,
     pass_count: u32,
-) -> (impl Iterator<Item = Arrival>, Duration) {
+) -> (impl Iterator<Item = ScheduledRequest>, Duration) {
     let span = arrivals.last().map_or(Duration::ZERO, |last| last.at);
     // The mean gap separates two passes.
     let period = span + span.div_f64(arrivals.len().saturating_sub(1).max(1) as f64);
@@ -71,7 +73,7 @@ pub(super) fn read_trace(
     path: &Path,
     options: &WorkloadOptions,
     model: &ModelConfig,
-) -> anyhow::Result<(Vec<Arrival>, Vec<String>)> {
+) -> anyhow::Result<(Vec<ScheduledRequest>, Vec<String>)> {
     let mut rows = read_rows(path)?;
     let row_count = rows.len();
     rows.retain(|row| row.input_length > 0);
@@ -114,7 +116,7 @@ pub(super) fn read_trace(
             min_tokens: 0,
             ignore_eos: true,
         };
-        Ok(Arrival::new(at, RequestClass::Trace, 0, prompt, limits, shared_tokens))
+        Ok(ScheduledRequest::new(at, RequestClass::Trace, 0, prompt, limits, shared_tokens))
     });
     let arrivals = arrivals.collect::<anyhow::Result<_>>()?;
     let mut notes = vec![format!(
