@@ -53,6 +53,8 @@ enum Command {
     DeleteCache(commands::delete_cache::Args),
     /// Hand a worker's blocks to the others, erase its disk and remove it from the fleet
     Decommission(commands::decommission::Args),
+    /// Measure a vLLM server, and print the config file for a cluster of such engines
+    DescribeEngine(commands::describe_engine::Args),
     /// Create the certificates for TLS
     Certs(commands::certs::Args),
 }
@@ -91,6 +93,7 @@ fn main() -> ExitCode {
         Command::Status(args) => commands::status::run(args),
         Command::DeleteCache(args) => commands::delete_cache::run(args),
         Command::Decommission(args) => commands::decommission::run(args),
+        Command::DescribeEngine(args) => commands::describe_engine::run(args),
         Command::Certs(args) => commands::certs::run(args),
     };
     match result {

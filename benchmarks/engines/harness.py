@@ -13,7 +13,7 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -271,3 +271,36 @@ def read_documents() -> list[str]:
 def tokenize_documents(engine_url: str) -> list[int]:
     text = "\n\n".join(read_documents())
     return list(post_json(f"{engine_url}/tokenize", {"prompt": text})["tokens"])
+
+
+@contextmanager
+def use_cores(cores: Sequence[int]) -> Iterator[None]:
+    """Confine the processes that this thread starts."""
+    previous = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous)
+
+
+def start_vllm_cluster(
+    directory: Path,
+    *flags: object,
+    cache_blocks: int = 256,
+    engine_flags: Sequence[object] = (),
+) -> AbstractContextManager[Cluster]:
+    return start_cluster(
+        directory,
+        *(
+            "--engine",
+            "vllm",
+            "--model",
+            MODEL,
+            *flags,
+            "--",
+            *ENGINE_FLAGS,
+            *engine_flags,
+        ),
+        *("--kv-cache-memory-bytes", cache_blocks * BLOCK_BYTES),
+    )

@@ -177,6 +177,7 @@ pub fn build_layout(
         model: config.model.clone(),
         gateway_urls,
         processes,
+        engines: Vec::new(),
     };
     Ok(Layout {
         manifest,

@@ -17,6 +17,20 @@ pub struct ClusterManifest {
     pub gateway_urls: Vec<String>,
     /// Schedulers come first, in rank order.
     pub processes: Vec<ProcessEntry>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub engines: Vec<EngineEntry>,
+}
+
+/// The vLLM server of one worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EngineEntry {
+    pub name: String,
+    pub worker: String,
+    /// Also the id of the process group that holds the server's children.
+    pub pid: u32,
+    pub url: String,
+    /// Restarts the server at the same address.
+    pub argv: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

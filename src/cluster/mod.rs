@@ -1,6 +1,7 @@
 //! A cluster of child processes on this machine.
 
 mod addresses;
+mod engines;
 mod large_fleet;
 mod layout;
 mod manifest;
@@ -22,6 +23,7 @@ use nix::unistd::Pid;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
+pub use engines::LocalEngines;
 pub use layout::{CONFIG_FILE_NAME, ClusterArgs, LayoutOptions, get_audit_log_path};
 use layout::{Layout, build_layout};
 pub use manifest::{ClusterManifest, DEFAULT_STATE_DIRECTORY, ProcessEntry};
@@ -42,6 +44,26 @@ pub struct LocalCluster {
     args: ClusterArgs,
     state_directory: StateDirectory,
     pub admin_client: AdminClient,
+}
+
+/// The child gets `orphan_signal` when the thread that spawned it exits.
+fn build_command(
+    argv: &[String],
+    log_path: &Path,
+    orphan_signal: Signal,
+) -> anyhow::Result<Command> {
+    let log = File::options().create(true).append(true).open(log_path)?;
+    let mut command = Command::new(&argv[0]);
+    command
+        .args(&argv[1..])
+        .stdin(Stdio::null())
+        .stdout(log.try_clone()?)
+        .stderr(log);
+    // A separate process group keeps a terminal's Ctrl-C from bypassing the stop order.
+    command.process_group(0).kill_on_drop(true);
+    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+    unsafe { command.pre_exec(move || Ok(nix::sys::prctl::set_pdeathsig(orphan_signal)?)) };
+    Ok(command)
 }
 
 impl LocalCluster {
@@ -73,6 +95,12 @@ impl LocalCluster {
             state_directory,
             admin_client: AdminClient::new(config.security.admin_token.clone()),
         })
+    }
+
+    /// Replaces the configuration of a cluster that has not been launched.
+    pub fn replace_config(&mut self, config: &Config) -> anyhow::Result<()> {
+        self.layout.manifest.model = config.model.clone();
+        self.state_directory.write_config(config)
     }
 
     /// Starts every node, waits until the cluster can serve, and writes `cluster.json`.
@@ -148,17 +176,7 @@ impl LocalCluster {
     fn spawn_node(&mut self, index: usize) -> anyhow::Result<()> {
         let entry = &mut self.layout.manifest.processes[index];
         let log_path = self.state_directory.get_log_path(&entry.name);
-        let log = File::options().create(true).append(true).open(log_path)?;
-        let mut command = Command::new(&entry.argv[0]);
-        command
-            .args(&entry.argv[1..])
-            .stdin(Stdio::null())
-            .stdout(log.try_clone()?)
-            .stderr(log);
-        // A separate process group keeps a terminal's Ctrl-C from bypassing the stop order.
-        command.process_group(0).kill_on_drop(true);
-        // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
-        unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
+        let mut command = build_command(&entry.argv, &log_path, Signal::SIGKILL)?;
         if entry.role.is_worker() {
             large_fleet::configure_worker(&mut command, &self.args);
         }
@@ -226,7 +244,10 @@ impl LocalCluster {
 
     /// Returns a message with the node's name, its exit status and the end of its log.
     pub fn describe_exit(&self, index: usize, status: ExitStatus) -> String {
-        let name = &self.get_manifest().processes[index].name;
+        self.describe_process_exit(&self.get_manifest().processes[index].name, status)
+    }
+
+    fn describe_process_exit(&self, name: &str, status: ExitStatus) -> String {
         let log_path = self.state_directory.get_log_path(name);
         let log = std::fs::read_to_string(&log_path).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();

@@ -48,6 +48,10 @@ impl StateDirectory {
         })
     }
 
+    pub fn write_config(&self, config: &Config) -> anyhow::Result<()> {
+        write_config(config.clone(), &self.path.join(CONFIG_FILE_NAME))
+    }
+
     pub fn get_log_path(&self, name: &str) -> PathBuf {
         self.path.join("logs").join(format!("{name}.log"))
     }

@@ -7,6 +7,7 @@ pub mod chaos;
 pub mod decommission;
 pub mod delete_cache;
 pub mod demo;
+pub mod describe_engine;
 pub mod gateway;
 pub mod scheduler;
 mod scheduler_target;

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use kvfleet_config::ConfigArgs;
+use kvfleet_model::EngineKind;
 use kvfleet_protocol::Role;
 
-use crate::cluster::{ClusterArgs, DEFAULT_STATE_DIRECTORY, LayoutOptions, LocalCluster};
+use crate::cluster::{
+    ClusterArgs, DEFAULT_STATE_DIRECTORY, LayoutOptions, LocalCluster, LocalEngines,
+};
 use crate::process::watch_shutdown_signals;
 
 /// Also the least time between two restarts of a node that keeps exiting.
@@ -13,12 +16,21 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Restart a node that exits
+    /// Restart a node or an engine that exits
     #[arg(long)]
     restart: bool,
     /// HTTP port of the first gateway. A free port replaces one that is in use
     #[arg(long, default_value_t = 8000)]
     port: u16,
+    /// What computes the answers [default: simulated]
+    #[arg(long, value_name = "KIND")]
+    engine: Option<EngineKind>,
+    /// With --engine vllm: the model's hub name or directory
+    #[arg(long, value_name = "NAME", required_if_eq("engine", "vllm"))]
+    model: Option<String>,
+    /// With --engine vllm: more flags for each `vllm serve`
+    #[arg(last = true, value_name = "VLLM_FLAGS", requires = "model")]
+    engine_flags: Vec<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
     #[command(flatten)]
@@ -27,7 +39,19 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(mut args: Args) -> anyhow::Result<()> {
-    args.cluster.prefill.get_or_insert(2);
+    anyhow::ensure!(
+        args.model.is_none() || args.engine == Some(EngineKind::Vllm),
+        "--model needs --engine vllm"
+    );
+    // Each real engine takes a GPU, or gigabytes and several cores.
+    if args.model.is_some() {
+        args.cluster
+            .decode
+            .get_or_insert(args.cluster.prefill.unwrap_or(1));
+    }
+    args.cluster
+        .prefill
+        .get_or_insert(if args.model.is_some() { 1 } else { 2 });
     let config = args.config.load_config()?;
     args.cluster
         .state_dir
@@ -38,23 +62,45 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         ..Default::default()
     };
     let mut cluster = LocalCluster::prepare(&args.cluster, &config, options)?;
+    let mut engines = LocalEngines::default();
     let result = shutdown
-        .run_until_cancelled(supervise_cluster(&mut cluster, args.restart))
+        .run_until_cancelled(supervise_cluster(&mut cluster, &mut engines, &args))
         .await;
     cluster.stop().await;
+    engines.stop().await;
     result.unwrap_or(Ok(()))
 }
 
-async fn supervise_cluster(cluster: &mut LocalCluster, should_restart: bool) -> anyhow::Result<()> {
+async fn supervise_cluster(
+    cluster: &mut LocalCluster,
+    engines: &mut LocalEngines,
+    args: &Args,
+) -> anyhow::Result<()> {
+    if let Some(model) = &args.model {
+        let logs = cluster.get_state_directory().join("logs");
+        eprintln!(
+            "starting vLLM with {model}; its logs are in {}",
+            logs.display()
+        );
+        let defaults = engines.start(cluster, model, &args.engine_flags).await?;
+        cluster.replace_config(&args.config.load_config_over(&defaults)?)?;
+    }
     cluster.launch().await?;
     print_summary(cluster);
     loop {
         tokio::time::sleep(EXIT_POLL_INTERVAL).await;
         for (index, status) in cluster.collect_exits() {
             eprintln!("{}", cluster.describe_exit(index, status));
-            if should_restart {
+            if args.restart {
                 cluster.restart_node(index)?;
                 eprintln!("restarted {}", cluster.get_manifest().processes[index].name);
+            }
+        }
+        for (index, message) in engines.collect_exits(cluster) {
+            eprintln!("{message}");
+            if args.restart {
+                engines.restart_engine(cluster, index)?;
+                eprintln!("restarted {}", cluster.get_manifest().engines[index].name);
             }
         }
     }

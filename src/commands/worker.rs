@@ -1,6 +1,8 @@
 //! `kvfleet worker`.
 
 use kvfleet_config::{ConfigArgs, NodeOptions};
+use kvfleet_model::EngineKind;
+use kvfleet_worker::driver::vllm::{VllmServer, run_vllm_worker};
 use kvfleet_worker::driver::{DriverOptions, run_worker};
 
 use crate::allocator::collect_heap_periodically;
@@ -12,6 +14,12 @@ const MAX_BLOCKING_THREADS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// What computes the answers [default: model.engine]
+    #[arg(long, value_name = "KIND")]
+    engine: Option<EngineKind>,
+    /// With --engine vllm: the server on this machine that only this worker uses
+    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:8001")]
+    engine_url: String,
     #[command(flatten)]
     worker: DriverOptions,
     #[command(flatten)]
@@ -30,7 +38,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     runtime.spawn(collect_heap_periodically());
     let result = runtime.block_on(async {
         reload_on_hangup(&args.config, &config, &args.node)?;
-        run_worker(config, args.node, args.worker, watch_shutdown_signals()?).await
+        let shutdown = watch_shutdown_signals()?;
+        match args.engine.unwrap_or(config.model.engine) {
+            EngineKind::Simulated => run_worker(config, args.node, args.worker, shutdown).await,
+            EngineKind::Vllm => {
+                let server = VllmServer::new(&args.engine_url)?;
+                run_vllm_worker(config, args.node, args.worker, server, shutdown).await
+            }
+        }
     });
     // A hung disk or resolver must not delay the exit.
     runtime.shutdown_background();

@@ -15,6 +15,13 @@ pub struct RequestsConfig {
     /// The target for the mean time between tokens.
     #[serde(with = "kvfleet_model::duration")]
     pub token_interval_target: Duration,
+    /// The deadline of a request without `x-request-timeout-ms` is this, plus `timeout_per_token`
+    /// for each of its `max_tokens`.
+    #[serde(with = "kvfleet_model::duration")]
+    pub base_timeout: Duration,
+    /// See `base_timeout`.
+    #[serde(with = "kvfleet_model::duration")]
+    pub timeout_per_token: Duration,
     /// The silence after which a gateway moves a worker's requests. For a worker that streams
     /// tokens it is three times the longest recent gap between tokens, from 60% to 100% of this.
     #[serde(with = "kvfleet_model::duration")]
@@ -26,12 +33,18 @@ impl Default for RequestsConfig {
         Self {
             first_token_target: Duration::from_millis(2000),
             token_interval_target: Duration::from_millis(50),
+            base_timeout: Duration::from_secs(10),
+            timeout_per_token: Duration::from_millis(50),
             worker_timeout: Duration::from_millis(350),
         }
     }
 }
 
 impl RequestsConfig {
+    pub fn get_default_timeout(&self, max_tokens: u32) -> Duration {
+        (self.base_timeout).saturating_add(self.timeout_per_token.saturating_mul(max_tokens))
+    }
+
     pub(crate) fn validate(&self) -> Result<(), String> {
         require(
             !self.first_token_target.is_zero(),

@@ -22,14 +22,16 @@ pub struct ModelConfig {
     pub mean_output_tokens: u32,
     /// The most prompt and output tokens of one request.
     pub context_limit: u32,
-    /// `simulated`, or `vllm` for real engines.
+    /// `simulated`, or `vllm` for [real engines](vllm.md).
     pub engine: EngineKind,
     /// A real engine's fingerprint of everything else that shapes a block's bytes, such as the
     /// weights and their type. Blocks of different fingerprints have different keys.
     pub fingerprint: String,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum EngineKind {
     #[default]

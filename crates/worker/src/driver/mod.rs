@@ -15,6 +15,7 @@ mod outbound;
 mod role_file;
 mod shared_fetches;
 mod timer;
+pub mod vllm;
 
 use std::fs::File;
 use std::sync::Arc;
@@ -45,6 +46,11 @@ pub async fn run_worker(
         (1e-3..=1e6).contains(&options.speed_factor),
         "--speed-factor is {}, but must be between 0.001 and 1000000",
         options.speed_factor
+    );
+    ensure!(
+        config.model.engine == kvfleet_model::EngineKind::Simulated,
+        "model.engine is {:?}, so a simulated worker would give wrong answers",
+        config.model.engine
     );
     let (engine_config, speed_factor) = (config.clone(), options.speed_factor);
     run_worker_with_engine(config, node_options, options, shutdown, move |resources| {

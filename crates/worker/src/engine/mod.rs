@@ -6,6 +6,7 @@
 
 mod profile;
 pub mod simulated;
+pub mod vllm;
 
 use std::sync::Arc;
 

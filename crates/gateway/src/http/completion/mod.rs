@@ -37,8 +37,6 @@ use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
 use crate::requests::{ADMISSION_TIMEOUT, Submission};
 use crate::tokenizer::Tokenizer;
 
-const BASE_TIMEOUT: Duration = Duration::from_secs(10);
-const TIMEOUT_PER_TOKEN: Duration = Duration::from_millis(50);
 /// A request that waited this long for its HTTP thread shows that the gateway is busy.
 const BUSY_WAIT: Duration = Duration::from_millis(2);
 /// While its tenant has a backlog in the CPU pool, a longer text is refused without being decoded.
@@ -142,7 +140,7 @@ impl CompletionHandler {
                 limits,
                 scope: options.get_scope(&tenant_name),
                 priority: options.priority,
-                timeout: timeout.unwrap_or(BASE_TIMEOUT + TIMEOUT_PER_TOKEN * limits.max_tokens),
+                timeout: timeout.unwrap_or(config.requests.get_default_timeout(limits.max_tokens)),
             };
             let stop_text = (options.text.has_stop_condition())
                 .then(|| AnswerText::new(self.tokenizer.clone(), options.text.clone()));

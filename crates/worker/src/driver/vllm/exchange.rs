@@ -1,0 +1,254 @@
+//! Passes blocks to and from the connector in `python/kvfleet/vllm/sidecar.py`.
+//!
+//! A connection to the abstract Unix socket first brings shared memory for one rank's part of a
+//! block. Each message then asks to copy a part into that memory or out of it, and gets one byte
+//! that says whether it was done. No block of the store is ever shared, so a late or faulty engine
+//! cannot change one, and only the secret of a running completion gives access to its blocks.
+
+use std::fs::File;
+use std::io::{self, IoSliceMut, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvfleet_protocol::{Block, BlockRange};
+use kvfleet_transport::{Buffer, BufferPool};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use serde_json::{Value, json};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use super::EngineDescription;
+
+/// A connection that is silent for this long is closed, which frees its thread.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The wait after a failed `accept`, which usually means that descriptors have run out.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A block whose ranks have not all saved their parts.
+struct PartialBlock {
+    buffer: Buffer,
+    has_rank: Vec<bool>,
+}
+
+struct SharedBlocks {
+    stored: Mutex<Vec<Block>>,
+    savable: BlockRange,
+    partial: Mutex<FxHashMap<u32, PartialBlock>>,
+    saved: UnboundedSender<(u32, Bytes)>,
+}
+
+pub(super) struct BlockExchange {
+    socket_name: String,
+    rank_count: usize,
+    rank_block_bytes: usize,
+    buffers: BufferPool,
+    completions: Mutex<FxHashMap<u128, Arc<SharedBlocks>>>,
+}
+
+/// The engine's access to the blocks of one completion, until this is dropped.
+pub(super) struct Grant {
+    exchange: Arc<BlockExchange>,
+    secret: u128,
+    blocks: Arc<SharedBlocks>,
+    saved: UnboundedReceiver<(u32, Bytes)>,
+}
+
+pub(super) struct Socket {
+    name: String,
+    listener: tokio::net::UnixListener,
+}
+
+/// Binds a random name on the current runtime.
+pub(super) fn bind_socket() -> io::Result<Socket> {
+    let name = format!("{:016x}", rand::random::<u64>());
+    let listener =
+        UnixListener::bind_addr(&SocketAddr::from_abstract_name(format!("kvfleet-{name}"))?)?;
+    listener.set_nonblocking(true)?;
+    Ok(Socket {
+        name,
+        listener: listener.try_into()?,
+    })
+}
+
+impl BlockExchange {
+    /// Serves on the current runtime, with a blocking thread for each connection.
+    pub fn start(socket: Socket, engine: &EngineDescription, buffers: BufferPool) -> Arc<Self> {
+        let exchange = Arc::new(Self {
+            socket_name: socket.name,
+            rank_count: engine.rank_count as usize,
+            rank_block_bytes: engine.rank_block_bytes as usize,
+            buffers,
+            completions: Mutex::default(),
+        });
+        tokio::spawn(exchange.clone().accept_connections(socket.listener));
+        exchange
+    }
+
+    /// Lets the engine load `stored`, and save the `savable_count` blocks after them.
+    pub fn grant_access(self: &Arc<Self>, stored: Vec<Block>, savable_count: u32) -> Grant {
+        let (sender, saved) = unbounded_channel();
+        let blocks = Arc::new(SharedBlocks {
+            savable: stored.len() as u32..stored.len() as u32 + savable_count,
+            stored: Mutex::new(stored),
+            partial: Mutex::default(),
+            saved: sender,
+        });
+        let secret = rand::random();
+        self.completions.lock().insert(secret, blocks.clone());
+        Grant {
+            exchange: self.clone(),
+            secret,
+            blocks,
+            saved,
+        }
+    }
+
+    async fn accept_connections(self: Arc<Self>, listener: tokio::net::UnixListener) {
+        loop {
+            match listener
+                .accept()
+                .await
+                .and_then(|(stream, _)| stream.into_std())
+            {
+                Ok(stream) => {
+                    let exchange = self.clone();
+                    tokio::task::spawn_blocking(move || exchange.serve_connection(stream));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection of the engine");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    /// Ends with an error when the connector closes the connection.
+    fn serve_connection(&self, mut stream: UnixStream) -> io::Result<()> {
+        stream.set_nonblocking(false)?;
+        stream.set_read_timeout(Some(IDLE_TIMEOUT))?;
+        stream.set_write_timeout(Some(IDLE_TIMEOUT))?;
+        let memory = receive_file(&stream)?;
+        loop {
+            let (mut secret, mut fields) = ([0; 16], [[0; 4]; 3]);
+            stream.read_exact(&mut secret)?;
+            stream.read_exact(fields.as_flattened_mut())?;
+            let [is_save, rank, index] = fields.map(u32::from_le_bytes);
+            let blocks = self
+                .completions
+                .lock()
+                .get(&u128::from_be_bytes(secret))
+                .cloned();
+            let is_done = match blocks.filter(|_| (rank as usize) < self.rank_count) {
+                Some(blocks) if is_save != 0 => {
+                    self.save_part(&blocks, rank as usize, index, &memory)?
+                }
+                Some(blocks) => self.load_part(&blocks, rank as usize, index, &memory)?,
+                None => false,
+            };
+            stream.write_all(&[is_done.into()])?;
+        }
+    }
+
+    fn load_part(
+        &self,
+        blocks: &SharedBlocks,
+        rank: usize,
+        index: u32,
+        memory: &File,
+    ) -> io::Result<bool> {
+        let block = blocks.stored.lock().get(index as usize).cloned();
+        let Some(block) =
+            block.filter(|block| block.bytes.len() == self.rank_count * self.rank_block_bytes)
+        else {
+            return Ok(false);
+        };
+        memory.write_all_at(
+            &block.bytes[rank * self.rank_block_bytes..][..self.rank_block_bytes],
+            0,
+        )?;
+        Ok(true)
+    }
+
+    fn save_part(
+        &self,
+        blocks: &SharedBlocks,
+        rank: usize,
+        index: u32,
+        memory: &File,
+    ) -> io::Result<bool> {
+        if !blocks.savable.contains(&index) {
+            return Ok(false);
+        }
+        let mut partial = blocks.partial.lock();
+        let mut block = partial.remove(&index).unwrap_or_else(|| PartialBlock {
+            buffer: self
+                .buffers
+                .allocate(self.rank_count * self.rank_block_bytes),
+            has_rank: vec![false; self.rank_count],
+        });
+        let part =
+            &mut block.buffer.as_mut()[rank * self.rank_block_bytes..][..self.rank_block_bytes];
+        memory.read_exact_at(part, 0)?;
+        block.has_rank[rank] = true;
+        if block.has_rank.contains(&false) {
+            partial.insert(index, block);
+            return Ok(true);
+        }
+        Ok(blocks.saved.send((index, block.buffer.freeze())).is_ok())
+    }
+}
+
+fn receive_file(stream: &UnixStream) -> io::Result<File> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    recvmsg(
+        stream,
+        &mut [IoSliceMut::new(&mut [0])],
+        &mut control,
+        RecvFlags::CMSG_CLOEXEC,
+    )?;
+    let descriptor = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    let descriptor =
+        descriptor.ok_or_else(|| io::Error::other("the connector sent no shared memory"));
+    descriptor.map(File::from)
+}
+
+impl Grant {
+    /// Returns the `kv_transfer_params` of the completion.
+    pub fn to_parameters(&self) -> Value {
+        json!({"kvfleet": {
+            "socket": self.exchange.socket_name,
+            "secret": format!("{:032x}", self.secret),
+            "stored_blocks": self.blocks.savable.start,
+            "saved_blocks": self.blocks.savable.len(),
+        }})
+    }
+
+    /// Frees the stored blocks. An engine that needs them again recomputes them.
+    pub fn release_stored_blocks(&self) {
+        self.blocks.stored.lock().clear();
+    }
+
+    /// Returns an index and its bytes. Blocks may come in any order, and repeat. Cancel safe.
+    pub async fn receive_block(&mut self) -> (u32, Bytes) {
+        self.saved
+            .recv()
+            .await
+            .expect("`self.blocks` holds the sender")
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        self.exchange.completions.lock().remove(&self.secret);
+    }
+}

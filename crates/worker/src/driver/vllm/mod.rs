@@ -1,0 +1,150 @@
+//! Runs the worker as the sidecar of a vLLM server: requests go over HTTP, and blocks through
+//! shared memory. See `docs/vllm.md`.
+
+mod completion;
+mod exchange;
+mod server;
+mod settings;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use kvfleet_config::{Config, NodeOptions};
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::{DriverOptions, EngineResources, JobRunner, run_worker_with_engine};
+use crate::engine::vllm::{Job, JobResult, VllmEngine};
+use completion::CompletionRunner;
+use exchange::BlockExchange;
+pub use server::{EngineDescription, VllmServer};
+pub use settings::derive_config;
+
+/// The value of vLLM's `--kv-transfer-config`.
+pub const CONNECTOR_CONFIG: &str = r#"{"kv_connector": "KvfleetWorkerConnector", "kv_connector_module_path": "kvfleet.vllm", "kv_role": "kv_both", "kv_load_failure_policy": "recompute"}"#;
+
+const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
+/// The time between log lines of a worker that waits for its engine to start.
+const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Waits for `server`, and runs a worker beside it until `shutdown` is cancelled and it has drained.
+pub async fn run_vllm_worker(
+    mut config: Config,
+    node_options: NodeOptions,
+    options: DriverOptions,
+    server: VllmServer,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    let Some(description) = shutdown.run_until_cancelled(wait_for_engine(&server)).await else {
+        return Ok(());
+    };
+    let description = description?;
+    settings::adopt_engine(&mut config, &description)?;
+    let socket = exchange::bind_socket().context("cannot create the engine's socket")?;
+    // Copying and sealing blocks must not delay the thread that sends heartbeats.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("vllm")
+        .enable_all()
+        .build()?;
+    let (engine, engine_timeout) = (VllmEngine::new(&config), config.worker.engine_timeout);
+    let create_engine = |resources: EngineResources<JobResult>| {
+        let _context = runtime.enter();
+        let runner = Arc::new(CompletionRunner {
+            server,
+            exchange: BlockExchange::start(socket, &description, resources.buffers),
+            block_tokens: description.block_tokens,
+            results: resources.results,
+        });
+        (
+            engine,
+            create_job_runner(runner, description, engine_timeout),
+        )
+    };
+    let result =
+        run_worker_with_engine(config, node_options, options, shutdown, create_engine).await;
+    runtime.shutdown_background();
+    result
+}
+
+async fn wait_for_engine(server: &VllmServer) -> Result<EngineDescription> {
+    let mut next_log_at = tokio::time::Instant::now();
+    while let Err(error) = server.check_health().await {
+        if next_log_at <= tokio::time::Instant::now() {
+            tracing::info!("waiting for the engine: {error:#}");
+            next_log_at += WAIT_LOG_INTERVAL;
+        }
+        sleep(HEALTH_INTERVAL).await;
+    }
+    server.describe_engine().await
+}
+
+/// The jobs run on the current runtime.
+fn create_job_runner(
+    runner: Arc<CompletionRunner>,
+    description: EngineDescription,
+    engine_timeout: Duration,
+) -> JobRunner<VllmEngine> {
+    let (runtime, probe) = (tokio::runtime::Handle::current(), Arc::new(Notify::new()));
+    runtime.spawn(monitor_health(
+        runner.clone(),
+        description,
+        engine_timeout,
+        probe.clone(),
+    ));
+    let mut tasks: FxHashMap<_, AbortHandle> = FxHashMap::default();
+    Box::new(move |job| {
+        match job {
+            Job::Start(completion) => {
+                tasks.retain(|_, task| !task.is_finished());
+                let (id, runner) = (completion.id, runner.clone());
+                let task = runtime.spawn(async move { runner.run_completion(completion).await });
+                tasks.insert(id, task.abort_handle());
+            }
+            Job::Cancel(id) => tasks.remove(&id).iter().for_each(AbortHandle::abort),
+            Job::Probe => probe.notify_one(),
+        }
+        None
+    })
+}
+
+/// Finds a dead or paused server even while it has no work. The worker finds a hung model, and
+/// then notifies `probe`. A server counts as recovered only if it computes the same blocks as before.
+async fn monitor_health(
+    runner: Arc<CompletionRunner>,
+    description: EngineDescription,
+    engine_timeout: Duration,
+    probe: Arc<Notify>,
+) {
+    let server = &runner.server;
+    let wait_for_failure = async || loop {
+        sleep(HEALTH_INTERVAL).await;
+        match timeout(engine_timeout, server.check_health()).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => return format!("{error:#}"),
+            Err(_) => return "/health did not answer within worker.engine_timeout".to_owned(),
+        }
+    };
+    let check_recovery = async || {
+        let current = timeout(engine_timeout, server.describe_engine()).await??;
+        if current != description {
+            tracing::warn!(?current, expected = ?description, "the engine has changed; restart this worker");
+        }
+        ensure!(current == description);
+        Ok(())
+    };
+    loop {
+        tokio::select! {
+            reason = wait_for_failure() => runner.send_result(JobResult::Unavailable(reason)),
+            () = probe.notified() => {}
+        }
+        while check_recovery().await.is_err() {
+            sleep(HEALTH_INTERVAL).await;
+        }
+        runner.send_result(JobResult::Available);
+    }
+}
