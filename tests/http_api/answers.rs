@@ -147,3 +147,26 @@ fn text_that_outlasts_the_admission_window_is_admitted_on_an_estimate() {
     );
     wait_for_metric(&cluster, "body_bytes 0");
 }
+
+#[test]
+fn prompt_plus_its_answer_hits_every_full_block_of_its_own_salt() {
+    let (_cluster, client) = start_cluster(&[]);
+    let complete = |prompt: &[u32], max_tokens: u32, salt: &str| {
+        let request = json!({
+            "prompt": prompt, "max_tokens": max_tokens, "cache_salt": salt,
+            "ignore_eos": true, "return_token_ids": true,
+        });
+        client.post(COMPLETIONS, &request).read_json(200)
+    };
+    // The answer completes the second block, a second before it ends.
+    let mut prompt: Vec<u32> = (0..1010).collect();
+    let answer = complete(&prompt, 100, "a");
+    prompt.extend(convert_to_ids(&answer["choices"][0]["token_ids"]));
+    for (salt, expected_tokens) in [("b", 0), ("a", 1024)] {
+        let answer = complete(&prompt, 5, salt);
+        let details = &answer["usage"]["prompt_tokens_details"];
+        assert_eq!(details["cached_tokens"], expected_tokens);
+        let tokens = convert_to_ids(&answer["choices"][0]["token_ids"]);
+        assert_eq!(tokens, compute_answer(&prompt, 5));
+    }
+}
