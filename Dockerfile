@@ -4,6 +4,10 @@ COPY . .
 RUN cargo build --release --locked
 
 FROM debian:bookworm-slim
+# A gateway needs the public authorities to download a tokenizer.
+RUN apt-get update \
+    && apt-get install --yes --no-install-recommends ca-certificates \
+    && rm -rf /var/lib/apt/lists/*
 COPY --from=build /source/target/release/kvfleet /usr/local/bin/kvfleet
 RUN useradd --system --uid 10001 --create-home --home-dir /var/lib/kvfleet kvfleet
 USER 10001

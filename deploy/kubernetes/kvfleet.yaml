@@ -1,4 +1,5 @@
-# A 2+3 fleet. docs/operations.md creates the two secrets that it mounts.
+# A 2+3 fleet. docs/operations.md creates the two secrets that it mounts. They use no
+# subPath, which would keep a changed secret from reaching a running node.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: kvfleet}
@@ -44,8 +45,8 @@ spec:
             - scheduler
             - --name=$(POD_NAME)
             - --config=/etc/kvfleet/config.toml
-            - --listen=$(POD_IP):7000
-            - --admin-listen=0.0.0.0:9100
+            - --listen=[$(POD_IP)]:7000
+            - --admin-listen=[::]:9100
             - --schedulers=$(SCHEDULERS)
             - --log-format=json
           envFrom: [{configMapRef: {name: kvfleet}}]
@@ -55,13 +56,21 @@ spec:
           ports:
             - {name: node, containerPort: 7000}
             - {name: admin, containerPort: 9100}
+          resources: {requests: {cpu: "2", memory: 1Gi}}
           readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1}
           volumeMounts:
-            - {name: config, mountPath: /etc/kvfleet/config.toml, subPath: config.toml}
-            - {name: certs, mountPath: /etc/kvfleet/certs}
+            - {name: config, mountPath: /etc/kvfleet}
       volumes:
-        - {name: config, secret: {secretName: kvfleet-config}}
-        - {name: certs, secret: {secretName: kvfleet-certs}}
+        - name: config
+          projected:
+            sources:
+              - secret: {name: kvfleet-config}
+              - secret:
+                  name: kvfleet-certs
+                  items:
+                    - {key: ca.pem, path: certs/ca.pem}
+                    - {key: node.pem, path: certs/node.pem}
+                    - {key: node.key, path: certs/node.key}
 ---
 apiVersion: apps/v1
 kind: Deployment
@@ -81,11 +90,11 @@ spec:
           image: kvfleet:0.2.0
           args:
             - gateway
-            - --http-listen=0.0.0.0:8000
+            - --http-listen=[::]:8000
             - --name=$(POD_NAME)
             - --config=/etc/kvfleet/config.toml
-            - --listen=$(POD_IP):7000
-            - --admin-listen=0.0.0.0:9100
+            - --listen=[$(POD_IP)]:7000
+            - --admin-listen=[::]:9100
             - --schedulers=$(SCHEDULERS)
             - --log-format=json
           envFrom: [{configMapRef: {name: kvfleet}}]
@@ -96,13 +105,23 @@ spec:
             - {name: node, containerPort: 7000}
             - {name: admin, containerPort: 9100}
             - {name: https, containerPort: 8000}
+          resources: {requests: {cpu: "2", memory: 1Gi}}
           readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1}
           volumeMounts:
-            - {name: config, mountPath: /etc/kvfleet/config.toml, subPath: config.toml}
-            - {name: certs, mountPath: /etc/kvfleet/certs}
+            - {name: config, mountPath: /etc/kvfleet}
       volumes:
-        - {name: config, secret: {secretName: kvfleet-config}}
-        - {name: certs, secret: {secretName: kvfleet-certs}}
+        - name: config
+          projected:
+            sources:
+              - secret: {name: kvfleet-config}
+              - secret:
+                  name: kvfleet-certs
+                  items:
+                    - {key: ca.pem, path: certs/ca.pem}
+                    - {key: node.pem, path: certs/node.pem}
+                    - {key: node.key, path: certs/node.key}
+                    - {key: gateway.pem, path: certs/gateway.pem}
+                    - {key: gateway.key, path: certs/gateway.key}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -128,8 +147,8 @@ spec:
             - --data-dir=/var/lib/kvfleet
             - --name=$(POD_NAME)
             - --config=/etc/kvfleet/config.toml
-            - --listen=$(POD_IP):7000
-            - --admin-listen=0.0.0.0:9100
+            - --listen=[$(POD_IP)]:7000
+            - --admin-listen=[::]:9100
             - --schedulers=$(SCHEDULERS)
             - --log-format=json
           envFrom: [{configMapRef: {name: kvfleet}}]
@@ -139,14 +158,22 @@ spec:
           ports:
             - {name: node, containerPort: 7000}
             - {name: admin, containerPort: 9100}
+          resources: {requests: {cpu: "1", memory: 512Mi}}
           readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1}
           volumeMounts:
-            - {name: config, mountPath: /etc/kvfleet/config.toml, subPath: config.toml}
-            - {name: certs, mountPath: /etc/kvfleet/certs}
+            - {name: config, mountPath: /etc/kvfleet}
             - {name: data, mountPath: /var/lib/kvfleet}
       volumes:
-        - {name: config, secret: {secretName: kvfleet-config}}
-        - {name: certs, secret: {secretName: kvfleet-certs}}
+        - name: config
+          projected:
+            sources:
+              - secret: {name: kvfleet-config}
+              - secret:
+                  name: kvfleet-certs
+                  items:
+                    - {key: ca.pem, path: certs/ca.pem}
+                    - {key: node.pem, path: certs/node.pem}
+                    - {key: node.key, path: certs/node.key}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
@@ -175,8 +202,8 @@ spec:
             - --data-dir=/var/lib/kvfleet
             - --name=$(POD_NAME)
             - --config=/etc/kvfleet/config.toml
-            - --listen=$(POD_IP):7000
-            - --admin-listen=0.0.0.0:9100
+            - --listen=[$(POD_IP)]:7000
+            - --admin-listen=[::]:9100
             - --schedulers=$(SCHEDULERS)
             - --log-format=json
           envFrom: [{configMapRef: {name: kvfleet}}]
@@ -186,14 +213,22 @@ spec:
           ports:
             - {name: node, containerPort: 7000}
             - {name: admin, containerPort: 9100}
+          resources: {requests: {cpu: "1", memory: 512Mi}}
           readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1}
           volumeMounts:
-            - {name: config, mountPath: /etc/kvfleet/config.toml, subPath: config.toml}
-            - {name: certs, mountPath: /etc/kvfleet/certs}
+            - {name: config, mountPath: /etc/kvfleet}
             - {name: data, mountPath: /var/lib/kvfleet}
       volumes:
-        - {name: config, secret: {secretName: kvfleet-config}}
-        - {name: certs, secret: {secretName: kvfleet-certs}}
+        - name: config
+          projected:
+            sources:
+              - secret: {name: kvfleet-config}
+              - secret:
+                  name: kvfleet-certs
+                  items:
+                    - {key: ca.pem, path: certs/ca.pem}
+                    - {key: node.pem, path: certs/node.pem}
+                    - {key: node.key, path: certs/node.key}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}

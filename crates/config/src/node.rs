@@ -1,6 +1,6 @@
 //! The settings that differ from node to node, which come from the command line.
 
-use std::net::SocketAddr;
+use std::net::{AddrParseError, SocketAddr};
 
 use crate::Reloader;
 
@@ -12,7 +12,7 @@ pub struct NodeOptions {
     /// Address for connections between nodes. Outgoing connections bind its IP address too,
     /// unless that is unspecified [default: 127.0.0.1 with port 7000 for a scheduler, any free
     /// port otherwise]
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_listen_address)]
     pub listen: Option<SocketAddr>,
     /// Address at which other nodes reach this one [default: the listen address]
     #[arg(long, value_name = "HOST:PORT")]
@@ -31,4 +31,32 @@ pub struct NodeOptions {
     /// The parts of the node add themselves to it.
     #[arg(skip)]
     pub reloader: Reloader,
+}
+
+/// Takes an IPv4 address in brackets too, so that one template, `[$POD_IP]:7000`, fits both versions.
+fn parse_listen_address(text: &str) -> Result<SocketAddr, AddrParseError> {
+    match text
+        .strip_prefix('[')
+        .and_then(|rest| rest.split_once("]:"))
+    {
+        Some((host, port)) if !host.contains(':') => format!("{host}:{port}").parse(),
+        _ => text.parse(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn either_ip_version_may_be_in_brackets() {
+        for (text, expected) in [
+            ("[127.0.0.1]:70", "127.0.0.1:70"),
+            ("127.0.0.1:70", "127.0.0.1:70"),
+            ("[::1]:70", "[::1]:70"),
+        ] {
+            assert_eq!(parse_listen_address(text).unwrap().to_string(), expected);
+        }
+        assert!(parse_listen_address("[localhost]:70").is_err());
+    }
 }

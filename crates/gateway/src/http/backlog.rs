@@ -1,5 +1,6 @@
 //! Sheds requests while they queue for the HTTP threads. See `journal/gateway-overload.md`.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -14,6 +15,27 @@ const MEAN_REQUEST_COUNT: u32 = 512;
 const MEAN_RESET_TIME: Duration = Duration::from_millis(100);
 /// A request that has waited longer is refused at once, since admission would most likely be late.
 const MAX_WAIT: Duration = Duration::from_millis(28);
+
+/// A thread that has taken no request for this long, while one waited, has stalled.
+const MIN_STALL_TIME: Duration = Duration::from_millis(20);
+
+thread_local! {
+    /// When this thread last took a request, and when its last stall ended.
+    static THREAD_PROGRESS: Cell<Option<(Instant, Option<Instant>)>> = const { Cell::new(None) };
+}
+
+/// Returns the part of a request's `wait` that is after the calling thread's last stall. Only that
+/// part shows a queue. Call it for every request.
+pub(super) fn measure_wait_since_stall(now: Instant, wait: Duration) -> Duration {
+    let progress = THREAD_PROGRESS.get();
+    let gap = progress.map_or(Duration::MAX, |(taken_at, _)| now - taken_at);
+    let resumed_at = match gap.min(wait) >= MIN_STALL_TIME {
+        true => Some(now),
+        false => progress.and_then(|(_, resumed_at)| resumed_at),
+    };
+    THREAD_PROGRESS.set(Some((now, resumed_at)));
+    resumed_at.map_or(wait, |resumed_at| wait.min(now - resumed_at))
+}
 
 /// Sheds requests before their bodies are parsed while a standing queue exists.
 #[derive(Default)]
@@ -48,6 +70,27 @@ impl BacklogMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stall_is_no_queue_but_the_time_after_it_is() {
+        let start = Instant::now();
+        for (now, wait, expected) in [
+            (0, 1, 1),
+            // A stall from 10 to 80 ms, and then the requests that arrived during it.
+            (80, 70, 0),
+            (81, 40, 1),
+            (95, 30, 15),
+            (110, 40, 30),
+            // The thread is busy, and its queue grows.
+            (125, 42, 42),
+            // It was idle.
+            (500, 6, 6),
+        ] {
+            let [now, wait] = [now, wait].map(Duration::from_millis);
+            let actual = measure_wait_since_stall(start + now, wait);
+            assert_eq!(actual.as_millis(), expected, "at {now:?}");
+        }
+    }
 
     #[test]
     fn sheds_late_requests_and_those_in_a_standing_queue() {

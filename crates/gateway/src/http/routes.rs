@@ -13,7 +13,7 @@ use kvfleet_protocol::RequestId;
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
-use super::backlog::BacklogMonitor;
+use super::backlog::{BacklogMonitor, measure_wait_since_stall};
 use super::body::{EncodedBody, RequestBody, discard_body};
 use super::completion::{CompletionHandler, RequestHead, Response};
 use super::connection_state::ConnectionState;
@@ -172,10 +172,11 @@ impl Router {
             ));
         }
         let now = Instant::now();
-        if self
-            .backlog
-            .record_and_check(now, connection.socket.get_wait(now))
-        {
+        let wait = connection.socket.get_wait(now);
+        let queue_wait = measure_wait_since_stall(now, wait);
+        // With credit, a request that is late only because of a stall can still be admitted.
+        let has_credit = self.metrics.has_credit.get() == 1;
+        if (self.backlog).record_and_check(now, if has_credit { queue_wait } else { wait }) {
             return Err(ApiError::refuse_for_cpu());
         }
         Ok(RequestHead {

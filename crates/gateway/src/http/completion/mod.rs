@@ -181,11 +181,16 @@ impl CompletionHandler {
             result_sender,
         };
         self.cpu_pool.submit(tenant, Box::new(job));
+        let mut cutoff = arrived_at + ADMISSION_TIMEOUT;
+        if self.metrics.has_credit.get() == 1 {
+            // Credit can admit a request that a stall has made late, once it has an estimate.
+            cutoff = cutoff.max(now + ESTIMATE_AFTER);
+        }
         let estimate = tokio::select! {
             biased;
             result = &mut preparation => return unwrap_preparation(result).map(submit_prepared),
             Some(estimate) = wait_for_estimate(estimates, arrived_at) => estimate,
-            () = sleep_until((arrived_at + ADMISSION_TIMEOUT).into()) => return Err(ApiError::refuse_for_cpu()),
+            () = sleep_until(cutoff.into()) => return Err(ApiError::refuse_for_cpu()),
         };
 
         self.metrics.estimated_requests.inc();
