@@ -82,6 +82,12 @@ def join_parts(parts: list[Json] | str) -> str:
     return "\n".join(part["text"] for part in parts if part["text"])
 
 
+def convert_tool_call(call: Json) -> Json:
+    arguments = json.loads(call["function"]["arguments"] or "{}")
+    function = {"arguments": arguments, "name": call["function"]["name"]}
+    return {"id": call["id"], "function": function, "type": "function"}
+
+
 def convert_message(source: Json, keeps_parts: bool) -> Json:
     role, parts = source["role"], source.get("content")
     if isinstance(parts, str):
@@ -89,10 +95,8 @@ def convert_message(source: Json, keeps_parts: bool) -> Json:
     parts = parts or []
     keeps_parts = keeps_parts and role != "tool"
     message = {"role": role, "content": parts if keeps_parts else join_parts(parts)}
-    if calls := json.loads(json.dumps(source.get("tool_calls"))):
-        for function in (call["function"] for call in calls):
-            function["arguments"] = json.loads(function["arguments"] or "{}")
-        message["tool_calls"] = calls
+    if calls := source.get("tool_calls"):
+        message["tool_calls"] = [convert_tool_call(call) for call in calls]
     if reasoning := source.get("reasoning_content"):
         message |= {"reasoning": reasoning, "reasoning_content": reasoning}
     return message | {

@@ -3,6 +3,7 @@
 KVFLEET_BINARY names the binary; the default is the debug build of this checkout.
 """
 
+import importlib
 import json
 import os
 import signal
@@ -134,6 +135,23 @@ def test_invalid_requests_raise_typed_errors(client: openai.OpenAI) -> None:
         client.completions.create(model=MODEL, prompt="a", n=2)
     assert raised.value.type == "invalid_request_error"
     assert raised.value.request_id
+
+
+def test_litellm_recognizes_an_overlong_request(
+    client: openai.OpenAI, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # Otherwise the import downloads a price list.
+    monkeypatch.setenv("LITELLM_LOCAL_MODEL_COST_MAP", "True")
+    litellm = importlib.import_module("litellm")
+    limit = client.models.retrieve(MODEL).max_model_len
+    with pytest.raises(litellm.ContextWindowExceededError, match=str(limit)):
+        litellm.completion(
+            model=f"openai/{MODEL}",
+            api_base=str(client.base_url),
+            api_key="unused",
+            messages=[{"role": "user", "content": "Hello"}],
+            max_tokens=limit - 1,
+        )
 
 
 def test_lost_worker_raises_in_the_stream_and_then_refuses(tmp_path: Path) -> None:

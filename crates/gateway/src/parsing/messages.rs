@@ -217,7 +217,8 @@ fn remove_billing_header(part: &mut Value) -> bool {
 }
 
 /// Templates expect `arguments` as an object. A model can write invalid JSON, which must not end the
-/// conversation, so that becomes an empty object.
+/// conversation, so that becomes an empty object. Some templates print a call as JSON, so its keys get
+/// a fixed order.
 fn convert_tool_calls(tool_calls: Value) -> Result<Vec<Value>, FieldError> {
     let Value::Array(mut tool_calls) = tool_calls else {
         return Err(reject_field("tool_calls", "an array"));
@@ -230,13 +231,21 @@ fn convert_tool_calls(tool_calls: Value) -> Result<Vec<Value>, FieldError> {
                 "a call of type \"function\"",
             ));
         }
-        let arguments = &mut call["function"]["arguments"];
-        if !arguments.is_object() {
-            let parsed = arguments
-                .as_str()
-                .and_then(|json| serde_json::from_str(json).ok());
-            *arguments = Value::Object(parsed.unwrap_or_default());
-        }
+        let arguments = match call["function"]["arguments"].take() {
+            Value::Object(arguments) => arguments,
+            Value::String(json) => serde_json::from_str(&json).unwrap_or_default(),
+            _ => Map::new(),
+        };
+        let function = json!({"arguments": arguments, "name": call["function"]["name"]});
+        let entries = [
+            ("id", call["id"].take()),
+            ("function", function),
+            ("type", call["type"].take()),
+        ];
+        *call = entries
+            .into_iter()
+            .filter(|(_, value)| !value.is_null())
+            .collect();
     }
     Ok(tool_calls)
 }

@@ -19,8 +19,10 @@ pub(super) struct BodyMemory {
     /// API keys bound the number of entries.
     tenant_bytes: Mutex<HashMap<String, Arc<AtomicI64>>>,
     limit_bytes: i64,
-    /// Beyond this, a tenant may hold only as much as is still free. `None` if it has no neighbors.
-    guaranteed_bytes: Option<i64>,
+    /// Beyond this, one of several tenants may hold only as much as is still free.
+    guaranteed_bytes: i64,
+    /// The keys at the start name several tenants. A reload can add others.
+    has_several_tenants: bool,
 }
 
 impl BodyMemory {
@@ -31,8 +33,8 @@ impl BodyMemory {
             total_bytes,
             tenant_bytes: Mutex::default(),
             limit_bytes: config.gateway.body_memory_limit.as_u64() as i64,
-            guaranteed_bytes: has_several_tenants
-                .then_some(config.gateway.max_body_size.as_u64() as i64),
+            guaranteed_bytes: config.gateway.max_body_size.as_u64() as i64,
+            has_several_tenants,
         }
     }
 
@@ -57,9 +59,8 @@ impl BodyMemory {
     ) -> Result<(), ApiError> {
         let (total_bytes, tenant_bytes) = charge.resize(byte_count);
         let free_bytes = self.limit_bytes - total_bytes;
-        if self
-            .guaranteed_bytes
-            .is_some_and(|guaranteed| tenant_bytes > guaranteed.max(free_bytes))
+        if tenant_bytes > self.guaranteed_bytes.max(free_bytes)
+            && (self.has_several_tenants || self.tenant_bytes.lock().len() > 1)
         {
             return Err(ApiError::refuse_over_share("gateway.body_memory_limit"));
         }
