@@ -10,7 +10,6 @@ import json
 import os
 import random
 import signal
-import tempfile
 import threading
 import time
 from collections import Counter
@@ -30,6 +29,7 @@ from harness import (
     divide_cores,
     get_text,
     is_healthy,
+    open_directory,
     pause_processes,
     post_json,
     read_documents,
@@ -68,6 +68,7 @@ def stream_answer(
     url: str,
     messages: list[Any],
     on_token: Callable[[], object] = lambda: None,
+    deadline_seconds: int = DEADLINE_SECONDS,
     **options: Any,
 ) -> Answer:
     answer = Answer(list(messages))
@@ -83,7 +84,7 @@ def stream_answer(
                 "temperature": 0,
             }
             | options,
-            extra_headers={"x-request-timeout-ms": str(DEADLINE_SECONDS * 1000)},
+            extra_headers={"x-request-timeout-ms": str(deadline_seconds * 1000)},
         ):
             fields = chunk.model_dump()
             for choice in fields["choices"]:
@@ -255,7 +256,7 @@ def run_conversations(
     def hold_conversation(index: int) -> None:
         generator = random.Random(index)
         # Several conversations are about each document, long after each other.
-        document = text[index % 8 * 9000 :][: generator.randint(2000, 5000)]
+        document = text[index % 8 * 9000 :][: generator.randint(1200, 3500)]
         messages: list[Any] = [{"role": "system", "content": document}]
         for question in generator.sample(QUESTIONS, len(QUESTIONS)):
             messages.append({"role": "user", "content": question})
@@ -313,13 +314,9 @@ def main() -> None:
     )
     parser.add_argument("--concurrency", type=int, default=6)
     parser.add_argument("--faults", action="store_true")
-    parser.add_argument("--directory", type=Path, help="for logs [default: temporary]")
     arguments = parser.parse_args()
     with ExitStack() as stack:
-        directory = arguments.directory or Path(
-            stack.enter_context(tempfile.TemporaryDirectory())
-        )
-        directory.mkdir(parents=True, exist_ok=True)
+        directory = stack.enter_context(open_directory())
         reference_cores, *parts = divide_cores(4)
         (reference,) = stack.enter_context(
             start_engines(
@@ -330,7 +327,7 @@ def main() -> None:
             )
         )
         # The small DRAM tier sends blocks to SSD.
-        flags = ["--prefill", 2, "--decode", 2, "--restart", "--dram-capacity", "400MB"]
+        flags = ["--prefill", 2, "--decode", 2, "--restart", "--dram-capacity", "200MB"]
         with use_cores([core for part in parts for core in part]):
             cluster = stack.enter_context(
                 start_vllm_cluster(directory, *flags, "--ssd-capacity", "1GB")

@@ -1,6 +1,7 @@
 """Starts clusters and vLLM servers on this machine, for the benchmarks and for tests/engines.
 
-KVFLEET_BINARY names the binary; the default is the debug build of this checkout.
+KVFLEET_BINARY names the binary; the default is the debug build of this checkout. LOG_DIRECTORY keeps a
+benchmark's logs.
 """
 
 import json
@@ -9,6 +10,7 @@ import re
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 import urllib.error
 import urllib.request
@@ -164,20 +166,20 @@ def get_text(url: str) -> str:
         return str(response.read().decode())
 
 
-def is_healthy(url: str) -> bool:
+def is_healthy(url: str, path: str = "/health") -> bool:
     try:
-        get_text(f"{url}/health")
+        get_text(url + path)
     except OSError:
         return False
     return True
 
 
-def read_metric(url: str, name: str) -> float:
-    """Return the sum over the metric's labels."""
+def read_metric(url: str, name: str, label: str = "") -> float:
+    """Return the sum of the samples whose labels contain `label`."""
     samples = re.findall(
-        rf"^{name}(?:{{.*}})? (\S+)$", get_text(f"{url}/metrics"), re.MULTILINE
+        rf"^{name}({{.*}})? (\S+)$", get_text(f"{url}/metrics"), re.MULTILINE
     )
-    return sum(map(float, samples))
+    return sum(float(value) for labels, value in samples if label in labels)
 
 
 @contextmanager
@@ -260,6 +262,46 @@ def open_request(url: str, body: Mapping[str, Any]) -> Any:
 def post_json(url: str, body: Mapping[str, Any]) -> Any:
     with open_request(url, body) as response:
         return json.load(response)
+
+
+@dataclass
+class Timing:
+    first_token_seconds: float
+    decode_seconds: float
+    cached_tokens: int
+    request_id: str | None
+
+
+def time_completion(url: str, prompt: str | list[int], **options: object) -> Timing:
+    body = {
+        "prompt": prompt,
+        "temperature": 0,
+        "stream": True,
+        "stream_options": {"include_usage": True},
+    }
+    start_time = time.perf_counter()
+    with open_request(f"{url}/v1/completions", body | options) as response:
+        events = [
+            (time.perf_counter(), line[6:].strip())
+            for line in response
+            if line.startswith(b"data: ")
+        ]
+    if len(events) < 3 or events[-1][1] != b"[DONE]" or b"usage" not in events[-2][1]:
+        raise RuntimeError(f"the stream ended with {events[-2:]}")
+    details = json.loads(events[-2][1])["usage"].get("prompt_tokens_details") or {}
+    return Timing(
+        events[0][0] - start_time,
+        events[-3][0] - events[0][0],
+        details.get("cached_tokens", 0),
+        response.headers["x-request-id"],
+    )
+
+
+@contextmanager
+def open_directory() -> Iterator[Path]:
+    parent = os.environ.get("LOG_DIRECTORY")
+    with tempfile.TemporaryDirectory(dir=parent, delete=parent is None) as name:
+        yield Path(name)
 
 
 def read_documents() -> list[str]:

@@ -129,6 +129,7 @@ def test_a_disconnection_cancels_the_engines_request(cluster: Cluster) -> None:
             cluster.get_url(),
             build_messages(0),
             disconnect,
+            deadline_seconds=1000,
             max_tokens=500,
             ignore_eos=True,
         )

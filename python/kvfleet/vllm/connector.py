@@ -307,6 +307,9 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             self.save_blocks(transfer, views)
         except (PoolError, OSError, ValueError) as error:
             logger.warning("Cannot save blocks of %s: %r", transfer.request_id, error)
+        except Exception:
+            # Nothing reads the future's result.
+            logger.exception("Cannot save blocks of %s", transfer.request_id)
 
     def shutdown(self) -> None:
         for executor in (self._load_executor, self._save_executor):

@@ -5,6 +5,7 @@ Unix socket, passes it shared memory for one block, and exchanges one message fo
 other side is `crates/worker/src/engine/vllm/exchange.rs`.
 """
 
+import ctypes
 import mmap
 import os
 import queue
@@ -25,6 +26,8 @@ from vllm.v1.request import Request
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor
 from kvfleet.vllm.paged_cache import BlockView
 
+_LIBC = ctypes.CDLL(None, use_errno=True)
+_MFD_CLOEXEC = 1
 _PROTOCOL_VERSION = 1
 # The job's secret, whether to save, the rank and the block's index.
 _MESSAGE = struct.Struct("<16sIII")
@@ -61,7 +64,11 @@ def _get_job(request: Request) -> _Job | None:
 
 class _SharedBlock:
     def __init__(self, byte_count: int) -> None:
-        self.file = open(os.memfd_create("kvfleet-block"), "r+b")  # noqa: SIM115
+        # conda-forge's Python has no `os.memfd_create`.
+        descriptor = _LIBC.memfd_create(b"kvfleet-block", _MFD_CLOEXEC)
+        if descriptor < 0:
+            raise OSError(ctypes.get_errno(), "memfd_create failed")
+        self.file = os.fdopen(descriptor, "r+b")
         self.file.truncate(byte_count)
         self._bytes = np.frombuffer(mmap.mmap(self.file.fileno(), byte_count), np.uint8)
 
