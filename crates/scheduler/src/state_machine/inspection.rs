@@ -9,8 +9,8 @@ use super::workers::Worker;
 use crate::WorkerIndex;
 use crate::index::ChainLookup;
 use crate::status::{
-    GatewayStatus, HotPrefix, Overview, RefusalCount, SchedulerStatus, Targets, Verdict,
-    WorkerCondition, WorkerStatus, WorkerUsage,
+    GatewayStatus, HotPrefix, Overview, RefusalCount, RosterState, SchedulerStatus, Targets,
+    Verdict, WorkerCondition, WorkerStatus, WorkerUsage,
 };
 use crate::telemetry::{DecisionRecord, judge_status};
 
@@ -38,7 +38,7 @@ impl Worker {
 }
 
 impl Scheduler {
-    pub(super) fn get_worker_status(&self, index: WorkerIndex) -> WorkerStatus {
+    pub(super) fn get_worker_status(&self, now: Timestamp, index: WorkerIndex) -> WorkerStatus {
         let (worker, degradation) = (
             &self.workers[index],
             self.health.describe_degradation(index),
@@ -58,7 +58,12 @@ impl Scheduler {
             status.report_age_seconds = worker.stream.get_report_age().as_secs_f32();
             status.usage = (worker.meter.as_ref()).map_or(status.usage, |meter| meter.usage);
         } else {
-            let silence = self.silence_clock.get_time() - worker.last_seen_at;
+            // The silence clock is slow while most workers are silent. `metered_at` is real time,
+            // and at most a second before the last report.
+            let silence = match worker.meter {
+                Some(_) => now - worker.metered_at,
+                None => self.silence_clock.get_time() - worker.last_seen_at,
+            };
             status.absent_seconds = Some(silence.as_secs_f64());
         }
         status
@@ -109,7 +114,13 @@ impl Scheduler {
     pub fn get_status(&self, now: Timestamp) -> SchedulerStatus {
         let gateways = self.gateway_monitor.list_gateways(now);
         let (recent_traffic, refusal_rates) = self.traffic.summarize_recent_traffic();
-        let workers = (self.workers.iter()).map(|(index, _)| self.get_worker_status(index));
+        let workers = (self.workers.iter()).map(|(index, _)| self.get_worker_status(now, index));
+        let workers = workers
+            .chain(self.departures.iter_workers(now))
+            .filter(|worker| {
+                worker.condition.is_available()
+                    || self.get_roster_state(&worker.name) != RosterState::Decommissioned
+            });
         let requests = &self.config.requests;
         let mut status = SchedulerStatus {
             name: String::new(),
@@ -126,7 +137,7 @@ impl Scheduler {
             refusals: count_refusals(&gateways, &refusal_rates),
             gateways,
             other_schedulers: self.gateway_monitor.list_schedulers(now),
-            workers: workers.chain(self.departures.iter_workers(now)).collect(),
+            workers: workers.collect(),
             hot_prefixes: self.find_hot_prefixes(now),
             recent_traffic,
             history: self.traffic.samples.iter().copied().collect(),

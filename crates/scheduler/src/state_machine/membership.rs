@@ -85,7 +85,7 @@ impl Scheduler {
                 // If the worker still runs, it reconnects and starts a new stream.
                 self.outputs.push_back(NetworkCommand::Reset(worker.id));
                 self.departures
-                    .record_removal(now, self.get_worker_status(index));
+                    .record_removal(now, self.get_worker_status(now, index));
                 self.remove_worker(index, true);
             }
         }

@@ -17,6 +17,7 @@ fn describe_nodes<'a>(
     let mut texts: Vec<_> = nodes
         .map(|(name, state)| format!("{name} ({state})"))
         .collect();
+    texts.sort_by_cached_key(|text| (text.len(), text.clone()));
     let omitted_count = texts.len().saturating_sub(MAX_NAMED_NODES);
     texts.truncate(MAX_NAMED_NODES);
     texts.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
