@@ -113,7 +113,7 @@ fn a_page_opens_with_its_verdict_and_a_failed_search_has_one_too() {
         );
         let page = std::fs::read_to_string(&path).unwrap();
         let opening = page.split("<table").next().unwrap();
-        for expected in [verdict, "Simulated", "99% good"] {
+        for expected in [verdict, "Simulated", "% good"] {
             assert!(opening.contains(expected), "{flags}: {opening}");
         }
         assert_eq!(page.contains("missed --max-ttft"), !is_success);
@@ -123,9 +123,9 @@ fn a_page_opens_with_its_verdict_and_a_failed_search_has_one_too() {
 #[test]
 fn a_plot_keeps_fleet_sizes_apart() {
     let directory = tempfile::tempdir().unwrap();
-    let paths = ["2", "4"].map(|count| {
-        let path = directory.path().join(count);
-        let report = read_report(&format!("--prefill {count} --duration 2s"));
+    let paths = ["2", "4 --loads 0.5,1"].map(|flags| {
+        let path = directory.path().join(flags);
+        let report = read_report(&format!("--prefill {flags} --duration 2s"));
         std::fs::write(&path, report.to_string()).unwrap();
         path
     });

@@ -1,6 +1,6 @@
 //! `kvfleet bench`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
@@ -108,13 +108,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return run_generator_process();
     }
     if !args.saved.plot.is_empty() {
-        let reports = args.saved.plot.iter().map(|path| {
-            let read_report = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-            read_report().with_context(|| format!("cannot read the report {}", path.display()))
-        });
-        return args
-            .report
-            .write_sweep(&reports.collect::<anyhow::Result<Vec<Report>>>()?);
+        let mut reports = Vec::new();
+        for path in &args.saved.plot {
+            let context = || format!("cannot read the report {}", path.display());
+            reports.extend(read_reports(path).with_context(context)?);
+        }
+        ensure!(!reports.is_empty(), "the files of --plot hold no report");
+        return args.report.write_sweep(&reports);
     }
     let report = if !args.saved.check.is_empty() {
         check_saved_run(&args.saved)?
@@ -131,6 +131,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     args.report.write_report(&report)?;
     report.require_no_violations()
+}
+
+/// Reads the `--json` file of one run or of several.
+fn read_reports(path: &Path) -> anyhow::Result<Vec<Report>> {
+    let bytes = std::fs::read(path)?;
+    Ok(match bytes.trim_ascii_start().starts_with(b"[") {
+        true => serde_json::from_slice(&bytes)?,
+        false => vec![serde_json::from_slice(&bytes)?],
+    })
 }
 
 /// Starts a cluster, runs the workload, stops the cluster and writes the report.

@@ -23,6 +23,9 @@ pub(crate) fn read_jsonl<Row: DeserializeOwned>(
         "" => Ok(()),
         text => handle_row(
             serde_json::from_str(text).map_err(|error| {
+                if text.contains('\r') {
+                    return anyhow!("lines end with CR alone, but must end with LF or CRLF");
+                }
                 // The parser sees one line, so its own line number is always 1.
                 anyhow!(error.to_string().replace("at line 1 column", "at column"))
             })?,

@@ -113,6 +113,7 @@ fn errors_name_the_file_the_line_and_the_cause() {
         get_error("time,tokens\n1,2\n", "")
             .contains("line 1: expected a JSON object, or a CSV header")
     );
+    assert!(get_error(&MOONCAKE_ROWS.join("\r"), "").contains("CR alone"));
     let header = "timestamp,input_length,output_length";
     assert!(
         get_error(&format!("{header}\n0,1,200,5\n"), "").contains("line 2: the row has 4 cells")
@@ -175,6 +176,7 @@ fn azure_and_burstgpt_csv_are_read() {
     for text in [
         "TIMESTAMP,ContextTokens,GeneratedTokens\n2023-11-16 23:59:59.6800000,900,44\n2023-11-17 00:00:01.6800000,900,9\n",
         "TIMESTAMP;ContextTokens;GeneratedTokens\r\n2024-05-10 02:00:00+02:00;900;44\r\n;;\r\n2024-05-10T00:00:02Z;900;9",
+        "timestamp,input_length,output_length\r0,900,44\r2000,900,9\r",
         "Timestamp,Model,Request tokens,Response tokens,Total tokens,Log Type\n5,A,900,44,944,API log\n6,A,0,0,0,API log\n7,A,900,9,909,API log\n",
     ] {
         assert_eq!(

@@ -5,7 +5,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::plot::{Plot, Series, format_number};
 use super::tables::{Table, create_series_names, create_sweep_table, create_tables, format_title};
-use super::verdict::{Headline, create_target_table, describe_good_request, describe_sources};
+use super::verdict::{Headline, create_target_table, describe_sources, describe_targets};
 use super::{Report, SecondReport, UsageWindow};
 
 const STYLE: &str = "
@@ -60,11 +60,10 @@ fn render_page(title: &str, reports: &[Report], headlines: &[Headline], content:
                     }
                 }
                 p { (describe_sources(reports)) }
-                p { (describe_good_request()) }
+                p { (describe_targets(reports)) }
                 @for report in reports {
                     @if let Some(search) = &report.search {
-                        h2 { "Search with policy " (report.plan.policy) }
-                        p { "Objective: " (search.objective) "." }
+                        h2 { "Candidates with policy " (report.plan.policy) }
                         (render_tables(&[search.create_trial_table()]))
                     }
                 }

@@ -136,10 +136,13 @@ pub(super) fn describe_sources(reports: &[Report]) -> String {
     reports.iter().map(describe).unique().join(" ")
 }
 
-pub(super) fn describe_good_request() -> String {
+pub(super) fn describe_targets(reports: &[Report]) -> String {
+    let target = match reports.iter().find_map(|report| report.search.as_ref()) {
+        Some(search) => format!("The objective is {}", search.objective),
+        None => format!("The target is {:.0}% good requests", MIN_GOOD_SHARE * 100.0),
+    };
     format!(
-        "The target is {:.0}% good requests. A good request gets the right answer before its deadline, its first token within {MAX_GOOD_FIRST_TOKEN_SECONDS} s, a token every {:.0} ms on average, and no gap over {:.0} ms.",
-        MIN_GOOD_SHARE * 100.0,
+        "{target}. A good request gets the right answer before its deadline, its first token within {MAX_GOOD_FIRST_TOKEN_SECONDS} s, a token every {:.0} ms on average, and no gap over {:.0} ms.",
         MAX_GOOD_TOKEN_INTERVAL_SECONDS * 1e3,
         MAX_GOOD_GAP_SECONDS * 1e3
     )

@@ -21,7 +21,7 @@ pub use units::TimeUnit;
 use units::{infer_block_tokens, infer_time_unit};
 
 /// Each id gives one segment. The tokens that no id covers are the row's own.
-fn create_prompt(row: &TraceRow, block_tokens: u32, seed: u64) -> PromptContent {
+fn create_prompt(row: &TraceRow, row_index: u64, block_tokens: u32, seed: u64) -> PromptContent {
     let (mut prefix_id, mut remaining_tokens) = (0, row.input_length);
     let mut prompt: PromptContent = (row.hash_ids.iter())
         .map(|&hash_id| {
@@ -33,12 +33,7 @@ fn create_prompt(row: &TraceRow, block_tokens: u32, seed: u64) -> PromptContent 
         })
         .collect();
     if remaining_tokens > 0 {
-        let segment = create_segment(
-            seed,
-            ContentKind::Session,
-            row.line_number,
-            remaining_tokens,
-        );
+        let segment = create_segment(seed, ContentKind::Session, row_index, remaining_tokens);
         prompt.segments.push(segment);
     }
     prompt
@@ -93,8 +88,8 @@ pub(super) fn read_trace(
     let get_seconds =
         |row: &TraceRow| (row.timestamp - rows[0].timestamp) / unit.get_count_per_second();
     let mut sent_token_counts = FxHashMap::default();
-    let arrivals = rows.iter().map(|row| {
-        let prompt = create_prompt(row, block_tokens.unwrap_or(0), options.seed);
+    let arrivals = rows.iter().zip(0..).map(|(row, row_index)| {
+        let prompt = create_prompt(row, row_index, block_tokens.unwrap_or(0), options.seed);
         let mut shared_tokens = 0;
         for segment in prompt.segments.iter().take(row.hash_ids.len()) {
             let sent_tokens = sent_token_counts.entry(segment.content_id).or_insert(0);
