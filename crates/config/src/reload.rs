@@ -12,13 +12,16 @@ type Hook = Box<dyn Fn(&Config) -> Result<ReloadCommit> + Send>;
 
 /// The parts of a node that can change their settings while it runs.
 #[derive(Clone, Default)]
-pub struct Reloader(Arc<Mutex<State>>);
+pub struct Reloader {
+    state: Arc<Mutex<State>>,
+    /// Apart from `state`, which stays locked while files are read.
+    counts: Arc<Mutex<ReloadCounts>>,
+}
 
 #[derive(Default)]
 struct State {
     hooks: Vec<Hook>,
     latest_config: Option<Config>,
-    counts: ReloadCounts,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,7 +38,7 @@ impl std::fmt::Debug for Reloader {
 
 impl Reloader {
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// `prepare` checks a configuration and reads its files, without changing anything. It also
@@ -64,15 +67,16 @@ impl Reloader {
             state.latest_config = Some(config);
             Ok(ignored_keys)
         });
+        let mut counts = self.counts.lock().unwrap_or_else(PoisonError::into_inner);
         match result {
-            Ok(_) => state.counts.applied_count += 1,
-            Err(_) => state.counts.rejected_count += 1,
+            Ok(_) => counts.applied_count += 1,
+            Err(_) => counts.rejected_count += 1,
         }
         result
     }
 
     pub fn get_counts(&self) -> ReloadCounts {
-        self.lock_state().counts
+        *self.counts.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
