@@ -9,11 +9,14 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+/// The durations of faults.
 const FAULT_MILLISECONDS: Range<u64> = 500..6000;
 /// The minimum time between two faults of one node, so that its restart has ended.
 pub(super) const COOLDOWN_TIME: Duration = Duration::from_secs(3);
+/// The duration of a pause of all workers. A longer one would be an outage.
+const CORRELATED_PAUSE: Duration = Duration::from_millis(400);
 const ROLES: [Role; 4] = [Role::Scheduler, Role::Gateway, Role::Prefill, Role::Decode];
-const NODE_FAULTS: [FaultKind; 8] = [
+const NODE_FAULTS: [FaultKind; 11] = [
     FaultKind::Kill,
     FaultKind::PowerLoss,
     FaultKind::Pause,
@@ -22,14 +25,20 @@ const NODE_FAULTS: [FaultKind; 8] = [
     FaultKind::PartitionOutbound,
     FaultKind::PartitionInbound,
     FaultKind::Reset,
+    FaultKind::SlowLink,
+    FaultKind::PacketLoss,
+    FaultKind::Stalls,
 ];
-const WORKER_FAULTS: [FaultKind; 6] = [
+const WORKER_FAULTS: [FaultKind; 9] = [
     FaultKind::KillOldDisk,
     FaultKind::KillEmptyDisk,
     FaultKind::KillDamagedDisk,
     FaultKind::Corrupt,
     FaultKind::FullDisk,
     FaultKind::DamageDisk,
+    FaultKind::PartitionWorkers,
+    FaultKind::Unreachable,
+    FaultKind::SlowDisk,
 ];
 
 /// Returns faults that start and end within `period`, `mean_gap` apart. Faults of different
@@ -57,8 +66,17 @@ pub fn generate_faults(
         }
         let (kind, roles) = remaining_cases.pop().expect("there is at least one case");
         let duration = Duration::from_millis(random.random_range(FAULT_MILLISECONDS));
-        let duration = duration.min(period.end - start);
+        let mut duration = duration.min(period.end - start);
         let mut names = Vec::new();
+        if roles.is_empty() {
+            duration = duration.min(CORRELATED_PAUSE);
+            for node in topology.get_workers() {
+                if idle_times[node] <= start {
+                    idle_times[node] = start + duration + COOLDOWN_TIME;
+                    names.push(topology.get_name(node));
+                }
+            }
+        }
         for role in roles {
             let idle_nodes: Vec<_> = topology
                 .get_nodes(role)
@@ -92,7 +110,8 @@ pub fn generate_faults(
     }
 }
 
-/// Returns each kind of fault with the roles of the nodes that it hits together.
+/// Returns each kind of fault with the roles of the nodes that it hits together. No role
+/// means every idle worker.
 fn list_cases() -> Vec<(FaultKind, Vec<Role>)> {
     let mut cases = Vec::new();
     for role in ROLES {
@@ -106,6 +125,7 @@ fn list_cases() -> Vec<(FaultKind, Vec<Role>)> {
     }
     // One node of each role is a side that can serve by itself, and also a typical machine.
     cases.extend([FaultKind::Partition, FaultKind::PowerLoss].map(|kind| (kind, ROLES.into())));
+    cases.push((FaultKind::Pause, Vec::new()));
     cases
 }
 
@@ -128,11 +148,12 @@ mod tests {
         assert_eq!(faults, generate(1));
         assert_ne!(faults, generate(2));
         for (kind, roles) in list_cases() {
-            let text = format!(":{kind}:{}", roles[0].as_str());
-            assert!(
-                faults.iter().any(|fault| fault.to_string().contains(&text)),
-                "{text}"
-            );
+            let text = roles
+                .first()
+                .map_or(":400ms".to_owned(), |role| format!(":{}", role.as_str()));
+            let is_case =
+                |fault: &ScriptedFault| fault.kind == kind && fault.to_string().contains(&text);
+            assert!(faults.iter().any(is_case), "{kind}{text}");
         }
     }
 }

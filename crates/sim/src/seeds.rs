@@ -13,10 +13,13 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::topology::ROLES;
-use crate::{FaultKind, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology};
+use crate::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, Scenario, ScriptedFault, Topology};
 
 /// Every fault of a seeded scenario starts in this time.
 const FAULT_PHASE: Duration = Duration::from_secs(12);
+/// The share of pauses, stalls and losses that hit all workers, gateways or schedulers at once.
+const CORRELATED_SHARE: f64 = 0.4;
+/// The longest fault of a seeded scenario.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(4);
 /// The report allows 10 s for recovery, and scores the arrivals after that.
 const HEALED_PHASE: Duration = Duration::from_secs(16);
@@ -112,6 +115,18 @@ fn generate_workload(random: &mut impl Rng, seed: u64) -> WorkloadOptions {
     }
 }
 
+fn generate_level(random: &mut impl Rng, kind: FaultKind) -> FaultLevel {
+    match kind.get_default_level() {
+        FaultLevel::None => FaultLevel::None,
+        FaultLevel::Share(_) => FaultLevel::Share(pick(random, &[0.002, 0.01, 0.05, 0.25])),
+        FaultLevel::Stalls { .. } => {
+            let length = Duration::from_millis(pick(random, &[20, 70, 150, 400]));
+            let period = length * pick(random, &[2, 5, 7]);
+            FaultLevel::Stalls { length, period }
+        }
+    }
+}
+
 fn generate_faults(
     random: &mut impl Rng,
     topology: Topology,
@@ -128,7 +143,15 @@ fn generate_faults(
             pick(random, &ROLES)
         };
         let node_count = pick(random, &[1, 1, 1, 2, 3]);
-        let nodes = topology.get_nodes(role).choose_multiple(random, node_count);
+        let is_correlated = matches!(
+            kind,
+            FaultKind::Pause | FaultKind::Stalls | FaultKind::PacketLoss
+        ) && random.random_bool(CORRELATED_SHARE);
+        let nodes = match is_correlated {
+            true if role.is_worker() => topology.get_workers().collect(),
+            true => topology.get_nodes(role).collect(),
+            false => topology.get_nodes(role).choose_multiple(random, node_count),
+        };
         let peer_count = if kind.is_partition() {
             pick(random, &[0, 0, 1, 3])
         } else {
@@ -149,7 +172,7 @@ fn generate_faults(
         ScriptedFault {
             trigger: FaultTrigger::Time(round_down(start)),
             kind,
-            level: kind.get_default_level(),
+            level: generate_level(random, kind),
             target: FaultTarget::Nodes {
                 names: get_names(nodes),
                 peers: get_names(peers),

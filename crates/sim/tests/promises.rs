@@ -1,40 +1,17 @@
 //! The promises under seeded and scripted faults, and the checker under planted bugs.
 
+mod common;
+
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use common::{create_scenario, run_scenario};
 use kvfleet_bench::{Report, ViolationKind, WorkloadOptions};
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_sim::{
     PlantedBug, Scenario, Topology, add_random_faults, check_fault_run, generate_scenario,
     run_simulation,
 };
-
-fn run_scenario(scenario: &Scenario) -> Report {
-    run_simulation(scenario, &|| {}).unwrap()
-}
-
-/// Returns a cluster with three schedulers and two gateways, at load 0.8 for `seconds`.
-fn create_scenario(prefill_workers: u32, seconds: u64, faults: &[&str]) -> Scenario {
-    let topology = Topology {
-        schedulers: 3,
-        gateways: 2,
-        prefill_workers,
-        decode_workers: prefill_workers * 3 / 2,
-    };
-    let workload = WorkloadOptions {
-        load: 0.8,
-        duration: Some(Duration::from_secs(seconds)),
-        ..WorkloadOptions::default()
-    };
-    let mut config = Config::default();
-    config.model.bytes_per_token = 1;
-    config.worker.stream_interval = Duration::from_millis(100);
-    let mut scenario = Scenario::new(config, workload, topology);
-    scenario.faults = faults.iter().map(|text| text.parse().unwrap()).collect();
-    scenario.has_real_payloads = true;
-    scenario
-}
 
 #[test]
 fn a_fixed_sample_of_seeds_keeps_every_promise() {

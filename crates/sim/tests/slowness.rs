@@ -1,0 +1,80 @@
+//! Goodput while nodes and the network are slow rather than dead.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{create_scenario, run_scenario};
+use kvfleet_bench::{LoadStep, Report};
+use kvfleet_sim::Scenario;
+
+/// Runs 8+12 workers for 20 s, and checks the promises.
+fn run_faults(faults: &[&str], adjust: impl FnOnce(&mut Scenario)) -> Report {
+    let mut scenario = create_scenario(8, 20, faults);
+    scenario.has_real_payloads = false;
+    adjust(&mut scenario);
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    report
+}
+
+#[test]
+fn short_stalls_and_a_long_round_trip_refuse_nothing() {
+    let reports = [
+        run_faults(&["0s:stalls:schedulers:20s"], |_| {}),
+        run_faults(&["0s:stalls:gateways:20s"], |_| {}),
+        run_faults(&[], |scenario| {
+            scenario.network.latency = Duration::from_millis(16)
+        }),
+    ];
+    for report in reports {
+        assert!(report.total.good_share >= 0.999, "{:?}", report.total);
+    }
+}
+
+#[test]
+fn a_pause_of_all_workers_costs_little_more_than_its_length() {
+    let single = run_faults(&["10s:pause:workers:400ms"], |_| {});
+    assert!(single.recovery.unwrap().stall.max.unwrap() < 0.7);
+    let repeated = run_faults(&["2s:stalls=400ms/2s:workers:18s"], |_| {});
+    assert_eq!(repeated.total.counts.get_failed_count(), 0);
+    assert!(repeated.chunk_gap.max.unwrap() < 0.7);
+}
+
+#[test]
+fn credit_does_not_admit_an_overload() {
+    let report = run_faults(&["0s:stalls:schedulers:20s"], |scenario| {
+        scenario.workload.load = 0.5;
+        let at = Duration::from_secs(5);
+        scenario.workload.load_steps = vec![LoadStep { at, load: 3.0 }];
+    });
+    assert!(report.total.counts.refused > 0);
+    assert!(report.admitted_good_share >= 0.995);
+    assert!(report.wasted_prefill_share.unwrap() <= 0.005);
+}
+
+#[test]
+fn dead_schedulers_fail_at_most_half_a_second_of_arrivals() {
+    let report = run_faults(&["5s:power-loss:schedulers:15s"], |_| {});
+    let failed_count = report.total.counts.get_failed_count();
+    assert!(failed_count as f64 <= 0.5 * report.offered_requests_per_second);
+}
+
+#[test]
+fn each_degradation_delays_the_requests_that_it_touches() {
+    let run_kind = |kind: &str| {
+        let fault = format!("0s:{kind}:workers:20s");
+        let faults = [fault.as_str()];
+        let report = run_faults(&faults[..usize::from(!kind.is_empty())], |scenario| {
+            scenario.workload.short_run = true;
+            scenario.workload.warm_up = Some(Duration::ZERO);
+            scenario.workload.load = 0.4;
+            scenario.config.hardware.dram_capacity = bytesize::ByteSize::gb(160);
+        });
+        report.total.completed_ttft.p99.unwrap()
+    };
+    let healthy_seconds = run_kind("");
+    for kind in ["slow-link=10%", "packet-loss=20%", "slow-disk=1%"] {
+        assert!(run_kind(kind) > 1.2 * healthy_seconds, "{kind}");
+    }
+}
