@@ -109,7 +109,10 @@ impl<E: PayloadMode> Node<E> {
 fn is_frame(message: &Message) -> bool {
     !matches!(
         message,
-        Message::Heartbeat | Message::SchedulerHeartbeat(_) | Message::Membership(_)
+        Message::Heartbeat
+            | Message::Credit(_)
+            | Message::SchedulerHeartbeat(_)
+            | Message::Membership(_)
     )
 }
 

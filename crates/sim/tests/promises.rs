@@ -6,12 +6,9 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use common::{create_scenario, run_scenario};
-use kvfleet_bench::{Report, ViolationKind, WorkloadOptions};
-use kvfleet_config::{Config, PolicyName};
-use kvfleet_sim::{
-    PlantedBug, Scenario, Topology, add_random_faults, check_fault_run, generate_scenario,
-    run_simulation,
-};
+use kvfleet_bench::ViolationKind;
+use kvfleet_config::PolicyName;
+use kvfleet_sim::{PlantedBug, Scenario, add_random_faults, check_fault_run, generate_scenario};
 
 #[test]
 fn a_fixed_sample_of_seeds_keeps_every_promise() {
