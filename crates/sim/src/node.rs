@@ -107,12 +107,13 @@ impl<E: PayloadMode> Node<E> {
 
 /// Returns whether `message` belongs to one request's exchange with a gateway.
 fn is_frame(message: &Message) -> bool {
-    !matches!(
+    matches!(
         message,
-        Message::Heartbeat
-            | Message::Credit(_)
-            | Message::SchedulerHeartbeat(_)
-            | Message::Membership(_)
+        Message::PlanReply(_)
+            | Message::ReserveReply(..)
+            | Message::PrefillFinished { .. }
+            | Message::Tokens(_)
+            | Message::Aborted(..)
     )
 }
 

@@ -81,15 +81,17 @@ impl<C> RequestManager<C> {
         }
         let request = &mut self.requests[slot];
         request.output.extend_from_slice(tokens);
-        let gap = now - std::mem::replace(&mut request.last_token_at, now);
-        request.max_token_gap = request.max_token_gap.max(gap);
+        request.last_token_at = now;
         // The timer is not moved: when it fires, it finds the later time and is set again.
         request.phase_ends_at = now + self.progress_timeout;
         match run.finish_reason {
-            None => self
-                .requests
-                .push_event(slot, QueuedEvent::Tokens(start..end)),
+            None => {
+                let end = self.playout.select_end(now, &request.delivery, end);
+                let tokens = request.delivery.advance(now, end);
+                self.requests.push_event(slot, QueuedEvent::Tokens(tokens));
+            }
             Some(finish_reason) => {
+                let start = request.delivery.advance(now, end).start;
                 // The decode worker has freed the sequence, so it needs no `Release`.
                 if let Some(participant) = request.participants.pop() {
                     self.workers

@@ -13,6 +13,7 @@ mod deletions;
 mod execution;
 mod interface;
 mod placement;
+mod playout;
 mod readiness;
 mod recovery;
 mod request;
@@ -42,6 +43,7 @@ use credit::CreditAccount;
 pub use deletions::DeletionOutcome;
 use deletions::Deletions;
 pub use interface::*;
+use playout::Playout;
 use readiness::Readiness;
 use request::{Phase, Request};
 use retry::RetryBudget;
@@ -73,6 +75,7 @@ pub struct RequestManager<C> {
     credit: CreditAccount,
     deletions: Deletions,
     retry_budget: RetryBudget,
+    playout: Playout,
     summary: OutcomeSummary,
     counters: RequestCounters,
     commands: CommandQueue,
@@ -95,6 +98,7 @@ impl<C> RequestManager<C> {
             credit: CreditAccount::default(),
             deletions: Deletions::new(seed),
             retry_budget: RetryBudget::default(),
+            playout: Playout::new(config),
             summary: OutcomeSummary::default(),
             counters: RequestCounters::default(),
             commands: CommandQueue::new(),
@@ -234,6 +238,11 @@ impl<C> RequestManager<C> {
             self.handle_worker_lost(now, worker);
         }
         self.update_readiness(now);
+        if self.playout.start_due_scan(now) {
+            self.requests.deliver_tokens(now, |request| {
+                (self.playout).select_stalled_end(now, &request.delivery, request.output.len())
+            });
+        }
         if let Some(summary) = self.summary.take_due_summary(now) {
             let message = Message::TrafficSummary(Box::new(summary));
             (self.schedulers).broadcast_message(now, message, &mut self.commands);
@@ -250,6 +259,7 @@ impl<C> RequestManager<C> {
         let timeouts = [
             self.requests.poll_timeout(),
             self.workers.poll_timeout(),
+            self.playout.poll_timeout(),
             self.summary.poll_timeout(),
             self.schedulers.poll_timeout(),
             self.deletions.poll_timeout(),
@@ -368,6 +378,11 @@ impl<C> RequestManager<C> {
     }
 
     fn fail_request(&mut self, now: Timestamp, slot: usize, failure: Failure) {
+        let request = &mut self.requests[slot];
+        let reserve = request.delivery.advance(now, request.output.len());
+        if !reserve.is_empty() {
+            self.requests.push_event(slot, QueuedEvent::Tokens(reserve));
+        }
         self.finish_request(now, slot, QueuedEvent::Failed(failure));
     }
 

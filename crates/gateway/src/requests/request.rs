@@ -6,6 +6,7 @@ use std::time::Duration;
 use kvfleet_protocol::{AttemptId, NodeId, Plan, PlanRequest, Prompt, Timestamp};
 use smallvec::SmallVec;
 
+use super::playout::Delivery;
 use super::{ADMISSION_TIMEOUT, Refusal, Submission};
 
 /// The least time left for the final error to reach the client, which is 1% of the timeout.
@@ -55,9 +56,8 @@ pub(super) struct Request<C> {
     pub attempt_offset: u32,
     pub phase_ends_at: Timestamp,
     pub last_token_at: Timestamp,
-    /// The longest time between two token runs.
-    pub max_token_gap: Duration,
-    /// Every token passed to the driver.
+    pub delivery: Delivery,
+    /// Every token that has arrived.
     pub output: Vec<u32>,
     pub context: C,
     pub submission: Submission,
@@ -104,7 +104,7 @@ impl<C> Request<C> {
             attempt_offset: 0,
             phase_ends_at: Timestamp::MAX,
             last_token_at: Timestamp::MAX,
-            max_token_gap: Duration::ZERO,
+            delivery: Delivery::default(),
             output: Vec::new(),
             context,
             is_estimate,

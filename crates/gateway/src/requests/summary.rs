@@ -36,7 +36,7 @@ impl OutcomeSummary {
                 let is_good = first_token_after <= targets.first_token_target
                     && now - request.first_token_at
                         <= targets.token_interval_target * interval_count
-                    && request.max_token_gap <= MAX_GOOD_GAP;
+                    && request.delivery.max_gap <= MAX_GOOD_GAP;
                 self.summary.record_first_token(first_token_after);
                 self.summary.record_completion(
                     request.submission.prompt.get_token_count(block_tokens),

@@ -63,6 +63,22 @@ impl<C> RequestTable<C> {
         self.push_event(slot, event);
     }
 
+    /// Queues the tokens up to the end that `select_end` returns for each open request.
+    pub fn deliver_tokens(
+        &mut self,
+        now: Timestamp,
+        mut select_end: impl FnMut(&Request<C>) -> Option<usize>,
+    ) {
+        for (slot, request) in &mut self.requests {
+            if !matches!(request.phase, Phase::Finished | Phase::Cancelled)
+                && let Some(end) = select_end(request)
+            {
+                let tokens = request.delivery.advance(now, end);
+                self.events.push_back((slot, QueuedEvent::Tokens(tokens)));
+            }
+        }
+    }
+
     pub fn get_open_count(&self) -> usize {
         self.open_slots.len()
     }

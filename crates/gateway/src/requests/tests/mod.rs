@@ -3,6 +3,7 @@
 mod admission;
 mod credit;
 mod migration;
+mod playout;
 mod suspicion;
 
 use std::net::SocketAddr;
@@ -77,8 +78,12 @@ struct Harness {
 impl Harness {
     /// Returns a gateway that is connected to three ready schedulers and four workers.
     fn new() -> Self {
+        Self::with_config(&Config::default())
+    }
+
+    fn with_config(config: &Config) -> Self {
         let mut harness = Self {
-            manager: RequestManager::new(&Config::default(), 1),
+            manager: RequestManager::new(config, 1),
             now: Timestamp::ZERO,
             commands: Vec::new(),
             events: Vec::new(),

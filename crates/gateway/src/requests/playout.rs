@@ -1,0 +1,108 @@
+//! The playout buffer: a stream keeps a few tokens in reserve, and delivers them at the target rate
+//! while its worker stalls or is replaced. See `journal/playout-buffer.md`.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::Timestamp;
+
+/// The time between searches for stalled streams.
+const SCAN_INTERVAL: Duration = Duration::from_millis(25);
+
+/// What one stream has passed to its client.
+#[derive(Default)]
+pub(super) struct Delivery {
+    pub token_count: usize,
+    pub last_at: Timestamp,
+    /// The longest time between two deliveries.
+    pub max_gap: Duration,
+}
+
+impl Delivery {
+    /// Returns the indices of the tokens that are delivered now, the last of which is before `end`.
+    pub fn advance(&mut self, now: Timestamp, end: usize) -> Range<usize> {
+        if self.token_count > 0 {
+            self.max_gap = self.max_gap.max(now - self.last_at);
+        }
+        self.last_at = now;
+        std::mem::replace(&mut self.token_count, end)..end
+    }
+}
+
+/// The reserve fills only from tokens that come faster than `requests.token_interval_target`, so it
+/// delays neither the first token nor the last, and never slows a stream below that rate.
+pub(super) struct Playout {
+    token_interval: Duration,
+    reserve_tokens: usize,
+    /// A stream that has delivered nothing for this long has missed a chunk.
+    stall_time: Duration,
+    next_scan_at: Option<Timestamp>,
+}
+
+impl Playout {
+    pub fn new(config: &Config) -> Self {
+        let token_interval = config.requests.token_interval_target;
+        let reserve_time = match config.worker.stream_interval {
+            Duration::ZERO => Duration::ZERO,
+            _ => config.requests.stream_reserve,
+        };
+        Self {
+            token_interval,
+            reserve_tokens: reserve_time.div_duration_f64(token_interval) as usize,
+            stall_time: config.worker.stream_interval + token_interval,
+            next_scan_at: None,
+        }
+    }
+
+    /// Returns the end of the tokens to deliver now, of the `received_count` that have arrived. It is
+    /// at least one more than before.
+    #[inline]
+    pub fn select_end(
+        &mut self,
+        now: Timestamp,
+        delivery: &Delivery,
+        received_count: usize,
+    ) -> usize {
+        if self.reserve_tokens == 0 || delivery.token_count == 0 {
+            return received_count;
+        }
+        let due_count = (now - delivery.last_at)
+            .div_duration_f64(self.token_interval)
+            .ceil();
+        let end = (delivery.token_count + due_count.max(1.0) as usize).clamp(
+            received_count.saturating_sub(self.reserve_tokens),
+            received_count,
+        );
+        if end < received_count {
+            self.next_scan_at.get_or_insert(now + SCAN_INTERVAL);
+        }
+        end
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        self.next_scan_at
+    }
+
+    /// Returns whether the caller must now pass every open stream to [`Self::select_stalled_end`].
+    pub fn start_due_scan(&mut self, now: Timestamp) -> bool {
+        self.next_scan_at.take_if(|at| *at <= now).is_some()
+    }
+
+    /// Returns the end of the tokens that a stream must take from its reserve, if any.
+    #[inline]
+    pub fn select_stalled_end(
+        &mut self,
+        now: Timestamp,
+        delivery: &Delivery,
+        received_count: usize,
+    ) -> Option<usize> {
+        if delivery.token_count == received_count {
+            return None;
+        }
+        self.next_scan_at.get_or_insert(now + SCAN_INTERVAL);
+        let waited = now - delivery.last_at;
+        let due_count = waited.div_duration_f64(self.token_interval) as usize;
+        (waited >= self.stall_time).then(|| received_count.min(delivery.token_count + due_count))
+    }
+}

@@ -1,0 +1,65 @@
+//! The reserve of tokens that a stream with a stream interval keeps.
+
+use super::*;
+
+/// Returns a gateway that has received one token, and then `run_length` more each 100 ms, three times.
+fn start_stream(run_length: u32) -> Harness {
+    let mut config = Config::default();
+    config.worker.stream_interval = Duration::from_millis(100);
+    config.requests.stream_reserve = Duration::from_millis(300);
+    let mut harness = Harness::with_config(&config);
+    harness.submit(REQUEST);
+    harness.prefill_attempt(get_attempt(1), 0);
+    harness.receive_tokens(0, get_attempt(1), 0, &[0], false);
+    assert_eq!(harness.events[1..], [Observed::Tokens(vec![0])]);
+    for offset in (0..3).map(|index| 1 + index * run_length) {
+        harness.advance_milliseconds(100);
+        let tokens: Vec<_> = (offset..offset + run_length).collect();
+        harness.receive_tokens(0, get_attempt(1), offset, &tokens, false);
+    }
+    harness
+}
+
+fn list_tokens(harness: &Harness) -> Vec<u32> {
+    let runs = harness.events.iter().filter_map(|event| match event {
+        Observed::Tokens(tokens) | Observed::Completed { tokens, .. } => Some(tokens),
+        _ => None,
+    });
+    runs.flatten().copied().collect()
+}
+
+#[test]
+fn the_reserve_plays_at_the_target_rate_during_a_migration() {
+    let mut harness = start_stream(5);
+    assert_eq!(list_tokens(&harness), Vec::from_iter(0..10));
+    harness.handle_event(NetworkEvent::Disconnected(get_decode(0)));
+    assert_eq!(
+        harness.get_last_plan_request().1.prompt_tokens,
+        PROMPT_TOKENS + 16
+    );
+    harness.prefill_attempt(get_attempt(2), 1);
+    for expected_count in [13, 16] {
+        harness.advance_milliseconds(175);
+        assert_eq!(list_tokens(&harness).len(), expected_count);
+    }
+    harness.receive_tokens(1, get_attempt(2), 0, &[16], true);
+    assert_eq!(list_tokens(&harness), Vec::from_iter(0..17));
+}
+
+#[test]
+fn the_reserve_goes_out_with_the_last_token_or_before_a_failure() {
+    let mut completed = start_stream(5);
+    completed.receive_tokens(0, get_attempt(1), 16, &[16], true);
+    assert_eq!(list_tokens(&completed), Vec::from_iter(0..17));
+
+    let mut failed = start_stream(5);
+    failed.handle_event(NetworkEvent::Disconnected(get_decode(0)));
+    failed.receive_refusal(0, get_attempt(2), RefusalReason::DeadlineTooShort);
+    assert_eq!(list_tokens(&failed), Vec::from_iter(0..16));
+    assert!(matches!(failed.events.last(), Some(Observed::Failed(_))));
+}
+
+#[test]
+fn a_stream_at_the_target_rate_keeps_no_reserve() {
+    assert_eq!(list_tokens(&start_stream(2)), Vec::from_iter(0..7));
+}
