@@ -233,3 +233,43 @@ fn decommissioned_worker_hands_over_every_block() {
     assert_eq!(delete_cache(&client, "", 200)["confirmed_worker_count"], 4);
     assert_eq!(count_fleet_disk_blocks(&cluster), 0);
 }
+
+#[test]
+fn tenant_within_its_share_keeps_its_hits_beside_ten_pools_of_uploads() {
+    // Two workers hold 1,300 blocks, or 32 documents.
+    let mut flags = vec!["--prefill", "1", "--decode", "1", "--schedulers", "1"];
+    flags.extend([
+        "--dram-capacity",
+        "4GB",
+        "--ssd-capacity",
+        "8GB",
+        "--set",
+        API_KEYS,
+    ]);
+    flags.extend(["--set", "hardware.prefill_tokens_per_second=10000000"]);
+    flags.extend([
+        "--set",
+        "pool.stripe_blocks=4",
+        "--set",
+        "gateway.drain_delay=0s",
+    ]);
+    let cluster = TestCluster::start(&flags);
+    let (quiet, noisy) = (create_client(&cluster, "a"), create_client(&cluster, "b"));
+    let count_hits = || {
+        (0..10)
+            .map(|seed| complete_document(&quiet, seed, None))
+            .sum::<u64>()
+    };
+    assert_eq!(count_hits(), 0);
+    wait_for_disk_blocks(&cluster, 10 * DOCUMENT_BLOCKS);
+    (0..320).for_each(|seed| _ = complete_document(&noisy, seed, None));
+    assert_eq!(count_hits(), 10 * DOCUMENT_BLOCKS);
+
+    let tenant_tokens = 10 * DOCUMENT_BLOCKS * BLOCK_TOKENS;
+    wait_for_metric(
+        &cluster,
+        &format!("tenant_cached_tokens_total{{tenant=\"a\"}} {tenant_tokens}"),
+    );
+    let metrics = fetch_admin_page(&cluster, "prefill-0", "/metrics");
+    assert!(metrics.contains("kvfleet_tenant_cache_bytes{tenant=\"b\"}"));
+}
