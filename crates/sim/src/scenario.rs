@@ -50,6 +50,8 @@ pub enum PlantedBug {
     StartBeforeAdmission,
     /// Breaks P4: blocks are unpinned while a slow reader has yet to take them.
     UnpinBeforeFlush,
+    /// Breaks deletion: a disk reports an erasure that it has not executed.
+    SkipErasure,
 }
 
 impl Scenario {

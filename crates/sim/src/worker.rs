@@ -280,7 +280,9 @@ impl<E: PayloadMode> Shard<E> {
                 worker.handle_ssd_write(now, *job, is_written);
             }
             Input::SsdErasure(job) => {
-                self.get_node_mut(node).disk.erase(&job);
+                if !self.is_planted(PlantedBug::SkipErasure) {
+                    self.get_node_mut(node).disk.erase(&job);
+                }
                 worker.handle_ssd_erasure(now, *job, true);
             }
             Input::Client(_) | Input::CloseListener | Input::Delete | Input::Decommission(_) => {}

@@ -133,6 +133,21 @@ fn the_checker_detects_an_eviction_during_a_read() {
     );
 }
 
+#[test]
+fn the_checker_detects_deleted_blocks_on_the_disk_of_a_worker_that_was_away() {
+    let faults = [
+        "6s:kill-old-disk:decode-0:3s",
+        "7s:delete:gateway-0",
+        "8s:kill:scheduler-0:1s",
+    ];
+    let mut scenario = create_scenario(2, 10, &faults);
+    scenario.workload.load_steps = vec![kvfleet_bench::LoadStep {
+        at: Duration::from_secs(7),
+        load: 0.0,
+    }];
+    assert_detected(scenario, PlantedBug::SkipErasure, ViolationKind::Leak);
+}
+
 /// One request, whose answer crosses a block boundary, loses a node after each of its frames.
 #[test]
 fn an_answer_survives_a_kill_at_every_frame_boundary() {
