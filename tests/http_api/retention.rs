@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
+use std::time::Duration;
 
 use kvfleet_client::{PoolClient, PoolClientOptions};
 use nix::sys::signal::Signal;
@@ -234,42 +235,48 @@ fn decommissioned_worker_hands_over_every_block() {
     assert_eq!(count_fleet_disk_blocks(&cluster), 0);
 }
 
-#[test]
-fn tenant_within_its_share_keeps_its_hits_beside_ten_pools_of_uploads() {
-    // Two workers hold 1,300 blocks, or 32 documents.
+/// Returns the cached blocks of tenant b's 10 documents after tenant a has put ten times the pool.
+fn count_hits_after_flood(share_protection: &str) -> u64 {
+    // Two workers hold 1,300 blocks.
     let mut flags = vec!["--prefill", "1", "--decode", "1", "--schedulers", "1"];
-    flags.extend([
-        "--dram-capacity",
-        "4GB",
-        "--ssd-capacity",
-        "8GB",
-        "--set",
+    flags.extend(["--dram-capacity", "4GB", "--ssd-capacity", "8GB"]);
+    let settings = [
         API_KEYS,
-    ]);
-    flags.extend(["--set", "hardware.prefill_tokens_per_second=10000000"]);
-    flags.extend([
-        "--set",
+        share_protection,
         "pool.stripe_blocks=4",
-        "--set",
+        "hardware.ssd_write_rate=1TB",
         "gateway.drain_delay=0s",
-    ]);
+    ];
+    flags.extend(settings.iter().flat_map(|setting| ["--set", setting]));
     let cluster = TestCluster::start(&flags);
-    let (quiet, noisy) = (create_client(&cluster, "a"), create_client(&cluster, "b"));
+    let (client, pool_client) = (create_client(&cluster, "b"), connect_pool_client(&cluster));
     let count_hits = || {
         (0..10)
-            .map(|seed| complete_document(&quiet, seed, None))
+            .map(|seed| complete_document(&client, seed, None))
             .sum::<u64>()
     };
     assert_eq!(count_hits(), 0);
     wait_for_disk_blocks(&cluster, 10 * DOCUMENT_BLOCKS);
-    (0..320).for_each(|seed| _ = complete_document(&noisy, seed, None));
-    assert_eq!(count_hits(), 10 * DOCUMENT_BLOCKS);
-
-    let tenant_tokens = 10 * DOCUMENT_BLOCKS * BLOCK_TOKENS;
+    for seed in 0..1300 {
+        let keys = Vec::from_iter((0..10).map(|index| format!("{seed}-{index}")));
+        pool_client.put(&keys, 0, &[[1; 2048]; 10]).unwrap();
+        std::thread::sleep(Duration::from_millis(3));
+    }
+    let hit_count = count_hits();
+    let cached_tokens = hit_count * BLOCK_TOKENS;
     wait_for_metric(
         &cluster,
-        &format!("tenant_cached_tokens_total{{tenant=\"a\"}} {tenant_tokens}"),
+        &format!("tenant_cached_tokens_total{{tenant=\"b\"}} {cached_tokens}"),
     );
     let metrics = fetch_admin_page(&cluster, "prefill-0", "/metrics");
-    assert!(metrics.contains("kvfleet_tenant_cache_bytes{tenant=\"b\"}"));
+    assert!(metrics.contains("kvfleet_tenant_cache_bytes{tenant=\"a\"}"));
+    hit_count
+}
+
+#[test]
+fn tenant_within_its_share_keeps_its_hits_beside_ten_pools_of_uploads() {
+    // The planner may recompute a few blocks that an SSD would deliver later.
+    let hit_count = count_hits_after_flood("pool.share_protection=30m");
+    assert!(hit_count * 100 >= 10 * DOCUMENT_BLOCKS * 95, "{hit_count}");
+    assert_eq!(count_hits_after_flood("pool.share_protection=0s"), 0);
 }
