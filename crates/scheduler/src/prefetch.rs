@@ -1,6 +1,35 @@
-//! Software prefetching, for loads whose addresses are known well before their use.
+//! Software prefetching in the index, for loads whose addresses are known well before their use.
 
-pub(crate) use kvfleet_protocol::prefetch::{prefetch_bytes, prefetch_line, prefetch_value};
+/// Starts loading the cache line at `address`, which need not be valid.
+#[inline]
+pub(crate) fn prefetch_line<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, and SSE is part of the x86-64 baseline.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
+/// Starts loading every cache line of `value`.
+#[inline]
+pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+#[inline]
+fn prefetch_bytes(start: *const u8, byte_count: usize) {
+    if byte_count == 0 {
+        return;
+    }
+    let end = start.wrapping_add(byte_count);
+    let mut line = start.map_addr(|address| address & !63);
+    while line < end {
+        prefetch_line(line);
+        line = line.wrapping_add(64);
+    }
+}
 
 /// One pass over a batch. Each pass reads what the one before loaded, and starts the loads that
 /// depend on it, so that the batch waits for memory once for each level of pointers.
