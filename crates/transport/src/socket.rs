@@ -21,6 +21,11 @@ fn create_socket(address: SocketAddr) -> io::Result<Socket> {
         None,
     )?;
     socket.set_tcp_nodelay(true)?;
+    // On a network, congestion control is the operator's choice. Loopback has no congestion, and
+    // BBR's pacing there costs a third of the throughput. Every user may select Reno.
+    if address.ip().to_canonical().is_loopback() {
+        let _ = socket.set_tcp_congestion(b"reno");
+    }
     Ok(socket)
 }
 
