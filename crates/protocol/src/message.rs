@@ -91,12 +91,12 @@ pub enum Message {
     Preconnect {
         workers: Vec<NodeId>,
     },
-
-    // Between a scheduler and a gateway or a worker.
-    Deletion(Box<DeletionMessage>),
-    Handover(Box<HandoverMessage>),
     /// Asks for a fetch of padding from `source`, which the worker reports like any fetch.
     Probe {
         source: NodeId,
     },
+
+    // Between a scheduler and a gateway or a worker.
+    Deletion(Box<DeletionMessage>),
+    Handover(Box<HandoverMessage>),
 }

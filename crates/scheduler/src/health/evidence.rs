@@ -30,13 +30,22 @@ pub(super) enum FetchEnd {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FetchOutcome {
     Normal,
+    /// Not bad, but too slow to show a recovery.
+    Marginal,
     Slow,
     Failed,
+}
+
+impl FetchOutcome {
+    pub fn is_bad(self) -> bool {
+        matches!(self, Self::Slow | Self::Failed)
+    }
 }
 
 /// Totals since the evidence was created, by [`FetchEnd`].
 #[derive(Clone, Copy, Default)]
 struct Totals {
+    marginal_count: u64,
     fetch_counts: [u64; 2],
     byte_counts: [u64; 2],
 }
@@ -65,6 +74,7 @@ pub(super) struct Summary {
     /// Slow or failed.
     pub bad_counts: [u64; 2],
     pub failed_count: u64,
+    pub marginal_count: u64,
     /// The slots that have a bad fetch.
     pub bad_slot_count: u64,
     /// From the first such slot to the last.
@@ -107,7 +117,8 @@ impl Evidence {
         }
         self.totals.fetch_counts[end as usize] += 1;
         self.totals.byte_counts[end as usize] += byte_count;
-        if outcome != FetchOutcome::Normal {
+        self.totals.marginal_count += u64::from(outcome == FetchOutcome::Marginal);
+        if outcome.is_bad() {
             self.bad_fetches.push_back(BadFetch {
                 slot,
                 peer,
@@ -138,6 +149,7 @@ impl Evidence {
         let mut summary = Summary {
             fetch_counts: subtract(self.totals.fetch_counts, start.fetch_counts),
             byte_counts: subtract(self.totals.byte_counts, start.byte_counts),
+            marginal_count: self.totals.marginal_count - start.marginal_count,
             ..Summary::default()
         };
         let recent = (self.bad_fetches.iter().rev()).take_while(|bad| bad.slot >= first_slot);

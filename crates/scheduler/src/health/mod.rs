@@ -28,7 +28,12 @@ use rates::DeviceRates;
 /// A fetch is slow from this network delay plus a multiple of the median delay. It is below TCP's
 /// least retransmission timeout, and above a host's usual scheduling stalls.
 const MIN_SLOW_DELAY: Duration = Duration::from_millis(120);
-/// That multiple, so that a fleet with long round trips has no slow fetches.
+/// A fetch is marginal from this network delay plus the multiple of the median. A probe on an idle
+/// link with this delay would queue under real load.
+const MIN_MARGINAL_DELAY: Duration = Duration::from_millis(40);
+/// A degraded worker does not return while more than this share of its fetches are marginal.
+const MAX_RECOVERY_MARGINAL_SHARE: f64 = 0.3;
+/// The multiple of the median delay in both limits, so that a fleet with long round trips has no slow fetches.
 const SLOW_DELAY_MEDIAN_FACTOR: f64 = 2.0;
 /// The step of the running estimate of the median delay, in seconds for each fetch.
 const MEDIAN_STEP_SECONDS: f64 = 1e-4;
@@ -163,7 +168,7 @@ impl HealthMonitor {
         sample: &FetchSample,
     ) {
         let (slot, outcome) = (to_slot(now), self.classify_fetch(sample));
-        if outcome != FetchOutcome::Normal {
+        if outcome.is_bad() {
             self.last_bad_slot = Some(slot);
         }
         let byte_count = u64::from(sample.byte_count);
@@ -238,9 +243,10 @@ impl HealthMonitor {
             &mut self.median_delay_seconds,
         );
         *median += MEDIAN_STEP_SECONDS.copysign(delay - *median);
-        match delay >= MIN_SLOW_DELAY.as_secs_f64() + SLOW_DELAY_MEDIAN_FACTOR * *median {
-            true => FetchOutcome::Slow,
-            false => FetchOutcome::Normal,
+        match delay - SLOW_DELAY_MEDIAN_FACTOR * *median {
+            excess if excess >= MIN_SLOW_DELAY.as_secs_f64() => FetchOutcome::Slow,
+            excess if excess >= MIN_MARGINAL_DELAY.as_secs_f64() => FetchOutcome::Marginal,
+            _ => FetchOutcome::Normal,
         }
     }
 
@@ -358,8 +364,10 @@ impl HealthMonitor {
             let health = &self.workers[&worker];
             let summarize = |slot_count| self.summarize_worker(health, slot, slot_count);
             let (recovery, recent) = (summarize(RECOVERY_SLOTS), summarize(SHORT_WINDOW_SLOTS));
-            let max_bad_count = 2.0 * fleet_bad_ratio * recovery.get_fetch_count() as f64;
-            let has_recovered = recovery.get_bad_count() as f64 <= max_bad_count
+            let fetch_count = recovery.get_fetch_count() as f64;
+            let has_recovered = recovery.get_bad_count() as f64
+                <= 2.0 * fleet_bad_ratio * fetch_count
+                && recovery.marginal_count as f64 <= MAX_RECOVERY_MARGINAL_SHARE * fetch_count
                 && (recovery.fetch_counts.iter()).all(|count| *count >= MIN_RECOVERY_FETCHES);
             // With no peer of its role left in use, it is better than nothing.
             let is_needed = !(self.workers.values())

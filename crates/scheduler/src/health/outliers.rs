@@ -15,6 +15,8 @@ const MIN_EXPECTED_BAD_RATIO: f64 = 0.005;
 const MIN_UNUSABLE_BAD_RATIO: f64 = 0.3;
 /// Bad fetches within fewer slots than this can come from one pause, which has already ended.
 const MIN_BAD_SPAN_SLOTS: u64 = 5;
+/// Bad fetches in fewer slots than this can come from a few lost packets.
+const MIN_BAD_SLOT_COUNT: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Severity {
@@ -108,6 +110,7 @@ pub(super) fn find_suspects(
             is_outlier: score >= MIN_OUTLIER_SCORE
                 && summary.has_several_bad_peers
                 && summary.bad_span_slots >= MIN_BAD_SPAN_SLOTS
+                && summary.bad_slot_count >= MIN_BAD_SLOT_COUNT
                 && (is_frequent || severity == Severity::Intermittent),
             summary,
         })

@@ -104,6 +104,22 @@ fn a_partitioned_machine_is_degraded_alone_and_returns_after_healing() {
 }
 
 #[test]
+fn a_slow_link_that_only_delays_its_probes_stays_degraded() {
+    let mut fleet = Fleet::new(20);
+    for (seconds, milliseconds) in [(2.0, 300), (20.0, 90)] {
+        fleet.run_for(seconds, |reader, source, _| {
+            match reader == 3 || source == 3 {
+                true => Some(Duration::from_millis(milliseconds)),
+                false => Some(NORMAL_DELAY),
+            }
+        });
+        assert_eq!(fleet.list_degraded_workers(), [3]);
+    }
+    fleet.run_for(6.0, |_, _, _| Some(NORMAL_DELAY));
+    assert_eq!((fleet.weights[3], fleet.degradation_count), (1.0, 1));
+}
+
+#[test]
 fn a_fault_at_one_end_is_attributed_to_that_end_in_a_small_fleet() {
     for is_source in [true, false] {
         let mut fleet = Fleet::new(5);

@@ -1,0 +1,61 @@
+# Measured peer health
+
+## Problem
+
+With one machine of eight degraded at 80+120, nothing adapted: 76% good with its link at 20 Mbit/s, and
+84% with 359 failed requests when it was cut off from other workers. Its reports kept arriving, and
+reports were the scheduler's only evidence.
+
+## The signal
+
+- **A fetch's rate** was the first idea, and is useless alone. Most streams wait for a prefill, an SSD or
+  the source's rate limiter, and a healthy hot source is slow by design.
+- **Active pings** between all workers see a partition, but a small packet passes a fair-queued slow
+  link almost undelayed, and they cost traffic when nothing is wrong.
+- **Network delay** (chosen). Each reply carries the time since its holder received the request. The
+  reader subtracts it from its own elapsed time, which needs no common clock, and leaves only the time
+  that the request and the reply spent in socket buffers, queues and retransmissions.
+
+## Attribution
+
+When 25 of 200 workers are cut off, every healthy worker also fails an eighth of its fetches. A fixed
+threshold cannot separate that from 5% loss, where the faulty worker has under a tenth bad. So the test
+is a likelihood ratio against the fetches that the worker took no part in, and outliers are removed
+worst first, each explaining its peers' bad fetches.
+
+- A score of 12 is reached by chance once in 160,000 tests, if fetches are independent. They are not:
+  one stall delays all of a worker's streams. The 8 s window therefore counts 100 ms slots, and both
+  windows need bad fetches 0.5 s apart.
+- A lossy worker stays a source. Dropping an eighth of the cache adds about 30% to prefill work, and a
+  retransmission costs 200 ms of a 2 s budget.
+- The first rule for escalating from intermittent to unusable reused the outlier test with the least
+  baseline. With only probes as evidence, 4 bad of 13 passed it, and lossy workers stopped being
+  sources. It now needs half of the fetches, and eight.
+
+## Recovery
+
+A slow start alone as the probe would send real requests into the fault every few seconds for as long
+as it lasts. Probes are fetches of padding, of a usual size and at about half the usual rate, so a shared
+slow link fails them, and they pause after a bad one so that they do not keep it saturated. Each
+scheduler counts the probes of the others, which it sees in the same reports.
+
+The SSD's speed comes from the holder, as bytes over the time with a read outstanding. A reader cannot
+tell a slow disk from a queue.
+
+## Results
+
+Simulator, 80+120 at load 0.7, 10 prefill and 15 decode workers degraded for 60 s, one run each:
+`simulate --prefill 80 --decode 120 --load 0.7 --duration 85s --fault 10s:KIND:prefill-0..9+decode-0..14:60s`.
+The share covers the whole fault, its first 2 s included. No run refused or failed a request.
+
+| Fault | Good during the fault | p99 TTFT of the run |
+| --- | --- | --- |
+| `kill`, for comparison | 100% | 0.31 s |
+| `slow-link=2%` | 99.89% | 0.32 s |
+| `slow-link=10%` | 99.66% | 1.02 s |
+| `partition-workers` | 100% | 0.32 s |
+| `packet-loss=5%` | 100% | 0.31 s |
+| `slow-disk=5%` (few SSD reads in so short a run) | 100% | 0.30 s |
+| `packet-loss=1%` on all nodes | 100% | 0.35 s |
+
+The milder slow link is the worse case, probably because single probes pass it.
