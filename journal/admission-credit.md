@@ -1,0 +1,54 @@
+# Admission credit
+
+## Problem
+
+A request has 2 s for its first token, but was refused if its plan took 30 ms. On 57 machines an
+admission took 17 ms at the median, and 3 to 8% of arrivals were refused by a fleet that had room. On one
+machine, schedulers or gateways that paused for 70 ms twice a second cost 7 to 10%, and a round trip of
+32 ms cost everything. The 50 ms promise is about refusals. Nothing required an admission to be as quick.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer for the plan | Then a refusal is late |
+| Admit every request whose plan is late | An overload during a stall, or dead schedulers, become failures after admission |
+| The scheduler grants each gateway a share of its headroom (chosen) | Bounded in amount and in time |
+| The same, with each grant booked as load in the planner | Not built. Credit is almost never spent, so booking it would refuse bursts that fit. Grants are instead equal shares of one headroom figure, each replacing the last, and that figure fills prefill queues to only half of the first-token target. The step to load 3 below shows no cost. |
+
+## Details that mattered
+
+- The gateway cannot know what is cached, so it charges the whole prompt. I expected that to be too
+  strict on 8+12 workers with three gateways, and planned to scale it by the measured miss ratio. With the last
+  request allowed to overdraw, no request was refused at load 0.8, so there is no such estimate.
+- A grant that was computed before the scheduler read the waiting requests would pay for them twice.
+  The gateway subtracts what has no plan yet from every new grant.
+- Grants still arrive through a partition towards the scheduler. They are ignored once a reply is 50 ms
+  overdue, so the credit expires.
+- My first version used credit when a scheduler answered `Unavailable`. A gateway that is cut off from
+  one pool would then admit and fail requests for as long as the cut lasts. Credit covers only silence.
+- A tight deadline gets no credit. The scheduler might have refused it, and a refusal must not turn
+  into a failure.
+- A refusal that arrives after the admission is for a request that the scheduler took as new. The
+  gateway asks again with `is_credited`, which is never refused.
+- The simulator dated a request's arrival at the end of its gateway's pause, which hid the problem there:
+  it showed 99.7% good under gateway stalls, where real processes had 90%.
+- The round-trip estimate was capped at 25 ms. Uncapped, a 32 ms network stops hedging, and its plans
+  arrive before the cutoff, which moves to at most 40 ms. Credit covers only the first second, until the
+  estimate has converged.
+
+## Results
+
+Simulator, 8+12 workers, load 0.8, 60 s, seed 1. The planner was the same before and after.
+
+| | Before | After | Admitted on credit |
+| --- | --- | --- | --- |
+| Schedulers pause 70 ms each 500 ms: good during the stalls | 90.9% | 100% | 272 of 4,300 |
+| Gateways do | Not comparable, see above | 100% | 203 |
+| 32 ms round trip | 0% | 100% | 59 |
+| 1% loss everywhere | 99.4% | 100% | 1 |
+| Every scheduler loses power: admitted and failed | 0 | 12, or 0.25 s of arrivals | 12 |
+
+With a step from load 0.5 to 3, 99.04% of admitted requests were good without stalls and 99.14% with them,
+34 of them on credit. With the planner of [one cost model](cost-model.md) it is 99.84% and 99.91%. In
+sustained overload the only tenant is over its share and has no credit, so a stall refuses as before.

@@ -1,0 +1,50 @@
+# Gaps between chunks: the playout buffer
+
+## Problem
+
+With credit and measured health, 80+120 workers on 17 machines refused nothing and failed nothing, with or
+without degradations. Every request that was not good had one gap between chunks of over 250 ms:
+
+| Stream interval 100 ms, one run | Good |
+| --- | --- |
+| No fault, load 1.0 | 99.66% |
+| Arrivals in the 12 s before a machine's link was capped | 95.0% |
+| 5% loss on one machine | 99.27% |
+
+A host that stalls for 130 ms spoils every stream on it, and so does a packet that waits for its
+retransmission timeout.
+
+A crash has the same effect, and replanning cannot fix it. At load 0.8 a decode worker has 30 streams of 2.1 GB
+each. The other eleven links need 120 ms to take them if the load is perfectly even, and a prompt at
+the 99th percentile needs about 190 ms of one link by itself. The step before the crash, the plan and the first
+step after it add 60 ms. That is 250 ms with nothing to recompute and nothing on SSD. The simulator gave a
+median of 199 ms and a p99 of 509 ms with full-size caches, and 225 and 803 ms with a tenth of them.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A standby copy of each stream on a second decode worker | Not built: it doubles the handoffs and the pinned memory |
+| Hold back two or three tokens, and send one each 200 ms in a stall | Rejected: it would satisfy the gap limit, and a reader would still see the stream stop |
+| Hold back enough tokens to go on at `requests.token_interval_target` (chosen) | Decode makes a token in 20 to 28 ms, and the target is 50 ms. The difference fills the reserve in the first half second. |
+
+The cost is that the middle of an answer reaches the client up to 12 tokens, about 250 ms, later, and a stop
+string is noticed that much later. The first and the last token are not delayed, so TTFT and total time stay.
+
+Without a stream interval each decode step is sent as it comes, which the API promises, so there is no
+reserve there, and a crash stalls streams as before.
+
+One scan of the open requests each 25 ms finds the stalled streams. A timer for each would move ten times a
+second.
+
+## Results
+
+Simulator, 8+12, load 0.8, a tenth of the caches, each decode worker killed once, 351 streams moved:
+
+| Stream interval 100 ms | Good | p99 of each request's longest gap | Longest gap |
+| --- | --- | --- | --- |
+| No reserve | 96.41% | 450 ms | 978 ms |
+| 600 ms of reserve | 99.94% | 171 ms | 379 ms |
+
+p99 TTFT is 817 ms in both. The reserve does nothing for a stall of the gateway's own machine, or of the path
+from it to the client.
