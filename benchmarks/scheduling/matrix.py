@@ -26,25 +26,7 @@ POLICIES = ["kvfleet", "mooncake", "local-cache", "least-loaded"]
 WORKLOADS = ["rated", "decode-bound", "tight-deadlines"]
 OVERLOADS = [1.2, 1.5, 2, 3]
 RATED_LOADS = [0.25, 0.5, 0.75, 0.85, 0.9, 0.95, 1, 1.1, 1.125, 1.15]
-ALTERNATIVES = {
-    "rated-1": [
-        "queue_order=fifo",
-        "prefill_scoring=lmetric",
-        "split_mode=never",
-        "split_mode=always",
-    ],
-    "rated-1.5": [
-        "shedding=infeasible",
-        "split_mode=always",
-        "decode_forecast=none",
-        "decode_forecast=mean",
-    ],
-    "decode-bound-1.5": [
-        "decode_packing=least-loaded",
-        "decode_forecast=none",
-        "decode_forecast=mean",
-    ],
-}
+ALTERNATIVES = {"rated-1": ["split_mode=never"], "rated-1.5": ["split_mode=never"]}
 SIMULATED_COMMAND = "simulate --jobs 1 --report-delay 300ms --jitter 10%"
 # Small enough for 40+60 workers on eight cores.
 REAL_COMMAND = (
@@ -74,6 +56,10 @@ def list_scenarios(args: argparse.Namespace) -> Iterator[tuple[str, str]]:
     }
     if not args.real:
         compared["stragglers"] = f"{steady} --load 0.9 --stragglers 5%"
+        compared["flood"] = (
+            "--prefill 8 --tenants flood:0.000001,other:1 --warm-up 60s"
+            " --burst 47 --burst-tokens 20 --burst-output-tokens 995000"
+        )
         compared["restarts"] = f"{steady} --restarts-per-minute 1%"
     for prefill in [2, 8]:
         compared[f"million-tokens-{prefill}"] = (

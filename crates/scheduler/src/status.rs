@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::index::IndexSize;
+pub use crate::planner::PredictionErrors;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SchedulerStatus {
@@ -158,6 +159,8 @@ pub struct Overview {
     pub booking_count: u64,
     pub queued_event_count: u64,
     pub index: IndexSize,
+    #[serde(default)]
+    pub prediction_errors: PredictionErrors,
     pub totals: Totals,
 }
 

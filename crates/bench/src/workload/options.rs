@@ -186,6 +186,9 @@ pub struct WorkloadOptions {
     #[arg(long, value_name = "TOKENS", default_value_t = 80_000,
         value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
     pub burst_tokens: u32,
+    /// Length of each answer in the burst, with ignore_eos [default: natural answers]
+    #[arg(long, value_name = "TOKENS", value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
+    pub burst_output_tokens: Option<u32>,
     /// When the burst arrives [default: at the end of the warm-up]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub burst_at: Option<Duration>,

@@ -122,6 +122,21 @@ pub(super) fn create_fixed_arrivals(
         });
         let prompt = [document].into_iter().chain(question).collect();
         let shared_tokens = if number == 0 { 0 } else { document.token_count };
+        if let Some(max_tokens) = options.burst_output_tokens {
+            let limits = OutputLimits {
+                max_tokens,
+                min_tokens: 0,
+                ignore_eos: true,
+            };
+            return ScheduledRequest::new(
+                burst_at,
+                RequestClass::Burst,
+                0,
+                prompt,
+                limits,
+                shared_tokens,
+            );
+        }
         create_arrival(
             options.workload,
             burst_at,

@@ -147,31 +147,16 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// A scheduler never sheds an admitted request, so on the small side of a partition it queues
-    /// them all on a few workers, where they would stay after healing. Such a request waits here
-    /// instead, and accepts a slower plan the longer it has waited.
-    fn is_plan_too_slow(&self, now: Timestamp, slot: usize, plan: &Plan) -> bool {
-        let request = &self.requests[slot];
-        let waited = now - request.unplaced_since;
-        !request.output.is_empty()
-            && waited < Duration::from_secs(10)
-            && plan.predicted_first_token_after > self.config.first_token_target + waited / 4
-    }
-
     fn reserve_workers(&mut self, now: Timestamp, slot: usize, scheduler: NodeId, plan: Arc<Plan>) {
         let assignments = std::iter::once(&plan.decode).chain(&plan.prefill);
         let workers = assignments.map(|assignment| assignment.worker);
         let is_usable = workers.clone().all(|worker| self.workers.is_usable(worker));
-        let is_too_slow = self.is_plan_too_slow(now, slot, &plan);
         let request = &mut self.requests[slot];
         let deadline_after = request.get_failure_time() - now;
         let Some(placement) = &mut request.placement else {
             return;
         };
         placement.booking_schedulers.push(scheduler);
-        if is_too_slow {
-            return self.handle_refusal(now, slot, Refusal::WorkersBusy);
-        }
         if !is_usable {
             return self.retry_placement(now, slot);
         }

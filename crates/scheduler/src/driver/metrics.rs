@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::PlanReply;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -13,7 +13,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
-use crate::status::Overview;
+use crate::status::{Overview, PredictionErrors};
 
 const DURATION_BUCKETS: [f64; 16] = [
     5e-6, 1e-5, 1.5e-5, 2e-5, 3e-5, 4e-5, 5e-5, 6e-5, 8e-5, 1e-4, 2e-4, 5e-4, 1e-3, 2e-3, 5e-3,
@@ -179,6 +179,23 @@ impl Collector for OverviewCollector {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             ConstCounter::new(value).encode(metric)?;
         }
+        let errors = overview.prediction_errors;
+        let bounds = PredictionErrors::UPPER_BOUNDS.into_iter().chain([f64::MAX]);
+        let buckets = Vec::from_iter(bounds.zip(errors.counts));
+        let help = "Time of the first token less its prediction, for requests planned here.";
+        encoder
+            .encode_descriptor(
+                "first_token_error_seconds",
+                help,
+                None,
+                MetricType::Histogram,
+            )?
+            .encode_histogram::<NoLabelSet>(
+                errors.sum_seconds,
+                errors.counts.iter().sum(),
+                &buckets,
+                None,
+            )?;
         let help = "Known workers by role and state.";
         let mut family = encoder.encode_descriptor("workers", help, None, MetricType::Gauge)?;
         for (role, counts) in [

@@ -1,5 +1,7 @@
 //! Compares predicted first tokens with reported ones, and derives the margin that plans leave.
 
+use serde::{Deserialize, Serialize};
+
 /// The least margin, and the step by which a missed budget widens it, as a share of the first-token
 /// target.
 const MARGIN_STEP_SHARE: f64 = 0.02;
@@ -17,10 +19,10 @@ pub struct Prediction {
 }
 
 /// A histogram of the first tokens' times less their predictions.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PredictionErrors {
     /// The errors up to each of `UPPER_BOUNDS` and above the one before, then those above all.
-    pub counts: [u64; Self::UPPER_BOUNDS.len() + 1],
+    pub counts: [u64; PredictionErrors::UPPER_BOUNDS.len() + 1],
     pub sum_seconds: f64,
 }
 

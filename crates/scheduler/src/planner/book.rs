@@ -43,12 +43,11 @@ impl PlanBooking<'_> {
     /// Returns the time up to which later plans may delay `assignment`.
     fn get_promised_time(&self, assignment: &Assignment) -> f64 {
         let decode = &self.plan.decode;
-        let slack = decode.due_after.saturating_sub(decode.ready_after);
-        self.origin_time
-            + (assignment
+        self.get_ready_time(assignment)
+            + decode
                 .due_after
-                .min(assignment.ready_after.saturating_add(slack)))
-            .as_secs_f64()
+                .saturating_sub(decode.ready_after)
+                .as_secs_f64()
     }
 
     /// Returns a transfer of `block_count` stored blocks for `assignment`.
@@ -57,7 +56,9 @@ impl PlanBooking<'_> {
             block_count,
             release_time: self.start_time,
             supply_time: self.start_time,
-            latest_end: self.get_promised_time(assignment),
+            latest_end: self
+                .get_promised_time(assignment)
+                .min(self.origin_time + assignment.due_after.as_secs_f64()),
         }
     }
 }

@@ -260,6 +260,25 @@ impl PlanContext<'_> {
         self.sources.get_local_blocks(self.index, worker)
     }
 
+    /// Returns when `worker` has received the blocks that other requests are bringing to it.
+    pub fn predict_arrival_time(&self, worker: WorkerIndex) -> f64 {
+        let in_flight = self.sources.get_in_flight_sources().iter();
+        let awaited = in_flight
+            .filter(|source| source.worker == worker)
+            .filter(|source| {
+                let stored = self.sources.get_stored_blocks(self.index, worker);
+                stored.count_blocks(&source.blocks, Some(Tier::Dram)) < source.blocks.end
+            });
+        let Some(ready_time) = awaited
+            .filter_map(|source| source.ready_time)
+            .reduce(f64::max)
+        else {
+            return self.now;
+        };
+        // Those requests may be ready much later, once they have computed blocks of their own.
+        ready_time.min(self.now + self.fleet[worker].ingress.get_backlog_seconds(self.now))
+    }
+
     /// Returns the candidates of `role` with the longest holdings in DRAM.
     pub fn find_holders(&self, role: Role) -> SmallVec<[WorkerIndex; 16]> {
         let count = CANDIDATES_PER_KIND;

@@ -331,7 +331,6 @@ impl Planner {
         self.pool.select_home(first_key)
     }
 
-    #[expect(dead_code, reason = "the metric is not exported yet")]
     pub fn get_prediction_errors(&self) -> PredictionErrors {
         self.accuracy.errors
     }

@@ -87,6 +87,7 @@ impl Scheduler {
 
     pub fn get_overview(&self) -> Overview {
         let mut overview = Overview {
+            prediction_errors: self.planner.get_prediction_errors(),
             is_ready: self.readiness.heartbeat.is_ready,
             is_index_complete: self.readiness.heartbeat.is_index_complete,
             peer_worker_count: self.readiness.get_peer_worker_count(),

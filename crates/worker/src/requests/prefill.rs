@@ -19,8 +19,8 @@ use crate::range_set::RangeSet;
 
 pub(super) struct PrefillRequests {
     block_tokens: u32,
-    /// A checked request that waits this long for its first chunk is aborted, so that its gateway
-    /// asks for a new plan.
+    /// A checked request that waits this long for its first chunk, and is overdue, is aborted, so
+    /// that its gateway asks for a new plan.
     starvation_timeout: Duration,
     /// As learned.
     pub cost: ComputeCost,
@@ -377,6 +377,7 @@ impl PrefillRequests {
         for (id, request) in self.requests.iter().take(self.requests.len()) {
             let is_starved = !request.has_started_chunk
                 && request.is_runnable()
+                && now > request.target_priority.due_at
                 && now - request.queued_at > self.starvation_timeout
                 && request.attempt.is_admission_checked();
             match (is_starved.then_some(AbortReason::TooLate)).or(request.attempt.check_expiry(now))

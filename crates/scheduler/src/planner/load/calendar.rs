@@ -3,12 +3,17 @@
 //! The device serves the earliest due time first, and can be preempted. Such an order meets every
 //! due time if any order does, so the calendar only has to keep one feasible order.
 
+use std::collections::VecDeque;
+
 use smallvec::SmallVec;
 
 use super::average::DecayingRate;
 
 /// A calendar with more intervals merges its two closest ones.
 const MAX_INTERVALS: usize = 16;
+
+/// A saturated device gives the other sixteenth of its time to background copies.
+const FOREGROUND_SHARE: f64 = 15.0 / 16.0;
 
 /// A busy time.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +45,8 @@ pub struct Calendar {
     /// Sorted and disjoint.
     intervals: SmallVec<[Interval; 4]>,
     utilization: DecayingRate,
+    /// The time and the length of each booking since the last report was written.
+    recent_bookings: VecDeque<(f64, f64)>,
 }
 
 impl Calendar {
@@ -48,6 +55,7 @@ impl Calendar {
         Self {
             seconds_per_block,
             intervals: SmallVec::new(),
+            recent_bookings: VecDeque::new(),
             utilization: DecayingRate::new(window_seconds),
         }
     }
@@ -78,7 +86,10 @@ impl Calendar {
     /// Returns when `block_count` blocks that exist at `release_time` can have passed, without
     /// making a booked transfer late.
     pub fn predict_finish_time(&self, release_time: f64, block_count: u32) -> f64 {
-        let (mut time, mut seconds) = (release_time, self.convert_to_seconds(block_count));
+        let (mut time, mut seconds) = (
+            release_time,
+            self.convert_to_seconds(block_count) / FOREGROUND_SHARE,
+        );
         for interval in &self.intervals {
             if interval.end > time {
                 let gap = (interval.start - time).max(0.0);
@@ -96,15 +107,16 @@ impl Calendar {
         if transfer.block_count == 0 {
             return transfer.release_time;
         }
-        let seconds = self.convert_to_seconds(transfer.block_count);
+        let seconds = self.convert_to_seconds(transfer.block_count) / FOREGROUND_SHARE;
         self.utilization.add_amount(now, seconds);
+        self.recent_bookings.push_back((now, seconds));
         self.intervals.retain(|interval| interval.end > now);
         let release_time = self.find_latest_release(transfer.supply_time, seconds);
         let release_time = release_time.max(transfer.release_time);
         self.insert_work(release_time, seconds, transfer.latest_end)
     }
 
-    /// Books the part of a reported backlog that the calendar lacks. Forgets a queue that is over
+    /// Books the work that a report and the bookings since imply, and the calendar lacks. Forgets a queue that is over
     /// `tolerance_seconds` longer than the reported one, as after many cancelled attempts.
     pub fn reconcile_backlog(
         &mut self,
@@ -113,16 +125,22 @@ impl Calendar {
         backlog_blocks: f64,
         tolerance_seconds: f64,
     ) {
-        let reported_end = (report_time + backlog_blocks * self.seconds_per_block).max(now);
+        while self
+            .recent_bookings
+            .pop_front_if(|booking| booking.0 <= report_time)
+            .is_some()
+        {}
+        let recent_seconds: f64 = self.recent_bookings.iter().map(|booking| booking.1).sum();
+        let reported_end =
+            (report_time + backlog_blocks * self.seconds_per_block + recent_seconds).max(now);
         self.intervals.retain(|interval| interval.end > now);
         let missing_seconds = reported_end - now - self.get_backlog_seconds(now);
-        let latest_end = reported_end + tolerance_seconds;
         if missing_seconds > 0.0 {
             self.insert_work(now, missing_seconds, now);
-        } else if self.get_free_time(now) > latest_end + tolerance_seconds {
+        } else if self.get_free_time(now) > reported_end + tolerance_seconds {
             self.intervals.retain(|interval| {
-                interval.end = interval.end.min(latest_end);
-                interval.start < latest_end
+                interval.end = interval.end.min(reported_end);
+                interval.start < reported_end
             });
         }
     }

@@ -19,7 +19,7 @@ pub const SAFE_DEVIATIONS: f64 = 2.5;
 /// The number of steps between visits of all running sequences, to record their tokens.
 const RECORDING_STEPS: u64 = 32;
 /// A forecast is rebuilt after this time for each of its sequences, which bounds the CPU time.
-const REBUILD_SECONDS_PER_SEQUENCE: f64 = 0.5e-3;
+const REBUILD_SECONDS_PER_SEQUENCE: f64 = 1e-3;
 
 /// A sequence that a plan puts on a worker.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +65,8 @@ pub struct DecodeLoad {
     forecast_time: f64,
     /// The forecast's step time, which is that of a full batch.
     forecast_step_seconds: f64,
+    /// Whether a sequence outlasts the forecast's horizon, as of the forecast.
+    pub has_lasting_sequence: bool,
 }
 
 impl Sequence {
@@ -76,6 +78,12 @@ impl Sequence {
             start_step: None,
             recorded_tokens: 0,
         }
+    }
+
+    /// Returns whether the sequence has outlasted the forecast's horizon, or is certain to.
+    fn is_lasting(&self, step_count: u64) -> bool {
+        let output_tokens = self.count_output_tokens(step_count).unwrap_or(0);
+        f64::from(output_tokens.max(get_certain_tokens(self.booking.limits))) > HORIZON_STEPS
     }
 
     /// Returns `None` unless the sequence runs.
@@ -104,6 +112,7 @@ impl DecodeLoad {
             forecast: MemoryForecast::new(0.0),
             forecast_time: now,
             forecast_step_seconds: 0.0,
+            has_lasting_sequence: false,
         };
         load.forecast_step_seconds = load.predict_full_step_seconds();
         load
@@ -208,8 +217,7 @@ impl DecodeLoad {
                 let tokens = f64::from(booking.prompt_tokens) + f64::from(output_tokens);
                 let sum = sums.entry(booking.tenant).or_default();
                 sum.0 += tokens;
-                if f64::from(output_tokens.max(get_certain_tokens(booking.limits))) > HORIZON_STEPS
-                {
+                if sequence.is_lasting(self.reported_steps) {
                     sum.1 += tokens;
                 }
             }
@@ -357,6 +365,8 @@ impl DecodeLoad {
             );
         }
         self.forecast = forecast;
+        self.has_lasting_sequence =
+            (self.sequences.values()).any(|sequence| sequence.is_lasting(self.reported_steps));
     }
 
     fn record_running_tokens(&mut self, lengths: &mut OutputLengths) {

@@ -23,13 +23,16 @@ impl SequenceShape {
         let certain_end = (self.start_step + get_certain_tokens(self.limits) as f32).max(0.0);
         let end = self.start_step + self.limits.max_tokens as f32;
         let survival = lengths.get_survival_curve((certain_end - self.start_step) as u32);
-        let mut lower = 0;
+        let (mut lower, mut is_first) = (0, self.start_step > 0.0);
         for (point, &step) in FORECAST_STEPS.iter().enumerate() {
             if step < self.start_step {
                 continue;
             }
             let exposed_steps = step - certain_end;
-            let probability = if step >= end {
+            // A sequence that starts and ends between two points counts at the second.
+            let probability = if std::mem::take(&mut is_first) {
+                1.0
+            } else if step >= end {
                 return;
             } else if exposed_steps <= 0.0 {
                 1.0

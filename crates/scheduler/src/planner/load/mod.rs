@@ -35,6 +35,9 @@ use crate::WorkerIndex;
 
 /// A booking ends if a report written this long after it does not list its attempt.
 const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
+/// No plan queues a transfer for this many first-token targets, so a longer backlog that no report
+/// shows is that of cancelled attempts.
+const UNREPORTED_BACKLOG_TARGETS: f64 = 4.0;
 /// The link rate that is assumed for a worker without rate limiters, in bytes per second.
 const UNLIMITED_LINK_RATE: f64 = 50e9;
 /// The SSD read rate that is assumed for a worker without rate limiters, in bytes per second.
@@ -304,7 +307,7 @@ impl Fleet {
     ) {
         let (block_bytes, tolerance_seconds) = (
             self.block_bytes as f64,
-            self.targets.first_token_seconds * 2.0,
+            self.targets.first_token_seconds * UNREPORTED_BACKLOG_TARGETS,
         );
         self.update_worker(now, worker, |view, lengths| {
             let load = &report.load;

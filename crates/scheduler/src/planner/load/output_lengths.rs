@@ -5,18 +5,18 @@ use std::ops::Range;
 use kvfleet_protocol::OutputLimits;
 
 /// The number of future steps at which decode memory is forecast.
-pub const POINT_COUNT: usize = 36;
-/// Those steps: 4 apart at first, and then each about a quarter later than the one before.
+pub const POINT_COUNT: usize = 64;
+/// Those steps: 2 apart at first, and then each about an eighth later than the one before.
 pub const FORECAST_STEPS: [f32; POINT_COUNT] = {
     let mut steps = [0.0; POINT_COUNT];
     let mut point = 1;
     while point < POINT_COUNT {
-        steps[point] = steps[point - 1] * 1.22 + 4.0;
+        steps[point] = steps[point - 1] * 1.12 + 2.0;
         point += 1;
     }
     steps
 };
-/// The last step that is forecast, about 19,000.
+/// The last step that is forecast, about 21,000.
 pub const HORIZON_STEPS: f64 = FORECAST_STEPS[POINT_COUNT - 1] as f64;
 
 /// Bucket `b` covers the output tokens after the first `2^b - 1`, up to `2^(b+1) - 1`.

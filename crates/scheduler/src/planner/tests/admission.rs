@@ -64,7 +64,7 @@ fn idle_fleet_admits_every_deadline_that_it_can_meet() {
 }
 
 #[test]
-fn resumed_request_is_placed_on_a_full_fleet() {
+fn full_fleet_defers_a_stalled_request_and_places_a_credited_one() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
     let refusal = (0..10).find_map(|document| harness.plan_document(document, 80_000).err());
     assert_eq!(refusal, Some(RefusalReason::PrefillOverload));
@@ -77,37 +77,133 @@ fn resumed_request_is_placed_on_a_full_fleet() {
         is_resumed: true,
         ..harness.create_request(21, 80_000)
     };
+    assert_eq!(harness.plan(&request), Err(RefusalReason::PrefillOverload));
+    let request = PlanRequest {
+        is_credited: true,
+        ..request
+    };
     assert!(harness.plan(&request).is_ok());
+}
+
+#[test]
+fn stalled_requests_leave_prefill_time_to_new_ones() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 20, 100);
+    let mut admitted_counts = [0.0; 2];
+    for tick in 0..10_000_u32 {
+        harness.advance_time(Duration::from_millis(1));
+        harness.send_report(20 + tick % 100, Duration::ZERO, &WorkerReport::default());
+        // Stalled requests retry nine times as often as new ones arrive.
+        let is_resumed = tick % 10 > 0;
+        let request = PlanRequest {
+            is_resumed,
+            ..harness.create_request(tick.into(), 60_000)
+        };
+        let is_admitted = harness.plan(&request).is_ok();
+        admitted_counts[usize::from(is_resumed)] += f64::from(is_admitted && tick > 3000);
+    }
+    let [new, stalled] = admitted_counts;
+    assert!(
+        (0.25..0.45).contains(&(new / (new + stalled))),
+        "{admitted_counts:?}"
+    );
+}
+
+/// Returns a report of `count` sequences of `tenant` that have run for `step_count` steps.
+fn create_batch_report(
+    tenant: u64,
+    count: u32,
+    prompt_tokens: u32,
+    max_tokens: u32,
+    step_count: u64,
+) -> WorkerReport {
+    let limits = OutputLimits {
+        max_tokens,
+        min_tokens: 0,
+        ignore_eos: true,
+    };
+    let mut report = WorkerReport::default();
+    report.counters.decode_steps = step_count;
+    // Without busy time, the worker would seem infinitely fast.
+    report.counters.busy_time = Duration::from_millis(12 * step_count);
+    for number in 0..count {
+        let attempt = AttemptId {
+            request: RequestId(u64::MAX),
+            number,
+        };
+        report.updates.extend([
+            AttemptUpdate::Reserved {
+                tenant: TenantId(tenant),
+                attempt,
+                prompt_tokens,
+                limits,
+            },
+            AttemptUpdate::DecodeStarted {
+                attempt,
+                at_step: 0,
+            },
+        ]);
+    }
+    report
+}
+
+#[test]
+fn very_long_answers_block_memory_only_as_they_grow_and_then_yield() {
+    let plan_after_steps = |step_count, tenant| {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+        harness.send_report(
+            1,
+            Duration::ZERO,
+            &create_batch_report(7, 5, 20, 995_000, step_count),
+        );
+        let request = PlanRequest {
+            tenant: TenantId(tenant),
+            ..harness.create_request(1, 200_000)
+        };
+        harness.plan(&request).map(|plan| plan.preempted_tenant)
+    };
+    assert_eq!(plan_after_steps(100, 0), Ok(None));
+    assert_eq!(plan_after_steps(790_000, 0), Ok(Some(TenantId(7))));
+    assert_eq!(
+        plan_after_steps(790_000, 7),
+        Err(RefusalReason::OverFairShare)
+    );
+}
+
+#[test]
+fn sequence_is_refused_if_the_batch_would_outgrow_the_memory_during_its_answer() {
+    let is_admitted = |max_tokens| {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+        harness.send_report(
+            1,
+            Duration::ZERO,
+            &create_batch_report(0, 1000, 100, 5000, 0),
+        );
+        let mut request = harness.create_request(1, 1000);
+        (request.limits.max_tokens, request.limits.ignore_eos) = (max_tokens, true);
+        request.deadline_after = Duration::from_secs(1000);
+        harness.plan(&request).is_ok()
+    };
+    assert!(is_admitted(1000));
+    assert!(!is_admitted(5000));
+}
+
+#[test]
+fn burst_that_fits_the_target_is_served_whole() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 40, 60);
+    // 1.5 s of the pool's time.
+    for document in 0..160 {
+        assert!(
+            harness.plan_document(document, 60_000).is_ok(),
+            "{document}"
+        );
+    }
 }
 
 #[test]
 fn forecast_counts_on_sequences_that_end_in_time() {
     let is_admitted = |max_tokens| {
         let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-        let limits = OutputLimits {
-            max_tokens,
-            min_tokens: 0,
-            ignore_eos: true,
-        };
-        let mut report = WorkerReport::default();
-        for number in 0..39 {
-            let attempt = AttemptId {
-                request: RequestId(u64::MAX),
-                number,
-            };
-            report.updates.extend([
-                AttemptUpdate::Reserved {
-                    tenant: Default::default(),
-                    attempt,
-                    prompt_tokens: 100_000,
-                    limits,
-                },
-                AttemptUpdate::DecodeStarted {
-                    attempt,
-                    at_step: 0,
-                },
-            ]);
-        }
+        let report = create_batch_report(0, 39, 100_000, max_tokens, 0);
         harness.send_report(1, Duration::ZERO, &report);
         harness.plan_document(1, 150_000).is_ok()
     };
@@ -173,7 +269,7 @@ fn nothing_is_shed_below_capacity() {
 }
 
 #[test]
-fn shedding_is_even_across_lengths_and_fills_the_pool() {
+fn long_prompts_keep_a_share_and_the_pool_is_full() {
     let [short, long] = measure_admitted_shares([
         Stream {
             prompt_tokens: 20_000,
@@ -184,8 +280,9 @@ fn shedding_is_even_across_lengths_and_fills_the_pool() {
             ..STREAM
         },
     ]);
-    assert_close(short, 0.5, 0.04);
-    assert_close(long, 0.5, 0.04);
+    let overall = (10.0 * short + long) / 11.0;
+    assert!(long > overall / 2.0, "{long} against {overall}");
+    assert_close(short + long, 1.0, 0.04);
 }
 
 #[test]

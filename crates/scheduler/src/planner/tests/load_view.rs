@@ -3,7 +3,7 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::planner::PlannerRng;
-use crate::planner::load::OutputLengths;
+use crate::planner::load::{Calendar, OutputLengths, Transfer};
 
 fn create_queue_report(attempt: AttemptId, remaining_tokens: u32) -> WorkerReport {
     let prefill_queue = vec![QueuedPrefill {
@@ -72,6 +72,8 @@ fn report_clears_the_ssd_backlog_of_cancelled_attempts() {
         for worker in 0..3 {
             harness.send_report(worker, Duration::from_millis(300), &WorkerReport::default());
         }
+        // The price of the SSD follows its recent bookings, and falls more slowly.
+        harness.advance_time(Duration::from_secs(5));
         let plan = harness.plan_document(1, 200_000).unwrap();
         assert_close(
             plan.predicted_first_token_after.as_secs_f64(),
@@ -155,7 +157,7 @@ fn standby_books_a_shared_plan_like_its_author_and_only_once() {
 }
 
 #[test]
-fn learned_speed_steers_long_prompts_away_from_a_straggler() {
+fn learned_speed_gives_a_straggler_less_work() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 3, 1);
     for second in 1..=5 {
         let counters = WorkerCounters {
@@ -173,12 +175,118 @@ fn learned_speed_steers_long_prompts_away_from_a_straggler() {
         );
     }
     assert_close(harness.get_summary(1).relative_speed, 0.5, 0.01);
-    for document in 0..2 {
-        assert_ne!(
-            harness.plan_document(document, 60_000).unwrap().prefill[0].worker,
-            get_id(1)
-        );
+    for document in 0..4 {
+        harness.plan_document(document, 60_000).unwrap();
     }
+    let [fast, slow] = [0, 1].map(|worker| harness.get_summary(worker));
+    let count_work =
+        |summary: &WorkerSummary| summary.prefill_backlog_seconds * summary.relative_speed;
+    assert!(
+        count_work(&slow) < count_work(&fast) * 0.6,
+        "{slow:?} {fast:?}"
+    );
+}
+
+#[test]
+fn growth_of_prefill_time_with_the_context_is_learned() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let (mut report, mut rng) = (WorkerReport::default(), PlannerRng::seed_from_u64(1));
+    // A token at a context of 128,000 takes four times as long as the first.
+    let get_seconds_per_token = |context: f64| (1.0 + 3.0 * context / 128_000.0) / 160_000.0;
+    for _ in 0..300 {
+        let (context, counters) = (rng.random_range(0..60_000), &mut report.counters);
+        counters.prefill_charged_tokens += 4096;
+        counters.prefill_context_token_products += 4096 * context;
+        let seconds = 4096.0 * get_seconds_per_token(context as f64) * rng.random_range(0.9..1.1);
+        counters.busy_time += Duration::from_secs_f64(seconds);
+        harness.send_report(0, Duration::ZERO, &report);
+    }
+    harness.plan_document(1, 128_000).unwrap();
+    let expected_seconds = 128_000.0 * get_seconds_per_token(64_000.0);
+    assert_close(
+        harness.get_summary(0).prefill_backlog_seconds,
+        expected_seconds,
+        0.1,
+    );
+}
+
+#[test]
+fn missed_budgets_are_counted_and_widen_the_margin() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let old_margin = harness.planner.accuracy.get_margin_seconds();
+    let request = harness.create_request(1, 260_000);
+    harness.plan(&request).unwrap();
+    harness.advance_time(Duration::from_millis(2100));
+    let updates = vec![AttemptUpdate::DecodeStarted {
+        attempt: request.attempt,
+        at_step: 0,
+    }];
+    harness.send_report(
+        1,
+        Duration::ZERO,
+        &WorkerReport {
+            updates,
+            ..WorkerReport::default()
+        },
+    );
+    let errors = harness.planner.get_prediction_errors();
+    assert_eq!(errors.counts.iter().sum::<u64>(), 1);
+    assert_close(errors.sum_seconds, 2.1 - 1.64, 0.02);
+    assert!(harness.planner.accuracy.get_margin_seconds() > old_margin);
+}
+
+#[test]
+fn unusable_and_switching_workers_get_no_work_until_they_return() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 3, 1);
+    harness.planner.set_usability(harness.now, 0, 0.0);
+    harness.planner.set_switching(harness.now, 1, true);
+    let mut request = harness.create_request(1, 52_000);
+    harness.store_blocks(0, &request, 0..100, Tier::Dram);
+    harness.store_blocks(1, &request, 0..50, Tier::Dram);
+    let plan = harness.plan(&request).unwrap();
+    assert_eq!((plan.prefill.len(), plan.prefill[0].worker), (1, get_id(2)));
+    assert_eq!(list_first_sources(&plan.prefill[0]), [(0..50, 1)]);
+
+    harness.planner.set_usability(harness.now, 0, 1.0);
+    harness.planner.set_role(harness.now, 1, Role::Decode);
+    harness.planner.set_switching(harness.now, 1, false);
+    assert!(harness.planner.fleet[0].usability.get_weight() < 0.1);
+    harness.advance_time(Duration::from_secs(10));
+    harness.send_report(0, Duration::ZERO, &WorkerReport::default());
+    request.excluded_workers = vec![get_id(2), get_id(3)];
+    let plan = harness.plan(&request).unwrap();
+    assert_eq!(
+        [plan.prefill[0].worker, plan.decode.worker],
+        [get_id(0), get_id(1)]
+    );
+}
+
+#[test]
+fn calendar_delays_a_transfer_only_within_its_slack() {
+    let mut calendar = Calendar::new(0.015, 1.0);
+    let create_transfer = |block_count, supply_time, latest_end| Transfer {
+        block_count,
+        release_time: 0.0,
+        supply_time,
+        latest_end,
+    };
+    // A block takes 16 ms, with the share of background copies.
+    assert_close(
+        calendar.book_transfer(0.0, create_transfer(50, 0.0, 0.9)),
+        0.8,
+        1e-9,
+    );
+    assert_close(calendar.predict_finish_time(0.0, 5), 0.08, 1e-9);
+    calendar.book_transfer(0.0, create_transfer(5, 0.0, 0.08));
+    assert_close(calendar.predict_finish_time(0.0, 5), 0.96, 1e-9);
+    // A stream that ends at 2 s leaves the time before it free.
+    assert_close(
+        calendar.book_transfer(0.0, create_transfer(25, 2.0, 2.0)),
+        2.0,
+        1e-9,
+    );
+    assert_close(calendar.predict_finish_time(0.0, 40), 1.52, 1e-9);
+    assert_close(calendar.predict_finish_time(0.0, 50), 2.08, 1e-9);
 }
 
 #[test]

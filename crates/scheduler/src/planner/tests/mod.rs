@@ -119,7 +119,7 @@ impl Harness {
             is_credited: false,
             salt: 0,
             deletion_epoch: 0,
-            round_trip: Duration::from_millis(1),
+            round_trip: Duration::ZERO,
             excluded_workers: Vec::new(),
             busy_workers: Vec::new(),
         }

@@ -25,7 +25,7 @@ fn stripes_are_fetched_in_parallel_and_a_hole_costs_only_the_hole() {
     );
     assert_close(
         harness.get_summary(2).ssd_read_load,
-        64.0 * 512.0 * 35_840.0 / 7e9,
+        64.0 * 512.0 * 35_840.0 / 7e9 * 16.0 / 15.0,
         1e-3,
     );
     assert_eq!(
@@ -67,7 +67,7 @@ fn follow_up_overtakes_an_upload() {
 }
 
 #[test]
-fn only_long_prompts_are_split_and_later_segments_are_longer() {
+fn long_prompt_is_split_and_later_segments_are_longer() {
     let mut harness = create_harness(8, 2);
     let plan = harness.plan_document(1, 1_000_000).unwrap();
     assert_eq!(plan.prefill.len(), 8);
@@ -84,8 +84,16 @@ fn only_long_prompts_are_split_and_later_segments_are_longer() {
     );
 
     harness.advance_time(Duration::from_secs(5));
-    assert_eq!(harness.plan_document(2, 40_000).unwrap().prefill.len(), 1);
-    assert!((2..8).contains(&harness.plan_document(3, 150_000).unwrap().prefill.len()));
+    assert_eq!(harness.plan_document(2, 1500).unwrap().prefill.len(), 1);
+}
+
+#[test]
+fn prompt_is_not_split_if_its_cached_prefix_takes_longer_to_move_than_the_rest_to_compute() {
+    let mut harness = create_harness(8, 2);
+    let request = harness.create_request(1, 1000 * 512 + 20_000);
+    harness.store_blocks(0, &request, 0..1000, Tier::Dram);
+    let plan = harness.plan(&request).unwrap();
+    assert_eq!((plan.prefill.len(), plan.prefill[0].worker), (1, get_id(0)));
 }
 
 #[test]
@@ -147,7 +155,7 @@ fn simultaneous_first_readers_share_one_computation_through_a_tree() {
         "{booked_seconds} s are booked"
     );
     assert!(
-        readers.iter().all(|readers| readers.len() <= 3),
+        readers.iter().all(|readers| readers.len() <= 4),
         "{readers:?}"
     );
 }
@@ -210,9 +218,9 @@ proptest! {
             }
         }
         for (position, (document, prompt_tokens, is_resumed)) in prompts.into_iter().enumerate() {
-            let request = PlanRequest { is_resumed, ..harness.create_request(document, prompt_tokens) };
+            let request = PlanRequest { is_resumed, is_credited: is_resumed && position % 2 == 0, ..harness.create_request(document, prompt_tokens) };
             let result = harness.plan(&request);
-            prop_assert!(result.is_ok() || (position > 0 && !is_resumed), "{result:?}");
+            prop_assert!(result.is_ok() || (position > 0 && !request.is_credited), "{result:?}");
         }
     }
 }

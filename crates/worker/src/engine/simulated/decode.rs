@@ -272,8 +272,16 @@ impl DecodeBatch {
 
     /// Forms the next batch. Returns its context tokens and the earliest start of its step, unless
     /// it is empty or the worker must first hear of a shortage.
-    pub fn start_step<P>(&mut self, outbox: &mut Outbox<P>) -> Option<(u64, Timestamp)> {
-        while let Some(&(_, id)) = self.ready.first() {
+    pub fn start_step<P>(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox<P>,
+    ) -> Option<(u64, Timestamp)> {
+        let mut index = 0;
+        // A sequence that does not fit holds back the later ones only until those are due.
+        while let Some(&(priority, id)) = self.ready.get(index)
+            && (index == 0 || priority.due_at <= now)
+        {
             let sequence = &self.waiting[id];
             let prompt_tokens = u64::from(sequence.prompt.get_token_count(self.block_tokens));
             let headroom_tokens = u64::from(sequence.limits.max_tokens.min(HEADROOM_TOKENS));
@@ -282,9 +290,10 @@ impl DecodeBatch {
                 + (self.headroom_tokens + headroom_tokens)
                     .min(self.memory_tokens / MAX_HEADROOM_DIVISOR);
             if !self.running.is_empty() && needed_tokens > self.memory_tokens {
-                break;
+                index += 1;
+                continue;
             }
-            self.ready.remove(0);
+            self.ready.remove(index);
             let Some(WaitingSequence {
                 prompt,
                 stage: Stage::Ready(generation),

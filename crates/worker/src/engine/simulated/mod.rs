@@ -81,7 +81,8 @@ impl<P> SimulatedEngine<P> {
                 &mut self.outbox,
             );
         } else if self.decode.has_work()
-            && let Some((context_tokens, runnable_at)) = self.decode.start_step(&mut self.outbox)
+            && let Some((context_tokens, runnable_at)) =
+                self.decode.start_step(now, &mut self.outbox)
         {
             device.start_work(now, runnable_at, cost.get_decode_time(1, context_tokens));
         }

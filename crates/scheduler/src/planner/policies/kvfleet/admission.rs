@@ -7,6 +7,7 @@
 use kvfleet_protocol::{RefusalReason, Role, TenantId};
 use rand::Rng;
 
+use super::cost::price_utilization;
 use super::demand::{Class, DemandTable, PerResource, Resource};
 use crate::planner::context::PlanContext;
 use crate::planner::load::{DecayingRate, Fleet, RecentSamples};
@@ -21,12 +22,18 @@ const OVERLOAD_QUEUE_SHARE: f64 = 0.2;
 const OVERLOAD_FREE_MEMORY_SHARE: f64 = 0.02;
 /// Demand is averaged over the service time of this many typical requests.
 const DEMAND_WINDOW_REQUESTS: f64 = 80.0;
-/// A length of prompt goes first while its admitted share is below this share of the overall one.
-const MIN_LENGTH_SHARE: f64 = 0.8;
-/// The most admissions that a length of prompt can be owed, or can have had in advance.
+/// Shedding spares the demand that ranks within this share of the capacity, at any backlog.
+const MIN_ADMITTED_RANK: f64 = 0.85;
+/// Bounds the number of classes into which cost and worth sort one tenant's requests.
+const MAX_COST_CLASS: i8 = 12;
+/// What serving a request is worth besides its cached tokens, as a share of the mean prompt length.
+const REQUEST_WORTH: f64 = 0.5;
+/// A length of prompt or answer goes first while its admitted share is below this share of the overall one.
+const MIN_LENGTH_SHARE: f64 = 0.65;
+/// The most admissions that a length can be owed, or can have had in advance.
 const MAX_OWED_ADMISSIONS: f64 = 4.0;
 /// While new requests wait for prefill, stalled ones get at most this share of it.
-const MAX_STALLED_SHARE: f64 = 0.7;
+const MAX_STALLED_SHARE: f64 = 0.6;
 
 /// The backlog that a resource would have if every request were admitted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,7 +71,9 @@ impl ExcessDemand {
 pub struct RequestDemand {
     /// In worker-seconds.
     pub cost: PerResource,
-    pub is_new_session: bool,
+    pub cached_tokens: f64,
+    /// The predicted length of the answer.
+    pub output_tokens: f64,
     /// The length of the shortest prefill queue.
     pub wait_seconds: f64,
 }
@@ -79,8 +88,8 @@ pub struct Admission {
     prompt_lengths: RecentSamples,
     /// 1 for each admitted request and 0 for each refused one.
     outcomes: RecentSamples,
-    /// By length class.
-    owed_admissions: [f64; u32::BITS as usize],
+    /// By each of `get_length_classes`.
+    owed_admissions: [[f64; u32::BITS as usize]; 2],
 }
 
 fn get_role(resource: Resource) -> Role {
@@ -90,8 +99,10 @@ fn get_role(resource: Resource) -> Role {
     }
 }
 
-fn get_length_class(context: &PlanContext) -> usize {
-    context.request.prompt_tokens.max(1).ilog2() as usize
+/// Returns the binary logarithms of the lengths of the prompt and of the answer.
+fn get_length_classes(context: &PlanContext, demand: &RequestDemand) -> [usize; 2] {
+    [context.request.prompt_tokens, demand.output_tokens as u32]
+        .map(|tokens| tokens.max(1).ilog2() as usize)
 }
 
 impl Admission {
@@ -140,13 +151,14 @@ impl Admission {
         rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<(), RefusalReason> {
-        let (now, request, length_class) =
-            (context.now, context.request, get_length_class(context));
+        let (now, request) = (context.now, context.request);
+        let [prompt_class, output_class] = get_length_classes(context, demand);
+        let owed_admissions =
+            self.owed_admissions[0][prompt_class].max(self.owed_admissions[1][output_class]);
         let class = Class {
             priority: request.priority,
-            has_share: self.owed_admissions[length_class] <= 0.0,
-            is_new_session: demand.is_new_session,
-            length_class: length_class as u8,
+            has_share: owed_admissions <= 0.0,
+            cost_class: self.classify_cost(context, demand),
         };
         self.record_request(context, class, demand.cost);
         let draw = rng.random();
@@ -168,7 +180,7 @@ impl Admission {
             *pool_pressure = pool_pressure.max(pressure as f32);
             let capacity = self.get_capacity(now, context.fleet, resource);
             let rank = self.demand.get_rank(resource, request.tenant, class, draw);
-            let admitted_rank = pressure.powi(-2).min(f32::MAX.into());
+            let admitted_rank = pressure.powi(-2).clamp(MIN_ADMITTED_RANK, f32::MAX.into());
             explanation.demand_rank = (rank.request / capacity) as f32;
             explanation.admitted_rank = admitted_rank as f32;
             if rank.tenant > capacity && rank.request > admitted_rank * capacity {
@@ -182,11 +194,20 @@ impl Admission {
     }
 
     /// Records whether a request that `check_new_request` counted was admitted in the end.
-    pub fn record_outcome(&mut self, context: &PlanContext, is_admitted: bool) {
+    pub fn record_outcome(
+        &mut self,
+        context: &PlanContext,
+        demand: &RequestDemand,
+        is_admitted: bool,
+    ) {
         self.outcomes.add_sample(is_admitted.into());
         let due_share = self.outcomes.get_mean().unwrap_or(1.0) * MIN_LENGTH_SHARE;
-        let owed = &mut self.owed_admissions[get_length_class(context)];
-        *owed = (*owed + due_share - f64::from(is_admitted)).clamp(-1.0, MAX_OWED_ADMISSIONS);
+        for (owed, class) in
+            (self.owed_admissions.iter_mut()).zip(get_length_classes(context, demand))
+        {
+            owed[class] = (owed[class] + due_share - f64::from(is_admitted))
+                .clamp(-MAX_OWED_ADMISSIONS, MAX_OWED_ADMISSIONS);
+        }
     }
 
     /// Defers a stalled request while such requests take most of a prefill pool that others wait for.
@@ -206,6 +227,26 @@ impl Admission {
 
     pub fn record_stalled_request(&mut self, now: f64, compute_seconds: f64) {
         self.stalled_usage.add_amount(now, compute_seconds);
+    }
+
+    /// Ranks a request by its use of the scarce resources over its worth. While prefill is scarce,
+    /// cached tokens are worth most: refusing their session wastes the compute that it has had. The
+    /// use counts by its square root, since this turn's size says little of the later turns'.
+    fn classify_cost(&self, context: &PlanContext, demand: &RequestDemand) -> i8 {
+        let (mut weighted_cost, mut weighted_mean) = (0.0, 0.0);
+        let prices = Resource::ALL.map(|resource| {
+            let capacity = self.get_capacity(context.now, context.fleet, resource);
+            let utilization = self.demand.get_total_rate(context.now, resource) / capacity;
+            let (price, index) = (price_utilization(utilization.min(1.0)), resource as usize);
+            weighted_cost += price * demand.cost[index] / capacity;
+            weighted_mean += price * self.excess[index].costs.get_mean().unwrap_or(0.0);
+            price
+        });
+        let prefill_scarcity = prices[Resource::PrefillTime as usize] / price_utilization(1.0);
+        let mean_tokens = self.prompt_lengths.get_mean().unwrap_or(f64::INFINITY);
+        let worth = REQUEST_WORTH + prefill_scarcity * demand.cached_tokens / mean_tokens;
+        let squared_ratio = weighted_cost / weighted_mean / (worth * worth);
+        (squared_ratio.log2().floor() as i8).clamp(-MAX_COST_CLASS, MAX_COST_CLASS)
     }
 
     fn record_request(&mut self, context: &PlanContext, class: Class, cost: PerResource) {

@@ -58,7 +58,7 @@ pub fn create_prefill_assignments(
     let mut assignments = Vec::<Assignment>::with_capacity(segments.len());
     for segment in segments {
         let (earliest_due, latest_due) = segment.position.due_range;
-        let due_time = compute_due_time(context, segment.ready_time, slack_seconds);
+        let due_time = compute_due_time(context, segment.get_needed_time(context), slack_seconds);
         let times = [
             segment.ready_time,
             due_time.min(latest_due).max(earliest_due),

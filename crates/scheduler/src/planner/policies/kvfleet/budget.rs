@@ -19,8 +19,6 @@ pub struct Budget {
     pub safe_seconds: f64,
     /// With a later first token, the answer cannot meet its deadline.
     pub limit_seconds: f64,
-    /// Not even an idle fleet would meet the first-token target.
-    is_extended: bool,
 }
 
 impl Budget {
@@ -59,7 +57,6 @@ impl Budget {
             target_seconds,
             safe_seconds: target_seconds - context.margin_seconds,
             limit_seconds,
-            is_extended,
         })
     }
 
@@ -68,14 +65,10 @@ impl Budget {
         now + self.safe_seconds.min(self.limit_seconds)
     }
 
-    /// Returns the delay that later requests may add to a first token at `first_token_time`. A
-    /// request with an extended budget would otherwise block its workers for more than the target.
+    /// Returns the delay that later requests may add to a first token at `first_token_time`.
     pub fn get_slack_seconds(&self, context: &PlanContext, first_token_time: f64) -> f64 {
         let spare_seconds = (self.get_latest_time(context.now) - first_token_time).max(0.0);
-        match self.is_extended {
-            true => spare_seconds / 2.0,
-            false => spare_seconds.min(context.first_token_target * SLACK_SHARE),
-        }
+        spare_seconds.min(context.first_token_target * SLACK_SHARE)
     }
 }
 

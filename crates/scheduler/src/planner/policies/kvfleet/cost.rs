@@ -11,8 +11,6 @@ use crate::planner::load::{Calendar, RecentSamples};
 const IDLE_PRICE: f64 = 0.2;
 /// The utilization at which a resource's price has risen by 1.
 const UNIT_PRICE_UTILIZATION: f64 = 0.5;
-/// Scales the part of the prefill price that queueing causes.
-const QUEUE_PRICE_FACTOR: f64 = 2.0;
 /// The prefill price treats a pool with less idle time than this share as having this much.
 const MIN_IDLE_SHARE: f64 = 0.02;
 
@@ -87,7 +85,7 @@ impl Prices {
             now,
             typical_seconds,
             latest_time,
-            compute: 1.0 + QUEUE_PRICE_FACTOR * busy_seconds / typical_seconds,
+            compute: 1.0 + busy_seconds / typical_seconds,
         }
     }
 

@@ -12,6 +12,8 @@ use crate::planner::load::{BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS};
 /// A sequence's memory is checked, and its deadline, up to the length that it exceeds with this
 /// probability.
 const TAIL_PROBABILITY: f64 = 0.005;
+/// A wait for memory is predicted for an occupancy this many standard deviations above the forecast.
+const PREDICTED_DEVIATIONS: f64 = 1.8;
 /// The pool packs its sequences once no worker has room for this many of the longest recent
 /// prompts. Until then, even batches give the most throughput.
 const PACKING_PROMPT_COUNT: f64 = 1.5;
@@ -22,6 +24,8 @@ const LONGEST_PROMPT_RETENTION: f64 = 0.9995;
 pub struct DecodeWork {
     /// The expected sum of its context over its steps, as far as memory is forecast.
     pub token_steps: f64,
+    /// The expected number of those steps.
+    pub step_count: f64,
     /// The output that it is unlikely to exceed.
     pub tail_tokens: f64,
 }
@@ -34,6 +38,7 @@ impl DecodeWork {
             .min(HORIZON_STEPS);
         Self {
             token_steps: (f64::from(request.prompt_tokens) + step_count / 2.0) * step_count,
+            step_count,
             tail_tokens: lengths.predict_tail_tokens(request.limits, TAIL_PROBABILITY),
         }
     }
@@ -57,6 +62,8 @@ pub struct DecodeChoice {
     pub first_step_seconds: f64,
     /// With these steps, a long answer would miss its deadline.
     pub is_too_slow: bool,
+    /// The tenant that holds the memory which the sequence lacks, with very long answers.
+    pub dominant_tenant: Option<TenantId>,
     cost: f64,
 }
 
@@ -114,6 +121,7 @@ impl DecodePlacer {
                 last.predict_handoff(context, &context.fleet[worker].ingress, received_blocks);
             let block_time =
                 link_time.max(last.ready_time + context.delays.get_activation_seconds());
+            let block_time = block_time.max(context.predict_arrival_time(worker));
             self.evaluate_worker(context, prices, work, (worker, received_blocks), block_time)
         });
         (choices.min_by(|first, second| first.cost.total_cmp(&second.cost)))
@@ -140,8 +148,16 @@ impl DecodePlacer {
         let predict_start =
             |deviations| decode.predict_start_time(&sequence, work.tail_tokens, deviations);
         let mut safe_start_time = predict_start(SAFE_DEVIATIONS);
+        let is_blocked = safe_start_time
+            > block_time.max(prices.latest_time - 2.0 * decode.predict_full_step_seconds());
+        let dominant_tenant = is_blocked
+            .then(|| find_dominant_tenant(context, worker))
+            .flatten();
+        if dominant_tenant.is_some_and(|tenant| tenant != request.tenant) {
+            safe_start_time = block_time;
+        }
         let start_time = match safe_start_time > block_time {
-            true => predict_start(SAFE_DEVIATIONS / 2.0),
+            true => predict_start(PREDICTED_DEVIATIONS),
             false => block_time,
         };
         let capacity_tokens = decode.get_capacity_tokens();
@@ -178,9 +194,12 @@ impl DecodePlacer {
             safe_start_time,
             step_seconds,
             first_step_seconds,
+            dominant_tenant,
             is_too_slow: overrun_share > 0.0,
             cost: prices.price_first_token(safe_start_time + first_step_seconds)
                 + memory_cost
+                // A preemption is the last resort, short of a refusal.
+                + f64::from(dominant_tenant.is_some()) * prices.price_delay(0.0, 2.0 * context.first_token_target)
                 + overrun_share * context.first_token_target
                 + price_transfer(&view.ingress, context.now, received_blocks)
                 + price_pins(context, worker, received_blocks),
@@ -190,8 +209,11 @@ impl DecodePlacer {
 
 /// Returns the tenant whose very long answers hold the most memory of `worker`, if they hold more
 /// than the request's tenant would with the request. Refusals do not free such memory for hours.
-pub fn find_dominant_tenant(context: &PlanContext, worker: WorkerIndex) -> Option<TenantId> {
+fn find_dominant_tenant(context: &PlanContext, worker: WorkerIndex) -> Option<TenantId> {
     let (request, decode) = (context.request, &context.fleet[worker].decode);
+    if !decode.has_lasting_sequence {
+        return None;
+    }
     let sums = decode.sum_tokens_by_tenant();
     let (&tenant, &(_, lasting_tokens)) =
         (sums.iter()).max_by(|first, second| first.1.1.total_cmp(&second.1.1))?;

@@ -37,12 +37,10 @@ pub type PerResource<T = f64> = [T; Resource::ALL.len()];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Class {
     pub priority: i64,
-    /// Prompts of this length have had their share of the recent admissions.
+    /// Prompts and answers of these lengths have had their share of the recent admissions.
     pub has_share: bool,
-    /// Most of the prompt is not cached.
-    pub is_new_session: bool,
-    /// The binary logarithm of the prompt's length.
-    pub length_class: u8,
+    /// Grows with the logarithm of its use of scarce resources over its worth.
+    pub cost_class: i8,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -21,7 +21,7 @@ use admission::{Admission, RequestDemand};
 use assignments::{create_assignment, create_prefill_assignments};
 use budget::{Budget, compute_due_time};
 use cost::{PlanHistory, Prices};
-use decode::{DecodeCandidates, DecodeChoice, DecodePlacer, DecodeWork, find_dominant_tenant};
+use decode::{DecodeCandidates, DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
 use prefill::{Candidates, Pipeline, PrefillPlacer, Segment};
 use routes::{Router, Routes, count_routed_blocks};
@@ -82,8 +82,8 @@ impl Options {
                     / totals.decode_token_steps_per_second,
                 decode_link_seconds.fold(f64::INFINITY, f64::min),
             ],
-            is_new_session: context.count_uncached_tokens(cached_blocks) * 2.0
-                > f64::from(context.request.prompt_tokens),
+            cached_tokens: f64::from(cached_blocks) * f64::from(context.block_tokens),
+            output_tokens: self.work.step_count,
             wait_seconds: self.prefill.get_wait_seconds(context),
         }
     }
@@ -179,36 +179,31 @@ impl KvfleetPolicy {
         (choice, routes)
     }
 
-    /// Fails unless the plan meets the request's targets. Returns the tenant that must give up decode
-    /// memory for that, if any.
+    /// Fails unless the plan meets the request's targets.
     fn check_plan(
         &self,
         context: &PlanContext,
         options: &Options,
-        decode: &mut DecodeChoice,
-    ) -> Result<Option<TenantId>, RefusalReason> {
+        decode: &DecodeChoice,
+    ) -> Result<(), RefusalReason> {
         let (now, request, budget) = (context.now, context.request, &options.budget);
         let is_decode_idle = context.fleet[decode.worker].decode.get_sequence_count() == 0;
         // No later plan would be faster, so only the deadline can refuse such a request.
         let is_fleet_idle = context.booking_count == 0 && is_decode_idle;
         let latest_start_time = now + budget.safe_seconds - decode.first_step_seconds;
         if request.is_credited {
-            return Ok(None);
+            return Ok(());
         } else if decode.block_time > latest_start_time && !is_fleet_idle {
             return Err(RefusalReason::PrefillOverload);
         }
-        let mut preempted_tenant = None;
         if decode.safe_start_time > latest_start_time.max(decode.block_time) {
-            match find_dominant_tenant(context, decode.worker) {
-                None => return Err(RefusalReason::DecodeOverload),
-                Some(tenant) if tenant == request.tenant => {
-                    return Err(RefusalReason::OverFairShare);
-                }
-                tenant => (preempted_tenant, decode.start_time) = (tenant, decode.block_time),
-            }
+            return Err(match decode.dominant_tenant {
+                Some(_) => RefusalReason::OverFairShare,
+                None => RefusalReason::DecodeOverload,
+            });
         }
         if context.is_stalled() {
-            return Ok(preempted_tenant);
+            return Ok(());
         }
         let first_token_seconds = decode.start_time + decode.first_step_seconds - now;
         // In overload, a request that is likely to outlast its deadline yields to one that is not.
@@ -219,7 +214,7 @@ impl KvfleetPolicy {
         } else if is_too_slow && !is_decode_idle {
             Err(RefusalReason::DecodeOverload)
         } else {
-            Ok(preempted_tenant)
+            Ok(())
         }
     }
 
@@ -236,12 +231,11 @@ impl KvfleetPolicy {
             count_routed_blocks(routes.iter().filter(|route| route.is_from_ssd));
         explanation.in_flight_blocks =
             count_routed_blocks(routes.iter().filter(|route| route.is_in_flight));
-        let (mut decode, decode_routes) = self.place_decode(context, options, &pipeline, &routes);
-        let result = self.check_plan(context, options, &mut decode);
+        let (decode, decode_routes) = self.place_decode(context, options, &pipeline, &routes);
         let first_token_time = decode.start_time + decode.first_step_seconds;
         let predicted_seconds = first_token_time - context.now;
         explanation.predicted_first_token_seconds = predicted_seconds as f32;
-        let preempted_tenant = result?;
+        self.check_plan(context, options, &decode)?;
 
         (self.history).record_plan(predicted_seconds, options.prefill.get_wait_seconds(context));
         let slack_seconds = options.budget.get_slack_seconds(context, first_token_time);
@@ -260,7 +254,8 @@ impl KvfleetPolicy {
             decode: create_assignment(context, decode.worker, &decode_routes, blocks, times),
             cached_blocks: explanation.cached_blocks,
             is_admission_checked: true,
-            preempted_tenant,
+            preempted_tenant: (decode.dominant_tenant)
+                .filter(|&tenant| tenant != context.request.tenant),
             predicted_first_token_after: convert_to_duration(predicted_seconds),
             first_token_limit: convert_to_duration(options.budget.limit_seconds),
         })
@@ -298,7 +293,8 @@ impl Policy for KvfleetPolicy {
             Err(reason) if !request.is_credited => Err(reason),
             _ => self.place_request(context, &options, unsplit, explanation),
         };
-        self.admission.record_outcome(context, result.is_ok());
+        self.admission
+            .record_outcome(context, &demand, result.is_ok());
         result
     }
 

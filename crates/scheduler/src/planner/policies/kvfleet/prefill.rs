@@ -24,6 +24,8 @@ const DUE_TIME_RESOLUTION: f64 = 0.002;
 pub struct Candidate {
     pub worker: WorkerIndex,
     local: LocalBlocks,
+    /// When it has all of `local`.
+    arrival_time: f64,
 }
 
 /// The prefill workers that hold the most of the prompt, are free first, or were drawn at random.
@@ -58,7 +60,11 @@ impl Candidates {
         for worker in holders.into_iter().chain(fast).chain(others) {
             if candidates.list.iter().all(|other| other.worker != worker) {
                 let local = context.get_local_blocks(worker);
-                candidates.list.push(Candidate { worker, local });
+                candidates.list.push(Candidate {
+                    worker,
+                    local,
+                    arrival_time: context.predict_arrival_time(worker),
+                });
             }
         }
         Some(candidates)
@@ -105,6 +111,16 @@ pub struct Segment {
 }
 
 impl Segment {
+    /// Returns when it must hold the blocks that it does not compute, so that its own can still be
+    /// passed on by `ready_time`.
+    pub fn get_needed_time(&self, context: &PlanContext) -> f64 {
+        let egress = &context.fleet[self.worker].egress;
+        let is_fetching = self.block_count > self.computed_blocks;
+        let handoff_seconds =
+            f64::from(is_fetching) * egress.convert_to_seconds(self.computed_blocks);
+        self.receive_time.max(self.ready_time - handoff_seconds)
+    }
+
     /// Returns when `link` can have carried the last `block_count` blocks of this segment. A computed
     /// block exists only once its worker holds every earlier one.
     pub fn predict_handoff(&self, context: &PlanContext, link: &Calendar, block_count: u32) -> f64 {
@@ -266,7 +282,8 @@ impl PrefillPlacer<'_> {
                 .count_blocks(&(start..end), Some(Tier::Dram));
             end - start - local_blocks
         };
-        let (mut receive_time, mut cost) = (context.get_start_time(), 0.0);
+        let (mut receive_time, mut cost) =
+            (context.get_start_time().max(candidate.arrival_time), 0.0);
         let (mut received_blocks, mut computed_blocks) = (0, block_count - first_block);
         for route in self.routes {
             let (start, end) = (
