@@ -56,6 +56,8 @@ const RECOVERY_SLOTS: u64 = 40;
 const MIN_RECOVERY_FETCHES: u64 = 30;
 /// An intermittent fault has become worse if this many fetches in a second, and half of all, are bad.
 const MIN_ESCALATION_BAD_FETCHES: u64 = 8;
+/// The most probes of a joining worker that no peer has fetched from. They suffice for a verdict.
+const MAX_JOIN_PROBES: u32 = 20;
 /// An SSD below this share of its nominal rate is shown as degraded.
 const MAX_DEGRADED_SSD_SHARE: f64 = 0.5;
 
@@ -82,6 +84,8 @@ struct WorkerHealth {
     evidence: Evidence,
     rates: DeviceRates,
     degradation: Option<Degradation>,
+    /// Zero once a peer has fetched from it.
+    remaining_join_probes: u32,
 }
 
 impl WorkerHealth {
@@ -140,6 +144,7 @@ impl HealthMonitor {
             evidence: Evidence::default(),
             rates: DeviceRates::new(profile, counters),
             degradation: None,
+            remaining_join_probes: MAX_JOIN_PROBES,
         };
         self.workers.insert(worker, health);
     }
@@ -183,6 +188,9 @@ impl HealthMonitor {
             {
                 (health.evidence).record_fetch(slot, peer, end, outcome, byte_count);
                 health.rates.record_fetch_rate(end, rate);
+                if end == FetchEnd::Source && !sample.is_failed {
+                    health.remaining_join_probes = 0;
+                }
             }
         }
     }
@@ -202,6 +210,7 @@ impl HealthMonitor {
         }
         self.review_degraded_workers(slot, baseline.get_bad_ratio(), &mut suspects);
         self.probe_workers(slot, suspects);
+        self.probe_joining_workers();
         for (&worker, health) in &mut self.workers {
             if health.get_weight() > 0.0 {
                 health.rates.relax_rates(SLOT_DURATION);
@@ -381,6 +390,27 @@ impl HealthMonitor {
                 self.degrade_worker(worker, Severity::Unusable, &recent, fleet_bad_ratio);
             } else if summarize(PROBE_PAUSE_SLOTS).get_bad_count() == 0 {
                 probed.push(worker);
+            }
+        }
+    }
+
+    /// Finds a wrong advertised address before the worker holds any block that a request needs.
+    fn probe_joining_workers(&mut self) {
+        let is_joining =
+            |health: &WorkerHealth| health.is_active && health.remaining_join_probes > 0;
+        if !self.workers.values().any(is_joining) {
+            return;
+        }
+        let readers: Vec<_> = (self.workers.iter())
+            .filter_map(|(&worker, health)| health.is_in_use().then_some(worker))
+            .collect();
+        for (&source, health) in self.workers.iter_mut().filter(|entry| is_joining(entry.1)) {
+            if let Some(&reader) = readers
+                .choose(&mut self.random)
+                .filter(|reader| **reader != source)
+            {
+                health.remaining_join_probes -= 1;
+                (self.actions).push_back(HealthAction::Probe { reader, source });
             }
         }
     }

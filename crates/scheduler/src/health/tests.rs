@@ -120,6 +120,22 @@ fn a_slow_link_that_only_delays_its_probes_stays_degraded() {
 }
 
 #[test]
+fn a_joining_worker_that_no_peer_can_reach_is_degraded_before_it_is_a_source() {
+    let mut fleet = Fleet::new(10);
+    let counters = WorkerCounters::default();
+    fleet
+        .monitor
+        .add_worker(10, get_role(10), &get_profile(), &counters);
+    fleet.monitor.record_report(10, get_role(10), &counters);
+    // The fleet's own fetches leave out a worker of weight 0.
+    fleet.weights.push(0.0);
+    fleet.rates.push(MeasuredRates::default());
+    fleet.run_for(2.0, |_, source, _| (source != 10).then_some(NORMAL_DELAY));
+    assert!(fleet.monitor.describe_degradation(10).is_some());
+    assert_eq!(fleet.degradation_count, 1);
+}
+
+#[test]
 fn a_fault_at_one_end_is_attributed_to_that_end_in_a_small_fleet() {
     for is_source in [true, false] {
         let mut fleet = Fleet::new(5);
