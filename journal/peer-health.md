@@ -45,17 +45,22 @@ tell a slow disk from a queue.
 ## Results
 
 Simulator, 80+120 at load 0.7, 10 prefill and 15 decode workers degraded for 60 s, one run each:
-`simulate --prefill 80 --decode 120 --load 0.7 --duration 85s --fault 10s:KIND:prefill-0..9+decode-0..14:60s`.
-The share covers the whole fault, its first 2 s included. No run refused or failed a request.
+`simulate --prefill 80 --decode 120 --load 0.7 --duration 85s --fault 10s:KIND:prefill-0..10+decode-0..15:60s`.
+No run refused or failed a request, and only faulty workers were degraded, except where noted.
 
-| Fault | Good during the fault | p99 TTFT of the run |
-| --- | --- | --- |
-| `kill`, for comparison | 100% | 0.31 s |
-| `slow-link=2%` | 99.89% | 0.32 s |
-| `slow-link=10%` | 99.66% | 1.02 s |
-| `partition-workers` | 100% | 0.32 s |
-| `packet-loss=5%` | 100% | 0.31 s |
-| `slow-disk=5%` (few SSD reads in so short a run) | 100% | 0.30 s |
-| `packet-loss=1%` on all nodes | 100% | 0.35 s |
+| Fault | Version | Good from 2 s on | p99 TTFT | Degradations |
+| --- | --- | --- | --- | --- |
+| `slow-link=2%` | Final | 100% | 0.32 s | 25 |
+| `slow-link=10%` | First | 99.77% | 1.08 s | 200 |
+| | A return needs probes under 40 ms | 100% | 0.32 s | 25 |
+| `partition-workers` | Final | 100% | 0.33 s | 25 |
+| `packet-loss=5%` | Final | 100% | 0.31 s | 43 |
+| `packet-loss=1%` on all nodes | First | 100% | 0.35 s | 1, wrongly |
+| | Bad fetches must fill four slots | 100% | 0.35 s | 0 |
 
-The milder slow link is the worse case, probably because single probes pass it.
+- A probe passed the 10% link in 86 ms, below the limit of a slow fetch, so each worker returned and was
+  degraded again eight times a minute. Recovery now has the stricter limit.
+- The wrong verdict came from 8 bad fetches of 18 in one second, a burst that the test took as
+  independent events.
+- With real processes, a worker that restarted with a wrong `--advertise` cost no hits in 30 s and stayed
+  `active`: it was given homes, but no request read them yet. Joining workers are now probed.
