@@ -17,6 +17,13 @@ pub const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The most doublings of the retransmission timeout.
 const MAX_RETRANSMISSION_EXPONENT: u32 = 4;
 
+#[derive(Clone, Copy)]
+pub(crate) struct Degradation {
+    /// Of the device's speed, or of the packets that are lost.
+    pub share: f64,
+    pub ends_at: Timestamp,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Direction {
     Egress,
@@ -143,7 +150,11 @@ impl<E: PayloadMode> Shard<E> {
         }
         if let Some(queue) = queues.get_mut(&(node, direction)) {
             queue.push_packet(peer, packet);
-        } else if self.faults.find_share(node, FaultKind::SlowLink).is_some() {
+        } else if self
+            .faults
+            .find_degradation(node, FaultKind::SlowLink)
+            .is_some()
+        {
             let mut queue = LinkQueue {
                 ready_packets: Vec::new(),
                 streams: VecDeque::new(),
@@ -166,10 +177,11 @@ impl<E: PayloadMode> Shard<E> {
         let packets = std::mem::take(&mut queue.ready_packets);
         let block_bytes = self.setup.config.model.get_block_bytes() as u32;
         if let Some(has_block) = queue.start_transmission(block_bytes) {
-            let share = self.faults.find_share(node, FaultKind::SlowLink);
+            let fault = self.faults.find_degradation(node, FaultKind::SlowLink);
             let rate = self.setup.config.hardware.link_rate.as_u64() as f64;
-            let delay = (share.filter(|_| has_block))
-                .map_or(Duration::ZERO, |share| self.get_block_time(rate * share));
+            let delay = (fault.filter(|_| has_block)).map_or(Duration::ZERO, |fault| {
+                self.get_block_time(rate * fault.share)
+            });
             self.schedule_event(node, delay, Event::Transmit { node, direction });
         } else {
             queues.remove(&(node, direction));
@@ -223,8 +235,8 @@ impl<E: PayloadMode> Shard<E> {
         packets: impl IntoIterator<Item = Packet<E::Payload>>,
         loss_count: u32,
     ) {
-        let share = self.faults.find_share(sender, FaultKind::PacketLoss);
-        if share.is_some_and(|share| self.get_node_mut(sender).random.random_bool(share)) {
+        let fault = self.faults.find_degradation(sender, FaultKind::PacketLoss);
+        if fault.is_some_and(|fault| self.get_node_mut(sender).random.random_bool(fault.share)) {
             let delay = RETRANSMISSION_TIMEOUT * (1 << loss_count.min(MAX_RETRANSMISSION_EXPONENT));
             let retransmission = Retransmission {
                 packets: packets.into_iter().collect(),
@@ -241,16 +253,18 @@ impl<E: PayloadMode> Shard<E> {
     }
 
     /// Queues an access of `byte_count` bytes if the disk of `node` is slow, and returns the time
-    /// until it ends.
+    /// until it ends. A disk that has healed completes its backlog at once.
     pub(crate) fn queue_disk_access(&mut self, node: NodeIndex, byte_count: u64) -> Duration {
-        let Some(share) = self.faults.find_share(node, FaultKind::SlowDisk) else {
+        let Some(Degradation { share, ends_at }) =
+            self.faults.find_degradation(node, FaultKind::SlowDisk)
+        else {
             return Duration::ZERO;
         };
         let config = &self.setup.config;
         let block_time = self.get_block_time(config.hardware.ssd_read_rate.as_u64() as f64 * share);
         let block_count = byte_count as f64 / config.model.get_block_bytes() as f64;
         let idle_at = self.delayed_work.disk_idle_times.entry(node).or_default();
-        *idle_at = self.now.max(*idle_at) + block_time.mul_f64(block_count);
+        *idle_at = (self.now.max(*idle_at) + block_time.mul_f64(block_count)).min(ends_at);
         *idle_at - self.now
     }
 

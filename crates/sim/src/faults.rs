@@ -9,6 +9,7 @@ use kvfleet_store::MemoryDisk;
 use rand::Rng;
 
 use crate::clients::GatewayStatus;
+use crate::degradation::Degradation;
 use crate::event::Input;
 use crate::network::Partition;
 use crate::payload_mode::PayloadMode;
@@ -237,7 +238,11 @@ impl<E: PayloadMode> Simulation<E> {
         }
         for node in self.faults[index].nodes.clone() {
             if let FaultLevel::Share(share) = level {
-                (self.network_faults.degradations).insert((node, kind, index), share);
+                let degradation = Degradation {
+                    share,
+                    ends_at: self.now + duration,
+                };
+                (self.network_faults.degradations).insert((node, kind, index), degradation);
             }
             let seed = self.random.random();
             let shard = self.get_shard(node);

@@ -9,7 +9,7 @@ use kvfleet_protocol::{NetworkCommand, NetworkEvent, NodeInfo, RedialSchedule, R
 use rand::Rng;
 
 use crate::FaultKind;
-use crate::degradation::Direction;
+use crate::degradation::{Degradation, Direction};
 use crate::event::{ConnectionId, Event, Input, Packet};
 use crate::node::Process;
 use crate::payload_mode::PayloadMode;
@@ -57,19 +57,19 @@ pub(crate) struct NetworkFaults {
     pub partitions: Vec<Partition>,
     pub paused_nodes: Vec<NodeIndex>,
     pub unreachable_nodes: Vec<NodeIndex>,
-    /// The share of each degradation, by node, kind and fault index.
-    pub degradations: BTreeMap<(NodeIndex, FaultKind, usize), f64>,
+    /// By node, kind and fault index.
+    pub degradations: BTreeMap<(NodeIndex, FaultKind, usize), Degradation>,
 }
 
 impl NetworkFaults {
-    /// Returns the share of the first active degradation of `kind` on `node`.
+    /// Returns the first active degradation of `kind` on `node`.
     #[inline]
-    pub fn find_share(&self, node: NodeIndex, kind: FaultKind) -> Option<f64> {
+    pub fn find_degradation(&self, node: NodeIndex, kind: FaultKind) -> Option<Degradation> {
         if self.degradations.is_empty() {
             return None;
         }
         let mut matches = (self.degradations).range((node, kind, 0)..=(node, kind, usize::MAX));
-        matches.next().map(|(_, &share)| share)
+        matches.next().map(|(_, &degradation)| degradation)
     }
 
     #[inline]
