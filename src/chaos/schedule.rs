@@ -140,6 +140,7 @@ mod tests {
             gateways: 3,
             prefill_workers: 8,
             decode_workers: 12,
+            elastic_workers: 0,
         };
         let period = Duration::ZERO..Duration::from_secs(600);
         let generate =

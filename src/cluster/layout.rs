@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use clap::value_parser;
+use kvfleet_bench::FleetSize;
 use kvfleet_config::Config;
 use kvfleet_protocol::Role;
 
@@ -22,6 +23,9 @@ pub struct ClusterArgs {
     /// Decode workers [default: 1.5 for each prefill worker]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=7500))]
     pub decode: Option<u32>,
+    /// Elastic workers, which start as 40% prefill and 60% decode workers
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(2..=12_500), conflicts_with_all = ["prefill", "decode"])]
+    pub workers: Option<u32>,
     /// Gateways [default: 1 for every 50 prefill workers]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100))]
     pub gateways: Option<u32>,
@@ -46,13 +50,25 @@ impl ClusterArgs {
         self.get_count(Role::Prefill) + self.get_count(Role::Decode)
     }
 
+    pub fn get_fleet(&self) -> FleetSize {
+        let prefill_workers = self.prefill.unwrap_or(8);
+        let fixed_fleet = FleetSize {
+            prefill_workers,
+            decode_workers: self.decode.unwrap_or((prefill_workers * 3).div_ceil(2)),
+            is_elastic: false,
+        };
+        self.workers
+            .map_or(fixed_fleet, FleetSize::from_elastic_workers)
+    }
+
+    /// An elastic worker counts under `Role::Auto` and under its first role.
     pub fn get_count(&self, role: Role) -> u32 {
-        let prefill_count = self.prefill.unwrap_or(8);
+        let fleet = self.get_fleet();
         match role {
-            Role::Prefill => prefill_count,
-            Role::Auto => 0,
-            Role::Decode => self.decode.unwrap_or((prefill_count * 3).div_ceil(2)),
-            Role::Gateway => self.gateways.unwrap_or(prefill_count.div_ceil(50)),
+            Role::Prefill => fleet.prefill_workers,
+            Role::Auto => self.workers.unwrap_or(0),
+            Role::Decode => fleet.decode_workers,
+            Role::Gateway => self.gateways.unwrap_or(fleet.prefill_workers.div_ceil(50)),
             Role::Scheduler => self.schedulers.unwrap_or(3),
         }
     }
@@ -99,9 +115,16 @@ pub fn build_layout(
     let mut reservations = AddressReservations::default();
     let (mut processes, mut gateway_urls) = (Vec::new(), Vec::new());
     let mut advertised_addresses = Vec::new();
-    for role in [Role::Scheduler, Role::Gateway, Role::Prefill, Role::Decode] {
+    let worker_roles = match args.workers {
+        Some(_) => &[Role::Auto][..],
+        None => &[Role::Prefill, Role::Decode],
+    };
+    for &role in [Role::Scheduler, Role::Gateway].iter().chain(worker_roles) {
         for index in 0..args.get_count(role) {
-            let name = format!("{}-{index}", role.as_str());
+            let name = match role {
+                Role::Auto => format!("worker-{index}"),
+                role => format!("{}-{index}", role.as_str()),
+            };
             let host = match args.distinct_addresses {
                 true => get_distinct_address(network, processes.len()),
                 false => Ipv4Addr::LOCALHOST.into(),
@@ -121,6 +144,15 @@ pub fn build_layout(
             if let Some(data_dir) = &data_dir {
                 add_flag("--role", &role.as_str());
                 add_flag("--data-dir", &data_dir.display());
+            }
+            if role == Role::Auto {
+                let is_prefill = index < args.get_count(Role::Prefill);
+                let initial_role = if is_prefill {
+                    Role::Prefill
+                } else {
+                    Role::Decode
+                };
+                add_flag("--initial-role", &initial_role.as_str());
             }
             add_flag("--name", &name);
             add_flag("--config", &config_path);

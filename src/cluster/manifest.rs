@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use kvfleet_bench::FleetSize;
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::Role;
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,18 @@ impl ClusterManifest {
         self.processes
             .iter()
             .filter(move |process| process.role == role)
+    }
+
+    pub fn get_fleet(&self) -> FleetSize {
+        let count_workers = |role| self.get_processes(role).count() as u32;
+        match count_workers(Role::Auto) {
+            0 | 1 => FleetSize {
+                prefill_workers: count_workers(Role::Prefill),
+                decode_workers: count_workers(Role::Decode),
+                is_elastic: false,
+            },
+            worker_count => FleetSize::from_elastic_workers(worker_count),
+        }
     }
 
     pub fn get_workers(&self) -> impl Iterator<Item = &ProcessEntry> {

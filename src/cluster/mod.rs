@@ -262,7 +262,7 @@ impl LocalCluster {
     pub async fn stop(mut self) {
         for roles in [
             &[Role::Gateway][..],
-            &[Role::Prefill, Role::Decode],
+            &[Role::Prefill, Role::Decode, Role::Auto],
             &[Role::Scheduler],
         ] {
             let indices: Vec<_> = (0..self.children.len())

@@ -190,13 +190,6 @@ fn check_saved_run(args: &SavedRunArgs) -> anyhow::Result<Report> {
     )
 }
 
-pub fn get_fleet_size(args: &ClusterArgs) -> FleetSize {
-    FleetSize {
-        prefill_workers: args.get_count(Role::Prefill),
-        decode_workers: args.get_count(Role::Decode),
-    }
-}
-
 pub fn create_monitor(manifest: &ClusterManifest, config: &Config) -> FleetMonitor {
     let nodes = manifest.processes.iter().map(|process| MonitoredNode {
         name: process.name.clone(),
@@ -261,7 +254,7 @@ async fn measure_local_cluster(
     workload: &WorkloadOptions,
     generator: &GeneratorArgs,
 ) -> anyhow::Result<Report> {
-    let fleet = get_fleet_size(args);
+    let fleet = args.get_fleet();
     prepare_config(&mut config, workload, fleet)?;
     let layout = LayoutOptions {
         has_audit_logs: true,
@@ -288,7 +281,9 @@ async fn measure_local_cluster(
         anyhow::bail!("{}", cluster.describe_exit(index, status));
     }
     observations.state = Some(monitor.collect_idle_state().await?);
-    for worker in cluster.get_manifest().get_processes(Role::Prefill) {
+    for worker in
+        (cluster.get_manifest().get_workers()).filter(|worker| worker.role != Role::Decode)
+    {
         let path = get_audit_log_path(cluster.get_state_directory(), &worker.name);
         observations
             .prefilled_requests
@@ -312,17 +307,13 @@ async fn measure_running_cluster(args: &Args) -> anyhow::Result<Report> {
                 ..ConfigArgs::default()
             }
             .load_config()?;
-            let count_workers = |role| manifest.get_processes(role).count() as u32;
-            let fleet = FleetSize {
-                prefill_workers: count_workers(Role::Prefill),
-                decode_workers: count_workers(Role::Decode),
-            };
+            let fleet = manifest.get_fleet();
             let monitor = create_monitor(&manifest, &config);
             (config, fleet, manifest.gateway_urls, Some(monitor))
         }
         None => (
             args.config.load_config()?,
-            get_fleet_size(&args.cluster),
+            args.cluster.get_fleet(),
             args.target.urls.clone(),
             None,
         ),

@@ -14,7 +14,7 @@ use kvfleet_config::ConfigArgs;
 use kvfleet_protocol::Role;
 use kvfleet_sim::{ScriptedFault, Topology};
 
-use super::bench::{create_client_options, create_monitor, get_fleet_size, prepare_config};
+use super::bench::{create_client_options, create_monitor, prepare_config};
 use crate::chaos::{Injector, generate_faults};
 use crate::cluster::{ClusterArgs, LayoutOptions, LocalCluster, get_audit_log_path};
 use crate::process::watch_shutdown_signals;
@@ -93,6 +93,7 @@ fn select_faults(args: &Args, job: &LoadJob) -> anyhow::Result<Vec<ScriptedFault
         gateways: args.cluster.get_count(Role::Gateway),
         prefill_workers: args.cluster.get_count(Role::Prefill),
         decode_workers: args.cluster.get_count(Role::Decode),
+        elastic_workers: args.cluster.get_count(Role::Auto),
     };
     let period = get_fault_period(job);
     let mut faults = generate_faults(topology, args.workload.seed, period, args.fault_gap);
@@ -106,7 +107,7 @@ fn select_faults(args: &Args, job: &LoadJob) -> anyhow::Result<Vec<ScriptedFault
 
 async fn record_run(args: &Args) -> anyhow::Result<Report> {
     let mut config = args.config.load_config()?;
-    let fleet = get_fleet_size(&args.cluster);
+    let fleet = args.cluster.get_fleet();
     prepare_config(&mut config, &args.workload, fleet)?;
     let has_proxies = !args.packet_filter;
     let layout = LayoutOptions {
@@ -156,7 +157,7 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
             {
                 fault.request_ids = Some(request_ids.iter().copied().collect());
             }
-            if process.role == Role::Prefill {
+            if process.role != Role::Decode {
                 observations.prefilled_requests.extend(request_ids);
             }
         }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use kvfleet_config::ConfigArgs;
 use kvfleet_model::EngineKind;
-use kvfleet_protocol::Role;
 
 use crate::cluster::{
     ClusterArgs, DEFAULT_STATE_DIRECTORY, LayoutOptions, LocalCluster, LocalEngines,
@@ -108,9 +107,15 @@ async fn supervise_cluster(
 
 fn print_summary(cluster: &LocalCluster) {
     let manifest = cluster.get_manifest();
-    let [prefill_count, decode_count] =
-        [Role::Prefill, Role::Decode].map(|role| manifest.get_processes(role).count());
-    println!("ready: {prefill_count} prefill and {decode_count} decode workers; Ctrl-C stops them");
+    let fleet = manifest.get_fleet();
+    let workers = match fleet.is_elastic {
+        true => fleet.to_string(),
+        false => format!(
+            "{} prefill and {} decode",
+            fleet.prefill_workers, fleet.decode_workers
+        ),
+    };
+    println!("ready: {workers} workers; Ctrl-C stops them");
     println!("  model      {}", manifest.model.name);
     for url in &manifest.gateway_urls {
         println!("  API        {url}/v1");

@@ -17,6 +17,7 @@ use kvfleet_protocol::{
 const FLEET: FleetSize = FleetSize {
     prefill_workers: 400,
     decode_workers: 600,
+    is_elastic: false,
 };
 const ANSWER: [u32; 6] = [10, 11, 12, 13, 14, 15];
 

@@ -16,6 +16,7 @@ use kvfleet_protocol::{Namespace, Prompt};
 const FLEET: FleetSize = FleetSize {
     prefill_workers: 40,
     decode_workers: 60,
+    is_elastic: false,
 };
 
 #[derive(Parser)]

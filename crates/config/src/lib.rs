@@ -8,6 +8,7 @@ mod policy;
 mod pool;
 mod reload;
 mod requests;
+mod roles;
 mod scheduler;
 mod security;
 mod transport;
@@ -23,6 +24,7 @@ pub use policy::*;
 pub use pool::*;
 pub use reload::*;
 pub use requests::*;
+pub use roles::*;
 pub use scheduler::*;
 pub use security::*;
 pub use transport::*;
@@ -38,6 +40,7 @@ pub struct Config {
     pub requests: RequestsConfig,
     pub scheduler: SchedulerConfig,
     pub policy: PolicyConfig,
+    pub roles: RolesConfig,
     pub pool: PoolConfig,
     pub worker: WorkerConfig,
     pub transport: TransportConfig,
@@ -66,6 +69,7 @@ impl Config {
         self.requests.validate()?;
         self.scheduler.validate()?;
         self.policy.validate()?;
+        self.roles.validate()?;
         self.pool.validate()?;
         self.worker.validate()?;
         self.security.validate()

@@ -7,6 +7,7 @@ pub mod index;
 mod planner;
 mod prefetch;
 mod replication;
+mod roles;
 mod state_machine;
 pub mod status;
 mod table;

@@ -26,6 +26,9 @@ pub struct SchedulerStatus {
     /// As the gateways see them.
     pub other_schedulers: Vec<PeerSchedulerStatus>,
     pub workers: Vec<WorkerStatus>,
+    /// The recent ones, the newest first.
+    #[serde(default)]
+    pub role_switches: Vec<RoleSwitchStatus>,
     /// The most requested first.
     pub hot_prefixes: Vec<HotPrefix>,
     /// The last 15 s.
@@ -34,6 +37,33 @@ pub struct SchedulerStatus {
     pub refusals: Vec<RefusalCount>,
     /// One sample for each second, the newest last.
     pub history: Vec<TrafficSample>,
+}
+
+/// The pools' sizes against the demand. The counts cover active workers that do not drain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleSummary {
+    pub elastic_worker_count: u32,
+    pub switching_worker_count: u32,
+    /// For the offered demand, with a margin for the latency targets. 0 in an idle fleet.
+    pub needed_prefill_workers: u32,
+    pub needed_decode_workers: u32,
+    /// The best division of the present workers, or the present one in an idle fleet.
+    pub recommended_prefill_workers: u32,
+    pub recommended_decode_workers: u32,
+    /// The workers' total time in switches, emptying included, since the scheduler started.
+    pub switching_seconds: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RoleSwitchStatus {
+    pub worker: Arc<str>,
+    /// The new role.
+    pub role: Role,
+    pub reason: String,
+    /// The time since its start.
+    pub age_seconds: f64,
+    /// Absent while it is in progress.
+    pub duration_seconds: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -158,6 +188,11 @@ pub struct Overview {
     pub gateway_count: u32,
     pub booking_count: u64,
     pub queued_event_count: u64,
+    #[serde(default)]
+    pub roles: RoleSummary,
+    /// Since the scheduler started.
+    #[serde(default)]
+    pub role_switch_count: u64,
     pub index: IndexSize,
     #[serde(default)]
     pub prediction_errors: PredictionErrors,
@@ -216,6 +251,9 @@ pub struct WorkerStatus {
     pub name: Arc<str>,
     pub address: SocketAddr,
     pub role: Role,
+    /// The role that an elastic worker is switching to.
+    #[serde(default)]
+    pub next_role: Option<Role>,
     pub condition: WorkerCondition,
     /// The evidence against a degraded worker, in words.
     #[serde(default)]

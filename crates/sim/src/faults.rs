@@ -320,6 +320,9 @@ impl<E: PayloadMode> Simulation<E> {
                 FaultKind::KillOldDisk | FaultKind::KillEmptyDisk => {
                     host.disk = old_disks.next().unwrap_or_default();
                     host.disk.set_full(false);
+                    if kind == FaultKind::KillEmptyDisk {
+                        host.saved_role = Role::Auto;
+                    }
                 }
                 FaultKind::KillDamagedDisk => host.disk.damage(seed, DAMAGED_SLOT_SHARE),
                 _ => {
@@ -432,7 +435,7 @@ impl<E: PayloadMode> Simulation<E> {
                 gateway_index: (role == Role::Gateway && kind.is_process_fault())
                     .then(|| (node - topology.get_nodes(role).start) as u16),
                 request_ids,
-                is_prefill_worker: role == Role::Prefill,
+                is_prefill_worker: role == Role::Prefill && !topology.is_elastic(node),
             });
         }
     }

@@ -20,7 +20,7 @@ impl<E: PayloadMode> Simulation<E> {
                     elapsed,
                     worker_index,
                     &host.name,
-                    topology.get_role(node),
+                    worker.get_role(),
                     &worker.get_counters(),
                 );
             }
@@ -176,7 +176,24 @@ impl<E: PayloadMode> Simulation<E> {
                 sum_counters(|counters| counters.worker_failure_count),
             ),
         ];
-        figures.map(|(name, count)| (name.to_owned(), count)).into()
+        let overviews = self.iter_nodes().filter_map(|node| match &node.process {
+            Some(Process::Scheduler(scheduler)) => Some(scheduler.get_overview()),
+            _ => None,
+        });
+        // A scheduler that has restarted has missed some.
+        let role_figures = (overviews.max_by_key(|overview| overview.role_switch_count))
+            .filter(|_| self.setup.scenario.topology.elastic_workers > 0)
+            .map(|overview| {
+                [
+                    ("role_switches", overview.role_switch_count),
+                    ("role_switch_seconds", overview.roles.switching_seconds),
+                ]
+            });
+        (figures
+            .into_iter()
+            .chain(role_figures.into_iter().flatten()))
+        .map(|(name, count)| (name.to_owned(), count))
+        .collect()
     }
 
     fn iter_nodes(&self) -> impl Iterator<Item = &Node<E>> {

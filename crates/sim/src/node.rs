@@ -89,7 +89,7 @@ impl<E: PayloadMode> Node<E> {
             } else {
                 1.0
             },
-            saved_role: Role::Auto,
+            saved_role: topology.get_role(node),
             disk: MemoryDisk::default(),
             past_counters: Vec::new(),
             drain_phase: DrainPhase::Serving,

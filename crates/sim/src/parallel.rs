@@ -213,6 +213,7 @@ mod tests {
                 gateways: 1,
                 prefill_workers: worker_count,
                 decode_workers: worker_count,
+                elastic_workers: 0,
             };
             choose_thread_count(topology, core_count)
         };
@@ -227,6 +228,7 @@ mod tests {
             gateways: 2,
             prefill_workers: 4,
             decode_workers: 6,
+            elastic_workers: 0,
         };
         for thread_count in 0..100 {
             let shards = divide_nodes(topology, thread_count);

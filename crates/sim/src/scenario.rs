@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use kvfleet_bench::{FleetSize, Workload, WorkloadOptions};
+use kvfleet_bench::{Workload, WorkloadOptions};
 use kvfleet_config::Config;
 
 use crate::{NetworkConditions, ScriptedFault, Topology};
@@ -84,11 +84,7 @@ impl Scenario {
     pub(crate) fn create_workload(&self) -> anyhow::Result<(Config, Workload)> {
         let mut config = self.config.clone();
         self.workload.adjust_config(&mut config);
-        let fleet = FleetSize {
-            prefill_workers: self.topology.prefill_workers,
-            decode_workers: self.topology.decode_workers,
-        };
-        let workload = Workload::new(&self.workload, &config, fleet)?;
+        let workload = Workload::new(&self.workload, &config, self.topology.get_fleet())?;
         Ok((config, workload))
     }
 }

@@ -33,6 +33,7 @@ pub fn generate_scenario(seed: u64) -> Scenario {
         gateways: pick(random, &[1, 2, 2, 3]),
         prefill_workers,
         decode_workers: prefill_workers + random.random_range(0..=2),
+        elastic_workers: 0,
     };
     let workload = generate_workload(random, seed);
     let mut scenario = Scenario::new(generate_config(random), workload, topology);

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use kvfleet_bench::FleetSize;
 use kvfleet_protocol::{NodeId, Role};
 
 /// Schedulers come first, then gateways, prefill workers and decode workers.
@@ -16,9 +17,25 @@ pub struct Topology {
     pub gateways: u32,
     pub prefill_workers: u32,
     pub decode_workers: u32,
+    /// The workers that may change their role: the last prefill and the first decode workers.
+    pub elastic_workers: u32,
 }
 
 impl Topology {
+    pub fn set_fleet(&mut self, fleet: FleetSize) {
+        (self.prefill_workers, self.decode_workers) = (fleet.prefill_workers, fleet.decode_workers);
+        self.elastic_workers = u32::from(fleet.is_elastic) * fleet.get_worker_count();
+    }
+
+    pub fn get_fleet(&self) -> FleetSize {
+        FleetSize {
+            prefill_workers: self.prefill_workers,
+            decode_workers: self.decode_workers,
+            is_elastic: self.elastic_workers == self.prefill_workers + self.decode_workers,
+        }
+    }
+
+    /// An elastic worker is among the nodes of `Role::Auto` and of its first role.
     pub fn get_nodes(&self, role: Role) -> Range<NodeIndex> {
         let gateway_start = self.schedulers as usize;
         let prefill_start = gateway_start + self.gateways as usize;
@@ -28,7 +45,12 @@ impl Topology {
             Role::Gateway => gateway_start..prefill_start,
             Role::Prefill => prefill_start..decode_start,
             Role::Decode => decode_start..decode_start + self.decode_workers as usize,
-            Role::Auto => 0..0,
+            Role::Auto => {
+                let worker_count = (self.prefill_workers + self.decode_workers).max(1);
+                let start = decode_start
+                    - (self.elastic_workers * self.prefill_workers / worker_count) as usize;
+                start..start + self.elastic_workers as usize
+            }
         }
     }
 
@@ -40,6 +62,11 @@ impl Topology {
         self.get_nodes(Role::Decode).end
     }
 
+    pub fn is_elastic(&self, node: NodeIndex) -> bool {
+        self.get_nodes(Role::Auto).contains(&node)
+    }
+
+    /// Returns the first role of an elastic worker.
     pub fn get_role(&self, node: NodeIndex) -> Role {
         let role = ROLES
             .into_iter()
@@ -47,8 +74,11 @@ impl Topology {
         role.expect("the node index is below the node count")
     }
 
-    /// Returns a name such as `prefill-0`.
+    /// Returns a name such as `prefill-0`, or `worker-0` for an elastic worker.
     pub fn get_name(&self, node: NodeIndex) -> String {
+        if self.is_elastic(node) {
+            return format!("worker-{}", node - self.get_nodes(Role::Auto).start);
+        }
         let role = self.get_role(node);
         format!("{}-{}", role.as_str(), node - self.get_nodes(role).start)
     }

@@ -67,13 +67,11 @@ impl<E: PayloadMode> Shard<E> {
         let (config, host) = (&self.setup.config, self.get_node(node));
         let store_options = StoreOptions::new(&config.hardware.scale_to(&config.model), config);
         let store = Store::new(store_options, host.disk.recover());
+        let is_elastic = self.setup.scenario.topology.is_elastic(node);
         let options = WorkerOptions {
             id: to_node_id(node),
-            role: match role {
-                Role::Auto => host.saved_role,
-                role => role,
-            },
-            is_elastic: role == Role::Auto,
+            role: if is_elastic { host.saved_role } else { role },
+            is_elastic,
             seed,
         };
         let engine = SimulatedEngine::new(config, host.speed_factor, seed);

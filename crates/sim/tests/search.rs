@@ -33,6 +33,7 @@ fn create_scenario(prefill_workers: u32, rate: Option<f64>) -> Scenario {
         gateways: 1,
         prefill_workers,
         decode_workers: prefill_workers,
+        elastic_workers: 0,
     };
     let workload = WorkloadOptions {
         rate,

@@ -12,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use clap::value_parser;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
-use kvfleet_bench::{Report, ReportOptions, WorkloadOptions};
+use kvfleet_bench::{FleetSize, Report, ReportOptions, WorkloadOptions};
 use kvfleet_config::{Config, ConfigArgs, PolicyName};
 use kvfleet_sim::{
     FaultTarget, Objective, Scenario, ScriptedFault, Search, Topology, add_random_faults,
@@ -31,7 +31,8 @@ const SEARCH_STREAM_INTERVAL: Duration = Duration::from_millis(100);
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The flags and groups of flags that `--seeds` replaces.
-const SCENARIO_FLAGS: [&str; 20] = [
+const SCENARIO_FLAGS: [&str; 21] = [
+    "workers",
     "prefill",
     "decode",
     "gateways",
@@ -62,6 +63,10 @@ pub struct Args {
     /// Decode workers [default: 1.5 for each prefill worker]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=15_000))]
     decode: Option<u32>,
+    /// Elastic workers, which start as 40% prefill and 60% decode workers. With --find fleet, any
+    /// number searches for an elastic fleet
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(2..=25_000), conflicts_with_all = ["prefill", "decode"])]
+    workers: Option<u32>,
     /// Gateways [default: 1, or 2 if a fault can target one]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100))]
     gateways: Option<u32>,
@@ -257,10 +262,9 @@ fn run_quietly<T>(run: impl FnOnce() -> T) -> T {
 fn summarize_run(report: &Report) -> String {
     let (plan, total) = (&report.plan, &report.total);
     format!(
-        "{}, {}+{} workers, {:.1} requests/s: {:.2}% good, p99 TTFT of completed requests {:.3} s",
+        "{}, {} workers, {:.1} requests/s: {:.2}% good, p99 TTFT of completed requests {:.3} s",
         plan.policy,
-        plan.fleet.prefill_workers,
-        plan.fleet.decode_workers,
+        plan.fleet,
         report.offered_requests_per_second,
         total.good_share * 100.0,
         total.completed_ttft.p99.unwrap_or(f64::NAN),
@@ -322,7 +326,7 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
     let decode_workers = args
         .decode
         .or(drawn_fleet.map(|fleet| fleet.decode_workers));
-    let topology = Topology {
+    let mut topology = Topology {
         schedulers: args
             .schedulers
             .unwrap_or(if is_fault_target("scheduler") { 3 } else { 1 }),
@@ -331,7 +335,11 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
             .unwrap_or(if is_fault_target("gateway") { 2 } else { 1 }),
         prefill_workers,
         decode_workers: decode_workers.unwrap_or((prefill_workers * 3).div_ceil(2)),
+        elastic_workers: 0,
     };
+    if let Some(worker_count) = args.workers {
+        topology.set_fleet(FleetSize::from_elastic_workers(worker_count));
+    }
     let mut defaults = Config::default();
     if args.runs.find.is_some() {
         defaults.worker.stream_interval = SEARCH_STREAM_INTERVAL;

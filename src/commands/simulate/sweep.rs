@@ -82,6 +82,7 @@ fn describe_conditions(args: &Args, scenario: &Scenario) -> String {
     let counts = [
         ("prefill", args.prefill),
         ("decode", args.decode),
+        ("workers", args.workers),
         ("gateways", args.gateways),
         ("schedulers", args.schedulers),
     ];

@@ -9,7 +9,7 @@ use crate::{FleetSize, RequestRecord};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Ceiling {
-    /// The lowest of the next four limits.
+    /// The lowest of the next four limits, which assume the ideal split for an elastic fleet.
     pub requests_per_second: f64,
     /// With an unlimited cache.
     pub prefill_requests_per_second: f64,
@@ -111,22 +111,25 @@ impl Demand {
         if self.request_count == 0.0 {
             return Ceiling::default();
         }
-        let prefill_workers = f64::from(fleet.prefill_workers);
-        let decode_workers = f64::from(fleet.decode_workers);
-        let worker_count = prefill_workers + decode_workers;
-        let prefill_limit =
-            prefill_workers * self.request_count / self.new_tokens.compute_seconds(hardware);
+        let worker_count = f64::from(fleet.get_worker_count());
         let decode_seconds =
             self.context_token_steps / self.request_count / compute_decode_capacity(hardware);
         let link_seconds = (hardware.rate_limiters).then(|| {
             self.input_tokens / self.request_count / get_token_rate(hardware, hardware.link_rate)
         });
         let count_prefill_workers = |rate| self.count_prefill_workers(rate, hardware, worker_count);
-        let storage_limit = find_rate(prefill_workers, count_prefill_workers);
         let decode_worker_seconds = decode_seconds.max(link_seconds.unwrap_or(0.0));
         let fleet_limit = find_rate(worker_count, |rate| {
             count_prefill_workers(rate) + rate * decode_worker_seconds
         });
+        let prefill_workers = match fleet.is_elastic {
+            true => count_prefill_workers(fleet_limit),
+            false => fleet.prefill_workers.into(),
+        };
+        let decode_workers = worker_count - prefill_workers;
+        let prefill_limit =
+            prefill_workers * self.request_count / self.new_tokens.compute_seconds(hardware);
+        let storage_limit = find_rate(prefill_workers, count_prefill_workers);
         let limit = (prefill_limit.min(storage_limit)).min(decode_workers / decode_worker_seconds);
         Ceiling {
             requests_per_second: limit,

@@ -94,12 +94,8 @@ impl RunSummary {
 
     fn describe_run(&self) -> String {
         format!(
-            "{} seed {}, load {}, {}+{}",
-            self.workload,
-            self.seed,
-            self.load,
-            self.fleet.prefill_workers,
-            self.fleet.decode_workers
+            "{} seed {}, load {}, {}",
+            self.workload, self.seed, self.load, self.fleet
         )
     }
 

@@ -69,10 +69,7 @@ impl SearchReport {
                 ""
             };
             vec![
-                format!(
-                    "{}+{}{note}",
-                    trial.fleet.prefill_workers, trial.fleet.decode_workers
-                ),
+                format!("{}{note}", trial.fleet),
                 format!("{:.1}", trial.offered_requests_per_second),
                 trial.seed.to_string(),
                 format_share(trial.good_share),

@@ -70,13 +70,12 @@ fn format_p99(summary: &LatencySummary) -> String {
 pub(super) fn format_title(report: &Report) -> String {
     let plan = &report.plan;
     format!(
-        "{}{} on {}+{} workers, policy {}, seed {}, {:.0} s scored after {:.0} s of warm-up{}",
+        "{}{} on {} workers, policy {}, seed {}, {:.0} s scored after {:.0} s of warm-up{}",
         plan.workload,
         plan.load
             .map(|load| format!(" at load {load:.2}"))
             .unwrap_or_default(),
-        plan.fleet.prefill_workers,
-        plan.fleet.decode_workers,
+        plan.fleet,
         plan.policy,
         plan.seed,
         plan.scored_time
@@ -442,10 +441,7 @@ pub(super) fn create_series_names(reports: &[Report]) -> Vec<String> {
     let list_parts = |report: &Report| {
         let plan = &report.plan;
         [
-            format!(
-                "{}+{}",
-                plan.fleet.prefill_workers, plan.fleet.decode_workers
-            ),
+            plan.fleet.to_string(),
             (if plan.is_short_run {
                 "short run"
             } else {

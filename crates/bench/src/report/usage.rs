@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfleet_protocol::{Role, WorkerCounters};
 use serde::{Deserialize, Serialize};
 
-use crate::RunPlan;
+use crate::{FleetSize, RunPlan};
 
 /// One direction of one worker's link, between two samples.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,11 @@ pub struct UsageWindow {
     /// Decode throughput, as a share of that with full batches.
     pub decode_busy_share: f64,
     pub max_link_utilization: f64,
+    /// The sampled workers of each role.
+    #[serde(default)]
+    pub prefill_workers: u32,
+    #[serde(default)]
+    pub decode_workers: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,8 +62,10 @@ pub struct UsageMeter {
     scored_time: Range<Duration>,
     block_bytes: u64,
     link_bytes_per_second: Option<f64>,
-    prefill_worker_count: f64,
-    /// The fleet's context token steps in a second with full batches.
+    fleet: FleetSize,
+    /// By worker index. An elastic worker has the role in which it last computed.
+    roles: Vec<Role>,
+    /// One worker's context token steps in a second with full batches.
     decode_capacity: f64,
     /// By worker index.
     previous_samples: Vec<Option<(Duration, WorkerCounters)>>,
@@ -74,9 +81,9 @@ impl UsageMeter {
             scored_time: plan.scored_time.clone(),
             block_bytes: plan.model.get_block_bytes(),
             link_bytes_per_second: plan.hardware.scale_to(&plan.model).link_bytes_per_second,
-            prefill_worker_count: plan.fleet.prefill_workers.into(),
-            decode_capacity: f64::from(plan.fleet.decode_workers)
-                * super::ceiling::compute_decode_capacity(&plan.hardware),
+            fleet: plan.fleet,
+            roles: vec![Role::Prefill; plan.fleet.prefill_workers as usize],
+            decode_capacity: super::ceiling::compute_decode_capacity(&plan.hardware),
             previous_samples: Vec::new(),
             window_start: Duration::ZERO,
             window: UsageWindow::default(),
@@ -112,12 +119,22 @@ impl UsageMeter {
         if seconds == 0.0 {
             return;
         }
-        if role == Role::Prefill {
+        let token_steps = get_increase(|counters| counters.decode_context_token_steps);
+        self.roles
+            .resize(self.roles.len().max(worker_index + 1), Role::Decode);
+        self.roles[worker_index] = match role {
+            Role::Auto if token_steps > 0 => Role::Decode,
+            Role::Auto if get_increase(|counters| counters.prefill_tokens) > 0 => Role::Prefill,
+            Role::Auto => self.roles[worker_index],
+            role => role,
+        };
+        if self.roles[worker_index] == Role::Prefill {
+            self.window.prefill_workers += 1;
             let busy_seconds =
                 get_increase(|counters| counters.busy_time.as_micros() as u64) as f64 / 1e6;
-            self.window.prefill_busy_share += busy_seconds / seconds / self.prefill_worker_count;
+            self.window.prefill_busy_share += busy_seconds / seconds;
         } else {
-            let token_steps = get_increase(|counters| counters.decode_context_token_steps);
+            self.window.decode_workers += 1;
             self.window.decode_busy_share += token_steps as f64 / seconds / self.decode_capacity;
         }
         let link_bytes = get_increase(|counters| counters.sent_bytes)
@@ -155,7 +172,13 @@ impl UsageMeter {
         let window = std::mem::take(&mut self.window);
         let start = std::mem::replace(&mut self.window_start, now);
         if start < now && start < self.scored_time.end {
+            let counts = match self.fleet.is_elastic {
+                true => [window.prefill_workers.max(1), window.decode_workers.max(1)],
+                false => [self.fleet.prefill_workers, self.fleet.decode_workers],
+            };
             self.usage.windows.push(UsageWindow {
+                prefill_busy_share: window.prefill_busy_share / f64::from(counts[0]),
+                decode_busy_share: window.decode_busy_share / f64::from(counts[1]),
                 at: start.as_secs_f64(),
                 ..window
             });

@@ -114,6 +114,25 @@ impl ScheduledRequest {
 pub struct FleetSize {
     pub prefill_workers: u32,
     pub decode_workers: u32,
+    /// All workers may change their role, and the counts are those at the start.
+    #[serde(default)]
+    pub is_elastic: bool,
+}
+
+/// The prefill workers' share of an elastic fleet at its start.
+const INITIAL_PREFILL_SHARE: f64 = 0.4;
+
+impl std::fmt::Display for FleetSize {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.is_elastic {
+            true => write!(formatter, "{} elastic", self.get_worker_count()),
+            false => write!(
+                formatter,
+                "{}+{}",
+                self.prefill_workers, self.decode_workers
+            ),
+        }
+    }
 }
 
 impl FleetSize {
@@ -124,6 +143,23 @@ impl FleetSize {
         Self {
             prefill_workers,
             decode_workers: worker_count - prefill_workers,
+            is_elastic: false,
+        }
+    }
+
+    /// `worker_count` is at least 2.
+    pub fn from_elastic_workers(worker_count: u32) -> Self {
+        Self {
+            is_elastic: true,
+            ..Self::from_prefill_share(worker_count, INITIAL_PREFILL_SHARE)
+        }
+    }
+
+    /// Returns the prefill workers that a load refers to, which an elastic fleet does not round.
+    fn get_nominal_prefill_workers(self) -> f64 {
+        match self.is_elastic {
+            true => f64::from(self.get_worker_count()) * INITIAL_PREFILL_SHARE,
+            false => self.prefill_workers.into(),
         }
     }
 

@@ -49,9 +49,9 @@ struct Session {
 
 pub(super) fn get_rate_at_full_load(workload: WorkloadName, fleet: FleetSize) -> f64 {
     match workload {
-        WorkloadName::DecodeBound => 2.5 * f64::from(fleet.prefill_workers),
+        WorkloadName::DecodeBound => 2.5 * fleet.get_nominal_prefill_workers(),
         WorkloadName::ShiftingMix => 3.0 * f64::from(fleet.get_worker_count()),
-        _ => 7.5 * f64::from(fleet.prefill_workers),
+        _ => 7.5 * fleet.get_nominal_prefill_workers(),
     }
 }
 

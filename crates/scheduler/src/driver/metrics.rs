@@ -94,7 +94,7 @@ struct OverviewCollector(watch::Receiver<Overview>);
 impl Collector for OverviewCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
         let overview = *self.0.borrow();
-        let (index, totals) = (overview.index, overview.totals);
+        let (index, totals, roles) = (overview.index, overview.totals, overview.roles);
         let gauges = [
             (
                 "ready",
@@ -115,6 +115,26 @@ impl Collector for OverviewCollector {
                 "degraded_workers",
                 "Workers that their peers cannot use, or whose SSD is slow.",
                 overview.degraded_worker_count.into(),
+            ),
+            (
+                "needed_workers",
+                "Workers that the offered demand needs, for an autoscaler.",
+                (roles.needed_prefill_workers + roles.needed_decode_workers).into(),
+            ),
+            (
+                "recommended_prefill_workers",
+                "Prefill workers in the best division of the present workers.",
+                roles.recommended_prefill_workers.into(),
+            ),
+            (
+                "recommended_decode_workers",
+                "Decode workers in the best division of the present workers.",
+                roles.recommended_decode_workers.into(),
+            ),
+            (
+                "switching_workers",
+                "Workers that are changing their role.",
+                roles.switching_worker_count.into(),
             ),
             (
                 "bookings",
@@ -151,6 +171,16 @@ impl Collector for OverviewCollector {
                 "good_requests",
                 "Requests that met their latency targets, on all gateways.",
                 totals.good_request_count,
+            ),
+            (
+                "role_switches",
+                "Role switches that workers started.",
+                overview.role_switch_count,
+            ),
+            (
+                "role_switch_seconds",
+                "Worker time spent in role switches.",
+                roles.switching_seconds,
             ),
             ("reports", "Worker reports applied.", totals.report_count),
             ("events", "Extent events received.", totals.event_count),

@@ -47,6 +47,7 @@ impl Scheduler {
             name: worker.name.clone(),
             address: worker.id.to_address(),
             role: worker.role,
+            next_role: (worker.role_status.switch.as_ref()).map(|switch| switch.target),
             condition: worker.get_condition(degradation.is_some()),
             degradation: None,
             absent_seconds: None,
@@ -95,6 +96,8 @@ impl Scheduler {
             booking_count: self.planner.get_booking_count(),
             queued_event_count: self.index_feed.get_backlog().get_event_count() as u64,
             index: self.get_index().read().get_size(),
+            roles: self.roles.summary,
+            role_switch_count: self.switch_log.switch_count,
             totals: self.totals,
             ..Overview::default()
         };
@@ -139,6 +142,7 @@ impl Scheduler {
             gateways,
             other_schedulers: self.gateway_monitor.list_schedulers(now),
             workers: workers.collect(),
+            role_switches: self.switch_log.list_switches(now),
             hot_prefixes: self.find_hot_prefixes(now),
             recent_traffic,
             history: self.traffic.samples.iter().copied().collect(),

@@ -145,6 +145,7 @@ impl Scheduler {
 
     fn remove_worker(&mut self, index: WorkerIndex, should_notify_gateways: bool) {
         let worker = self.workers.remove(index);
+        self.switch_log.remove_worker(&worker.name);
         self.health.remove_worker(index);
         self.index_feed.remove_worker(index);
         if worker.meter.is_some() {

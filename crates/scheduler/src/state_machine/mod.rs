@@ -13,6 +13,7 @@ mod pool_queries;
 mod readiness;
 mod report_stream;
 mod reports;
+mod roles;
 mod silence;
 mod validation;
 mod workers;
@@ -29,6 +30,7 @@ use kvfleet_protocol::{
 use crate::health::HealthMonitor;
 use crate::index::{ChainLookup, LiveEvents, SharedIndex};
 use crate::planner::{Headroom, Planner};
+use crate::roles::{RoleManager, SwitchLog};
 use crate::status::Totals;
 use crate::telemetry::{
     DecisionLog, Departures, GatewayMonitor, Lookups, PlanState, PrefixSampler, TrafficHistory,
@@ -53,6 +55,8 @@ pub struct Scheduler {
     planner: Planner,
     log_relay: LogRelay,
     health: HealthMonitor,
+    roles: RoleManager,
+    switch_log: SwitchLog,
     readiness: Readiness,
     silence_clock: SilenceClock,
     /// A buffer for pool queries.
@@ -82,6 +86,8 @@ impl Scheduler {
             planner: Planner::new(config, seed),
             health: HealthMonitor::new(seed),
             log_relay: LogRelay::new(seed),
+            roles: RoleManager::new(config, now),
+            switch_log: SwitchLog::default(),
             readiness: Readiness::default(),
             silence_clock: SilenceClock::default(),
             lookup: ChainLookup::default(),
@@ -238,6 +244,7 @@ impl Scheduler {
         tracing::debug!(request_id = %request.attempt.request, attempt = request.attempt.number, ?plan, ?explanation, "decided");
         self.decisions
             .record_decision(now, request, plan, explanation);
+        self.roles.record_decision(plan.err());
         if plan.is_ok() {
             self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
         }
@@ -254,6 +261,7 @@ impl Scheduler {
         self.log_relay.handle_tick(now, &mut self.outputs);
         let counts = self.check_workers(now);
         self.check_health(now);
+        self.check_roles(now);
         let has_readiness_changed = self.readiness.update(now, counts);
         let is_load_known =
             self.readiness.heartbeat.is_ready && !self.silence_clock.is_majority_quiet();

@@ -124,6 +124,8 @@ impl Scheduler {
             self.planner
                 .set_switching(now, index, !status.can_take_work());
         }
+        self.switch_log
+            .record_status(now, &worker.name, &worker.role_status, &status);
         worker.role_status = status;
     }
 

@@ -8,7 +8,7 @@ use std::iter::successors;
 
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use kvfleet_bench::{Ceiling, Report, SearchReport, SearchTrial, WorkloadName};
+use kvfleet_bench::{Ceiling, FleetSize, Report, SearchReport, SearchTrial, WorkloadName};
 use rayon::prelude::*;
 
 use crate::{Scenario, choose_thread_count};
@@ -86,11 +86,18 @@ fn multiply_load(scenario: &Scenario, factor: f64) -> Scenario {
     scenario
 }
 
-/// `counts` holds the prefill and the decode workers.
+/// `counts` holds the prefill and the decode workers. Of an elastic fleet only their sum matters.
 fn resize_fleet(scenario: &Scenario, counts: &[f64]) -> Scenario {
     let mut scenario = scenario.clone();
-    scenario.topology.prefill_workers = counts[0].ceil() as u32;
-    scenario.topology.decode_workers = counts[1].ceil() as u32;
+    let fleet = match scenario.topology.get_fleet().is_elastic {
+        true => FleetSize::from_elastic_workers(counts.iter().sum::<f64>().ceil().max(2.0) as u32),
+        false => FleetSize {
+            prefill_workers: counts[0].ceil() as u32,
+            decode_workers: counts[1].ceil() as u32,
+            is_elastic: false,
+        },
+    };
+    scenario.topology.set_fleet(fleet);
     scenario
 }
 
@@ -102,8 +109,7 @@ fn change_seed(scenario: &Scenario) -> Option<Scenario> {
 }
 
 fn describe_fleet(report: &Report) -> String {
-    let fleet = report.plan.fleet;
-    format!("{}+{} workers", fleet.prefill_workers, fleet.decode_workers)
+    format!("{} workers", report.plan.fleet)
 }
 
 impl Search<'_> {
@@ -156,8 +162,12 @@ impl Search<'_> {
             }
             match model_answer.map(|index| trials[index].report.plan.fleet) {
                 Some(fleet) => {
-                    let counts = [fleet.prefill_workers, fleet.decode_workers];
-                    let counts = counts.map(|count| f64::from(count) / scale);
+                    let headroom = f64::from(fleet.get_worker_count()) / MODEL_WORKER_COUNT;
+                    let counts = match fleet.is_elastic {
+                        true => min_counts.map(|count| count * headroom),
+                        false => [fleet.prefill_workers, fleet.decode_workers]
+                            .map(|count| f64::from(count) / scale),
+                    };
                     self.confirm_scaled_fleet(&steady_scenario, min_counts, counts, &mut trials)?
                 }
                 None => None,
@@ -184,10 +194,14 @@ impl Search<'_> {
         is_confirmed: bool,
         trials: &mut Vec<Trial>,
     ) -> anyhow::Result<Option<usize>> {
-        let axes = min_counts.map(|min_count| {
+        let (min_counts, first_count) = match scenario.topology.get_fleet().is_elastic {
+            true => (vec![min_counts[0] + min_counts[1]], 2.0),
+            false => (min_counts.to_vec(), 1.0),
+        };
+        let axes = min_counts.into_iter().map(|min_count| {
             // A burst or a TTFT objective can need several times the mean, and a split needs 8.
             let max_count = (min_count * 8.0 + 16.0).min(MAX_WORKERS_PER_ROLE);
-            let counts = successors(Some(1.0), |count| Some(count * WORKER_COUNT_STEP));
+            let counts = successors(Some(first_count), |count| Some(count * WORKER_COUNT_STEP));
             let counts = counts
                 .map(f64::round)
                 .take_while(|&count| count <= max_count);
@@ -198,7 +212,7 @@ impl Search<'_> {
             )
         });
         let create_scenario = |counts: &[f64]| Ok(resize_fleet(scenario, counts));
-        self.search_grid(axes.into(), &create_scenario, is_confirmed, trials)
+        self.search_grid(axes.collect(), &create_scenario, is_confirmed, trials)
     }
 
     /// Returns the index of the trial with the fewest resources that passed, on a second seed too

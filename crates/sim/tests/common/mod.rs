@@ -17,6 +17,7 @@ pub fn create_scenario(prefill_workers: u32, seconds: u64, faults: &[&str]) -> S
         gateways: 2,
         prefill_workers,
         decode_workers: prefill_workers * 3 / 2,
+        elastic_workers: 0,
     };
     let workload = WorkloadOptions {
         load: 0.8,

@@ -1,0 +1,58 @@
+//! What a role controller observes and estimates.
+
+use kvfleet_protocol::Role;
+
+/// One value for each of `POOLS`.
+pub type PerPool<T = f64> = [T; 2];
+
+pub const POOLS: PerPool<Role> = [Role::Prefill, Role::Decode];
+
+/// Each pool's spare workers, as a share of its busy ones.
+const PROPORTIONAL_MARGINS: PerPool = [0.03, 0.03];
+/// Each pool's further spare workers, as a multiple of the square root of its busy ones. Random
+/// arrivals make the demand vary in proportion to that root.
+const SQUARE_ROOT_MARGINS: PerPool = [0.4, 0.4];
+
+/// The fleet during one second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Observation {
+    /// The workers that the offered requests would keep busy, refused requests included.
+    pub offered_workers: PerPool,
+    /// The sum of the workers' utilizations.
+    pub busy_workers: PerPool,
+    /// Prefill workers that would compute the queued tokens within the first-token target.
+    pub queued_workers: f64,
+    pub request_count: f64,
+    /// The requests that each pool had no room for.
+    pub refusal_counts: PerPool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DemandEstimate {
+    /// The workers that the demand will keep busy.
+    pub busy_workers: PerPool,
+    /// The possible error of the prefill pool's share of them.
+    pub share_tolerance: f64,
+}
+
+impl DemandEstimate {
+    /// Returns the workers that serve the demand within the latency targets.
+    pub fn compute_needed_workers(&self) -> PerPool {
+        [0, 1].map(|pool| {
+            let busy = self.busy_workers[pool];
+            busy * (1.0 + super::tune(["PP", "PD"][pool], PROPORTIONAL_MARGINS[pool]))
+                + super::tune(["SP", "SD"][pool], SQUARE_ROOT_MARGINS[pool]) * busy.sqrt()
+        })
+    }
+
+    /// Returns the share of the fleet that should do prefill.
+    pub fn compute_prefill_share(&self) -> f64 {
+        let [prefill, decode] = self.compute_needed_workers();
+        prefill / (prefill + decode)
+    }
+}
+
+pub trait RoleController: Send {
+    /// Takes one observation each second. Returns `None` while it has seen too little demand.
+    fn estimate_demand(&mut self, observation: &Observation) -> Option<DemandEstimate>;
+}

@@ -1,0 +1,318 @@
+//! Divides elastic workers between the prefill and the decode pool. `docs/elastic-roles.md`
+//! describes it.
+//!
+//! A controller estimates the demand, and the [`RoleManager`] turns that into proposals.
+
+mod controller;
+mod feedback;
+mod forecast;
+mod log;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use kvfleet_config::{Config, RoleControllerName};
+use kvfleet_protocol::{NodeId, RefusalReason, Role, RoleProposal, RoleStatus, Timestamp};
+use rustc_hash::FxHashMap;
+
+use crate::status::RoleSummary;
+pub use controller::Observation;
+use controller::{DemandEstimate, POOLS, PerPool, RoleController};
+use feedback::FeedbackController;
+use forecast::ForecastController;
+pub use log::SwitchLog;
+
+pub(crate) fn tune(name: &str, default: f64) -> f64 {
+    std::env::var(name)
+        .ok()
+        .and_then(|text| text.parse().ok())
+        .unwrap_or(default)
+}
+
+/// The time between two observations.
+const CONTROL_INTERVAL: Duration = Duration::from_secs(1);
+/// The prefill pool's share of a fleet whose demand is unknown.
+const DEFAULT_PREFILL_SHARE: f64 = 0.4;
+/// A proposal counts as accepted for this long, until a report shows that.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A worker that ignored a proposal follows another scheduler, so others go first for this long.
+const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// An imbalance must last for this share of the switch time, since a switch cannot undo a shorter
+/// one. Silent workers often return within it.
+const HOLD_SWITCH_TIME_SHARE: f64 = 0.4;
+/// A worker that is gone for this long is replaced, however long a switch takes.
+const MAX_HOLD_TIME: Duration = Duration::from_secs(20);
+
+/// A worker that is active and does not drain.
+pub struct PoolMember<'a> {
+    pub id: NodeId,
+    pub status: &'a RoleStatus,
+    /// Grows with the work that it would have to finish or migrate.
+    pub load: f64,
+}
+
+struct SentProposal {
+    epoch: u64,
+    role: Role,
+    sent_at: Timestamp,
+}
+
+pub struct RoleManager {
+    /// `None` if `feedback` is configured.
+    forecast: Option<Box<dyn RoleController>>,
+    /// Also serves a scheduler whose planner tracks no demand.
+    feedback: Box<dyn RoleController>,
+    migrate_after: Duration,
+    hold_time: Duration,
+    last_observed_at: Timestamp,
+    /// Since the last observation.
+    request_count: f64,
+    refusal_counts: PerPool,
+    proposals: FxHashMap<NodeId, SentProposal>,
+    /// The pool that lacks workers, and since when.
+    shortage: Option<(usize, Timestamp)>,
+    max_worker_count: usize,
+    pub summary: RoleSummary,
+}
+
+fn find_pool(role: Role) -> Option<usize> {
+    POOLS.iter().position(|&pool| pool == role)
+}
+
+/// Returns the pools' sizes for `share` of `worker_count`, with a worker in each if there are two.
+fn divide_workers(worker_count: usize, share: f64) -> PerPool<usize> {
+    let prefill_count = (worker_count as f64 * share).round() as usize;
+    let prefill_count = prefill_count
+        .min(worker_count.saturating_sub(1))
+        .max(worker_count.min(1));
+    [prefill_count, worker_count - prefill_count]
+}
+
+impl RoleManager {
+    pub fn new(config: &Config, now: Timestamp) -> Self {
+        let switch_time = config.hardware.role_switch_time;
+        Self {
+            forecast: (config.roles.controller == RoleControllerName::Forecast)
+                .then(|| Box::new(ForecastController::new(switch_time)) as _),
+            feedback: Box::new(FeedbackController::new(switch_time)),
+            migrate_after: config.roles.migrate_after,
+            hold_time: switch_time
+                .mul_f64(HOLD_SWITCH_TIME_SHARE)
+                .min(MAX_HOLD_TIME),
+            last_observed_at: now,
+            request_count: 0.0,
+            refusal_counts: [0.0; 2],
+            proposals: FxHashMap::default(),
+            shortage: None,
+            max_worker_count: 0,
+            summary: RoleSummary::default(),
+        }
+    }
+
+    pub fn record_decision(&mut self, refusal: Option<RefusalReason>) {
+        self.request_count += 1.0;
+        match refusal {
+            Some(RefusalReason::PrefillOverload) => self.refusal_counts[0] += 1.0,
+            Some(RefusalReason::DecodeOverload) => self.refusal_counts[1] += 1.0,
+            _ => {}
+        }
+    }
+
+    pub fn is_observation_due(&self, now: Timestamp) -> bool {
+        now - self.last_observed_at >= CONTROL_INTERVAL
+    }
+
+    /// Adds its own counts of requests to `observation`, and returns the proposals to send. A
+    /// scheduler that does not plan only assigns new workers and refills an empty pool.
+    pub fn propose_roles(
+        &mut self,
+        now: Timestamp,
+        observation: Observation,
+        is_planning: bool,
+        members: &[PoolMember],
+    ) -> Vec<(NodeId, RoleProposal)> {
+        self.last_observed_at = now;
+        self.proposals
+            .retain(|_, proposal| now - proposal.sent_at < PROPOSAL_RETRY_INTERVAL);
+        let estimate = self.estimate_demand(observation);
+        self.summarize_fleet(estimate, members);
+        let share = estimate.map_or(DEFAULT_PREFILL_SHARE, |estimate| {
+            estimate.compute_prefill_share()
+        });
+        let targets = divide_workers(members.len(), share);
+        let mut counts = POOLS.map(|role| {
+            members
+                .iter()
+                .filter(|member| self.predict_role(now, member) == role)
+                .count()
+        });
+        let mut proposals = Vec::new();
+        for member in members {
+            if self.predict_role(now, member) == Role::Auto {
+                // The pool that has the smaller share of its target.
+                let pool = usize::from(counts[0] * targets[1] > counts[1] * targets[0]);
+                counts[pool] += 1;
+                proposals.push(self.create_proposal(now, member, pool, "new worker".to_owned()));
+            }
+        }
+        let shortage = find_shortage(estimate.filter(|_| is_planning), counts, targets);
+        // While a fleet starts, its pools fill in any order.
+        let has_grown = members.len() > self.max_worker_count;
+        self.max_worker_count = self.max_worker_count.max(members.len());
+        let previous = self.shortage.take().filter(|_| !has_grown);
+        let Some((pool, reason)) = shortage else {
+            return proposals;
+        };
+        let since = previous
+            .filter(|&(other, _)| other == pool)
+            .map_or(now, |(_, since)| since);
+        self.shortage = Some((pool, since));
+        if now > since && now - since >= self.hold_time {
+            let donors = self.select_donors(now, members, 1 - pool, targets[pool] - counts[pool]);
+            for member in donors {
+                proposals.push(self.create_proposal(now, member, pool, reason.clone()));
+            }
+        }
+        proposals
+    }
+
+    fn estimate_demand(&mut self, observation: Observation) -> Option<DemandEstimate> {
+        let observation = Observation {
+            request_count: std::mem::take(&mut self.request_count),
+            refusal_counts: std::mem::take(&mut self.refusal_counts),
+            ..observation
+        };
+        let feedback = self.feedback.estimate_demand(&observation);
+        let forecast = self
+            .forecast
+            .as_mut()
+            .map(|forecast| forecast.estimate_demand(&observation));
+        match forecast {
+            Some(forecast) if observation.offered_workers != [0.0; 2] => forecast,
+            _ => feedback,
+        }
+    }
+
+    fn summarize_fleet(&mut self, estimate: Option<DemandEstimate>, members: &[PoolMember]) {
+        let count_members = |is_counted: &dyn Fn(&RoleStatus) -> bool| {
+            members
+                .iter()
+                .filter(|member| is_counted(member.status))
+                .count() as u32
+        };
+        let needed = estimate.map_or([0.0; 2], |estimate| estimate.compute_needed_workers());
+        let recommended = match estimate {
+            Some(estimate) => divide_workers(members.len(), estimate.compute_prefill_share())
+                .map(|count| count as u32),
+            None => POOLS.map(|role| count_members(&|status| status.role == role)),
+        };
+        let switching_count = count_members(&|status| status.switch.is_some());
+        self.summary = RoleSummary {
+            elastic_worker_count: count_members(&|status| status.is_elastic),
+            switching_worker_count: switching_count,
+            needed_prefill_workers: needed[0].ceil() as u32,
+            needed_decode_workers: needed[1].ceil() as u32,
+            recommended_prefill_workers: recommended[0],
+            recommended_decode_workers: recommended[1],
+            switching_seconds: self.summary.switching_seconds + u64::from(switching_count),
+        };
+    }
+
+    /// Returns the proposal that `member` has not answered.
+    fn find_proposal(&self, member: &PoolMember) -> Option<&SentProposal> {
+        self.proposals
+            .get(&member.id)
+            .filter(|proposal| proposal.epoch == member.status.epoch)
+    }
+
+    /// Returns the role of `member` after its pending switch.
+    fn predict_role(&self, now: Timestamp, member: &PoolMember) -> Role {
+        match (&member.status.switch, self.find_proposal(member)) {
+            (Some(switch), _) => switch.target,
+            (None, Some(proposal)) if now - proposal.sent_at < PROPOSAL_TIMEOUT => proposal.role,
+            _ => member.status.role,
+        }
+    }
+
+    /// Returns up to `count` of the least loaded workers of `pool`, and leaves it one that serves.
+    fn select_donors<'a>(
+        &self,
+        now: Timestamp,
+        members: &'a [PoolMember<'a>],
+        pool: usize,
+        count: usize,
+    ) -> Vec<&'a PoolMember<'a>> {
+        let mut donors: Vec<_> = (members.iter())
+            .filter(|member| {
+                find_pool(member.status.role) == Some(pool)
+                    && self.predict_role(now, member) == member.status.role
+            })
+            .collect();
+        let count = count.min(donors.len().saturating_sub(1));
+        donors.retain(|member| {
+            member.status.is_elastic
+                && member.status.accepts_after.is_zero()
+                && self.find_proposal(member).is_none()
+        });
+        donors.sort_by(|first, second| first.load.total_cmp(&second.load));
+        donors.truncate(count);
+        donors
+    }
+
+    fn create_proposal(
+        &mut self,
+        now: Timestamp,
+        member: &PoolMember,
+        pool: usize,
+        reason: String,
+    ) -> (NodeId, RoleProposal) {
+        let (epoch, role) = (member.status.epoch, POOLS[pool]);
+        self.proposals.insert(
+            member.id,
+            SentProposal {
+                epoch,
+                role,
+                sent_at: now,
+            },
+        );
+        (
+            member.id,
+            RoleProposal {
+                epoch,
+                role,
+                migrate_after: self.migrate_after,
+                reason,
+            },
+        )
+    }
+}
+
+/// Returns the pool that should grow to its target, and the reason. A pool that has the workers
+/// that it needs does not, however idle the other is.
+fn find_shortage(
+    estimate: Option<DemandEstimate>,
+    counts: PerPool<usize>,
+    targets: PerPool<usize>,
+) -> Option<(usize, String)> {
+    let pool = (0..2).find(|&pool| counts[pool] < targets[pool])?;
+    let [name, other_name] = [pool, 1 - pool].map(|pool| POOLS[pool].as_str());
+    if counts[pool] == 0 {
+        return Some((pool, format!("no {name} worker is reachable")));
+    }
+    let estimate = estimate?;
+    let needed = estimate.compute_needed_workers();
+    let worker_count = (counts[0] + counts[1]) as f64;
+    let error = (estimate.compute_prefill_share() * worker_count - counts[0] as f64).abs();
+    let is_short = needed[pool] > counts[pool] as f64;
+    (is_short && error > 0.5 + estimate.share_tolerance * worker_count).then(|| {
+        let reason = format!(
+            "{name} needs {:.1} workers and has {}; {other_name} needs {:.1} and has {}",
+            needed[pool],
+            counts[pool],
+            needed[1 - pool],
+            counts[1 - pool]
+        );
+        (pool, reason)
+    })
+}
