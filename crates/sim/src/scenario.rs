@@ -113,6 +113,13 @@ impl fmt::Display for Scenario {
             "shares: stragglers {}, estimates {}, disconnects {}; burst of {}",
             self.straggler_share, self.estimate_share, self.disconnect_share, self.workload.burst
         )?;
+        if self.topology.elastic_workers > 0 {
+            writeln!(
+                formatter,
+                "{:?}, switch time {:?}",
+                self.config.roles, hardware.role_switch_time
+            )?;
+        }
         self.faults
             .iter()
             .try_for_each(|fault| writeln!(formatter, "fault {fault}"))

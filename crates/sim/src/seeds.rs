@@ -6,7 +6,7 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use kvfleet_bench::{WorkloadName, WorkloadOptions};
-use kvfleet_config::{Config, PolicyName};
+use kvfleet_config::{Config, PolicyName, RoleControllerName};
 use kvfleet_protocol::Role;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -28,13 +28,20 @@ const HEALED_PHASE: Duration = Duration::from_secs(16);
 pub fn generate_scenario(seed: u64) -> Scenario {
     let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
     let prefill_workers = pick(random, &[1, 2, 2, 3, 3, 4, 8]);
-    let topology = Topology {
+    let mut topology = Topology {
         schedulers: pick(random, &[1, 2, 3, 3]),
         gateways: pick(random, &[1, 2, 2, 3]),
         prefill_workers,
         decode_workers: prefill_workers + random.random_range(0..=2),
         elastic_workers: 0,
     };
+    // A generator of its own leaves the other choices of each seed as they are.
+    let role_random = &mut Xoshiro256PlusPlus::seed_from_u64(!seed);
+    let worker_count = topology.get_workers().len() as u32;
+    topology.elastic_workers = pick(
+        role_random,
+        &[0, 0, 0, worker_count / 2, worker_count, worker_count],
+    );
     let workload = generate_workload(random, seed);
     let mut scenario = Scenario::new(generate_config(random), workload, topology);
     scenario.network.latency = Duration::from_micros(pick(random, &[50, 200, 1000]));
@@ -48,7 +55,46 @@ pub fn generate_scenario(seed: u64) -> Scenario {
     scenario.disconnect_share = pick(random, &[0.0, 0.1]);
     let fault_count = pick(random, &[2, 5, 10, 20]);
     scenario.faults = generate_faults(random, topology, Duration::ZERO..FAULT_PHASE, fault_count);
+    if topology.elastic_workers > 0 {
+        add_role_switches(role_random, &mut scenario);
+    }
     scenario
+}
+
+/// Makes switches quick enough to overlap with the faults, and adds a partition with a scheduler, a
+/// gateway and some workers on one side.
+fn add_role_switches(random: &mut impl Rng, scenario: &mut Scenario) {
+    let (config, topology) = (&mut scenario.config, scenario.topology);
+    config.hardware.role_switch_time = Duration::from_millis(pick(random, &[100, 1000, 2000]));
+    config.worker.min_role_time = Duration::from_secs(pick(random, &[0, 2]));
+    config.roles.migrate_after = Duration::from_secs(pick(random, &[0, 0, 1, 60]));
+    config.roles.controller = pick(
+        random,
+        &[RoleControllerName::Forecast, RoleControllerName::Feedback],
+    );
+    if topology.schedulers == 1 {
+        return;
+    }
+    let worker_count = random.random_range(1..topology.get_workers().len());
+    let mut nodes = topology.get_workers().choose_multiple(random, worker_count);
+    nodes.extend(
+        [Role::Scheduler, Role::Gateway].map(|role| random.random_range(topology.get_nodes(role))),
+    );
+    let start = Duration::from_millis(random.random_range(0..FAULT_PHASE.as_millis() as u64));
+    scenario.faults.push(ScriptedFault {
+        trigger: FaultTrigger::Time(start),
+        kind: FaultKind::Partition,
+        level: FaultLevel::None,
+        target: FaultTarget::Nodes {
+            names: nodes
+                .into_iter()
+                .map(|node| topology.get_name(node))
+                .collect(),
+            peers: Vec::new(),
+        },
+        duration: MAX_FAULT_DURATION,
+    });
+    scenario.faults.sort_by_key(|fault| fault.trigger);
 }
 
 /// Adds about one fault for every two seconds to `scenario`, which keeps its own cluster and

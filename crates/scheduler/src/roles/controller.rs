@@ -40,8 +40,7 @@ impl DemandEstimate {
     pub fn compute_needed_workers(&self) -> PerPool {
         [0, 1].map(|pool| {
             let busy = self.busy_workers[pool];
-            busy * (1.0 + super::tune(["PP", "PD"][pool], PROPORTIONAL_MARGINS[pool]))
-                + super::tune(["SP", "SD"][pool], SQUARE_ROOT_MARGINS[pool]) * busy.sqrt()
+            busy * (1.0 + PROPORTIONAL_MARGINS[pool]) + SQUARE_ROOT_MARGINS[pool] * busy.sqrt()
         })
     }
 

@@ -90,8 +90,7 @@ impl MixFit {
     fn new(samples: &[PerPool], measured_noise: f64) -> Self {
         let (length, share) = (samples.len() as f64, compute_share(samples));
         let mean_total = compute_mean_total(samples);
-        let min_variance =
-            share * (1.0 - share) * mean_total * super::tune("MN", MIN_NOISE_REQUEST_SECONDS);
+        let min_variance = share * (1.0 - share) * mean_total * MIN_NOISE_REQUEST_SECONDS;
         let noise = measured_noise.max(min_variance.sqrt());
         let time_square_sum = length.powi(3) / 12.0;
         let products = (samples.iter().enumerate()).map(|(age, sample)| {
@@ -99,7 +98,7 @@ impl MixFit {
         });
         let slope = products.sum::<f64>() / time_square_sum;
         let has_trend = samples.len() >= MIN_TREND_WINDOW
-            && slope.abs() > super::tune("TR", TREND_DEVIATIONS) * noise / time_square_sum.sqrt();
+            && slope.abs() > TREND_DEVIATIONS * noise / time_square_sum.sqrt();
         Self {
             length,
             mean_total,
@@ -116,7 +115,7 @@ impl MixFit {
             compute_residual(sample, self.share)
         });
         let error = residual - self.slope * (self.length - length) / 2.0;
-        error.abs() <= super::tune("CH", CHANGE_DEVIATIONS) * self.noise / length.sqrt()
+        error.abs() <= CHANGE_DEVIATIONS * self.noise / length.sqrt()
     }
 
     fn predict_share(&self, lead_seconds: f64) -> f64 {
@@ -131,7 +130,7 @@ impl ForecastController {
         let min_window = (switch_seconds.max(1.0) * REFERENCE_WINDOW_SECONDS).sqrt() as usize;
         Self {
             min_window: min_window.min(HISTORY_LENGTH),
-            lead_seconds: switch_seconds + super::tune("LEAD", EMPTYING_SECONDS),
+            lead_seconds: switch_seconds + EMPTYING_SECONDS,
             history: VecDeque::new(),
         }
     }
@@ -164,9 +163,7 @@ impl RoleController for ForecastController {
         let share = fit.predict_share(self.lead_seconds);
         Some(DemandEstimate {
             busy_workers: [share * total, (1.0 - share) * total],
-            share_tolerance: super::tune("TOL", TOLERANCE_DEVIATIONS) * fit.noise
-                / fit.length.sqrt()
-                / fit.mean_total,
+            share_tolerance: TOLERANCE_DEVIATIONS * fit.noise / fit.length.sqrt() / fit.mean_total,
         })
     }
 }

@@ -23,13 +23,6 @@ use feedback::FeedbackController;
 use forecast::ForecastController;
 pub use log::SwitchLog;
 
-pub(crate) fn tune(name: &str, default: f64) -> f64 {
-    std::env::var(name)
-        .ok()
-        .and_then(|text| text.parse().ok())
-        .unwrap_or(default)
-}
-
 /// The time between two observations.
 const CONTROL_INTERVAL: Duration = Duration::from_secs(1);
 /// The prefill pool's share of a fleet whose demand is unknown.

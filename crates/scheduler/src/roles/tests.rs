@@ -1,1 +1,213 @@
-//! Tests.
+//! The role manager against workers that accept proposals as real ones do.
+
+use std::net::SocketAddr;
+
+use kvfleet_protocol::RoleSwitch;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::*;
+
+const SWITCH_SECONDS: u64 = 10;
+
+struct TestFleet {
+    manager: RoleManager,
+    /// Each worker's status, and the second at which its switch ends.
+    workers: Vec<(RoleStatus, u64)>,
+    /// The workers with a lower index ignore proposals.
+    first_listening_index: usize,
+    second: u64,
+    switch_count: usize,
+    random: Xoshiro256PlusPlus,
+}
+
+impl TestFleet {
+    fn new(controller: RoleControllerName, groups: &[(usize, Role, bool)]) -> Self {
+        let mut config = Config::default();
+        config.roles.controller = controller;
+        let workers = groups.iter().flat_map(|&(count, role, is_elastic)| {
+            vec![
+                (
+                    RoleStatus {
+                        is_elastic,
+                        ..RoleStatus::from_fixed_role(role)
+                    },
+                    0
+                );
+                count
+            ]
+        });
+        Self {
+            manager: RoleManager::new(&config, Timestamp::ZERO),
+            workers: workers.collect(),
+            first_listening_index: 0,
+            second: 0,
+            switch_count: 0,
+            random: Xoshiro256PlusPlus::seed_from_u64(1),
+        }
+    }
+
+    fn create_elastic(controller: RoleControllerName) -> Self {
+        Self::new(
+            controller,
+            &[(40, Role::Prefill, true), (60, Role::Decode, true)],
+        )
+    }
+
+    fn count_serving(&self) -> PerPool<usize> {
+        let statuses = || self.workers.iter().map(|(status, _)| status);
+        POOLS.map(|role| {
+            statuses()
+                .filter(|status| status.role == role && status.can_take_work())
+                .count()
+        })
+    }
+
+    /// `get_demand` takes the seconds since the call. Each pool's demand has 5% of noise.
+    fn run_seconds(&mut self, seconds: u64, get_demand: impl Fn(f64) -> PerPool) {
+        for elapsed in 0..seconds {
+            self.second += 1;
+            let demand = get_demand(elapsed as f64)
+                .map(|demand| demand * self.random.random_range(0.95..1.05));
+            let counts = self.count_serving();
+            let busy_workers = [0, 1].map(|pool| demand[pool].min(counts[pool] as f64));
+            self.manager.request_count = 100.0;
+            self.manager.refusal_counts =
+                [0, 1].map(|pool| (100.0 * (1.0 - busy_workers[pool] / demand[pool])).max(0.0));
+            let observation = Observation {
+                offered_workers: demand,
+                busy_workers,
+                ..Observation::default()
+            };
+            let members: Vec<_> = (self.workers.iter().zip(0..))
+                .map(|((status, _), port)| PoolMember {
+                    id: SocketAddr::from(([127, 0, 0, 1], port)).into(),
+                    status,
+                    load: 0.0,
+                })
+                .collect();
+            let now = Timestamp::ZERO + Duration::from_secs(self.second);
+            for (id, proposal) in self.manager.propose_roles(now, observation, true, &members) {
+                self.apply_proposal(id.to_address().port().into(), proposal);
+            }
+            for (status, end_second) in &mut self.workers {
+                if let Some(switch) = status.switch.take_if(|_| *end_second == self.second) {
+                    status.role = switch.target;
+                }
+            }
+        }
+    }
+
+    fn apply_proposal(&mut self, index: usize, proposal: RoleProposal) {
+        let (status, end_second) = &mut self.workers[index];
+        assert!(status.is_elastic && status.switch.is_none() && status.role != proposal.role);
+        if index < self.first_listening_index {
+            return;
+        }
+        status.epoch += 1;
+        if status.role == Role::Auto {
+            status.role = proposal.role;
+        } else {
+            status.switch = Some(RoleSwitch {
+                target: proposal.role,
+                is_empty: true,
+                reason: proposal.reason,
+            });
+            *end_second = self.second + SWITCH_SECONDS;
+            self.switch_count += 1;
+        }
+    }
+}
+
+#[test]
+fn both_controllers_follow_a_step_of_the_mix() {
+    for controller in [RoleControllerName::Forecast, RoleControllerName::Feedback] {
+        let mut fleet = TestFleet::create_elastic(controller);
+        fleet.run_seconds(300, |_| [20.0, 30.0]);
+        assert_eq!(fleet.switch_count, 0);
+        fleet.run_seconds(60, |_| [15.0, 70.0]);
+        let counts = fleet.count_serving();
+        assert!(
+            counts[0] >= 15 && counts[1] >= 70,
+            "{controller:?}: {counts:?}"
+        );
+        fleet.run_seconds(600, |_| [15.0, 70.0]);
+        assert!(
+            fleet.switch_count <= 25,
+            "{controller:?}: {}",
+            fleet.switch_count
+        );
+    }
+}
+
+#[test]
+fn forecast_stays_ahead_of_a_drift() {
+    let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+    for second in 0..600 {
+        let prefill = 36.0 + f64::from(second) * 0.05;
+        fleet.run_seconds(1, |_| [prefill, 90.0 - prefill]);
+        let counts = fleet.count_serving().map(|count| count as f64);
+        assert!(
+            counts[0] >= prefill && counts[1] >= 90.0 - prefill,
+            "{second} s: {counts:?}"
+        );
+    }
+}
+
+#[test]
+fn bursts_and_overload_at_a_constant_mix_cause_no_switch() {
+    let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+    fleet.run_seconds(600, |second| {
+        [31.6, 48.4].map(|demand| demand * if second % 12.0 < 3.0 { 2.0 } else { 1.0 })
+    });
+    fleet.run_seconds(600, |_| [119.0, 181.0]);
+    assert_eq!(fleet.switch_count, 0);
+}
+
+#[test]
+fn new_workers_are_assigned_without_a_switch() {
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(10, Role::Auto, true)]);
+    fleet.run_seconds(1, |_| [0.0; 2]);
+    assert_eq!(fleet.count_serving(), [4, 6]);
+    fleet.run_seconds(60, |_| [0.0; 2]);
+    assert_eq!(fleet.switch_count, 0);
+}
+
+#[test]
+fn an_empty_pool_is_refilled_by_workers_that_accept() {
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(3, Role::Decode, true)]);
+    fleet.first_listening_index = 1;
+    fleet.run_seconds(30, |_| [0.0; 2]);
+    assert_eq!(fleet.count_serving(), [1, 2]);
+}
+
+#[test]
+fn each_pool_keeps_a_worker() {
+    let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+    fleet.run_seconds(60, |_| [500.0, 0.0]);
+    assert_eq!(fleet.count_serving(), [99, 1]);
+}
+
+#[test]
+fn fixed_workers_keep_their_role_and_the_best_split_is_recommended() {
+    let groups = [
+        (8, Role::Prefill, false),
+        (10, Role::Decode, false),
+        (2, Role::Decode, true),
+    ];
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+    fleet.run_seconds(120, |_| [18.0, 5.5]);
+    assert_eq!(fleet.count_serving(), [10, 10]);
+    let summary = fleet.manager.summary;
+    assert_eq!(
+        [
+            summary.recommended_prefill_workers,
+            summary.recommended_decode_workers
+        ],
+        [15, 5]
+    );
+    assert!(
+        (25..=30).contains(&(summary.needed_prefill_workers + summary.needed_decode_workers)),
+        "{summary:?}"
+    );
+}
