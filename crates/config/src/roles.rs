@@ -16,16 +16,26 @@ pub enum RoleControllerName {
     Feedback,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RolesConfig {
     /// What sizes the pools: `forecast` (the offered demand) or `feedback` (utilization, queues and
     /// refusals). Policies other than `kvfleet` always use `feedback`.
     pub controller: RoleControllerName,
     /// How long a decode worker that changes its role lets its sequences finish before it migrates
-    /// the rest. `0s` always migrates, and `24h` always finishes.
+    /// the rest. `24h` always finishes. `0s` always migrates, which shortens a switch, but can delay
+    /// a stream for seconds while prefill is overloaded.
     #[serde(with = "kvfleet_model::duration")]
     pub migrate_after: Duration,
+}
+
+impl Default for RolesConfig {
+    fn default() -> Self {
+        Self {
+            controller: RoleControllerName::default(),
+            migrate_after: Duration::from_secs(60),
+        }
+    }
 }
 
 impl RolesConfig {

@@ -23,12 +23,13 @@ pub struct Headroom {
     pub shed_tenants: Vec<TenantId>,
 }
 
-/// The workers that the offered requests would keep busy, refused requests included. Decode workers
-/// count with full batches.
+/// The worker-seconds that requests have needed since the start, for prefill and for decode, each
+/// of compute and of the incoming link. Decode workers count with full batches.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct OfferedDemand {
-    pub prefill_workers: f64,
-    pub decode_workers: f64,
+pub struct DemandTotals {
+    /// Refused requests included.
+    pub offered: [[f64; 2]; 2],
+    pub admitted: [[f64; 2]; 2],
 }
 
 /// A worker's real rates, in scaled bytes per second. `None` leaves a rate as it is.
@@ -57,9 +58,9 @@ impl Planner {
         }
     }
 
-    /// Returns the average over the last few seconds, under the `kvfleet` policy.
-    pub fn get_offered_demand(&self, now: Timestamp) -> OfferedDemand {
-        (self.policy).get_offered_demand(now.as_secs_f64())
+    /// Only the `kvfleet` policy tracks demand.
+    pub fn get_demand_totals(&self) -> DemandTotals {
+        self.policy.get_demand_totals()
     }
 
     /// Later plans predict and price the worker's transfers at these rates.

@@ -32,8 +32,8 @@ pub use accuracy::PredictionErrors;
 use accuracy::{Accuracy, Prediction};
 use bookings::Bookings;
 use context::{CANDIDATES_PER_KIND, ChainSources, Delays, PlanContext};
+use control::DemandTotals;
 pub use control::Headroom;
-use control::OfferedDemand;
 use load::Fleet;
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
 
@@ -51,8 +51,8 @@ trait Policy: Send {
     ) -> Result<Plan, RefusalReason>;
 
     /// Returns nothing under a policy that does not track demand.
-    fn get_offered_demand(&self, _now: f64) -> OfferedDemand {
-        OfferedDemand::default()
+    fn get_demand_totals(&self) -> DemandTotals {
+        DemandTotals::default()
     }
 
     /// Returns the tenants whose demand exceeds their share of an overloaded resource.

@@ -33,6 +33,8 @@ pub struct DemandEstimate {
     pub busy_workers: PerPool,
     /// The possible error of the prefill pool's share of them.
     pub share_tolerance: f64,
+    /// The mix has a trend.
+    pub is_drifting: bool,
 }
 
 impl DemandEstimate {

@@ -50,6 +50,7 @@ impl RoleController for FeedbackController {
         }
         (self.sample_count >= self.window_seconds).then(|| DemandEstimate {
             busy_workers: self.busy_workers,
+            is_drifting: false,
             share_tolerance: TOLERANCE_FACTOR / total.sqrt(),
         })
     }

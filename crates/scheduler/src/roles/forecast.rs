@@ -17,9 +17,8 @@ const REFERENCE_WINDOW_SECONDS: f64 = 10.0;
 /// A shorter window shows no trend that could be told from a step, in seconds.
 const MIN_TREND_WINDOW: usize = 60;
 /// The time that a worker typically takes to empty, in seconds.
-const EMPTYING_SECONDS: f64 = 3.0;
-/// Noise is measured between blocks of this many seconds. Shorter blocks are correlated, because
-/// the planner's demand is a moving average.
+const EMPTYING_SECONDS: f64 = 10.0;
+/// Noise is measured between blocks of this many seconds. Bursts correlate shorter blocks.
 const NOISE_BLOCK_LENGTH: usize = 20;
 /// Noise is at least that of Poisson arrivals that each take a worker for this many seconds.
 const MIN_NOISE_REQUEST_SECONDS: f64 = 0.5;
@@ -27,10 +26,14 @@ const MIN_NOISE_REQUEST_SECONDS: f64 = 0.5;
 const CHANGE_DEVIATIONS: f64 = 3.0;
 /// A slope within this many standard deviations counts as 0.
 const TREND_DEVIATIONS: f64 = 2.5;
+/// A trend is at most this multiple of the slope in each half of its window. A step shows in only one.
+const MAX_HALF_SLOPE_RATIO: f64 = 2.0;
+/// The median of the absolute value of a standard normal variable.
+const NORMAL_MEDIAN_DEVIATION: f64 = 0.6745;
 /// The tolerance of a forecast, in standard deviations.
 const TOLERANCE_DEVIATIONS: f64 = 2.0;
-/// The total demand is the higher of its means over these windows, in seconds.
-const TOTAL_WINDOWS: [usize; 2] = [12, 60];
+/// The total demand is the highest of its means over these windows, each less its noise, in seconds.
+const TOTAL_WINDOWS: [usize; 3] = [12, 36, 120];
 /// Below this many busy workers the fleet is idle.
 const MIN_BUSY_WORKERS: f64 = 0.01;
 
@@ -81,9 +84,30 @@ fn measure_noise(samples: &[PerPool]) -> f64 {
         .windows(3)
         .skip(1)
         .map(|means| (means[0] - 2.0 * means[1] + means[2]).abs());
-    let count = differences.len().max(1) as f64;
-    let deviation = differences.sum::<f64>() / count * std::f64::consts::FRAC_PI_2.sqrt();
-    deviation * (NOISE_BLOCK_LENGTH as f64 / 6.0).sqrt()
+    let mut differences: Vec<f64> = differences.collect();
+    differences.sort_by(f64::total_cmp);
+    let median = differences.get(differences.len() / 2).unwrap_or(&0.0);
+    median / NORMAL_MEDIAN_DEVIATION * (NOISE_BLOCK_LENGTH as f64 / 6.0).sqrt()
+}
+
+/// Returns the least-squares slope of the residuals, in workers per second.
+fn compute_slope(samples: &[PerPool]) -> f64 {
+    let (length, share) = (samples.len() as f64, compute_share(samples));
+    let products = (samples.iter().enumerate())
+        .map(|(age, sample)| ((length - 1.0) / 2.0 - age as f64) * compute_residual(sample, share));
+    products.sum::<f64>() * 12.0 / length.powi(3)
+}
+
+/// Returns the slope if it is significant and no step, else 0.
+fn find_trend(samples: &[PerPool], noise: f64) -> f64 {
+    let slope = compute_slope(samples);
+    let deviation = noise * (12.0 / (samples.len() as f64).powi(3)).sqrt();
+    if samples.len() < MIN_TREND_WINDOW || slope.abs() <= TREND_DEVIATIONS * deviation {
+        return 0.0;
+    }
+    let halves = samples.split_at(samples.len() / 2);
+    let ratio = (compute_slope(halves.0) / slope).min(compute_slope(halves.1) / slope);
+    slope * (ratio * MAX_HALF_SLOPE_RATIO).clamp(0.0, 1.0)
 }
 
 impl MixFit {
@@ -92,18 +116,11 @@ impl MixFit {
         let mean_total = compute_mean_total(samples);
         let min_variance = share * (1.0 - share) * mean_total * MIN_NOISE_REQUEST_SECONDS;
         let noise = measured_noise.max(min_variance.sqrt());
-        let time_square_sum = length.powi(3) / 12.0;
-        let products = (samples.iter().enumerate()).map(|(age, sample)| {
-            ((length - 1.0) / 2.0 - age as f64) * compute_residual(sample, share)
-        });
-        let slope = products.sum::<f64>() / time_square_sum;
-        let has_trend = samples.len() >= MIN_TREND_WINDOW
-            && slope.abs() > TREND_DEVIATIONS * noise / time_square_sum.sqrt();
         Self {
             length,
             mean_total,
             share,
-            slope: if has_trend { slope } else { 0.0 },
+            slope: find_trend(samples, noise),
             noise,
         }
     }
@@ -141,9 +158,14 @@ impl RoleController for ForecastController {
         self.history.truncate(HISTORY_LENGTH - 1);
         self.history.push_front(observation.offered_workers);
         let samples = &*self.history.make_contiguous();
-        let totals =
-            TOTAL_WINDOWS.map(|length| compute_mean_total(&samples[..length.min(samples.len())]));
-        let total = totals[0].max(totals[1]);
+        let totals = TOTAL_WINDOWS.map(|length| {
+            let length = length.min(samples.len());
+            let mean = compute_mean_total(&samples[..length]);
+            mean - (mean * MIN_NOISE_REQUEST_SECONDS / length as f64)
+                .sqrt()
+                .min(mean / 2.0)
+        });
+        let total = totals.into_iter().fold(0.0, f64::max);
         if total < MIN_BUSY_WORKERS {
             self.history.clear();
             return None;
@@ -163,6 +185,7 @@ impl RoleController for ForecastController {
         let share = fit.predict_share(self.lead_seconds);
         Some(DemandEstimate {
             busy_workers: [share * total, (1.0 - share) * total],
+            is_drifting: fit.slope != 0.0,
             share_tolerance: TOLERANCE_DEVIATIONS * fit.noise / fit.length.sqrt() / fit.mean_total,
         })
     }

@@ -4,6 +4,7 @@
 //! A controller estimates the demand, and the [`RoleManager`] turns that into proposals.
 
 mod controller;
+mod demand;
 mod feedback;
 mod forecast;
 mod log;
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 use crate::status::RoleSummary;
 pub use controller::Observation;
 use controller::{DemandEstimate, POOLS, PerPool, RoleController};
+pub use demand::DemandMeter;
 use feedback::FeedbackController;
 use forecast::ForecastController;
 pub use log::SwitchLog;
@@ -36,6 +38,13 @@ const PROPOSAL_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const HOLD_SWITCH_TIME_SHARE: f64 = 0.4;
 /// A worker that is gone for this long is replaced, however long a switch takes.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(20);
+
+/// Without demand for this long, the planner is taken not to track it.
+const DEMAND_TIMEOUT: Duration = Duration::from_secs(60);
+/// The weight of the counts of requests and refusals that each observation keeps.
+const RETAINED_COUNT_WEIGHT: f64 = 0.98;
+/// The fleet is short of workers while it refuses more than this share of the requests.
+const MAX_REFUSED_SHARE: f64 = 0.002;
 
 /// A worker that is active and does not drain.
 pub struct PoolMember<'a> {
@@ -62,6 +71,11 @@ pub struct RoleManager {
     /// Since the last observation.
     request_count: f64,
     refusal_counts: PerPool,
+    /// Decaying counts.
+    recent_request_count: f64,
+    recent_refusal_count: f64,
+    /// The time since the planner last had demand.
+    demand_age: Duration,
     proposals: FxHashMap<NodeId, SentProposal>,
     /// The pool that lacks workers, and since when.
     shortage: Option<(usize, Timestamp)>,
@@ -96,6 +110,9 @@ impl RoleManager {
             last_observed_at: now,
             request_count: 0.0,
             refusal_counts: [0.0; 2],
+            recent_request_count: 0.0,
+            recent_refusal_count: 0.0,
+            demand_age: Duration::MAX,
             proposals: FxHashMap::default(),
             shortage: None,
             max_worker_count: 0,
@@ -110,10 +127,20 @@ impl RoleManager {
             Some(RefusalReason::DecodeOverload) => self.refusal_counts[1] += 1.0,
             _ => {}
         }
+        self.recent_request_count += 1.0;
+        self.recent_refusal_count += f64::from(matches!(
+            refusal,
+            Some(
+                RefusalReason::PrefillOverload
+                    | RefusalReason::DecodeOverload
+                    | RefusalReason::OverFairShare
+            )
+        ));
     }
 
-    pub fn is_observation_due(&self, now: Timestamp) -> bool {
-        now - self.last_observed_at >= CONTROL_INTERVAL
+    /// Returns the time since the last observation, if the next is due.
+    pub fn poll_observation(&self, now: Timestamp) -> Option<Duration> {
+        Some(now - self.last_observed_at).filter(|&elapsed| elapsed >= CONTROL_INTERVAL)
     }
 
     /// Adds its own counts of requests to `observation`, and returns the proposals to send. A
@@ -149,7 +176,15 @@ impl RoleManager {
                 proposals.push(self.create_proposal(now, member, pool, "new worker".to_owned()));
             }
         }
-        let shortage = find_shortage(estimate.filter(|_| is_planning), counts, targets);
+        self.recent_request_count *= RETAINED_COUNT_WEIGHT;
+        self.recent_refusal_count *= RETAINED_COUNT_WEIGHT;
+        let is_refusing = self.recent_refusal_count > self.recent_request_count * MAX_REFUSED_SHARE;
+        let shortage = find_shortage(
+            estimate.filter(|_| is_planning),
+            is_refusing,
+            counts,
+            targets,
+        );
         // While a fleet starts, its pools fill in any order.
         let has_grown = members.len() > self.max_worker_count;
         self.max_worker_count = self.max_worker_count.max(members.len());
@@ -181,10 +216,13 @@ impl RoleManager {
             .forecast
             .as_mut()
             .map(|forecast| forecast.estimate_demand(&observation));
-        match forecast {
-            Some(forecast) if observation.offered_workers != [0.0; 2] => forecast,
-            _ => feedback,
-        }
+        self.demand_age = match observation.offered_workers {
+            [0.0, 0.0] => self.demand_age.saturating_add(CONTROL_INTERVAL),
+            _ => Duration::ZERO,
+        };
+        forecast
+            .filter(|_| self.demand_age < DEMAND_TIMEOUT)
+            .unwrap_or(feedback)
     }
 
     fn summarize_fleet(&mut self, estimate: Option<DemandEstimate>, members: &[PoolMember]) {
@@ -281,10 +319,11 @@ impl RoleManager {
     }
 }
 
-/// Returns the pool that should grow to its target, and the reason. A pool that has the workers
-/// that it needs does not, however idle the other is.
+/// Returns the pool that should grow to its target, and the reason. However idle the other is,
+/// a pool grows only if requests are refused, or if it has lost half of its margin, or any of it in a drift.
 fn find_shortage(
     estimate: Option<DemandEstimate>,
+    is_refusing: bool,
     counts: PerPool<usize>,
     targets: PerPool<usize>,
 ) -> Option<(usize, String)> {
@@ -297,7 +336,11 @@ fn find_shortage(
     let needed = estimate.compute_needed_workers();
     let worker_count = (counts[0] + counts[1]) as f64;
     let error = (estimate.compute_prefill_share() * worker_count - counts[0] as f64).abs();
-    let is_short = needed[pool] > counts[pool] as f64;
+    let min_count = match estimate.is_drifting {
+        true => needed[pool],
+        false => (needed[pool] + estimate.busy_workers[pool]) / 2.0,
+    };
+    let is_short = is_refusing || min_count > counts[pool] as f64;
     (is_short && error > 0.5 + estimate.share_tolerance * worker_count).then(|| {
         let reason = format!(
             "{name} needs {:.1} workers and has {}; {other_name} needs {:.1} and has {}",

@@ -30,7 +30,7 @@ use kvfleet_protocol::{
 use crate::health::HealthMonitor;
 use crate::index::{ChainLookup, LiveEvents, SharedIndex};
 use crate::planner::{Headroom, Planner};
-use crate::roles::{RoleManager, SwitchLog};
+use crate::roles::{DemandMeter, RoleManager, SwitchLog};
 use crate::status::Totals;
 use crate::telemetry::{
     DecisionLog, Departures, GatewayMonitor, Lookups, PlanState, PrefixSampler, TrafficHistory,
@@ -56,6 +56,7 @@ pub struct Scheduler {
     log_relay: LogRelay,
     health: HealthMonitor,
     roles: RoleManager,
+    demand_meter: DemandMeter,
     switch_log: SwitchLog,
     readiness: Readiness,
     silence_clock: SilenceClock,
@@ -87,6 +88,7 @@ impl Scheduler {
             health: HealthMonitor::new(seed),
             log_relay: LogRelay::new(seed),
             roles: RoleManager::new(config, now),
+            demand_meter: DemandMeter::default(),
             switch_log: SwitchLog::default(),
             readiness: Readiness::default(),
             silence_clock: SilenceClock::default(),

@@ -12,14 +12,10 @@ const PLANNING_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Scheduler {
     pub(super) fn check_roles(&mut self, now: Timestamp) {
-        if !self.roles.is_observation_due(now) {
+        let Some(elapsed) = self.roles.poll_observation(now) else {
             return;
-        }
-        let demand = self.planner.get_offered_demand(now);
-        let mut observation = Observation {
-            offered_workers: [demand.prefill_workers, demand.decode_workers],
-            ..Observation::default()
         };
+        let mut observation = Observation::default();
         let target_tokens = self.config.hardware.prefill_tokens_per_second
             * self.config.requests.first_token_target.as_secs_f64();
         let mut members = Vec::new();
@@ -39,6 +35,10 @@ impl Scheduler {
                 load: utilization + queued_workers,
             });
         }
+        let (totals, seconds) = (self.planner.get_demand_totals(), elapsed.as_secs_f64());
+        observation.offered_workers =
+            self.demand_meter
+                .measure_demand(totals, seconds, members.len());
         let is_planning = now - self.last_planned_at < PLANNING_TIMEOUT;
         for (worker, proposal) in self
             .roles

@@ -11,7 +11,7 @@ use super::cost::price_utilization;
 use super::demand::{Class, DemandTable, PerResource, Resource};
 use crate::planner::context::PlanContext;
 use crate::planner::load::{DecayingRate, Fleet, RecentSamples};
-use crate::planner::{Explanation, OfferedDemand, PlannerRng};
+use crate::planner::{DemandTotals, Explanation, PlannerRng};
 
 /// Beyond the first-token target, an excess of this many typical requests still counts as a burst.
 const BURST_REQUESTS: f64 = 8.0;
@@ -82,6 +82,7 @@ pub struct RequestDemand {
 pub struct Admission {
     target: f64,
     demand: DemandTable,
+    pub totals: DemandTotals,
     excess: PerResource<ExcessDemand>,
     /// The prefill time of stalled requests, as a number of busy workers.
     stalled_usage: DecayingRate,
@@ -110,6 +111,7 @@ impl Admission {
         Self {
             target: first_token_target,
             demand: DemandTable::default(),
+            totals: DemandTotals::default(),
             excess: PerResource::default(),
             stalled_usage: DecayingRate::new(first_token_target / 2.0),
             prompt_lengths: RecentSamples::default(),
@@ -120,15 +122,6 @@ impl Admission {
 
     pub fn is_overloaded(&self, now: f64, resource: Resource) -> bool {
         self.excess[resource as usize].get_overload(now, self.target) > 0.0
-    }
-
-    pub fn get_offered_demand(&self, now: f64) -> OfferedDemand {
-        let [prefill, _, memory, ingress] =
-            Resource::ALL.map(|resource| self.demand.get_total_rate(now, resource));
-        OfferedDemand {
-            prefill_workers: prefill,
-            decode_workers: memory.max(ingress),
-        }
     }
 
     pub fn list_shed_tenants(&self, now: f64, fleet: &Fleet) -> Vec<TenantId> {
@@ -200,6 +193,10 @@ impl Admission {
         demand: &RequestDemand,
         is_admitted: bool,
     ) {
+        for (index, cost) in demand.cost.into_iter().enumerate() {
+            self.totals.offered.as_flattened_mut()[index] += cost;
+            self.totals.admitted.as_flattened_mut()[index] += cost * f64::from(is_admitted);
+        }
         self.outcomes.add_sample(is_admitted.into());
         let due_share = self.outcomes.get_mean().unwrap_or(1.0) * MIN_LENGTH_SHARE;
         for (owed, class) in

@@ -16,7 +16,7 @@ use kvfleet_protocol::{Plan, RefusalReason, Role, TenantId};
 
 use crate::planner::context::PlanContext;
 use crate::planner::load::Fleet;
-use crate::planner::{Explanation, OfferedDemand, PlannerRng, Policy, convert_to_duration};
+use crate::planner::{DemandTotals, Explanation, PlannerRng, Policy, convert_to_duration};
 use admission::{Admission, RequestDemand};
 use assignments::{create_assignment, create_prefill_assignments};
 use budget::{Budget, compute_due_time};
@@ -298,8 +298,8 @@ impl Policy for KvfleetPolicy {
         result
     }
 
-    fn get_offered_demand(&self, now: f64) -> OfferedDemand {
-        self.admission.get_offered_demand(now)
+    fn get_demand_totals(&self) -> DemandTotals {
+        self.admission.totals
     }
 
     fn list_shed_tenants(&self, now: f64, fleet: &Fleet) -> Vec<TenantId> {
