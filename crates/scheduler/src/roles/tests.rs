@@ -143,7 +143,9 @@ fn both_controllers_follow_a_step_of_the_mix() {
 #[test]
 fn forecast_stays_ahead_of_a_drift() {
     let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
-    for second in 0..600 {
+    // A trend needs a minute of samples to be told from a step.
+    fleet.run_seconds(120, |second| [36.0 + second * 0.05, 54.0 - second * 0.05]);
+    for second in 120..600 {
         let prefill = 36.0 + f64::from(second) * 0.05;
         fleet.run_seconds(1, |_| [prefill, 90.0 - prefill]);
         let counts = fleet.count_serving().map(|count| count as f64);
