@@ -1,0 +1,27 @@
+# Searching for a fleet
+
+**Problem.** `simulate --rate 30 --workload decode-bound --find fleet` answered 4+13 in 11 s. Its runs
+lasted a minute from empty, before the decode workers had filled. The load keeps 15.6 of them busy.
+
+**Steady state.** Runs now warm up for 20 minutes. The same command answers 4+17, which is 99.90% and
+99.87% good on two seeds, after 13 runs and 16 CPU minutes. 3+17 is 89.6% good, and 5+16 and 6+16 serve
+only 96.5% of the prompts over 150k tokens.
+
+**One grid for both searches.** Bisecting decode and then prefill runs one candidate at a time. The grid
+assumes that more of a resource never hurts, and picks the candidates that decide the most points.
+Near the objective that assumption is only roughly true, so a failure overrides a smaller fleet's pass.
+
+**The scale model missed its aim.** `--rate 3000` should answer in 10 minutes on 32 cores. The plan was
+two rounds of 80 workers at about 90 s each, then one at full size. In one run on 32 virtual cores it had no
+answer after 880 s:
+
+| Round | Runs | Ended at |
+| --- | --- | --- |
+| 1 | 32 at 279 requests/s | 390 s |
+| 2 | 6 at 279 requests/s | 562 s |
+| 3 | Not recorded, since no run of it ended | Stopped at 880 s |
+
+The 90 s came from one thread's speed with empty caches on an otherwise idle machine, which was a wrong
+guess by a factor of four. The model's smallest passing fleet was 33+50, and 32+52 missed the objective.
+That is only a few percent above the ceiling, so the model told little. Not yet tried: skip it, and run
+the ceiling plus 4% and plus 8% at full size on two seeds at once.
