@@ -110,7 +110,10 @@ fn fuzz_decoder<T: Serialize + DeserializeOwned + Debug>(seeds: &[T], iteration_
 
 #[test]
 fn fuzz_control_messages() {
-    fuzz_decoder(&samples::read_frames::<Message>("control"), 200_000);
+    // The first file is constructed, and the second is a running cluster's traffic.
+    for name in ["control", "captured"] {
+        fuzz_decoder(&samples::read_frames::<Message>(name), 100_000);
+    }
 }
 
 #[test]
