@@ -125,6 +125,9 @@ impl Calendar {
         backlog_blocks: f64,
         tolerance_seconds: f64,
     ) {
+        if backlog_blocks == 0.0 && self.intervals.is_empty() && self.recent_bookings.is_empty() {
+            return;
+        }
         while self
             .recent_bookings
             .pop_front_if(|booking| booking.0 <= report_time)

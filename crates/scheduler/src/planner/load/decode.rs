@@ -277,8 +277,16 @@ impl DecodeLoad {
                 self.unreported_tokens -= u64::from(is_expired) * u64::from(sequence.final_tokens);
                 !is_expired
             });
-        let interval = (self.get_sequence_count() as f64 * REBUILD_SECONDS_PER_SEQUENCE)
-            .min(self.targets.first_token_seconds / 4.0);
+        // No decision depends on the details of a batch that fills under half of the memory.
+        let is_roomy =
+            self.get_free_tokens() > self.memory_tokens / 2.0 && report.updates.is_empty();
+        let max_interval = self.targets.first_token_seconds / 4.0;
+        let interval = match is_roomy {
+            true => max_interval,
+            false => {
+                (self.get_sequence_count() as f64 * REBUILD_SECONDS_PER_SEQUENCE).min(max_interval)
+            }
+        };
         if has_unbooked_sequence || (report_time - self.forecast_time).abs() >= interval {
             self.rebuild_forecast(lengths);
         }

@@ -23,6 +23,19 @@ impl SequenceShape {
         let certain_end = (self.start_step + get_certain_tokens(self.limits) as f32).max(0.0);
         let end = self.start_step + self.limits.max_tokens as f32;
         let survival = lengths.get_survival_curve((certain_end - self.start_step) as u32);
+        if certain_end == 0.0 {
+            for (point, (&step, &probability)) in FORECAST_STEPS.iter().zip(survival).enumerate() {
+                if step >= end || probability < NEGLIGIBLE_SURVIVAL {
+                    break;
+                }
+                visit(
+                    point,
+                    self.prompt_tokens as f32 + step - self.start_step,
+                    probability,
+                );
+            }
+            return;
+        }
         let (mut lower, mut is_first) = (0, self.start_step > 0.0);
         for (point, &step) in FORECAST_STEPS.iter().enumerate() {
             if step < self.start_step {
@@ -36,8 +49,6 @@ impl SequenceShape {
                 return;
             } else if exposed_steps <= 0.0 {
                 1.0
-            } else if certain_end == 0.0 {
-                survival[point]
             } else {
                 while FORECAST_STEPS[lower + 1] < exposed_steps {
                     lower += 1;
@@ -55,43 +66,42 @@ impl SequenceShape {
     }
 }
 
-/// The context of all sequences at one step, as a random variable.
-#[derive(Clone, Copy, Debug, Default)]
-struct Occupancy {
-    mean: f32,
-    variance: f32,
-    /// If no sequence ends before its limit.
-    maximum: f32,
-}
-
-/// The occupancy at each of `FORECAST_STEPS`.
+/// The context of all sequences at each of `FORECAST_STEPS`, as a random variable.
 #[derive(Clone, Debug)]
-pub struct MemoryForecast([Occupancy; POINT_COUNT]);
+pub struct MemoryForecast {
+    /// The sum of the sequences' longest contexts, which no point exceeds.
+    peak_tokens: f32,
+    means: [f32; POINT_COUNT],
+    variances: [f32; POINT_COUNT],
+    /// If no sequence ends before its limit.
+    maximums: [f32; POINT_COUNT],
+}
 
 impl MemoryForecast {
     /// `constant_tokens` are occupied at every step.
     pub fn new(constant_tokens: f32) -> Self {
-        let occupancy = Occupancy {
-            mean: constant_tokens,
-            variance: 0.0,
-            maximum: constant_tokens,
-        };
-        Self([occupancy; POINT_COUNT])
+        Self {
+            peak_tokens: constant_tokens,
+            means: [constant_tokens; POINT_COUNT],
+            variances: [0.0; POINT_COUNT],
+            maximums: [constant_tokens; POINT_COUNT],
+        }
     }
 
     pub fn add_sequence(&mut self, shape: &SequenceShape, lengths: &OutputLengths) {
+        let mut last_tokens = 0.0;
         shape.visit_points(lengths, |point, tokens, probability| {
-            let occupancy = &mut self.0[point];
-            occupancy.mean += probability * tokens;
-            occupancy.variance += probability * (1.0 - probability) * tokens * tokens;
-            occupancy.maximum += tokens;
+            self.means[point] += probability * tokens;
+            self.variances[point] += probability * (1.0 - probability) * tokens * tokens;
+            self.maximums[point] += tokens;
+            last_tokens = tokens;
         });
+        self.peak_tokens += last_tokens;
     }
 
     /// Returns the occupancy at `point` that is `deviations` standard deviations above its mean.
     fn get_bound(&self, point: usize, deviations: f32) -> f32 {
-        let occupancy = &self.0[point];
-        (occupancy.mean + deviations * occupancy.variance.sqrt()).min(occupancy.maximum)
+        (self.means[point] + deviations * self.variances[point].sqrt()).min(self.maximums[point])
     }
 
     /// Returns the bound at any `step`, by interpolation.
@@ -106,8 +116,7 @@ impl MemoryForecast {
 
     /// Returns the highest bound from `first_step` on.
     pub fn predict_peak_tokens(&self, first_step: f32, deviations: f32) -> f32 {
-        (0..POINT_COUNT)
-            .filter(|&point| FORECAST_STEPS[point] > first_step)
+        (FORECAST_STEPS.partition_point(|&step| step <= first_step)..POINT_COUNT)
             .map(|point| self.get_bound(point, deviations))
             .fold(self.predict_tokens(first_step, deviations), f32::max)
     }
@@ -122,6 +131,9 @@ impl MemoryForecast {
         deviations: f32,
     ) -> f32 {
         let free_tokens = capacity_tokens - shape.prompt_tokens as f32;
+        if self.peak_tokens + run_steps <= free_tokens {
+            return shape.start_step;
+        }
         let mut start_step = shape.start_step;
         let mut previous_step = start_step;
         let mut previous_excess = self.predict_tokens(start_step, deviations) - free_tokens;

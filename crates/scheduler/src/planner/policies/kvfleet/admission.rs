@@ -150,7 +150,8 @@ impl Admission {
             self.owed_admissions[0][prompt_class].max(self.owed_admissions[1][output_class]);
         let class = Class {
             priority: request.priority,
-            has_share: owed_admissions <= 0.0,
+            // A rare length has no admissions in advance, and so goes first.
+            has_share: owed_admissions <= -0.5,
             cost_class: self.classify_cost(context, demand),
         };
         self.record_request(context, class, demand.cost);

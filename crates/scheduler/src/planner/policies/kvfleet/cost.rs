@@ -14,7 +14,7 @@ const UNIT_PRICE_UTILIZATION: f64 = 0.5;
 /// The prefill price treats a pool with less idle time than this share as having this much.
 const MIN_IDLE_SHARE: f64 = 0.02;
 
-/// Returns the price of a second of one link, SSD or decode worker.
+/// Returns the price of a second of a resource.
 pub fn price_utilization(utilization: f64) -> f64 {
     IDLE_PRICE + (utilization / UNIT_PRICE_UTILIZATION).powi(3)
 }
@@ -85,7 +85,8 @@ impl Prices {
             now,
             typical_seconds,
             latest_time,
-            compute: 1.0 + busy_seconds / typical_seconds,
+            // The floor keeps an idle pool from computing again what it could fetch nearly as soon.
+            compute: price_utilization(utilization).max(1.0) + busy_seconds / typical_seconds,
         }
     }
 
