@@ -61,6 +61,20 @@ fn dead_schedulers_fail_at_most_half_a_second_of_arrivals() {
 }
 
 #[test]
+fn an_unreachable_worker_costs_no_more_hits_than_a_dead_one() {
+    let measure_hit_ratio = |fault| {
+        let report = run_faults(&[fault], |scenario| {
+            scenario.workload.short_run = true;
+            scenario.workload.warm_up = Some(Duration::from_secs(25));
+        });
+        report.total.hit_ratio
+    };
+    let unreachable = measure_hit_ratio("1s:unreachable:decode-0..3:44s");
+    let dead = measure_hit_ratio("1s:kill:decode-0..3:44s");
+    assert!(unreachable > dead - 0.005, "{unreachable} against {dead}");
+}
+
+#[test]
 fn each_degradation_delays_the_requests_that_it_touches() {
     let run_kind = |kind: &str| {
         let fault = format!("0s:{kind}:workers:20s");

@@ -43,6 +43,11 @@ impl Scheduler {
             &self.workers[index],
             self.health.describe_degradation(index),
         );
+        let is_unreachable =
+            worker.is_connected && self.reachability.is_unreachable(now, worker.id);
+        let degradation = degradation.or_else(|| {
+            is_unreachable.then(|| "no gateway reaches its advertised address".to_owned())
+        });
         let mut status = WorkerStatus {
             name: worker.name.clone(),
             address: worker.id.to_address(),

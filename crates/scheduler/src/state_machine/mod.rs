@@ -10,6 +10,7 @@ mod log_relay;
 mod membership;
 mod monitoring;
 mod pool_queries;
+mod reachability;
 mod readiness;
 mod report_stream;
 mod reports;
@@ -38,6 +39,7 @@ use crate::telemetry::{
 use gateways::GatewayTable;
 use index_feed::IndexFeed;
 use log_relay::LogRelay;
+use reachability::Reachability;
 use readiness::Readiness;
 use silence::SilenceClock;
 use workers::WorkerTable;
@@ -59,6 +61,7 @@ pub struct Scheduler {
     demand_meter: DemandMeter,
     switch_log: SwitchLog,
     readiness: Readiness,
+    reachability: Reachability,
     silence_clock: SilenceClock,
     /// A buffer for pool queries.
     lookup: ChainLookup,
@@ -91,6 +94,7 @@ impl Scheduler {
             demand_meter: DemandMeter::default(),
             switch_log: SwitchLog::default(),
             readiness: Readiness::default(),
+            reachability: Reachability::default(),
             silence_clock: SilenceClock::default(),
             lookup: ChainLookup::default(),
             outputs: VecDeque::new(),
@@ -205,6 +209,13 @@ impl Scheduler {
     }
 
     fn handle_gateway_message(&mut self, now: Timestamp, gateway: NodeId, message: &Message) {
+        if let Message::PlanRequest(request) | Message::PlanShared(request, _) = message {
+            (self.reachability).record_request(
+                now,
+                &request.excluded_workers,
+                self.workers.get_count(),
+            );
+        }
         match *message {
             Message::PlanRequest(ref request) => self.handle_plan_request(now, gateway, request),
             Message::PlanAdmitted(attempt) => {

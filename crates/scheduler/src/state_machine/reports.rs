@@ -66,8 +66,13 @@ impl Scheduler {
             let block_count = share.clamp(INITIAL_SNAPSHOT_BLOCKS, MAX_SNAPSHOT_CREDIT_BLOCKS);
             self.send(id, Message::SnapshotCredit(block_count));
         }
-        if !self.workers[index].is_active {
+        let is_unreachable = self.reachability.is_unreachable(now, id);
+        // A new stream has reset the planner's and the index's record of a suspension.
+        if report.sequence_number == 0 || !is_unreachable && !self.workers[index].is_active {
             self.activate_worker(now, index);
+        }
+        if is_unreachable {
+            self.suspend_worker(now, index, "no gateway reaches it");
         }
         self.planner.handle_report(now, index, age, report);
         if let Some(status) = report.role.take() {
