@@ -169,9 +169,9 @@ def get_engine(cluster: Cluster, worker: Any) -> Any:
 
 
 def list_engine_processes(engine: Any) -> list[int]:
-    """Return the API server, then its descendants. The last one runs the model."""
+    """Return the API server, then its descendants. The last and largest runs the model."""
     children = psutil.Process(engine["pid"]).children(recursive=True)
-    children.sort(key=lambda child: "Worker" in child.name())
+    children.sort(key=lambda child: child.memory_info().rss)
     return [engine["pid"], *(child.pid for child in children)]
 
 

@@ -252,3 +252,89 @@ impl Drop for Grant {
         self.exchange.completions.lock().remove(&self.secret);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_protocol::BlockKey;
+    use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+
+    use super::*;
+
+    /// The connector's side of one connection, for two ranks with two bytes each.
+    struct Connector {
+        stream: UnixStream,
+        memory: File,
+    }
+
+    impl Connector {
+        fn connect(exchange: &BlockExchange) -> Self {
+            let address =
+                SocketAddr::from_abstract_name(format!("kvfleet-{}", exchange.socket_name));
+            let stream = UnixStream::connect_addr(&address.unwrap()).unwrap();
+            let memory = tempfile::tempfile().unwrap();
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let descriptors = [std::os::fd::AsFd::as_fd(&memory)];
+            let mut control = SendAncillaryBuffer::new(&mut space);
+            control.push(SendAncillaryMessage::ScmRights(&descriptors));
+            sendmsg(
+                &stream,
+                &[io::IoSlice::new(&[0])],
+                &mut control,
+                SendFlags::empty(),
+            )
+            .unwrap();
+            Self { stream, memory }
+        }
+
+        /// Fills the memory with `bytes`, and returns its contents after the message, if that succeeds.
+        fn send_message(
+            &mut self,
+            secret: u128,
+            fields: [u32; 3],
+            mut bytes: [u8; 2],
+        ) -> Option<[u8; 2]> {
+            self.memory.write_all_at(&bytes, 0).unwrap();
+            self.stream.write_all(&secret.to_be_bytes()).unwrap();
+            self.stream
+                .write_all(fields.map(u32::to_le_bytes).as_flattened())
+                .unwrap();
+            let mut status = [0];
+            self.stream.read_exact(&mut status).unwrap();
+            self.memory.read_exact_at(&mut bytes, 0).unwrap();
+            (status == [1]).then_some(bytes)
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn the_engine_reaches_only_granted_blocks_and_saves_them_whole() {
+        let description = json!({"protocol_version": 1, "tokenizer": "", "fingerprint": "",
+            "block_tokens": 1, "rank_count": 2, "rank_block_bytes": 2, "block_count": 1,
+            "vocab_size": 1, "context_limit": 1});
+        let description = serde_json::from_value(description).unwrap();
+        let exchange =
+            BlockExchange::start(bind_socket().unwrap(), &description, BufferPool::default());
+        let block = Block::seal(BlockKey([0; 16]), Bytes::from_static(b"abcd"));
+        let mut grant = exchange.grant_access(vec![block], 1);
+        let (secret, mut connector) = (grant.secret, Connector::connect(&exchange));
+        assert_eq!(
+            connector.send_message(secret, [0, 1, 0], *b".."),
+            Some(*b"cd")
+        );
+        // Another secret, an unknown rank, an unknown block, and saves outside the grant.
+        assert_eq!(connector.send_message(!secret, [0, 0, 0], *b".."), None);
+        for fields in [[0, 2, 0], [0, 0, 1], [1, 0, 0], [1, 0, 2]] {
+            assert_eq!(connector.send_message(secret, fields, *b".."), None);
+        }
+        for _ in 0..2 {
+            connector.send_message(secret, [1, 1, 1], *b"yz").unwrap();
+        }
+        assert!(grant.saved.is_empty());
+        connector.send_message(secret, [1, 0, 1], *b"wx").unwrap();
+        assert_eq!(
+            grant.receive_block().await,
+            (1, Bytes::from_static(b"wxyz"))
+        );
+        drop(grant);
+        assert_eq!(connector.send_message(secret, [0, 0, 0], *b".."), None);
+    }
+}

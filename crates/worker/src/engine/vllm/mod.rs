@@ -3,6 +3,8 @@
 
 mod decode;
 mod prefill;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

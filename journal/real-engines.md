@@ -1,0 +1,40 @@
+# Real engines
+
+The problem: nothing could put kvfleet in front of a model. The facts that shaped the design were
+measured earlier with throwaway adapters: a CPU block of SmolLM2-135M is 30 separate ranges; two engines
+can compute different, equally valid bytes for one key; and blocks computed in a step whose load failed
+are wrong, with valid checksums.
+
+## Poisoning
+
+| Option | Result |
+| --- | --- |
+| Load in the step that uses the blocks, save what the step computes | Reproduced in `test_vllm_pool_connector.py`: the writer's own answer is right, since vLLM recomputes, but the next reader's is not |
+| The same, and skip the saves of a step with a failed load | Not built. With several ranks each would need the others' results, and every load stalls the batch |
+| Load asynchronously | Chosen. vLLM neither runs the request nor shares its blocks before it has the result, so the wrong blocks never exist. It costs one or two scheduler steps |
+
+Saves are asynchronous too, so a stalled pool does not stall the engine. They hold a finished request's
+blocks, and a preemption waits for them.
+
+## The sidecar
+
+- **Chunks as completions.** The worker keeps its earliest-due-first queue and sends one chunk at a time,
+  as a prompt that ends with the chunk. Giving vLLM whole prompts would leave the order to its FIFO
+  queue, which admission cannot predict.
+- **The tail goes to the decode engine.** It must run at least one prompt token anyway, and a partial
+  block has no key. A follow-up without a new full block never touches the prefill engine.
+- **Shared memory.** A file for each request, filled in advance, needs no protocol, but copies the whole
+  prefix for every chunk, although vLLM's own cache usually has it. Mapping the store into the engine
+  saves a copy, but lets a late write damage a stored block. Chosen: one block of memory for each
+  connection, filled on demand, and dropped after any timeout because a paused worker may still write to it.
+- **No settings in the engine.** Each request carries the socket's name and a secret, so either process
+  can restart alone. The engine's description comes back through a one-token completion, which is also
+  the probe after a hang: `/health` answers 200 while the model's process is stopped.
+
+## What failed
+
+- conda-forge's Python has no `os.memfd_create`. The `AttributeError` vanished in a future that nobody read,
+  and showed only as a save timeout. Saves now log every exception.
+- A token-interval target of twice a step with full memory came to 2.2 s on a loaded machine, which would
+  admit anything. It now uses one full context.
+- `pip download` of vLLM's source fails on a version mismatch unless `VLLM_VERSION_OVERRIDE` is set.
