@@ -36,7 +36,7 @@ struct WorkerSummary {
     /// The committed share of the decode memory.
     decode_memory_share: f64,
     egress_load: f64,
-    ssd_read_load: f64,
+    ssd_backlog_seconds: f64,
 }
 
 /// Prefill workers have the first indices.
@@ -199,7 +199,7 @@ impl Harness {
             prefill_backlog_seconds: view.prefill.get_free_time(now) - now,
             decode_memory_share: view.decode.get_committed_tokens() / view.decode.memory_tokens,
             egress_load: view.egress.predict_utilization(now, 0),
-            ssd_read_load: view.ssd.predict_utilization(now, 0),
+            ssd_backlog_seconds: view.ssd.get_backlog_seconds(now),
         }
     }
 }
