@@ -46,12 +46,12 @@ struct Body {
 
 /// Counts its bytes as sent when the connection consumes them. A body's last piece is short, so that
 /// happens just before its write. Until then, it can wait behind other uploads.
-struct Piece {
+struct BodyChunk {
     bytes: Bytes,
     timer: Option<ExchangeTimer>,
 }
 
-impl Buf for Piece {
+impl Buf for BodyChunk {
     fn remaining(&self) -> usize {
         self.bytes.len()
     }
@@ -69,15 +69,15 @@ impl Buf for Piece {
 }
 
 impl hyper::body::Body for Body {
-    type Data = Piece;
+    type Data = BodyChunk;
     type Error = Infallible;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         _: &mut task::Context<'_>,
-    ) -> Poll<Option<Result<Frame<Piece>, Infallible>>> {
+    ) -> Poll<Option<Result<Frame<BodyChunk>, Infallible>>> {
         let timer = self.timer.clone();
-        let piece = self.pieces.next().map(|bytes| Piece { bytes, timer });
+        let piece = self.pieces.next().map(|bytes| BodyChunk { bytes, timer });
         Poll::Ready(piece.map(|piece| Ok(Frame::data(piece))))
     }
 

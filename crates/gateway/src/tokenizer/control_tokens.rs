@@ -14,7 +14,7 @@ pub(super) const MARKERS: [char; 2] = ['\u{FDD0}', '\u{FDD1}'];
 
 /// A piece of a rendered chat.
 #[derive(Debug, PartialEq)]
-pub(super) enum Piece<'a> {
+pub(super) enum TextSegment<'a> {
     /// Its control tokens come from the template.
     Unmarked(&'a str),
     /// One control token from the client.
@@ -72,15 +72,19 @@ impl ControlTokens {
 
     /// Returns the pieces of `text`, of which the first is unmarked. A template's string methods can
     /// leave a lone marker, which still ends a piece.
-    pub fn split_pieces<'a>(&self, text: &'a str) -> Vec<Piece<'a>> {
+    pub fn split_pieces<'a>(&self, text: &'a str) -> Vec<TextSegment<'a>> {
         let (mut pieces, mut start) = (Vec::new(), 0);
         for captures in self.marked_token.captures_iter(text) {
             let range = captures.get_match().range();
-            pieces.push(Piece::Unmarked(&text[start..range.start]));
-            pieces.extend(captures.get(1).map(|token| Piece::Marked(token.as_str())));
+            pieces.push(TextSegment::Unmarked(&text[start..range.start]));
+            pieces.extend(
+                captures
+                    .get(1)
+                    .map(|token| TextSegment::Marked(token.as_str())),
+            );
             start = range.end;
         }
-        pieces.push(Piece::Unmarked(&text[start..]));
+        pieces.push(TextSegment::Unmarked(&text[start..]));
         pieces
     }
 }

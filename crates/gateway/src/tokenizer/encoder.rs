@@ -3,7 +3,7 @@
 use tokenizers::pipeline::PreTokenize;
 use tokenizers::{DecodeOptions, EncodeOptions, Token};
 
-use super::control_tokens::{ControlTokens, Piece};
+use super::control_tokens::{ControlTokens, TextSegment};
 use crate::error::ApiError;
 
 pub(super) const SEGMENT_BYTES: usize = 8 << 10;
@@ -124,9 +124,11 @@ impl Encoder {
             .into_iter()
             .enumerate();
         let ids = pieces.map(|(index, piece)| match piece {
-            Piece::Unmarked(text) if index == 0 || text.is_empty() => self.encode_text(text, false),
-            Piece::Unmarked(text) => self.encode_continuation(text, false),
-            Piece::Marked(token) => self.encode_marked_token(token),
+            TextSegment::Unmarked(text) if index == 0 || text.is_empty() => {
+                self.encode_text(text, false)
+            }
+            TextSegment::Unmarked(text) => self.encode_continuation(text, false),
+            TextSegment::Marked(token) => self.encode_marked_token(token),
         });
         Ok(ids.collect::<Result<Vec<_>, _>>()?.concat())
     }
