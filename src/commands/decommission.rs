@@ -40,6 +40,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         } else if states.contains(&RosterState::Decommissioned) {
             println!("Worker {name} is decommissioned. If its process still runs, stop it.");
             return Ok(());
+        } else if states.contains(&RosterState::Saving) {
+            Method::GET
         } else if !states.contains(&RosterState::Absent) {
             bail!(
                 "no worker named {name:?} has ever joined; `kvfleet status --all` lists the names"

@@ -167,7 +167,7 @@ fn absent_worker_stays_unconfirmed_across_a_scheduler_restart_and_catches_up() {
     wait_for_disk_blocks(&cluster, 3 * DOCUMENT_BLOCKS);
     kill_node(&cluster, "decode-1");
     kill_node(&cluster, "scheduler-0");
-    let _scheduler = restart_node(&cluster, "scheduler-0");
+    let scheduler = restart_node(&cluster, "scheduler-0");
     complete_document(&client, 9, None);
 
     let expected = json!({"confirmed_worker_count": 2, "unconfirmed_workers": ["decode-1"]});
@@ -182,6 +182,16 @@ fn absent_worker_stays_unconfirmed_across_a_scheduler_restart_and_catches_up() {
     wait_until("the absent worker is forgotten", || {
         let output = run_command(&cluster, &["decommission", "decode-1", "--absent"]);
         output.status.success().then_some(())
+    });
+    drop(scheduler);
+    kill_node(&cluster, "gateway-0");
+    let _nodes = ["scheduler-0", "gateway-0"].map(|name| restart_node(&cluster, name));
+    let client = create_client(&cluster, "a");
+    wait_until("the gateway serves", || {
+        client
+            .send("GET", "/health", "")
+            .ok()
+            .filter(|reply| reply.status == 200)
     });
     assert_eq!(delete_cache(&client, "", 200)["confirmed_worker_count"], 2);
 }
@@ -245,6 +255,9 @@ fn count_hits_after_flood(share_protection: &str) -> u64 {
         share_protection,
         "pool.stripe_blocks=4",
         "hardware.ssd_write_rate=1TB",
+        // Or the planner would find recomputing as quick as reading.
+        "hardware.ssd_read_rate=1TB",
+        "hardware.prefill_tokens_per_second=50000",
         "gateway.drain_delay=0s",
     ];
     flags.extend(settings.iter().flat_map(|setting| ["--set", setting]));
@@ -275,7 +288,6 @@ fn count_hits_after_flood(share_protection: &str) -> u64 {
 
 #[test]
 fn tenant_within_its_share_keeps_its_hits_beside_ten_pools_of_uploads() {
-    // The planner may recompute a few blocks that an SSD would deliver later.
     let hit_count = count_hits_after_flood("pool.share_protection=30m");
     assert!(hit_count * 100 >= 10 * DOCUMENT_BLOCKS * 95, "{hit_count}");
     assert_eq!(count_hits_after_flood("pool.share_protection=0s"), 0);

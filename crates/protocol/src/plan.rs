@@ -202,6 +202,9 @@ pub enum PoolOrder {
         retention: Retention,
         #[serde(default)]
         owner: BlockOwner,
+        /// The time since a request used the blocks. The order itself is no use of them.
+        #[serde(default)]
+        idle_for: Duration,
     },
     /// Remove unpinned copies: surplus ones, and with `includes_home` those of every tier.
     Drop {

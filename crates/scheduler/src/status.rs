@@ -319,5 +319,7 @@ pub enum RosterState {
     Unknown,
     Connected,
     Absent,
+    /// It is decommissioned, but no other worker has saved that yet.
+    Saving,
     Decommissioned,
 }

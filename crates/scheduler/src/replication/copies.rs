@@ -209,8 +209,13 @@ impl Pool {
                 None => home_steps.clone(),
             };
             for step in steps {
-                self.orders
-                    .push_copy(worker, &prefix.chain, step, retention, prefix.owner);
+                self.orders.push_copy(
+                    worker,
+                    &prefix.chain,
+                    step,
+                    retention,
+                    (prefix.owner, now - prefix.last_hot_at),
+                );
             }
         }
         prefix.transfer_time.max(MIN_ROUND_INTERVAL)

@@ -71,13 +71,14 @@ impl OrderQueue {
         chain: &Chain,
         step: FetchStep,
         retention: Retention,
-        owner: BlockOwner,
+        (owner, idle_for): (BlockOwner, Duration),
     ) {
         let order = PoolOrder::Copy {
             chain: chain.clone(),
             step,
             retention,
             owner,
+            idle_for,
         };
         self.0.push_back((worker, order));
     }
@@ -261,15 +262,20 @@ impl Pool {
                 blocks: blocks.clone(),
                 sources: SmallVec::from_slice(&prepared.sources[..source_count]),
             };
-            self.orders
-                .push_copy(*worker, &prepared.chain, step, retention, prepared.owner);
+            self.orders.push_copy(
+                *worker,
+                &prepared.chain,
+                step,
+                retention,
+                (prepared.owner, Duration::ZERO),
+            );
         }
         for stripe in new_stripes {
             self.homes
                 .record_order(now, prepared.first_token_after, &prepared.chain, stripe);
         }
         self.repair
-            .record_chain(prepared.chain, prepared.owner, &prepared.stripes);
+            .record_chain(now, prepared.chain, prepared.owner, &prepared.stripes);
     }
 
     pub fn handle_cancelled(&mut self, attempt: AttemptId) {

@@ -24,6 +24,7 @@ const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 struct RecentChain {
     chain: Chain,
     owner: BlockOwner,
+    used_at: Timestamp,
     homes: SmallVec<[WorkerIndex; 10]>,
 }
 
@@ -38,7 +39,13 @@ pub(super) struct RepairScan {
 }
 
 impl RepairScan {
-    pub fn record_chain(&mut self, chain: Chain, owner: BlockOwner, stripes: &[Stripe]) {
+    pub fn record_chain(
+        &mut self,
+        now: Timestamp,
+        chain: Chain,
+        owner: BlockOwner,
+        stripes: &[Stripe],
+    ) {
         if self.recent_chains.len() == MAX_RECENT_CHAINS {
             self.recent_chains.pop_front();
             self.unchecked_count = self.unchecked_count.saturating_sub(1);
@@ -47,6 +54,7 @@ impl RepairScan {
         self.recent_chains.push_back(RecentChain {
             chain,
             owner,
+            used_at: now,
             homes,
         });
     }
@@ -88,7 +96,7 @@ impl Pool {
     pub(super) fn repair_next_chains(&mut self, now: Timestamp, index: &BlockIndex) {
         for position in self.repair.find_affected_chains(now) {
             let chain = self.repair.recent_chains[position].chain.clone();
-            let owner = self.repair.recent_chains[position].owner;
+            let RecentChain { owner, used_at, .. } = self.repair.recent_chains[position];
             index.find_holdings(&chain, now.0, &mut self.lookup);
             let stripes = self.select_homes(now, &chain);
             self.repair.recent_chains[position].homes =
@@ -103,8 +111,13 @@ impl Pool {
                     blocks: stripe.blocks,
                     sources: SmallVec::new(),
                 };
-                self.orders
-                    .push_copy(stripe.worker, &chain, step, Retention::Home, owner);
+                self.orders.push_copy(
+                    stripe.worker,
+                    &chain,
+                    step,
+                    Retention::Home,
+                    (owner, now - used_at),
+                );
             }
         }
     }

@@ -12,7 +12,8 @@ impl Scheduler {
     pub fn get_roster_state(&self, worker_name: &str) -> RosterState {
         let is_connected = self.log_relay.find_connected_worker(worker_name).is_some();
         match self.log_relay.get_roster().is_member(worker_name) {
-            Some(false) => RosterState::Decommissioned,
+            Some(false) if self.log_relay.are_removals_saved() => RosterState::Decommissioned,
+            Some(false) => RosterState::Saving,
             _ if is_connected => RosterState::Connected,
             Some(true) => RosterState::Absent,
             None => RosterState::Unknown,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    Confirmation, DeletionLog, DeletionMessage, LogBatch, LogRecord, LogState, Message,
+    Confirmation, DeletionLog, DeletionMessage, LogBatch, LogRecord, LogState, LogVersion, Message,
     NetworkCommand, NodeId, NodeInfo, Role, Roster, RosterChange, Timestamp,
 };
 
@@ -29,6 +29,8 @@ pub(super) struct LogRelay {
     issuer: u64,
     log: DeletionLog,
     roster: Roster,
+    /// The log when it last gained a record that removes a worker.
+    removal_version: LogVersion,
     peers: BTreeMap<NodeId, Peer>,
     gateway_push_at: Timestamp,
     worker_push_at: Timestamp,
@@ -43,6 +45,7 @@ impl LogRelay {
             issuer,
             log: DeletionLog::default(),
             roster: Roster::default(),
+            removal_version: LogVersion::default(),
             peers: BTreeMap::new(),
             gateway_push_at: Timestamp::MAX,
             worker_push_at: Timestamp::MAX,
@@ -66,6 +69,15 @@ impl LogRelay {
 
     pub fn get_roster(&self) -> &Roster {
         &self.roster
+    }
+
+    /// Returns whether a worker that stays has saved every removal from the roster.
+    pub fn are_removals_saved(&self) -> bool {
+        let workers = self.peers.values().filter(|peer| peer.is_worker);
+        let states = workers.filter_map(|peer| peer.state.as_ref());
+        let mut states = states.filter(|state| !state.is_decommissioned).peekable();
+        states.peek().is_none()
+            || states.any(|state| state.confirmed_version.includes(&self.removal_version))
     }
 
     pub fn find_connected_worker(&self, name: &str) -> Option<NodeId> {
@@ -182,8 +194,14 @@ impl LogRelay {
         self.roster.apply_records(records);
         for record in records {
             let delay = match record {
-                LogRecord::Roster(_) => ROSTER_PUSH_DELAY,
-                _ => Duration::ZERO,
+                LogRecord::Roster(change) if change.generation.is_multiple_of(2) => {
+                    ROSTER_PUSH_DELAY
+                }
+                LogRecord::Roster(_) => {
+                    self.removal_version = self.log.get_version().clone();
+                    Duration::ZERO
+                }
+                LogRecord::Deletion(_) => Duration::ZERO,
             };
             self.worker_push_at = self.worker_push_at.min(now + delay);
             self.gateway_push_at = now;

@@ -35,15 +35,16 @@ pub(crate) struct AcquisitionOptions {
     pub retention: Retention,
     /// Unknown only for an adoption of blocks of SSD format 1.
     pub owner: Option<BlockOwner>,
+    /// When a request last used the blocks of a copy, which keep their age.
+    pub used_at: Option<Timestamp>,
     /// Present if the blocks come from a worker that leaves.
     pub adoption: Option<Box<Adoption>>,
 }
 
 impl AcquisitionOptions {
-    /// Returns the time of the use that this acquisition makes of its blocks. Adopted blocks keep
-    /// their age.
+    /// Returns the time of the use that this acquisition makes of its blocks.
     pub(super) fn get_use_time(&self, now: Timestamp) -> Timestamp {
-        (self.adoption.as_ref()).map_or(now, |adoption| adoption.last_use)
+        self.used_at.unwrap_or(now)
     }
 }
 

@@ -20,7 +20,7 @@ const MAX_CHAIN_BLOCKS: usize = 16 * MAX_POOL_KEYS;
 /// An accepted offer.
 pub(crate) struct Adoption {
     pub run: HomeRun,
-    pub last_use: Timestamp,
+    last_use: Timestamp,
     relay: NodeId,
     source: NodeId,
     offer_id: u64,
@@ -75,6 +75,7 @@ impl Adoption {
             priority: Priority::new(now, None),
             retention: Retention::Home,
             owner: self.run.owner,
+            used_at: Some(self.last_use),
             adoption: Some(Box::new(self)),
         }
     }

@@ -47,15 +47,17 @@ impl Copies {
                 step,
                 retention,
                 owner,
+                idle_for,
             } if is_within_chain(&step.blocks, &chain) => {
                 if storage.store.get_deletion_log().is_covered(Some(owner)) {
                     return;
                 }
-                (storage.store).retain(now, &chain, step.blocks.clone(), retention);
+                let used_at = now - idle_for;
+                (storage.store).retain(used_at, &chain, step.blocks.clone(), retention);
                 if may_fetch && !step.sources.is_empty() && self.has_capacity() {
                     let needs_dram =
                         retention != Retention::Home || step.sources.contains(&settings.id);
-                    let options = create_options(now, chain, step, retention, owner);
+                    let options = create_options(now, chain, step, retention, owner, used_at);
                     let (id, shortfall) = acquirer.insert_entry(now, storage, options, needs_dram);
                     let byte_count = settings.get_byte_count(shortfall.unexpected.count_blocks());
                     if !acquirer.reserve_dram(now, storage, id, byte_count) {
@@ -97,6 +99,7 @@ fn create_options(
     step: FetchStep,
     retention: Retention,
     owner: BlockOwner,
+    used_at: Timestamp,
 ) -> AcquisitionOptions {
     AcquisitionOptions {
         request: None,
@@ -107,6 +110,7 @@ fn create_options(
         priority: Priority::new(now, None),
         retention,
         owner: Some(owner),
+        used_at: Some(used_at),
         adoption: None,
     }
 }

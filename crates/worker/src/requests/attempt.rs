@@ -149,6 +149,7 @@ impl Attempt {
             priority: Priority::new(now, Some(assignment.due_after)),
             retention: assignment.retention,
             owner: Some(self.reservation.prompt.owner),
+            used_at: None,
             adoption: None,
         }
     }

@@ -22,6 +22,7 @@ pub fn create_reader(prefill: usize, sources: &[usize], decode: usize) -> Reques
 fn order_copy(cluster: &mut Cluster, worker: usize, blocks: BlockRange, source: usize) {
     let order = PoolOrder::Copy {
         owner: BlockOwner::default(),
+        idle_for: Default::default(),
         chain: cluster.build_prompt(&create_tokens(1, 51_300)).chain,
         step: FetchStep {
             blocks,
@@ -289,4 +290,31 @@ fn reader_that_starts_first_leaves_the_blocks_to_an_earlier_reservation() {
     cluster.nodes[1].is_paused = false;
     assert_eq!(cluster.expect_answer(second).computed_tokens, 100);
     assert_eq!(cluster.expect_answer(first).computed_tokens, 51_300);
+}
+
+#[test]
+fn copy_order_does_not_renew_the_idle_age() {
+    let mut config = Config::default();
+    config.pool.max_idle_age = milliseconds(5000);
+    let mut cluster = Cluster::new(config, 1, 1);
+    let tokens = create_tokens(1, 5000);
+    let chain = cluster.build_prompt(&tokens).chain;
+    cluster.complete_request(Request::new(tokens, 0, &[], 1));
+    cluster.run_for(milliseconds(3000));
+    let order = PoolOrder::Copy {
+        step: FetchStep {
+            blocks: 0..chain.len() as u32,
+            sources: Default::default(),
+        },
+        chain,
+        retention: Retention::Home,
+        owner: BlockOwner::default(),
+        idle_for: milliseconds(3000),
+    };
+    cluster.send_message(SCHEDULER, 0, Message::PoolOrder(Box::new(order)));
+    let count_blocks =
+        |cluster: &Cluster| cluster.nodes[0].worker.get_state().store.dram.block_count;
+    assert!(count_blocks(&cluster) > 0);
+    cluster.run_for(milliseconds(2500));
+    assert_eq!(count_blocks(&cluster), 0);
 }

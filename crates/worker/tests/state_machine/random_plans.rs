@@ -80,6 +80,7 @@ fn draw_order(random: &mut Random, cluster: &Cluster) -> PoolOrder {
     if random.random_bool(0.7) {
         PoolOrder::Copy {
             owner: BlockOwner::default(),
+            idle_for: Default::default(),
             chain,
             step,
             retention: draw_retention(random),
