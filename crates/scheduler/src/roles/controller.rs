@@ -23,8 +23,8 @@ pub struct Observation {
     /// Prefill workers that would compute the queued tokens within the first-token target.
     pub queued_workers: f64,
     pub request_count: f64,
-    /// The requests that each pool had no room for.
-    pub refusal_counts: PerPool,
+    /// The requests that the fleet had no room for.
+    pub refusal_count: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

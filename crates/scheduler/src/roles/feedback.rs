@@ -7,7 +7,7 @@ use super::controller::{DemandEstimate, Observation, PerPool, RoleController};
 /// The averages cover this many switch times, so that a switch shows before the next is decided.
 const WINDOW_SWITCH_TIMES: f64 = 2.0;
 const MIN_WINDOW_SECONDS: f64 = 4.0;
-/// A pool that refuses more than this share of the requests counts as refusing this share.
+/// A fleet that refuses more than this share of the requests counts as refusing this share.
 const MAX_REFUSED_SHARE: f64 = 0.5;
 /// The possible error of a pool's size, as a multiple of the square root of the busy workers.
 const TOLERANCE_FACTOR: f64 = 0.15;
@@ -33,11 +33,10 @@ impl FeedbackController {
 
 impl RoleController for FeedbackController {
     fn estimate_demand(&mut self, observation: &Observation) -> Option<DemandEstimate> {
-        let mut samples = [0, 1].map(|pool| {
-            let refused_share =
-                observation.refusal_counts[pool] / observation.request_count.max(1.0);
-            observation.busy_workers[pool] / (1.0 - refused_share.min(MAX_REFUSED_SHARE))
-        });
+        // A refused request would have needed both pools.
+        let refused_share = observation.refusal_count / observation.request_count.max(1.0);
+        let admitted_share = 1.0 - refused_share.min(MAX_REFUSED_SHARE);
+        let mut samples = observation.busy_workers.map(|busy| busy / admitted_share);
         // The queue is to be computed within one window.
         samples[0] += observation.queued_workers / self.window_seconds;
         self.sample_count += 1.0;

@@ -70,7 +70,7 @@ pub struct RoleManager {
     last_observed_at: Timestamp,
     /// Since the last observation.
     request_count: f64,
-    refusal_counts: PerPool,
+    refusal_count: f64,
     /// Decaying counts.
     recent_request_count: f64,
     recent_refusal_count: f64,
@@ -109,7 +109,7 @@ impl RoleManager {
                 .min(MAX_HOLD_TIME),
             last_observed_at: now,
             request_count: 0.0,
-            refusal_counts: [0.0; 2],
+            refusal_count: 0.0,
             recent_request_count: 0.0,
             recent_refusal_count: 0.0,
             demand_age: Duration::MAX,
@@ -122,13 +122,7 @@ impl RoleManager {
 
     pub fn record_decision(&mut self, refusal: Option<RefusalReason>) {
         self.request_count += 1.0;
-        match refusal {
-            Some(RefusalReason::PrefillOverload) => self.refusal_counts[0] += 1.0,
-            Some(RefusalReason::DecodeOverload) => self.refusal_counts[1] += 1.0,
-            _ => {}
-        }
-        self.recent_request_count += 1.0;
-        self.recent_refusal_count += f64::from(matches!(
+        self.refusal_count += f64::from(matches!(
             refusal,
             Some(
                 RefusalReason::PrefillOverload
@@ -176,8 +170,6 @@ impl RoleManager {
                 proposals.push(self.create_proposal(now, member, pool, "new worker".to_owned()));
             }
         }
-        self.recent_request_count *= RETAINED_COUNT_WEIGHT;
-        self.recent_refusal_count *= RETAINED_COUNT_WEIGHT;
         let is_refusing = self.recent_refusal_count > self.recent_request_count * MAX_REFUSED_SHARE;
         let shortage = find_shortage(
             estimate.filter(|_| is_planning),
@@ -208,9 +200,13 @@ impl RoleManager {
     fn estimate_demand(&mut self, observation: Observation) -> Option<DemandEstimate> {
         let observation = Observation {
             request_count: std::mem::take(&mut self.request_count),
-            refusal_counts: std::mem::take(&mut self.refusal_counts),
+            refusal_count: std::mem::take(&mut self.refusal_count),
             ..observation
         };
+        self.recent_request_count =
+            self.recent_request_count * RETAINED_COUNT_WEIGHT + observation.request_count;
+        self.recent_refusal_count =
+            self.recent_refusal_count * RETAINED_COUNT_WEIGHT + observation.refusal_count;
         let feedback = self.feedback.estimate_demand(&observation);
         let forecast = self
             .forecast

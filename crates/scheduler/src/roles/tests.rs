@@ -70,10 +70,12 @@ impl TestFleet {
             let demand = get_demand(elapsed as f64)
                 .map(|demand| demand * self.random.random_range(0.95..1.05));
             let counts = self.count_serving();
-            let busy_workers = [0, 1].map(|pool| demand[pool].min(counts[pool] as f64));
+            let admitted_share = (0..2)
+                .map(|pool| counts[pool] as f64 / demand[pool])
+                .fold(1.0, f64::min);
+            let busy_workers = demand.map(|demand| demand * admitted_share);
             self.manager.request_count = 100.0;
-            self.manager.refusal_counts =
-                [0, 1].map(|pool| (100.0 * (1.0 - busy_workers[pool] / demand[pool])).max(0.0));
+            self.manager.refusal_count = 100.0 * (1.0 - admitted_share);
             let observation = Observation {
                 offered_workers: demand,
                 busy_workers,

@@ -26,7 +26,7 @@ impl Scheduler {
                 continue;
             };
             let queued_workers = meter.usage.queued_prefill_tokens as f64 / target_tokens;
-            let utilization = f64::from(meter.usage.load_ratio.max(meter.usage.ingress_ratio));
+            let utilization = meter.estimate_utilization();
             observation.busy_workers[usize::from(worker.role == Role::Decode)] += utilization;
             observation.queued_workers += queued_workers;
             members.push(PoolMember {

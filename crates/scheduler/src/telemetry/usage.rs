@@ -27,6 +27,21 @@ impl UsageMeter {
         meter
     }
 
+    /// Returns the share of the worker's highest throughput that it had in the last window, or of
+    /// its incoming link if that is more.
+    pub fn estimate_utilization(&self) -> f64 {
+        let mut ratio = f64::from(self.usage.load_ratio);
+        if self.role == Role::Decode && ratio > 0.0 {
+            // A smaller batch takes quicker steps.
+            let profile = &self.profile;
+            let base_seconds = profile.decode_step_base.as_secs_f64();
+            let batch_seconds =
+                profile.decode_memory_tokens as f64 * profile.decode_step_seconds_per_token;
+            ratio *= (base_seconds + batch_seconds) / (base_seconds + batch_seconds * ratio);
+        }
+        ratio.max(self.usage.ingress_ratio.into())
+    }
+
     /// Returns the blocks that requests read from SSDs during a window that this report ends.
     pub fn end_window(&mut self, elapsed: Duration, report: &WorkerReport) -> u32 {
         let (load, end) = (&report.load, &report.counters);
