@@ -46,6 +46,13 @@ const RETAINED_COUNT_WEIGHT: f64 = 0.98;
 /// The fleet is short of workers while it refuses more than this share of the requests.
 const MAX_REFUSED_SHARE: f64 = 0.002;
 
+/// The weight of one observation in the pools' average utilizations.
+const UTILIZATION_WEIGHT: f64 = 0.2;
+/// A pool whose utilization exceeds this, and the other's by `UTILIZATION_GAP`, gives up no worker.
+/// An estimate that asks for one is wrong, as before the first answers have shown their length.
+const SATURATED_UTILIZATION: f64 = 0.9;
+const UTILIZATION_GAP: f64 = 0.1;
+
 /// A worker that is active and does not drain.
 pub struct PoolMember<'a> {
     pub id: NodeId,
@@ -76,6 +83,7 @@ pub struct RoleManager {
     recent_refusal_count: f64,
     /// The time since the planner last had demand.
     demand_age: Duration,
+    utilizations: PerPool,
     proposals: FxHashMap<NodeId, SentProposal>,
     /// The pool that lacks workers, and since when.
     shortage: Option<(usize, Timestamp)>,
@@ -113,6 +121,7 @@ impl RoleManager {
             recent_request_count: 0.0,
             recent_refusal_count: 0.0,
             demand_age: Duration::MAX,
+            utilizations: [0.0; 2],
             proposals: FxHashMap::default(),
             shortage: None,
             max_worker_count: 0,
@@ -149,6 +158,7 @@ impl RoleManager {
         self.last_observed_at = now;
         self.proposals
             .retain(|_, proposal| now - proposal.sent_at < PROPOSAL_RETRY_INTERVAL);
+        self.record_utilizations(&observation, members);
         let estimate = self.estimate_demand(observation);
         self.summarize_fleet(estimate, members);
         let share = estimate.map_or(DEFAULT_PREFILL_SHARE, |estimate| {
@@ -170,6 +180,10 @@ impl RoleManager {
                 proposals.push(self.create_proposal(now, member, pool, "new worker".to_owned()));
             }
         }
+        if self.summary.switching_worker_count > 0 {
+            // Those refusals have been acted on.
+            self.recent_refusal_count = 0.0;
+        }
         let is_refusing = self.recent_refusal_count > self.recent_request_count * MAX_REFUSED_SHARE;
         let shortage = find_shortage(
             estimate.filter(|_| is_planning),
@@ -177,6 +191,11 @@ impl RoleManager {
             counts,
             targets,
         );
+        let shortage = shortage.filter(|&(pool, _)| {
+            let min_utilization =
+                SATURATED_UTILIZATION.max(self.utilizations[pool] + UTILIZATION_GAP);
+            counts[pool] == 0 || self.utilizations[1 - pool] < min_utilization
+        });
         // While a fleet starts, its pools fill in any order.
         let has_grown = members.len() > self.max_worker_count;
         self.max_worker_count = self.max_worker_count.max(members.len());
@@ -195,6 +214,16 @@ impl RoleManager {
             }
         }
         proposals
+    }
+
+    fn record_utilizations(&mut self, observation: &Observation, members: &[PoolMember]) {
+        for (pool, utilization) in self.utilizations.iter_mut().enumerate() {
+            let count = (members.iter())
+                .filter(|member| member.status.role == POOLS[pool] && member.status.can_take_work())
+                .count();
+            let sample = observation.busy_workers[pool] / count.max(1) as f64;
+            *utilization += (sample.min(1.0) - *utilization) * UTILIZATION_WEIGHT;
+        }
     }
 
     fn estimate_demand(&mut self, observation: Observation) -> Option<DemandEstimate> {

@@ -16,6 +16,8 @@ struct TestFleet {
     workers: Vec<(RoleStatus, u64)>,
     /// The workers with a lower index ignore proposals.
     first_listening_index: usize,
+    /// The planner's decode demand over the real one.
+    decode_overestimate: f64,
     second: u64,
     switch_count: usize,
     random: Xoshiro256PlusPlus,
@@ -41,6 +43,7 @@ impl TestFleet {
             manager: RoleManager::new(&config, Timestamp::ZERO),
             workers: workers.collect(),
             first_listening_index: 0,
+            decode_overestimate: 1.0,
             second: 0,
             switch_count: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(1),
@@ -77,7 +80,7 @@ impl TestFleet {
             self.manager.request_count = 100.0;
             self.manager.refusal_count = 100.0 * (1.0 - admitted_share);
             let observation = Observation {
-                offered_workers: demand,
+                offered_workers: [demand[0], demand[1] * self.decode_overestimate],
                 busy_workers,
                 ..Observation::default()
             };
@@ -165,6 +168,14 @@ fn bursts_and_overload_at_a_constant_mix_cause_no_switch() {
         [31.6, 48.4].map(|demand| demand * if second % 12.0 < 3.0 { 2.0 } else { 1.0 })
     });
     fleet.run_seconds(600, |_| [119.0, 181.0]);
+    assert_eq!(fleet.switch_count, 0);
+}
+
+#[test]
+fn a_saturated_pool_gives_no_worker_to_an_idle_one() {
+    let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+    fleet.decode_overestimate = 5.0;
+    fleet.run_seconds(120, |_| [39.0, 20.0]);
     assert_eq!(fleet.switch_count, 0);
 }
 
