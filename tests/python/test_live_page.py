@@ -349,6 +349,28 @@ def test_any_scheduler_explains_a_request_by_any_of_its_ids(start_cluster, page)
     save_screenshot(page, "lookup")
 
 
+def test_role_switches_and_the_needed_split_are_shown(start_cluster, page):
+    url = start_cluster().get_page_url()
+    page.goto(url)
+    expect(page.locator("#workers tr:has(td)")).to_have_count(5)
+    expect(page.locator("#switch-section")).to_be_hidden()
+    status = page.request.get(url + "/status").json()
+    worker = next(worker for worker in status["workers"] if worker["role"] == "decode")
+    worker["next_role"] = "prefill"
+    status["overview"]["roles"].update(
+        needed_prefill_workers=7, needed_decode_workers=4
+    )
+    switch = {"worker": worker["name"], "role": "prefill", "reason": MARKUP}
+    status["role_switches"] = [{**switch, "age_seconds": 2, "duration_seconds": None}]
+    page.route("**/status", lambda route: route.fulfill(json=status))
+    expect(page.locator("#split")).to_contain_text("needs 7 prefill and 4 decode")
+    expect(find_row(page, "workers", worker["name"])).to_contain_text(
+        "decode → prefill"
+    )
+    expect(find_row(page, "switches", MARKUP)).to_contain_text("in progress")
+    expect(page.locator("#switch-section")).to_be_visible()
+
+
 def test_1000_workers_fit_and_a_selection_survives_refreshes(start_cluster, page):
     url = start_cluster().get_page_url()
     status = page.request.get(url + "/status").json()

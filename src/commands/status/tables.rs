@@ -13,6 +13,9 @@ use kvfleet_scheduler::status::{
 /// The workers that are listed without `--all`, unless more are impaired.
 const DEFAULT_WORKER_ROWS: usize = 20;
 
+/// The role switches that are listed without `--all`.
+const DEFAULT_SWITCH_ROWS: usize = 5;
+
 /// `status` is the chosen one of `results`, which are parallel to `urls`.
 pub fn format_status(
     status: &SchedulerStatus,
@@ -30,10 +33,15 @@ pub fn format_status(
         format_refusals(status),
         format_schedulers(status, urls, results),
         format_gateways(status),
-        format_roles(&status.workers),
+        format_roles(&status.workers) + &format_split(status),
+        format_switches(status, is_all),
         format_workers(&status.workers, is_all),
         format_hot_prefixes(status),
     ];
+    let sections: Vec<_> = sections
+        .into_iter()
+        .filter(|text| !text.is_empty())
+        .collect();
     sections.join("\n\n")
 }
 
@@ -267,6 +275,44 @@ fn format_roles(workers: &[WorkerStatus]) -> String {
     )
 }
 
+/// Returns a line with its leading newline, or nothing for an idle fleet.
+fn format_split(status: &SchedulerStatus) -> String {
+    let roles = status.overview.roles;
+    if roles.needed_prefill_workers == 0 {
+        return String::new();
+    }
+    format!(
+        "\nThe demand needs {} prefill and {} decode workers. The best split of the present ones is {}+{}.",
+        roles.needed_prefill_workers,
+        roles.needed_decode_workers,
+        roles.recommended_prefill_workers,
+        roles.recommended_decode_workers,
+    )
+}
+
+fn format_switches(status: &SchedulerStatus, is_all: bool) -> String {
+    if status.role_switches.is_empty() {
+        return String::new();
+    }
+    let row_count = if is_all {
+        usize::MAX
+    } else {
+        DEFAULT_SWITCH_ROWS
+    };
+    let rows = status.role_switches.iter().take(row_count).map(|switch| {
+        [
+            escape_controls(&switch.worker),
+            switch.role.as_str().to_owned(),
+            escape_controls(&switch.reason),
+            format!("{:.0} s ago", switch.age_seconds),
+            (switch.duration_seconds).map_or("in progress".to_owned(), |seconds| {
+                format!("{seconds:.1} s")
+            }),
+        ]
+    });
+    format_table(["ROLE SWITCH", "TO", "REASON", "STARTED", "TOOK"], 3, rows)
+}
+
 fn format_workers(workers: &[WorkerStatus], is_all: bool) -> String {
     let mut listed: Vec<_> = workers.iter().collect();
     if !is_all {
@@ -288,6 +334,10 @@ fn format_workers(workers: &[WorkerStatus], is_all: bool) -> String {
         let mut row = [
             escape_controls(&worker.name),
             worker.address.to_string(),
+            match worker.next_role {
+                Some(next) => format!("{} -> {}", worker.role.as_str(), next.as_str()),
+                None => worker.role.as_str().to_owned(),
+            },
             format_state(worker.condition, worker.absent_seconds),
             format_ratio(usage.load_ratio),
             format_ratio(usage.egress_ratio),
@@ -296,14 +346,14 @@ fn format_workers(workers: &[WorkerStatus], is_all: bool) -> String {
             format_capacity(usage.ssd_used_bytes, usage.ssd_capacity_bytes),
         ];
         if worker.absent_seconds.is_some() {
-            row[3..].fill("-".to_owned());
+            row[4..].fill("-".to_owned());
         }
         row
     });
     let header = [
-        "WORKER", "ADDRESS", "STATE", "LOAD", "LINK OUT", "LINK IN", "DRAM", "SSD",
+        "WORKER", "ADDRESS", "ROLE", "STATE", "LOAD", "LINK OUT", "LINK IN", "DRAM", "SSD",
     ];
-    let mut lines = vec![format_table(header, 3, rows)];
+    let mut lines = vec![format_table(header, 4, rows)];
     let omitted_count = workers.len() - listed.len();
     lines.extend((omitted_count > 0).then(|| format!("{omitted_count} more; --all lists them")));
     for worker in listed {

@@ -92,6 +92,8 @@ const WORKER_METRICS = {
   SSD: ({ usage }) => divide(usage.ssd_used_bytes, usage.ssd_capacity_bytes),
 };
 
+const describeRole = ({ role, next_role: next }) => (next ? `${role} → ${next}` : role);
+
 const createNodeTable = (kind, textColumns, figureColumns) => ({
   columns: { Name: (node) => node.name, ...textColumns, State: describeState, ...figureColumns },
   textColumnCount: Object.keys(textColumns).length + 2,
@@ -111,7 +113,7 @@ const WORKER_FIGURES = {
 
 const WORKER_TABLE = createNodeTable(
   "worker",
-  { Address: (worker) => worker.address, Role: (worker) => worker.role },
+  { Address: (worker) => worker.address, Role: describeRole },
   Object.fromEntries(
     Object.entries(WORKER_FIGURES).map(([name, getText]) => [
       name,
@@ -143,6 +145,19 @@ const REFUSAL_TABLE = {
   textColumnCount: 1,
   getKey: (refusal) => refusal.reason,
   emptyText: "No request has been refused.",
+};
+
+const SWITCH_TABLE = {
+  columns: {
+    Worker: (entry) => entry.worker,
+    "New role": (entry) => entry.role,
+    Reason: (entry) => entry.reason,
+    Started: (entry) => formatTime(receivedAt - entry.age_seconds * 1000),
+    Took: (entry) => (entry.duration_seconds === null ? "in progress" : formatSeconds(entry.duration_seconds)),
+  },
+  textColumnCount: 3,
+  getKey: (entry) => entry.number,
+  emptyText: "No worker has switched its role.",
 };
 
 const PREFIX_TABLE = {
@@ -201,6 +216,21 @@ function renderWorkers() {
   patchText(getElement("worker-caption"), `Showing ${formatCount(matches.length)} of ${formatCount(workers.length)}`);
 }
 
+function renderRoles({ overview, role_switches: switches }) {
+  const { roles } = overview;
+  const sentences = [
+    roles.needed_prefill_workers > 0 &&
+      `The demand needs ${roles.needed_prefill_workers} prefill and ${roles.needed_decode_workers} decode workers. ` +
+        `The best split of the present ones is ${roles.recommended_prefill_workers}+${roles.recommended_decode_workers}.`,
+    roles.elastic_worker_count > 0 &&
+      `Elastic workers: ${roles.elastic_worker_count}, of which switching: ${roles.switching_worker_count}.`,
+  ];
+  patchText(getElement("split"), sentences.filter(Boolean).join(" "));
+  getElement("switch-section").hidden = roles.elastic_worker_count === 0 && switches.length === 0;
+  const entries = switches.map((entry, index) => ({ ...entry, number: overview.role_switch_count - index }));
+  patchTable(getElement("switches"), SWITCH_TABLE, entries);
+}
+
 function renderVerdict({ severity, summary, problems }, figures) {
   document.title = `${summary} · kvfleet`;
   getElement("verdict").className = severity;
@@ -236,6 +266,7 @@ function renderStatus() {
   patchTable(getElement("gateways"), GATEWAY_TABLE, sortByName(latestStatus.gateways));
   patchTable(getElement("schedulers"), SCHEDULER_TABLE, sortByName([ownRow, ...latestStatus.other_schedulers]));
   renderWorkers();
+  renderRoles(latestStatus);
   patchTable(getElement("refusals"), REFUSAL_TABLE, latestStatus.refusals);
   patchTable(getElement("prefixes"), PREFIX_TABLE, latestStatus.hot_prefixes);
 }
