@@ -20,6 +20,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from huggingface_hub import hf_hub_download
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("KVFLEET_BINARY", str(REPOSITORY / "target/debug/kvfleet"))
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
@@ -27,8 +29,21 @@ BLOCK_TOKENS = 128
 BLOCK_BYTES = 5_898_240
 # In float32, the engines' results differ by less than this in log probability.
 LOG_PROBABILITY_TOLERANCE = 1e-4
-ENGINE_FLAGS = ["--dtype", "float32", "--enforce-eager"]
+MODEL_FILES = [
+    "config.json",
+    "generation_config.json",
+    "model.safetensors",
+    "tokenizer.json",
+    "tokenizer_config.json",
+]
+ENGINE_FLAGS = ["--served-model-name", MODEL, "--dtype", "float32", "--enforce-eager"]
 START_TIMEOUT_SECONDS = 600
+
+
+def download_model() -> Path:
+    """Name each file, because some mirrors of the hub cannot list a repository."""
+    paths = [hf_hub_download(MODEL, name) for name in MODEL_FILES]
+    return Path(paths[0]).parent
 
 
 def wait_until(
@@ -221,7 +236,7 @@ def start_engines(
                 *(
                     "vllm",
                     "serve",
-                    MODEL,
+                    download_model(),
                     "--host",
                     "127.0.0.1",
                     "--port",
@@ -338,7 +353,7 @@ def start_vllm_cluster(
             "--engine",
             "vllm",
             "--model",
-            MODEL,
+            download_model(),
             *flags,
             "--",
             *ENGINE_FLAGS,

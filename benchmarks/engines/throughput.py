@@ -3,10 +3,12 @@
 import argparse
 import itertools
 import json
+import mmap
 import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import kvfleet
 import numpy as np
@@ -27,11 +29,18 @@ def measure_rate(transfer_batch: Callable[[int], None], seconds: float) -> float
     return round(batch_count * BATCH_SIZE * VALUE_BYTES / elapsed / 1e9, 2)
 
 
+def allocate_batch() -> np.ndarray[Any, np.dtype[np.int64]]:
+    """Return random values in aligned huge pages, as `bench-pool` has."""
+    memory = mmap.mmap(-1, BATCH_SIZE * VALUE_BYTES, mmap.MAP_PRIVATE)
+    memory.madvise(mmap.MADV_HUGEPAGE)
+    batch = np.frombuffer(memory, np.int64).reshape(BATCH_SIZE, -1)
+    batch[:] = np.random.default_rng().integers(1 << 62, size=batch.shape)
+    return batch
+
+
 def measure_client(client: kvfleet.PoolClient, seconds: float) -> dict[str, float]:
-    source = np.random.default_rng().integers(
-        1 << 62, size=(BATCH_SIZE, VALUE_BYTES // 8)
-    )
-    destination = np.ones_like(source)
+    source = allocate_batch()
+    destination = allocate_batch()
     batch_ids, stored_ids = itertools.count(), []
 
     def tag_values(batch_id: int) -> list[str]:
