@@ -37,4 +37,6 @@ blocks, and a preemption waits for them.
   and showed only as a save timeout. Saves now log every exception.
 - A token-interval target of twice a step with full memory came to 2.2 s on a loaded machine, which would
   admit anything. It now uses one full context.
+- A gateway moved a stream off a stopped model before the worker's own hang check. The worker then had no
+  work to judge by, and stayed healthy. A cancellation that leaves the engine idle now triggers a probe.
 - `pip download` of vLLM's source fails on a version mismatch unless `VLLM_VERSION_OVERRIDE` is set.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -24,6 +25,7 @@ pub(super) struct CompletionRunner {
     pub exchange: Arc<BlockExchange>,
     pub block_tokens: u32,
     pub results: UnboundedSender<JobResult>,
+    pub result_count: AtomicU64,
 }
 
 /// Puts the blocks that the engine saves in order.
@@ -70,6 +72,7 @@ impl CompletionRunner {
     }
 
     pub fn send_result(&self, result: JobResult) {
+        self.result_count.fetch_add(1, Ordering::Relaxed);
         // The receiver is gone only while the process exits.
         let _ = self.results.send(result);
     }

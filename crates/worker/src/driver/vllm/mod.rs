@@ -7,6 +7,7 @@ mod server;
 mod settings;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -59,6 +60,7 @@ pub async fn run_vllm_worker(
             exchange: BlockExchange::start(socket, &description, resources.buffers),
             block_tokens: description.block_tokens,
             results: resources.results,
+            result_count: 0.into(),
         });
         (
             engine,
@@ -83,18 +85,29 @@ async fn wait_for_engine(server: &VllmServer) -> Result<EngineDescription> {
     server.describe_engine().await
 }
 
+#[derive(Default)]
+struct HealthSignals {
+    /// The worker has found the engine hung.
+    probe: Notify,
+    /// A cancellation has left the engine without work, so the worker cannot find it hung.
+    last_cancelled: Notify,
+}
+
 /// The jobs run on the current runtime.
 fn create_job_runner(
     runner: Arc<CompletionRunner>,
     description: EngineDescription,
     engine_timeout: Duration,
 ) -> JobRunner<VllmEngine> {
-    let (runtime, probe) = (tokio::runtime::Handle::current(), Arc::new(Notify::new()));
+    let (runtime, signals) = (
+        tokio::runtime::Handle::current(),
+        Arc::<HealthSignals>::default(),
+    );
     runtime.spawn(monitor_health(
         runner.clone(),
         description,
         engine_timeout,
-        probe.clone(),
+        signals.clone(),
     ));
     let mut tasks: FxHashMap<_, AbortHandle> = FxHashMap::default();
     Box::new(move |job| {
@@ -105,24 +118,44 @@ fn create_job_runner(
                 let task = runtime.spawn(async move { runner.run_completion(completion).await });
                 tasks.insert(id, task.abort_handle());
             }
-            Job::Cancel(id) => tasks.remove(&id).iter().for_each(AbortHandle::abort),
-            Job::Probe => probe.notify_one(),
+            Job::Cancel(id) => {
+                tasks.remove(&id).iter().for_each(AbortHandle::abort);
+                if tasks.values().all(AbortHandle::is_finished) {
+                    signals.last_cancelled.notify_one();
+                }
+            }
+            Job::Probe => signals.probe.notify_one(),
         }
         None
     })
 }
 
-/// Finds a dead or paused server even while it has no work. The worker finds a hung model, and
-/// then notifies `probe`. A server counts as recovered only if it computes the same blocks as before.
+/// Finds a dead or paused server even while it has no work. A server counts as recovered only
+/// if it computes the same blocks as before.
 async fn monitor_health(
     runner: Arc<CompletionRunner>,
     description: EngineDescription,
     engine_timeout: Duration,
-    probe: Arc<Notify>,
+    signals: Arc<HealthSignals>,
 ) {
     let server = &runner.server;
+    // A gateway may cancel a silent stream before the worker has found its engine hung.
+    let is_hung = async || {
+        let count_results = || runner.result_count.load(Ordering::Relaxed);
+        let initial_count = count_results();
+        timeout(engine_timeout, server.describe_engine())
+            .await
+            .is_err()
+            && count_results() == initial_count
+    };
     let wait_for_failure = async || loop {
-        sleep(HEALTH_INTERVAL).await;
+        if timeout(HEALTH_INTERVAL, signals.last_cancelled.notified())
+            .await
+            .is_ok()
+            && is_hung().await
+        {
+            return "it computed no token within worker.engine_timeout".to_owned();
+        }
         match timeout(engine_timeout, server.check_health()).await {
             Ok(Ok(())) => {}
             Ok(Err(error)) => return format!("{error:#}"),
@@ -140,7 +173,7 @@ async fn monitor_health(
     loop {
         tokio::select! {
             reason = wait_for_failure() => runner.send_result(JobResult::Unavailable(reason)),
-            () = probe.notified() => {}
+            () = signals.probe.notified() => {}
         }
         while check_recovery().await.is_err() {
             sleep(HEALTH_INTERVAL).await;
