@@ -246,7 +246,7 @@ impl Fleet {
         let window_seconds = self.targets.first_token_seconds;
         let create_calendar = |rate: Option<f64>, unlimited_rate| {
             let seconds_per_block = self.block_bytes as f64 / rate.unwrap_or(unlimited_rate);
-            Calendar::new(seconds_per_block, window_seconds / 4.0)
+            Calendar::new(seconds_per_block, window_seconds / 2.0)
         };
         let link = create_calendar(profile.link_bytes_per_second, UNLIMITED_LINK_RATE);
         let ssd = create_calendar(profile.ssd_read_bytes_per_second, UNLIMITED_SSD_RATE);
