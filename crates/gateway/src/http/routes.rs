@@ -176,7 +176,8 @@ impl Router {
         let queue_wait = measure_wait_since_stall(now, wait);
         // With credit, a request that is late only because of a stall can still be admitted.
         let has_credit = self.metrics.has_credit.get() == 1;
-        if (self.backlog).record_and_check(now, if has_credit { queue_wait } else { wait }) {
+        let wait = if has_credit { queue_wait } else { wait };
+        if self.backlog.record_and_check(now, wait, has_credit) {
             return Err(ApiError::refuse_for_cpu());
         }
         Ok(RequestHead {
