@@ -1,5 +1,7 @@
 # Admission under overload
 
+This describes the planner of 17eee01. [cost-model.md](cost-model.md) says what replaced it.
+
 ## Problem
 
 Refusing only the requests that would miss their target looks sufficient, and is not. Queues then

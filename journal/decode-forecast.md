@@ -1,5 +1,7 @@
 # Filling decode memory
 
+This describes the planner of 17eee01. [cost-model.md](cost-model.md) says what replaced it.
+
 ## Problem
 
 In overload, goodput follows the running context: 97% of the ceiling needs about 3.7 million of each

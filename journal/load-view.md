@@ -1,5 +1,7 @@
 # The planner's view of the load
 
+This describes the planner of 17eee01. [cost-model.md](cost-model.md) says what replaced it.
+
 ## Problem
 
 Reports are up to 350 ms old, and 3,000 requests/s arrive in the meantime: a thousand decisions on

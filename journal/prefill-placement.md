@@ -1,5 +1,7 @@
 # Choosing a prefill worker and a queue position
 
+This describes the planner of 17eee01. [cost-model.md](cost-model.md) says what replaced it.
+
 ## Problem
 
 70% of requests compute for 5 ms and the rest for up to 1.25 s, on the same workers. A follow-up

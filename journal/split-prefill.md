@@ -1,5 +1,7 @@
 # Splitting long prompts
 
+This describes the planner of 17eee01. [cost-model.md](cost-model.md) says what replaced it.
+
 ## Problem
 
 About 1% of `rated` requests are 200,000-token uploads, which take 1.25 s on one worker. No queue

@@ -1,8 +1,5 @@
 //! What admission credit, health measurement and role changes read from and set in the planner.
 
-// Nothing calls some of these yet.
-#![allow(dead_code)]
-
 use kvfleet_protocol::{Role, TenantId, Timestamp};
 
 use super::Planner;

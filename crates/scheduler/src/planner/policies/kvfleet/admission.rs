@@ -2,7 +2,7 @@
 //!
 //! Until then only infeasible requests are refused. After it, a proportional controller holds each
 //! resource's backlog at a level at which long prompts still fit. Bookings move the backlog at once,
-//! so the loop has no delay and does not oscillate. See journal/admission.md.
+//! so the loop has no delay and does not oscillate. See journal/cost-model.md.
 
 use kvfleet_protocol::{RefusalReason, Role, TenantId};
 use rand::Rng;

@@ -1,4 +1,4 @@
-//! Chooses the decode worker. See journal/decode-forecast.md.
+//! Chooses the decode worker. See journal/cost-model.md.
 
 use kvfleet_protocol::{Role, TenantId, Tier};
 use smallvec::SmallVec;
