@@ -23,7 +23,9 @@ threshold cannot separate that from 5% loss, where the faulty worker has under a
 is a likelihood ratio against the fetches that the worker took no part in, and outliers are removed
 worst first, each explaining its peers' bad fetches.
 
-- A score of 12 is reached by chance once in 160,000 tests, if fetches are independent. They are not:
+- The score must be 10 plus the logarithm of the fleet's size. A fixed 12, with which the results below
+  were measured, degraded 2 of 1,000 workers in 20 s of 1% loss everywhere.
+- The score assumes that fetches are independent. They are not:
   one stall delays all of a worker's streams. The 8 s window therefore counts 100 ms slots, and both
   windows need bad fetches 0.5 s apart.
 - A lossy worker stays a source. Dropping an eighth of the cache adds about 30% to prefill work, and a

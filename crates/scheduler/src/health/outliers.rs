@@ -5,8 +5,9 @@ use crate::WorkerIndex;
 
 /// The slots in which a worker that fails most fetches stands out.
 pub(super) const SHORT_WINDOW_SLOTS: u64 = 10;
-/// The score from which a worker is an outlier. Chance reaches it once in 160,000 tests.
-const MIN_OUTLIER_SCORE: f64 = 12.0;
+/// The score from which a worker is an outlier, plus the logarithm of the fleet's size. Chance then
+/// makes any of the workers an outlier once in 20,000 evaluations.
+const MIN_OUTLIER_SCORE: f64 = 10.0;
 /// The score from which a worker is probed, to settle the question sooner.
 const MIN_SUSPECT_SCORE: f64 = 4.0;
 /// The share of bad fetches that any worker may have, however good the others are.
@@ -107,7 +108,7 @@ pub(super) fn find_suspects(
         (score >= MIN_SUSPECT_SCORE).then_some(Suspect {
             worker,
             score,
-            is_outlier: score >= MIN_OUTLIER_SCORE
+            is_outlier: score >= MIN_OUTLIER_SCORE + (baseline.worker_count as f64).ln()
                 && summary.has_several_bad_peers
                 && summary.bad_span_slots >= MIN_BAD_SPAN_SLOTS
                 && summary.bad_slot_count >= MIN_BAD_SLOT_COUNT
