@@ -59,3 +59,53 @@ machines, at times unrelated to a fault, and 26 were the timer's: 41 to 52 ms by
 and up to 33 ms more at the client. They were requests that had no reason to be refused but a slow
 round trip, which suggested admitting them. The last run is one sample with 1.3 ms to spare, so a
 noisier host can still make a refusal late.
+
+## With credit, health and the playout buffer
+
+Generators now have their own machines, one for each gateway. A machine's tunnel carries about 40 MB/s,
+and 200 requests/s of token ids are 70 MB/s, so the first run uploaded for 11 s and completed a third. All runs
+below use `model.vocab_size = 10`, which makes a token two bytes of JSON. The gateways then parse a third of
+the usual bytes. Other settings: 1 byte a token, a tenth of the caches, a stream interval of 100 ms.
+
+### One degraded machine of eight
+
+80+120 workers, load 0.7, 60 s each, good from 2 s after the start:
+
+| | Before, at load 0.8 | Credit and health (30 s) | With the playout buffer |
+| --- | --- | --- | --- |
+| Link capped to 20 Mbit/s | 76% | 100% | 100% |
+| Cut off from other workers | 84% | 99.99% | 100% |
+| 5% loss | 94 to 97% | 99.27% | 99.98% |
+| 1% loss everywhere | | 91.0% | 94.1% |
+
+No admitted request failed. With loss everywhere, two of the three generators saw 99.97%. The third had about
+1,450 long gaps, which is the number of its open streams. They share one HTTP/2 connection, so my reading is one
+retransmission timeout between gateway and client, which no buffer in the gateway can cover. It was not traced.
+
+### 1,000 workers on 73 machines
+
+Three runs of five minutes at 3,000 requests/s, back to back:
+
+| Run | Good | Without one generator | Its host's steal time | p99 TTFT of completed | Late refusals |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 99.87% | 99.995% | 28% in the first 40 s | 0.55 s | 8 |
+| 2 | 93.74% | 99.998% | 39% | 0.58 s | 0 |
+| 3 | 93.47% | 99.97% | 40% | 0.48 s | 0 |
+
+The uploads of that generator fell behind until the gateway timed them out, so in runs 2 and 3 the fleet got
+about 2,810 requests/s. No admitted request failed, 0.7% were admitted on credit in run 1, and workers opened no
+connection in any run.
+
+The late refusals came from one gateway at a third of its CPU. The slowest took 162 ms at the client and 30 ms by the
+gateway's clock: the host had stopped the machine, kernel included, and then delivered a burst that the HTTP threads shed.
+With credit they now shed only a queue that has stood for 50 ms. On two saturated cores that changes nothing measurable
+(65 to 236 late refusals in five runs, against 54 to 247).
+
+With one machine's link capped, 99.999% were good, and with one cut off from the other workers 99.54%, both from the 14
+healthy generators. All 743 misses of the second were long gaps at a single generator.
+
+### A worker that nobody can dial
+
+With a wrong `--advertise`, gateways exclude the worker from every plan, also as a source. So no fetch from it failed,
+health saw nothing, and it kept getting homes. A scheduler now suspends a worker that every plan request has excluded for
+2 s. In the simulator, with three such workers of 20, the hit ratio went from 0.606 to 0.685; with three dead ones it is 0.686.
