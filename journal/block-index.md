@@ -8,7 +8,7 @@ for everything else. A lookup must find extents that start at any block, because
 are on different workers and any of them can be missing. A hot prefix can be on every worker, and
 block 0 of a system prompt can have thousands of branches.
 
-All times are from a 32-vCPU AMD EPYC guest on which other builds and simulations ran. One cache
+All times are from a 32-vCPU AMD EPYC guest under other load. One cache
 miss costs about 260 ns there, so the number of serial misses decides nearly everything.
 
 ## Structure

@@ -13,7 +13,7 @@ time: one loopback write for each chunk, including the receiver's side and its w
 | Reporting no vectored writes, since `h2` otherwise flushes each frame of 256 bytes or more | Necessary, but still 28,400 writes/s: the connection task ran after every stream task |
 | Taking tasks woken by the control thread first (`global_queue_interval(1)`) | 1,450 writes/s; time in `sendto` from 0.75 to 0.25 cores at 1,050 requests/s |
 
-Three more changes landed together and were not measured alone: one runtime for each HTTP thread
+Three more changes were made together and were not measured alone: one runtime for each HTTP thread
 instead of work stealing, a token bucket of 500 wake-ups/s for the control thread, and parsing token
 ids on the thread that read them. They target wake-ups and cache misses beside a large fleet. On
 dedicated cores with HTTP/1.1 they gained nothing measurable: 1.41 cores for the load above, on a
@@ -67,7 +67,7 @@ last column divides by the workers' cores in the same run.
 | That, huge pages for gateway and generators alone (dropped), and chunks written in a reused buffer | 0.89 | 0.159 |
 | That, frames of 256 KiB instead of 64 (dropped) | 0.92 | 0.163 |
 
-Three smaller changes landed together. Each figure is the cost of its symbols in a profile before the
+Three smaller changes were made together. Each figure is the cost of its symbols in a profile before the
 change, scaled to the whole fleet: chunks inline in `h2`'s frame slab (0.10 cores of allocation), no copy
 before SHA-256 (0.04), and the request id kept out of the HPACK table (0.03). With them the full-size run
 has 4.36 cores of gateways, against 5.12 and 5.35 before.

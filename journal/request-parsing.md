@@ -25,7 +25,7 @@ the parser looked twice as slow. That setting also disables ThinLTO inside a cra
 
 Prose has an escape every 25 bytes, and `serde_json` took 366-430 us for 240 KB. `sonic-rs` took
 303-400 us, so a change of library would not help: both mispredict a branch at each escape. The
-chosen decoder finds the backslashes of a 64-byte window at once and copies fixed lengths. It landed
+chosen decoder finds the backslashes of a 64-byte window at once and copies fixed lengths. It was added
 together with cached prefix hashes (`tokenizer.md`), and the two were measured only together: 2.06
 to 1.55 CPU-ms per request in one run of each.
 
@@ -52,7 +52,7 @@ found no difference from `serde_json` in a million cases each.
 
 Single runs on 4 cores, some minutes apart; shares are from `perf`. The host's speed later proved to
 change twofold within a minute, so the shares are more reliable than the totals. The streaming and the AVX-512 loops
-landed together, so only their sum was measured for each stage.
+were made together, so only their sum was measured for each stage.
 
 | CPU-ms for each request | Before | After |
 | --- | --- | --- |

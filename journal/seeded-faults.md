@@ -21,8 +21,8 @@ The first version required 80% of the control run from every policy. Seed 41 (`l
 30 s deadlines) missed it with 43 completed against 56. Its queue is at the deadline with or without
 faults. A command-line copy of the scenario at eight latencies from 200 to 550 us completed 46 to 61
 of the last 68 arrivals with the faults and 46 to 51 without, so the faults cost nothing and one
-control run is too noisy for that ratio. It is 50% for that policy. The independent reviewer
-confirmed that the light-load run alone is a sufficient replacement there.
+control run is too noisy for that ratio. It is 50% for that policy. A model that did not write
+the change confirmed that the light-load run alone is a sufficient replacement there.
 
 With this rule, the unused seeds 20000..24000 found the last two bugs below. After their fixes,
 24000..28000, 100000..110000 and 200000..210000 passed, each on its first run.

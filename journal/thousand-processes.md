@@ -24,7 +24,7 @@ most on new connections. Gateway heartbeats alone woke a decode worker 80 times 
 Making a wake-up cheaper gained under 10%, so the build settings stayed. Fixed costs hid the effect of
 slices at this load.
 
-**What worked: fewer wake-ups.** These landed together, so they have no separate figures: 1 s gateway
+**What worked: fewer wake-ups.** These were made together, so they have no separate figures: 1 s gateway
 heartbeats, no timers for quiet decode steps and prefill chunks, one wake-up for each fetch at the
 holder, batched reads in schedulers and gateways, and HTTP/2 (`load-generator.md`). With 100 ms
 reports, 96-block stripes, 50 ms slices and 8,192-token chunks, 3,000 requests/s then fit in 28 cores.
@@ -79,7 +79,7 @@ showed waste that the profile hid:
   each request.
 
 **Changes.** The measurement machines were shared and each full-size run took minutes, so changes
-landed in three groups. Only the figures that name one change are that change's own.
+were made in three groups. Only the figures that name one change are that change's own.
 
 | Group | Changes | Workers' CPU |
 | --- | --- | --- |
