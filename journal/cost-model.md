@@ -93,7 +93,7 @@ constants in the planner outside the baselines, there were 94 and there are 70.
 | `BURST_REQUESTS` | 8 | 24 | 0.025 at most, except seed 62 (0.08) |
 | `OVERLOAD_QUEUE_SHARE`, `OVERLOAD_FREE_MEMORY_SHARE` | 0.2, 0.02 | 0.1 and 0 together | Equal mean goodput |
 | `SAFE_DEVIATIONS`, `PREDICTED_DEVIATIONS`, `PACKING_PROMPT_COUNT` | 2.5, 1.8, 1.5 | 2, 1.5 and 0.75 together | Up to 0.02 more goodput on few decode workers, and more late tokens |
-| `MAX_STALLED_SHARE` | 0.6 | 0.7 | New requests then get 22% of prefill after a cold restart |
+| `MAX_STALLED_SHARE` | 0.55 | 0.6, 0.7 | New requests get 31% of prefill after a cold restart; 25% at 0.6, and 22% at 0.7 in a unit test |
 
 The other 17 were not varied.
 

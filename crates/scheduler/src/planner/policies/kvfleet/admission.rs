@@ -33,7 +33,7 @@ const MIN_LENGTH_SHARE: f64 = 0.65;
 /// The most admissions that a length can be owed, or can have had in advance.
 const MAX_OWED_ADMISSIONS: f64 = 4.0;
 /// While new requests wait for prefill, stalled ones get at most this share of it.
-const MAX_STALLED_SHARE: f64 = 0.6;
+const MAX_STALLED_SHARE: f64 = 0.55;
 
 /// The backlog that a resource would have if every request were admitted.
 #[derive(Clone, Copy, Debug, Default)]
