@@ -3,12 +3,11 @@
 //! Schedulers see runs: maximal ranges of one extent with one tier and retention. Events are the
 //! difference between an extent's runs and those last reported, so changes in between coalesce.
 
-use kvfleet_protocol::{BlockRange, ExtentEvent, Payload, Tier};
+use kvfleet_protocol::{BlockRange, ExtentEvent, Tier};
 use smallvec::SmallVec;
 
 use crate::extent::{DramState, Extent, count_blocks};
-use crate::store::Store;
-use crate::table::ExtentId;
+use crate::table::{ExtentId, ExtentTable};
 
 pub(crate) struct ReportedRun {
     head: u64,
@@ -51,6 +50,50 @@ impl ChangeLog {
         let runs = extent.reported_runs.iter();
         self.truncations
             .extend(runs.map(|run| run.to_truncated_event(run.blocks.start)));
+    }
+
+    pub fn take_events<P>(&mut self, table: &mut ExtentTable<P>) -> Vec<ExtentEvent> {
+        let mut events = std::mem::take(&mut self.truncations);
+        let mut stores = Vec::new();
+        for id in self.changed_ids.drain(..) {
+            if let Some(extent) = table.extents.get_mut(id as usize)
+                && extent.has_unreported_changes
+            {
+                extent.report_changes(&mut events, &mut stores);
+            }
+        }
+        if events.is_empty() {
+            return stores;
+        }
+        events.append(&mut stores);
+        events
+    }
+
+    pub fn read_snapshot<P>(
+        &self,
+        table: &ExtentTable<P>,
+        cursor: &mut SnapshotCursor,
+        max_blocks: u32,
+        events: &mut Vec<ExtentEvent>,
+    ) -> bool {
+        if !self.changed_ids.is_empty() {
+            return cursor.next_id == usize::MAX;
+        }
+        let mut block_count = 0;
+        while cursor.next_id < table.extents.capacity() {
+            if let Some(extent) = table.extents.get(cursor.next_id) {
+                if block_count >= max_blocks {
+                    return false;
+                }
+                for run in &extent.reported_runs {
+                    events.push(extent.build_stored_event(run, run.blocks.start));
+                    block_count += count_blocks(&run.blocks);
+                }
+            }
+            cursor.next_id += 1;
+        }
+        cursor.next_id = usize::MAX;
+        true
     }
 }
 
@@ -127,56 +170,5 @@ impl<P> Extent<P> {
         self.reported_runs = runs;
         self.reported_keys_end = self.get_end();
         self.has_unreported_changes = false;
-    }
-}
-
-impl<P: Payload> Store<P> {
-    /// Returns the changes since the last call: every `Truncated`, then every `Stored`.
-    pub fn take_events(&mut self) -> Vec<ExtentEvent> {
-        let mut events = std::mem::take(&mut self.changes.truncations);
-        let mut stores = Vec::new();
-        for id in self.changes.changed_ids.drain(..) {
-            if let Some(extent) = self.table.extents.get_mut(id as usize)
-                && extent.has_unreported_changes
-            {
-                extent.report_changes(&mut events, &mut stores);
-            }
-        }
-        if events.is_empty() {
-            return stores;
-        }
-        events.append(&mut stores);
-        events
-    }
-
-    /// Appends the next extents to `events`, stopping once it has added `max_blocks` blocks, and
-    /// returns whether the snapshot is complete.
-    ///
-    /// The events belong after those of the last [`Store::take_events`]. Call this directly after
-    /// that, because a snapshot does not advance while there are unreported changes.
-    pub fn read_snapshot(
-        &self,
-        cursor: &mut SnapshotCursor,
-        max_blocks: u32,
-        events: &mut Vec<ExtentEvent>,
-    ) -> bool {
-        if !self.changes.changed_ids.is_empty() {
-            return cursor.next_id == usize::MAX;
-        }
-        let mut block_count = 0;
-        while cursor.next_id < self.table.extents.capacity() {
-            if let Some(extent) = self.table.extents.get(cursor.next_id) {
-                if block_count >= max_blocks {
-                    return false;
-                }
-                for run in &extent.reported_runs {
-                    events.push(extent.build_stored_event(run, run.blocks.start));
-                    block_count += count_blocks(&run.blocks);
-                }
-            }
-            cursor.next_id += 1;
-        }
-        cursor.next_id = usize::MAX;
-        true
     }
 }

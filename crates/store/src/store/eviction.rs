@@ -2,15 +2,15 @@
 
 use kvfleet_protocol::{Payload, Timestamp};
 
+use super::{Store, StoreFull};
 use crate::extent::{DramState, SsdState, count_blocks};
 use crate::queues::{Candidate, Queue};
-use crate::store::{Store, StoreFull};
 
 /// Unexpired surplus copies beyond this share of DRAM are evicted before any home copy.
 const SURPLUS_PERCENT: u64 = 15;
 
 impl<P: Payload> Store<P> {
-    pub(crate) fn peek_queue(&mut self, queue: Queue) -> Option<Candidate> {
+    pub(super) fn peek_queue(&mut self, queue: Queue) -> Option<Candidate> {
         self.queues.peek(&mut self.table, queue)
     }
 
@@ -39,7 +39,7 @@ impl<P: Payload> Store<P> {
     }
 
     /// Evicts until `byte_count` more bytes fit in DRAM. Evicts nothing if they cannot fit.
-    pub(crate) fn evict_dram(&mut self, now: Timestamp, byte_count: u64) -> Result<(), StoreFull> {
+    pub(super) fn evict_dram(&mut self, now: Timestamp, byte_count: u64) -> Result<(), StoreFull> {
         let limit = self.options.dram_bytes - self.accounting.reserved_bytes;
         let error = StoreFull {
             requested_bytes: byte_count,
@@ -62,7 +62,7 @@ impl<P: Payload> Store<P> {
 
     /// Evicts copies that rank before `ranked_before` until `byte_count` bytes are free, if it can.
     /// It frees up to `overshoot_bytes` more where that takes a span whole.
-    pub(crate) fn evict_ssd(
+    pub(super) fn evict_ssd(
         &mut self,
         ranked_before: Timestamp,
         byte_count: u64,

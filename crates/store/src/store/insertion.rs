@@ -2,9 +2,10 @@
 
 use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Payload, Retention, Timestamp};
 
+use super::{ReservedBytes, Store, StoreFull, clip_extent_ranges, push_extent_range};
 use crate::disk::RecoveredExtent;
 use crate::extent::{MAX_EXTENDABLE_SPANS, SsdState, count_blocks};
-use crate::store::{Pin, ReservedBytes, Store, StoreFull, clip_extent_ranges, push_extent_range};
+use crate::pin::Pin;
 use crate::table::{ExtentRange, ExtentRanges};
 
 /// Consecutive blocks of one chain, and how to keep them.
@@ -80,7 +81,7 @@ impl<P: Payload> Store<P> {
         Ok(())
     }
 
-    pub(crate) fn restore_extent(&mut self, recovered: RecoveredExtent) {
+    pub(super) fn restore_extent(&mut self, recovered: RecoveredExtent) {
         let mut start = recovered.first_index;
         let id = (self.table).create_extent(recovered.root, start, &recovered.keys);
         let extent = self.table.get_mut(id);

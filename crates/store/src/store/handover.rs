@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 
 use kvfleet_protocol::{BlockKey, BlockRange, HomeRun, Payload, Timestamp};
 
+use super::Store;
 use crate::extent::{DramState, Span, count_blocks};
-use crate::store::Store;
 use crate::table::ExtentId;
 
 impl<P: Payload> Store<P> {

@@ -1,47 +1,33 @@
-//! Lookups, pins, reservations and removal.
+//! The store: lookups, pins, reservations and removal.
+//!
+//! Every other operation that changes spans is in a submodule, as it must pass through
+//! `change_spans`. The parts in the fields are private to this module, and none of them uses it.
 
-use std::time::Duration;
+mod eviction;
+mod handover;
+mod insertion;
+mod removal;
+mod ssd_transfers;
 
-use kvfleet_config::Config;
 use kvfleet_protocol::{
-    BlockKey, BlockOwner, BlockRange, Payload, Retention, StoreDigest, TenantId, Tier, Timestamp,
-    WorkerLoad, WorkerProfile,
+    BlockKey, BlockOwner, BlockRange, ExtentEvent, Payload, Retention, StoreDigest, TenantId, Tier,
+    Timestamp, WorkerLoad,
 };
 use smallvec::SmallVec;
 
+pub use insertion::Insertion;
+use ssd_transfers::WriteBackoff;
+
 use crate::accounting::{Accounting, StoreCounters};
 use crate::disk::RecoveredDisk;
-use crate::events::ChangeLog;
+use crate::events::{ChangeLog, SnapshotCursor};
 use crate::extent::{DramState, Span, SsdState, count_blocks, intersect_ranges};
-use crate::jobs::WriteBackoff;
+use crate::options::StoreOptions;
+use crate::pin::Pin;
 use crate::purge::PurgeState;
 use crate::queues::{Queue, Queues};
 use crate::ssd_space::SsdSpace;
 use crate::table::{ExtentId, ExtentRange, ExtentRanges, ExtentTable};
-
-/// Capacities count payload bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StoreOptions {
-    /// The size of a model block, whose SSD slots have no padding.
-    pub block_bytes: u64,
-    pub dram_bytes: u64,
-    pub ssd_bytes: u64,
-    pub max_idle_age: Duration,
-    /// How much longer than plain LRU the blocks of a tenant within its share are kept.
-    pub share_protection: Duration,
-}
-
-impl StoreOptions {
-    pub fn new(profile: &WorkerProfile, config: &Config) -> Self {
-        Self {
-            block_bytes: config.model.get_block_bytes(),
-            max_idle_age: config.pool.max_idle_age,
-            share_protection: config.pool.share_protection,
-            dram_bytes: profile.dram_bytes,
-            ssd_bytes: profile.ssd_bytes,
-        }
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Location {
@@ -53,20 +39,10 @@ pub struct Location {
 /// Sorted and disjoint. Adjacent locations have different tiers.
 pub type Locations = SmallVec<[Location; 4]>;
 
-/// Keeps blocks in every tier that holds them, until it is passed to [`Store::unpin`].
-#[derive(Debug, Default)]
-pub struct Pin(SmallVec<[ExtentRange; 2]>);
-
-impl Pin {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-}
-
 /// DRAM that is set aside for blocks in flight, until they are inserted or it is passed to
 /// [`Store::release`].
 #[derive(Debug, Default)]
-pub struct ReservedBytes(pub(crate) u64);
+pub struct ReservedBytes(u64);
 
 impl ReservedBytes {
     pub fn get_byte_count(&self) -> u64 {
@@ -88,14 +64,15 @@ pub struct StoreFull {
 /// `chain` parameters hold keys from block 0; indices beyond their end are not held. Using a
 /// block is also a use of the held blocks before it, so a chain is evicted from its tail.
 pub struct Store<P> {
-    pub(crate) options: StoreOptions,
-    pub(crate) table: ExtentTable<P>,
-    pub(crate) queues: Queues,
-    pub(crate) accounting: Accounting,
-    pub(crate) changes: ChangeLog,
-    pub(crate) ssd_space: SsdSpace,
-    pub(crate) purge: PurgeState,
-    pub(crate) write_backoff: WriteBackoff,
+    options: StoreOptions,
+    table: ExtentTable<P>,
+    queues: Queues,
+    accounting: Accounting,
+    changes: ChangeLog,
+    ssd_space: SsdSpace,
+    purge: PurgeState,
+    write_backoff: WriteBackoff,
+    next_idle_scan_at: Timestamp,
 }
 
 impl<P: Payload> Store<P> {
@@ -111,6 +88,7 @@ impl<P: Payload> Store<P> {
             ssd_space: SsdSpace::new(options.ssd_bytes),
             purge: PurgeState::new(recovered.log),
             write_backoff: WriteBackoff::default(),
+            next_idle_scan_at: Timestamp::ZERO,
         };
         (recovered.written_slots.into_iter())
             .for_each(|slots| store.ssd_space.mark_unerased(slots));
@@ -238,6 +216,25 @@ impl<P: Payload> Store<P> {
         }
     }
 
+    /// Returns the changes since the last call: every `Truncated`, then every `Stored`.
+    pub fn take_events(&mut self) -> Vec<ExtentEvent> {
+        self.changes.take_events(&mut self.table)
+    }
+
+    /// Appends the next extents to `events`, stopping once it has added `max_blocks` blocks, and
+    /// returns whether the snapshot is complete.
+    ///
+    /// The events belong after those of the last [`Store::take_events`]. Call this directly after
+    /// that, because a snapshot does not advance while there are unreported changes.
+    pub fn read_snapshot(
+        &self,
+        cursor: &mut SnapshotCursor,
+        max_blocks: u32,
+        events: &mut Vec<ExtentEvent>,
+    ) -> bool {
+        (self.changes).read_snapshot(&self.table, cursor, max_blocks, events)
+    }
+
     /// Returns the bytes of each tenant's home and SSD copies. `None` is for unknown owners.
     pub fn list_tenant_bytes(&self) -> impl Iterator<Item = (Option<TenantId>, u64)> {
         self.queues.list_held_bytes()
@@ -279,16 +276,12 @@ impl<P: Payload> Store<P> {
         self.accounting.digest
     }
 
-    pub(crate) fn find_extent_ranges_in(
-        &self,
-        chain: &[BlockKey],
-        blocks: &BlockRange,
-    ) -> ExtentRanges {
+    fn find_extent_ranges_in(&self, chain: &[BlockKey], blocks: &BlockRange) -> ExtentRanges {
         clip_extent_ranges(self.table.find_extent_ranges(chain, blocks.end), blocks)
     }
 
     /// Records a use of every held block before the end of `blocks`, and returns its extent ranges.
-    pub(crate) fn use_extent_ranges(
+    fn use_extent_ranges(
         &mut self,
         now: Timestamp,
         chain: &[BlockKey],
@@ -302,13 +295,13 @@ impl<P: Payload> Store<P> {
         clip_extent_ranges(extent_ranges, blocks)
     }
 
-    pub(crate) fn pin_extent_range(&mut self, extent_range: ExtentRange, pin: &mut Pin) {
+    fn pin_extent_range(&mut self, extent_range: ExtentRange, pin: &mut Pin) {
         self.update_spans(&extent_range, |span| span.pin_count += 1);
         self.accounting.pin_count += u64::from(pin.is_empty());
         push_extent_range(&mut pin.0, extent_range);
     }
 
-    pub(crate) fn unpin_without_use(&mut self, pin: Pin) {
+    fn unpin_without_use(&mut self, pin: Pin) {
         self.accounting.pin_count -= u64::from(!pin.is_empty());
         for extent_range in &pin.0 {
             self.update_spans(extent_range, |span| span.pin_count -= 1);
@@ -316,22 +309,14 @@ impl<P: Payload> Store<P> {
     }
 
     /// Applies `change` to the spans of `extent_range`. The extent is removed if nothing is left of it.
-    pub(crate) fn update_spans(
-        &mut self,
-        extent_range: &ExtentRange,
-        change: impl FnMut(&mut Span),
-    ) {
+    fn update_spans(&mut self, extent_range: &ExtentRange, change: impl FnMut(&mut Span)) {
         self.change_spans(extent_range, change);
         self.normalize_extent(extent_range.id);
     }
 
     /// The only function that changes which tiers hold a block, so totals, payloads, slots and
     /// events cannot diverge from the spans. `normalize_extent` must follow.
-    pub(crate) fn change_spans(
-        &mut self,
-        extent_range: &ExtentRange,
-        mut change: impl FnMut(&mut Span),
-    ) {
+    fn change_spans(&mut self, extent_range: &ExtentRange, mut change: impl FnMut(&mut Span)) {
         let extent = self.table.get_mut(extent_range.id);
         let first_span_index = extent.split_spans_at(extent_range.blocks.start);
         let mut start = extent_range.blocks.start;
@@ -365,7 +350,7 @@ impl<P: Payload> Store<P> {
     }
 
     /// Restores the invariants of the extent and of the queues.
-    pub(crate) fn normalize_extent(&mut self, id: ExtentId) {
+    fn normalize_extent(&mut self, id: ExtentId) {
         let extent = self.table.get_mut(id);
         extent.coalesce_spans();
         let occupied = extent
@@ -390,10 +375,7 @@ impl<P: Payload> Store<P> {
     }
 }
 
-pub(crate) fn clip_extent_ranges(
-    mut extent_ranges: ExtentRanges,
-    blocks: &BlockRange,
-) -> ExtentRanges {
+fn clip_extent_ranges(mut extent_ranges: ExtentRanges, blocks: &BlockRange) -> ExtentRanges {
     extent_ranges.retain(|extent_range| {
         extent_range.blocks = intersect_ranges(&extent_range.blocks, blocks);
         !extent_range.blocks.is_empty()
@@ -401,7 +383,7 @@ pub(crate) fn clip_extent_ranges(
     extent_ranges
 }
 
-pub(crate) fn push_extent_range<A: smallvec::Array<Item = ExtentRange>>(
+fn push_extent_range<A: smallvec::Array<Item = ExtentRange>>(
     extent_ranges: &mut SmallVec<A>,
     extent_range: ExtentRange,
 ) {

@@ -1,0 +1,200 @@
+//! Begins and ends SSD reads and demotions.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{BlockKey, BlockRange, Payload, Timestamp};
+
+use super::Store;
+use crate::extent::{SsdState, count_blocks};
+use crate::jobs::{SsdRead, SsdWrite};
+use crate::pin::Pin;
+use crate::queues::Queue;
+use crate::ssd_space::compute_slot_bytes;
+use crate::table::ExtentRange;
+
+/// Demotion keeps this fraction of DRAM free or evictable without loss, surplus copies included.
+const HEADROOM_SHARE: f64 = 0.05;
+/// The headroom is at least a few long prompts, which arrive far faster than the SSD writes.
+const MIN_HEADROOM_BLOCKS: u64 = 1000;
+/// The headroom is also on the SSD, so without this bound a small SSD would only duplicate DRAM.
+const SSD_BYTES_PER_HEADROOM_BYTE: u64 = 4;
+/// While the SSD has free space, a home copy is written once it has been idle this long.
+const IDLE_DEMOTION_DELAY: Duration = Duration::from_millis(500);
+/// One slot in this many stays free, so that freed ranges merge and runs stay contiguous.
+const SLOTS_PER_SPARE_SLOT: u64 = 512;
+/// The pause of demotion after a failed write.
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long the slots that were free at a failed write stay unused.
+const QUARANTINE_DURATION: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct WriteBackoff {
+    retry_at: Timestamp,
+    quarantine_ends_at: Option<Timestamp>,
+}
+
+impl<P: Payload> Store<P> {
+    /// Starts to read a leading part of `blocks`, or returns `None` if the first is not on SSD.
+    pub fn begin_ssd_read(
+        &mut self,
+        now: Timestamp,
+        chain: &[BlockKey],
+        blocks: BlockRange,
+    ) -> Option<SsdRead> {
+        let extent_ranges = self.use_extent_ranges(now, chain, &blocks);
+        let extent_range = extent_ranges.first()?;
+        let extent = self.table.get(extent_range.id);
+        let mut spans = extent.iter_spans_in(extent_range.blocks.clone());
+        let (first_blocks, first_span) = spans.next()?;
+        if first_blocks.start != blocks.start || !first_span.is_on_ssd() {
+            return None;
+        }
+        let end = spans
+            .take_while(|(_, span)| {
+                span.is_on_ssd()
+                    && span.slot_offset == first_span.slot_offset
+                    && span.slot_class_index == first_span.slot_class_index
+            })
+            .last()
+            .map_or(first_blocks.end, |(blocks, _)| blocks.end);
+        let blocks = blocks.start..end;
+        let slot_bytes = self.ssd_space.get_slot_bytes(first_span.slot_class_index);
+        let mut job = SsdRead {
+            slot_bytes,
+            started_at: now,
+            keys: extent.get_keys(&blocks).to_vec(),
+            first_slot: first_span.get_slot(blocks.start),
+            byte_count: u64::from(count_blocks(&blocks)) * u64::from(slot_bytes),
+            extent_range: ExtentRange {
+                blocks,
+                ..*extent_range
+            },
+            pin: Pin::default(),
+        };
+        self.pin_extent_range(job.extent_range.clone(), &mut job.pin);
+        Some(job)
+    }
+
+    /// Ends a read whose first `verified_count` blocks passed their checksums. The others leave
+    /// the SSD tier.
+    pub fn finish_ssd_read(&mut self, job: SsdRead, verified_count: u32) {
+        let mut failed = job.extent_range;
+        failed.blocks.start += verified_count;
+        if !failed.blocks.is_empty() {
+            self.update_spans(&failed, |span| span.ssd = SsdState::Damaged);
+        }
+        self.unpin_without_use(job.pin);
+    }
+
+    /// Ends a read that was not executed.
+    pub fn cancel_ssd_read(&mut self, job: SsdRead) {
+        self.unpin_without_use(job.pin);
+    }
+
+    /// Starts to write the least recently used home copies, if any are due: one, or as many as
+    /// take the bytes of `max_blocks` model blocks.
+    ///
+    /// While the SSD has free space every idle home copy is due. After that copies are due only
+    /// shortly before DRAM needs their space, so that the tiers hold different blocks, or when
+    /// the worker `is_draining`.
+    pub fn begin_demotion(
+        &mut self,
+        now: Timestamp,
+        max_blocks: u32,
+        is_draining: bool,
+    ) -> Option<SsdWrite<P>> {
+        let backoff = &mut self.write_backoff;
+        if now < backoff.retry_at || self.purge.is_erasing() {
+            return None;
+        }
+        if (backoff
+            .quarantine_ends_at
+            .take_if(|ends_at| now >= *ends_at))
+        .is_some()
+        {
+            self.ssd_space.end_quarantine();
+        }
+        let model_bytes = self.options.block_bytes;
+        let spare_bytes =
+            self.ssd_space.get_usable_bytes() / (model_bytes * SLOTS_PER_SPARE_SLOT) * model_bytes;
+        let is_urgent = is_draining || self.is_headroom_low();
+        let free_bytes = self.ssd_space.get_free_bytes();
+        if !is_urgent && free_bytes <= 2 * spare_bytes {
+            return None;
+        }
+        let candidate = self.peek_queue(Queue::Demotion)?;
+        let slot_bytes = compute_slot_bytes(candidate.span.block_bytes, model_bytes);
+        let has_free_slot = free_bytes >= 2 * spare_bytes + u64::from(slot_bytes);
+        if !is_urgent && (!has_free_slot || now < candidate.time + IDLE_DEMOTION_DELAY) {
+            return None;
+        }
+        let mut extent_range = candidate.extent_range;
+        let block_count = (u64::from(max_blocks) * model_bytes / u64::from(slot_bytes))
+            .clamp(1, count_blocks(&extent_range.blocks).into());
+        // An evicted copy that is also in DRAM becomes due again. Displacing only copies of a lower
+        // rank keeps two such blocks from replacing each other forever.
+        let required_bytes = block_count * u64::from(slot_bytes) + spare_bytes;
+        self.evict_ssd(
+            candidate.time + candidate.protection,
+            required_bytes,
+            spare_bytes,
+        );
+        let (class_index, slots) = self.ssd_space.allocate(slot_bytes, block_count as u32)?;
+        extent_range.blocks.end = extent_range.blocks.start + count_blocks(&slots);
+        self.change_spans(&extent_range, |span| {
+            span.ssd = SsdState::Writing;
+            span.slot_class_index = class_index;
+            span.slot_offset = slots.start.wrapping_sub(extent_range.blocks.start);
+        });
+        let mut pin = Pin::default();
+        self.pin_extent_range(extent_range.clone(), &mut pin);
+        let extent = self.table.get(extent_range.id);
+        let offsets = extent.to_offsets(&extent_range.blocks);
+        Some(SsdWrite {
+            keys: extent.keys[offsets.clone()].to_vec(),
+            parent: extent.keys[..offsets.start].last().copied(),
+            payloads: extent.payloads[offsets].iter().flatten().cloned().collect(),
+            first_slot: slots.start,
+            slot_bytes,
+            root: extent.root,
+            owner: extent.owner,
+            last_use: candidate.time,
+            byte_count: u64::from(count_blocks(&slots)) * u64::from(slot_bytes),
+            extent_range,
+            pin,
+        })
+    }
+
+    pub fn finish_demotion(&mut self, now: Timestamp, job: SsdWrite<P>, is_written: bool) {
+        let state = if is_written {
+            SsdState::Stored
+        } else {
+            SsdState::Absent
+        };
+        self.change_spans(&job.extent_range, |span| span.ssd = state);
+        self.unpin_without_use(job.pin);
+        if !is_written {
+            let backoff = &mut self.write_backoff;
+            self.ssd_space.begin_quarantine();
+            backoff.retry_at = now + WRITE_RETRY_DELAY;
+            backoff.quarantine_ends_at = Some(now + QUARANTINE_DURATION);
+        }
+    }
+
+    /// Returns whether demotion is behind, so that an insertion may soon lose a home copy.
+    pub fn is_headroom_low(&self) -> bool {
+        self.get_committed_bytes() > self.options.dram_bytes
+    }
+
+    /// Returns the DRAM that cannot be freed without loss, plus the headroom.
+    pub(super) fn get_committed_bytes(&self) -> u64 {
+        let accounting = &self.accounting;
+        let committed_bytes =
+            accounting.dirty_bytes + accounting.pinned_bytes + accounting.reserved_bytes;
+        let headroom_bytes = (self.options.dram_bytes as f64 * HEADROOM_SHARE) as u64;
+        let headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
+        let headroom_bytes =
+            headroom_bytes.min(self.options.ssd_bytes / SSD_BYTES_PER_HEADROOM_BYTE);
+        committed_bytes + headroom_bytes
+    }
+}
