@@ -41,7 +41,7 @@ pub(crate) enum Packet<P> {
     /// From the reader.
     CloseFetch(StreamId),
     /// From the holder.
-    CloseServe(StreamId),
+    CloseOutbound(StreamId),
     /// The sender's process has ended, and all of its connections with it.
     ProcessExit,
 }
@@ -95,10 +95,10 @@ pub(crate) enum Input<P> {
     Client(ClientInput),
     FetchReply(FetchId, FetchReply<P>),
     FetchClosed(FetchId),
-    ServeRequest(NodeIndex, StreamId, FetchRequest),
-    ServeClosed(OutboundId),
+    OutboundRequest(NodeIndex, StreamId, FetchRequest),
+    OutboundClosed(OutboundId),
     /// A fault has ended, so readers that were blocked may take their replies.
-    FlushServes,
+    FlushOutbound,
     EngineResult(JobResult<P>),
     SsdRead(Box<SsdReadJob>),
     SsdWrite(Box<SsdWrite<P>>),

@@ -369,7 +369,7 @@ impl<E: PayloadMode> Simulation<E> {
             let shard = self.get_shard(node);
             shard.schedule_held_packets(node);
             if shard.get_node(node).get_worker().is_some() {
-                shard.ready_inputs.push_back((node, Input::FlushServes));
+                shard.ready_inputs.push_back((node, Input::FlushOutbound));
             }
         }
     }

@@ -297,19 +297,19 @@ impl<E: PayloadMode> Shard<E> {
                 self.dispatch_input(node, Input::FetchReply(stream.fetch, reply));
             }
             Packet::FetchRequest(stream, request) if is_listening => {
-                self.dispatch_input(node, Input::ServeRequest(peer, stream, request));
+                self.dispatch_input(node, Input::OutboundRequest(peer, stream, request));
             }
             Packet::FetchRequest(stream, _) => {
-                self.send_packet(node, peer, Packet::CloseServe(stream))
+                self.send_packet(node, peer, Packet::CloseOutbound(stream))
             }
-            Packet::CloseServe(stream) if stream.reader_incarnation == own_incarnation => {
+            Packet::CloseOutbound(stream) if stream.reader_incarnation == own_incarnation => {
                 self.dispatch_input(node, Input::FetchClosed(stream.fetch));
             }
             Packet::CloseFetch(stream) => {
                 if let Some(Process::Worker(process)) = &self.get_node(node).process
-                    && let Some(serve) = process.find_serve(peer, stream)
+                    && let Some(outbound) = process.find_outbound(peer, stream)
                 {
-                    self.dispatch_input(node, Input::ServeClosed(serve));
+                    self.dispatch_input(node, Input::OutboundClosed(outbound));
                 }
             }
             Packet::Dial {

@@ -26,7 +26,7 @@ pub(crate) type SimulatedWorker<P> = Worker<SimulatedEngine<P>>;
 struct FetchEnd {
     source: NodeIndex,
     chain: Chain,
-    /// It outbound_streams a request, and has delivered nothing from an SSD yet.
+    /// It fetches for a request, and has delivered nothing from an SSD yet.
     may_record_ssd_hit: bool,
 }
 
@@ -47,7 +47,7 @@ pub(crate) struct WorkerProcess<E: PayloadMode> {
 }
 
 impl<E: PayloadMode> WorkerProcess<E> {
-    pub fn find_serve(&self, reader: NodeIndex, stream: StreamId) -> Option<OutboundId> {
+    pub fn find_outbound(&self, reader: NodeIndex, stream: StreamId) -> Option<OutboundId> {
         let mut outbound_streams = self.outbound_streams.iter();
         outbound_streams
             .find(|(_, end)| end.reader == reader && end.stream == stream)
@@ -115,8 +115,12 @@ impl<E: PayloadMode> Shard<E> {
             .outbound_streams
             .iter()
             .filter(|(_, end)| end.reader == peer);
-        let outbound_streams = outbound_streams
-            .map(|(outbound, end)| (Packet::CloseServe(end.stream), Input::ServeClosed(outbound)));
+        let outbound_streams = outbound_streams.map(|(outbound, end)| {
+            (
+                Packet::CloseOutbound(end.stream),
+                Input::OutboundClosed(outbound),
+            )
+        });
         for (packet, input) in fetches.chain(outbound_streams).collect::<Vec<_>>() {
             self.send_packet(node, peer, packet);
             self.ready_inputs.push_back((node, input));
@@ -201,7 +205,7 @@ impl<E: PayloadMode> Shard<E> {
             }
             BlockCommand::AbortOutbound(outbound) => {
                 if let Some(end) = process.outbound_streams.get(outbound) {
-                    self.send_packet(node, end.reader, Packet::CloseServe(end.stream));
+                    self.send_packet(node, end.reader, Packet::CloseOutbound(end.stream));
                 }
                 process.close_outbound(self.now, outbound);
             }
@@ -256,7 +260,7 @@ impl<E: PayloadMode> Shard<E> {
                 self.receive_fetch_reply(node, process, fetch, reply)
             }
             Input::FetchClosed(fetch) => worker.handle_fetch_closed(now, fetch),
-            Input::ServeRequest(reader, stream, request) => {
+            Input::OutboundRequest(reader, stream, request) => {
                 let end = OutboundEnd {
                     reader,
                     stream,
@@ -266,8 +270,8 @@ impl<E: PayloadMode> Shard<E> {
                     .outbound_streams
                     .insert(worker.handle_fetch_request(now, request), end);
             }
-            Input::ServeClosed(outbound) => process.close_outbound(now, outbound),
-            Input::FlushServes => self.flush_blocked_replies(node, process),
+            Input::OutboundClosed(outbound) => process.close_outbound(now, outbound),
+            Input::FlushOutbound => self.flush_blocked_replies(node, process),
             Input::EngineResult(result) => worker.handle_engine_result(now, result),
             Input::SsdRead(job) => {
                 let blocks = self.get_node(node).disk.read(&job.read);

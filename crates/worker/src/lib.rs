@@ -6,6 +6,7 @@
 //! | `blocks` | The store, and transfers into and out of it | |
 //! | `requests` | Admission, time limits and gateways | `engine`, `blocks` |
 //! | `reports`, `lifecycle`, `role`, `ticks` | Report streams, drain and engine health, role switches, the periodic timer | |
+//! | `deletion_sync`, `decommission` | The deletion log, and the handover of blocks before a worker leaves | |
 //! | `worker` | Routes inputs and events | all of the above |
 //! | [`driver`] | Sockets, threads and files | `worker` |
 

@@ -10,8 +10,8 @@ use crate::engine::EngineLoad;
 /// The shortest drain. Plans that were made before the schedulers knew of it still name this
 /// worker as a source.
 const MIN_DRAIN_TIME: Duration = Duration::from_millis(100);
-/// After the handover of a drain, other workers get this long to finish their fetches.
-const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// After a drain has returned its requests, other workers get this long to finish their fetches.
+const FINAL_FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// Work may take this many times its expected time, plus `worker.engine_timeout`, before the
 /// engine counts as hung.
 const ENGINE_SLOWDOWN_LIMIT: u32 = 4;
@@ -74,7 +74,7 @@ impl Lifecycle {
     }
 
     /// Returns whether the remaining requests must move to other workers.
-    pub fn is_handover_due(&self, now: Timestamp) -> bool {
+    pub fn is_request_return_due(&self, now: Timestamp) -> bool {
         matches!(self.drain, DrainState::Draining { started_at } | DrainState::Decommissioning { started_at } if now >= started_at + self.drain_timeout)
     }
 
@@ -84,7 +84,7 @@ impl Lifecycle {
             return false;
         };
         let is_drained = (now >= started_at + MIN_DRAIN_TIME && is_idle())
-            || now >= started_at + self.drain_timeout + HANDOVER_TIMEOUT;
+            || now >= started_at + self.drain_timeout + FINAL_FETCH_TIMEOUT;
         if is_drained {
             self.drain = DrainState::Drained;
         }

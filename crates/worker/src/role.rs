@@ -22,14 +22,14 @@ struct Switch {
     /// From this time running sequences move to other workers, a few at a time.
     migrate_at: Timestamp,
     /// At this time all remaining requests move.
-    handover_at: Timestamp,
+    return_at: Timestamp,
 }
 
 /// What a switch needs next.
 #[derive(PartialEq, Eq)]
 pub(crate) enum SwitchAction {
     MigrateSequences,
-    HandOverRequests,
+    ReturnRequests,
     SwitchEngine(Role),
 }
 
@@ -148,7 +148,7 @@ impl RoleState {
                 reason: proposal.reason,
             },
             migrate_at,
-            handover_at: match self.role {
+            return_at: match self.role {
                 Role::Prefill => now + self.drain_timeout,
                 _ => migrate_at + LARGE_SEQUENCE_TIMEOUT,
             },
@@ -162,8 +162,8 @@ impl RoleState {
         if is_empty {
             switch.status.is_empty = true;
             Some(SwitchAction::SwitchEngine(switch.status.target))
-        } else if now >= switch.handover_at {
-            Some(SwitchAction::HandOverRequests)
+        } else if now >= switch.return_at {
+            Some(SwitchAction::ReturnRequests)
         } else {
             (now >= switch.migrate_at).then_some(SwitchAction::MigrateSequences)
         }

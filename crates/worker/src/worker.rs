@@ -1,6 +1,7 @@
 //! Routes a worker's inputs to its parts, and the events of each part to the others.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
@@ -106,14 +107,7 @@ impl<E: Engine> Worker<E> {
                 peer,
                 scheduler_rank,
             } => match peer.role {
-                Role::Scheduler => {
-                    worker.role.set_scheduler_rank(
-                        now,
-                        peer.id,
-                        scheduler_rank.unwrap_or(u32::MAX),
-                    );
-                    (worker.deletion_sync).add_scheduler(peer.id, worker.blocks.get_store());
-                }
+                Role::Scheduler => worker.add_scheduler(now, peer.id, scheduler_rank),
                 Role::Gateway => worker.requests.add_gateway(now, peer.id),
                 _ => {}
             },
@@ -129,16 +123,7 @@ impl<E: Engine> Worker<E> {
             NetworkEvent::SchedulerRankChanged { peer, rank } => {
                 worker.role.set_scheduler_rank(now, peer, rank)
             }
-            NetworkEvent::Disconnected(node) => {
-                worker.reporter.remove_stream(node);
-                worker.role.remove_scheduler(node);
-                worker.deletion_sync.remove_scheduler(node);
-                worker.decommission.remove_scheduler(node);
-                if let Some(gateway) = worker.requests.find_gateway(node) {
-                    let (requests, mut context) = worker.borrow_requests(now);
-                    requests.remove_gateway(&mut context, gateway);
-                }
-            }
+            NetworkEvent::Disconnected(node) => worker.remove_peer(now, node),
         });
     }
 
@@ -156,7 +141,7 @@ impl<E: Engine> Worker<E> {
     }
 
     /// Rejects new work, and writes dirty home copies to SSD. Attempts that have not ended after
-    /// `worker.drain_timeout` are handed back to their gateways. Ends with [`Output::Drained`].
+    /// `worker.drain_timeout` are returned to their gateways. Ends with [`Output::Drained`].
     pub fn start_drain(&mut self, now: Timestamp) {
         self.apply_input(now, |worker| {
             if worker.lifecycle.start_drain(now) {
@@ -320,17 +305,9 @@ impl<E: Engine> Worker<E> {
     }
 
     pub fn get_counters(&self) -> WorkerCounters {
-        let load = self.engine.get_load();
-        WorkerCounters {
-            prefill_tokens: load.prefill_tokens,
-            prefill_charged_tokens: load.charged_prefill.tokens,
-            prefill_context_token_products: load.charged_prefill.context_products,
-            busy_time: load.busy_time,
-            decode_steps: load.decode_steps,
-            decode_context_token_steps: load.decode_context_token_steps,
-            output_tokens: load.output_tokens,
-            ..self.blocks.get_counters()
-        }
+        let mut counters = self.blocks.get_counters();
+        self.engine.get_load().fill_counters(&mut counters);
+        counters
     }
 
     pub fn get_load(&mut self, now: Timestamp) -> WorkerLoad {
@@ -423,14 +400,30 @@ impl<E: Engine> Worker<E> {
                 reason,
                 "the engine is unavailable, so the worker takes no requests"
             );
-            self.hand_over_requests(now);
+            self.return_requests(now);
             self.send_reports(now, ALL_STREAMS);
         }
     }
 
-    fn hand_over_requests(&mut self, now: Timestamp) {
+    fn return_requests(&mut self, now: Timestamp) {
         let (requests, mut context) = self.borrow_requests(now);
-        requests.hand_over_requests(&mut context);
+        requests.return_requests(&mut context);
+    }
+
+    fn add_scheduler(&mut self, now: Timestamp, scheduler: NodeId, rank: Option<u32>) {
+        (self.role).set_scheduler_rank(now, scheduler, rank.unwrap_or(u32::MAX));
+        (self.deletion_sync).add_scheduler(scheduler, self.blocks.get_store());
+    }
+
+    fn remove_peer(&mut self, now: Timestamp, node: NodeId) {
+        self.reporter.remove_stream(node);
+        self.role.remove_scheduler(node);
+        self.deletion_sync.remove_scheduler(node);
+        self.decommission.remove_scheduler(node);
+        if let Some(gateway) = self.requests.find_gateway(node) {
+            let (requests, mut context) = self.borrow_requests(now);
+            requests.remove_gateway(&mut context, gateway);
+        }
     }
 
     fn handle_scheduler_message(&mut self, now: Timestamp, scheduler: NodeId, message: Message) {
@@ -484,7 +477,7 @@ impl<E: Engine> Worker<E> {
                 let (requests, mut context) = self.borrow_requests(now);
                 requests.migrate_sequences(&mut context);
             }
-            Some(SwitchAction::HandOverRequests) => self.hand_over_requests(now),
+            Some(SwitchAction::ReturnRequests) => self.return_requests(now),
             Some(SwitchAction::SwitchEngine(role)) => self.engine.switch_role(now, role),
         }
     }
@@ -533,23 +526,11 @@ impl<E: Engine> Worker<E> {
         let (requests, mut context) = self.borrow_requests(now);
         requests.run_tick(&mut context, pause, next_tick_at);
 
-        let (load, requests) = (self.engine.get_load(), &self.requests);
-        if (self.lifecycle)
-            .check_engine_hang(now, pause, load, || requests.estimate_engine_silence())
-        {
-            self.handle_engine_failure(now, "it showed no progress for worker.engine_timeout");
-            self.engine.probe_health();
-        }
+        self.check_engine_hang(now, pause);
         self.advance_role_switch(now);
-        let is_busy = self.requests.has_attempts() || self.blocks.has_copies();
-        let (store, schedulers) = (
-            self.blocks.get_store_mut(),
-            self.deletion_sync.list_schedulers(),
-        );
-        self.decommission.run_tick(now, store, schedulers, is_busy);
-        (self.deletion_sync).announce_state(store, self.decommission.is_finished());
-        if self.lifecycle.is_handover_due(now) {
-            self.hand_over_requests(now);
+        self.advance_decommission(now);
+        if self.lifecycle.is_request_return_due(now) {
+            self.return_requests(now);
         }
         if (self.lifecycle).check_drain(now, || {
             !self.requests.has_attempts() && self.blocks.is_idle()
@@ -559,5 +540,25 @@ impl<E: Engine> Worker<E> {
         } else if self.reporter.is_due(index) {
             self.send_reports(now, index);
         }
+    }
+
+    fn check_engine_hang(&mut self, now: Timestamp, pause: Duration) {
+        let (load, requests) = (self.engine.get_load(), &self.requests);
+        if (self.lifecycle)
+            .check_engine_hang(now, pause, load, || requests.estimate_engine_silence())
+        {
+            self.handle_engine_failure(now, "it showed no progress for worker.engine_timeout");
+            self.engine.probe_health();
+        }
+    }
+
+    fn advance_decommission(&mut self, now: Timestamp) {
+        let is_busy = self.requests.has_attempts() || self.blocks.has_copies();
+        let (store, schedulers) = (
+            self.blocks.get_store_mut(),
+            self.deletion_sync.list_schedulers(),
+        );
+        self.decommission.run_tick(now, store, schedulers, is_busy);
+        (self.deletion_sync).announce_state(store, self.decommission.is_finished());
     }
 }

@@ -1,9 +1,10 @@
 //! The blocks that one request or copy order needs in DRAM, and where each comes from.
 
 use kvfleet_protocol::{
-    AbortReason, BlockOwner, BlockRange, Chain, FetchStep, NodeId, RequestId, Retention, Timestamp,
+    AbortReason, BlockOwner, BlockRange, Chain, FetchStep, NodeId, Payload, RequestId, Retention,
+    Timestamp,
 };
-use kvfleet_store::{Pin, ReservedBytes};
+use kvfleet_store::{Insertion, Pin, ReservedBytes, Store, StoreFull};
 use smallvec::SmallVec;
 
 use super::adoption::Adoption;
@@ -110,6 +111,45 @@ impl Acquisition {
             to_compute: &self.to_compute,
             priority: self.options.priority,
             is_priority_inherited: self.options.priority < self.own_priority,
+        }
+    }
+
+    /// Stores `blocks` from the reserved DRAM. They are not yet pinned.
+    pub fn insert_blocks<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        store: &mut Store<P>,
+        first_index: u32,
+        blocks: &[P],
+    ) -> Result<(), StoreFull> {
+        let options = &self.options;
+        let completed_chain =
+            (options.adoption.as_ref()).map(|adoption| store.complete_chain(&adoption.run));
+        let insertion = Insertion {
+            chain: completed_chain.as_deref().unwrap_or(&options.chain),
+            first_index,
+            payloads: blocks,
+            owner: options.owner,
+            retention: options.retention,
+        };
+        store.insert(
+            options.get_use_time(now),
+            insertion,
+            &mut self.reserved_bytes,
+        )
+    }
+
+    pub fn apply_retention<P: Payload>(
+        &self,
+        now: Timestamp,
+        store: &mut Store<P>,
+        home_ranges: &[BlockRange],
+    ) {
+        let options = &self.options;
+        let (used_at, chain) = (options.get_use_time(now), &options.chain);
+        store.retain(used_at, chain, options.blocks.clone(), options.retention);
+        for range in home_ranges {
+            store.retain(used_at, chain, range.clone(), Retention::Home);
         }
     }
 

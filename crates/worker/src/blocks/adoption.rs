@@ -4,13 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    FetchStep, HandoverMessage, HandoverOffer, HandoverReply, HandoverResult, HomeRun,
-    MAX_POOL_KEYS, Message, NetworkCommand, NodeId, Payload, Retention, Timestamp, WorkerLoad,
+    HandoverMessage, HandoverOffer, HandoverReply, HandoverResult, HomeRun, MAX_POOL_KEYS, Message,
+    NetworkCommand, NodeId, Payload, Timestamp, WorkerLoad,
 };
 use kvfleet_store::Store;
-
-use super::acquisition::{AcquisitionOptions, Fallback};
-use crate::priority::Priority;
 
 /// While demotion is behind, a reply waits up to this long. That paces the offers to the SSD.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(2);
@@ -20,9 +17,9 @@ const MAX_CHAIN_BLOCKS: usize = 16 * MAX_POOL_KEYS;
 /// An accepted offer.
 pub(crate) struct Adoption {
     pub run: HomeRun,
-    last_use: Timestamp,
+    pub last_use: Timestamp,
     relay: NodeId,
-    source: NodeId,
+    pub source: NodeId,
     offer_id: u64,
 }
 
@@ -59,25 +56,6 @@ impl Adoption {
         let mut load = WorkerLoad::default();
         store.fill_load(now, &mut load);
         (self.last_use < now - load.oldest_home_age).then_some(HandoverResult::Unwanted)
-    }
-
-    pub(super) fn into_options(self, now: Timestamp) -> AcquisitionOptions {
-        let step = FetchStep {
-            blocks: self.run.get_blocks(),
-            sources: [self.source].into_iter().collect(),
-        };
-        AcquisitionOptions {
-            request: None,
-            chain: self.run.build_chain(),
-            blocks: step.blocks.clone(),
-            steps: vec![step],
-            fallback: Fallback::Handoff(None),
-            priority: Priority::new(now, None),
-            retention: Retention::Home,
-            owner: self.run.owner,
-            used_at: Some(self.last_use),
-            adoption: Some(Box::new(self)),
-        }
     }
 }
 

@@ -1,11 +1,16 @@
-//! The schedulers' orders to copy and drop blocks.
+//! Acquisitions without a request: the schedulers' pool orders, and the offers of a worker that
+//! leaves.
 
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockOwner, Chain, FetchStep, Payload, PoolOrder, Retention, Timestamp};
+use kvfleet_protocol::{
+    BlockOwner, Chain, FetchStep, HandoverOffer, HandoverResult, NetworkCommand, NodeId, Payload,
+    PoolOrder, Retention, Timestamp,
+};
 
 use super::acquirer::Acquirer;
 use super::acquisition::{AcquisitionOptions, Fallback};
+use super::adoption::{Adoption, AdoptionReplies};
 use super::command::AcquisitionId;
 use super::root_index::is_within_chain;
 use super::settings::Settings;
@@ -21,10 +26,11 @@ const MAX_COPY_COUNT: usize = 64;
 pub(super) struct Copies {
     /// The unfinished copies with their expiry times, oldest first.
     unfinished: Vec<(Timestamp, AcquisitionId)>,
+    replies: AdoptionReplies,
 }
 
 impl Copies {
-    /// Without `may_fetch`, an order only changes blocks that the worker holds.
+    /// Once `storage` is closed, an order only changes blocks that the worker holds.
     pub fn handle_order<P: Payload>(
         &mut self,
         now: Timestamp,
@@ -32,7 +38,6 @@ impl Copies {
         storage: &mut Storage<P>,
         acquirer: &mut Acquirer<P>,
         order: PoolOrder,
-        may_fetch: bool,
     ) {
         match order {
             PoolOrder::Drop {
@@ -54,10 +59,10 @@ impl Copies {
                 }
                 let used_at = now - idle_for;
                 (storage.store).retain(used_at, &chain, step.blocks.clone(), retention);
-                if may_fetch && !step.sources.is_empty() && self.has_capacity() {
+                if !step.sources.is_empty() && self.can_start_copy(storage) {
                     let needs_dram =
                         retention != Retention::Home || step.sources.contains(&settings.id);
-                    let options = create_options(now, chain, step, retention, owner, used_at);
+                    let options = create_order_options(now, chain, step, retention, owner, used_at);
                     let (id, shortfall) = acquirer.insert_entry(now, storage, options, needs_dram);
                     let byte_count = settings.get_byte_count(shortfall.unexpected.count_blocks());
                     if !acquirer.reserve_dram(now, storage, id, byte_count) {
@@ -71,20 +76,75 @@ impl Copies {
         }
     }
 
-    pub fn has_capacity(&self) -> bool {
-        self.unfinished.len() < MAX_COPY_COUNT
+    /// `relay` is the scheduler through which the offer came.
+    pub fn handle_offer<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        storage: &mut Storage<P>,
+        acquirer: &mut Acquirer<P>,
+        relay: NodeId,
+        offer: HandoverOffer,
+    ) {
+        let requires_room = offer.requires_room;
+        let adoption = Adoption::new(now, relay, offer);
+        let refusal = match self.can_start_copy(storage) {
+            true => adoption.check_store(now, &mut storage.store, requires_room),
+            false => Some(HandoverResult::Declined),
+        };
+        if let Some(result) = refusal {
+            return self.replies.push(now, &adoption, result);
+        }
+        let byte_count = adoption.run.byte_count;
+        let options = create_adoption_options(now, adoption);
+        let (id, _) = acquirer.insert_entry(now, storage, options, false);
+        if !acquirer.reserve_dram(now, storage, id, byte_count) {
+            return self.end_copy(now, storage, acquirer, id);
+        }
+        acquirer.start_entry(id, true);
+        self.add_copy(now, id);
+    }
+
+    /// Releases the copy's acquisition, finished or not, and answers its offer if it has one.
+    pub fn end_copy<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        storage: &mut Storage<P>,
+        acquirer: &mut Acquirer<P>,
+        id: AcquisitionId,
+    ) {
+        if let Some(entry) = acquirer.get_entry(id)
+            && let Some(adoption) = &entry.options.adoption
+        {
+            let result = match entry.missing.is_empty() {
+                true => HandoverResult::Stored,
+                false => HandoverResult::Declined,
+            };
+            self.replies.push(now, adoption, result);
+        }
+        self.unfinished.retain(|entry| entry.1 != id);
+        acquirer.remove_entry(now, storage, id);
+    }
+
+    #[inline]
+    pub fn release_replies<P: Payload>(&mut self, now: Timestamp, storage: &Storage<P>) {
+        self.replies.release_replies(now, &storage.store);
+    }
+
+    #[inline]
+    pub fn poll_command(&mut self) -> Option<NetworkCommand> {
+        self.replies.poll_command()
+    }
+
+    fn can_start_copy<P: Payload>(&self, storage: &Storage<P>) -> bool {
+        !storage.is_closed() && self.unfinished.len() < MAX_COPY_COUNT
     }
 
     pub fn is_empty(&self) -> bool {
         self.unfinished.is_empty()
     }
 
-    pub fn add_copy(&mut self, now: Timestamp, id: AcquisitionId) {
+    fn add_copy(&mut self, now: Timestamp, id: AcquisitionId) {
         self.unfinished.push((now + COPY_TIMEOUT, id));
-    }
-
-    pub fn remove_copy(&mut self, id: AcquisitionId) {
-        self.unfinished.retain(|entry| entry.1 != id);
     }
 
     pub fn find_expired(&self, now: Timestamp) -> Option<AcquisitionId> {
@@ -93,7 +153,7 @@ impl Copies {
     }
 }
 
-fn create_options(
+fn create_order_options(
     now: Timestamp,
     chain: Chain,
     step: FetchStep,
@@ -112,5 +172,24 @@ fn create_options(
         owner: Some(owner),
         used_at: Some(used_at),
         adoption: None,
+    }
+}
+
+fn create_adoption_options(now: Timestamp, adoption: Adoption) -> AcquisitionOptions {
+    let step = FetchStep {
+        blocks: adoption.run.get_blocks(),
+        sources: [adoption.source].into_iter().collect(),
+    };
+    AcquisitionOptions {
+        request: None,
+        chain: adoption.run.build_chain(),
+        blocks: step.blocks.clone(),
+        steps: vec![step],
+        fallback: Fallback::Handoff(None),
+        priority: Priority::new(now, None),
+        retention: Retention::Home,
+        owner: adoption.run.owner,
+        used_at: Some(adoption.last_use),
+        adoption: Some(Box::new(adoption)),
     }
 }

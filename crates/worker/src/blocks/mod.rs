@@ -13,26 +13,25 @@ mod inbound;
 mod limiter;
 mod outbound;
 mod outbound_stream;
+mod put;
 mod root_index;
 mod settings;
 mod storage;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     AbortReason, BlockOwner, BlockRange, CacheScope, Chain, FetchReply, FetchRequest, FetchSample,
-    HandoverOffer, HandoverResult, NetworkCommand, NodeId, Payload, PoolOrder, Retention, Role,
-    Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+    HandoverOffer, NetworkCommand, NodeId, Payload, PoolOrder, Role, Tier, Timestamp,
+    WorkerCounters, WorkerLoad, WorkerState,
 };
-use kvfleet_store::{Insertion, ReservedBytes, SsdErasure, SsdWrite, Store, StoreFull};
+use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
 use acquirer::Acquirer;
 pub(crate) use acquirer::Shortfall;
 use acquisition::Acquisition;
 pub(crate) use acquisition::{AcquisitionOptions, AcquisitionStatus, Fallback};
-use adoption::{Adoption, AdoptionReplies};
 pub(crate) use command::AcquisitionId;
 use command::SsdReader;
 pub use command::{BlockCommand, FetchId, OutboundId, SsdReadJob};
@@ -40,6 +39,7 @@ use copies::Copies;
 pub(crate) use inbound::RecomputeTime;
 use outbound::OutboundStreams;
 use outbound_stream::BlockOrigin;
+pub use put::{Put, PutError};
 pub(crate) use root_index::is_within_chain;
 use settings::Settings;
 use storage::Storage;
@@ -57,42 +57,14 @@ pub(crate) enum BlockEvent {
     Failed(AcquisitionId, AbortReason),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PutError {
-    #[error("the worker cannot evict enough DRAM for the blocks")]
-    OutOfMemory,
-    #[error("the worker is draining")]
-    Draining,
-    #[error("the blocks extend past the end of their chain")]
-    OutsideChain,
-    #[error("the tenant's blocks are being deleted")]
-    Deleted,
-}
-
-/// DRAM for a pool client's values in flight, until `handle_put` or `cancel_put`.
-#[derive(Debug)]
-#[must_use]
-pub struct Put {
-    reserved: ReservedBytes,
-    owner: BlockOwner,
-}
-
 pub(crate) struct BlockManager<P: Payload> {
     settings: Settings,
     storage: Storage<P>,
     acquirer: Acquirer<P>,
     outbound: OutboundStreams<P>,
     copies: Copies,
-    adoption_replies: AdoptionReplies,
-    ssd_commands: VecDeque<BlockCommand<P>>,
     /// Only the fields that no part counts itself.
     counters: WorkerCounters,
-    /// It takes no new copies or puts.
-    is_closed: bool,
-    /// It writes every home copy to SSD.
-    is_draining: bool,
-    /// A scheduler has sent the deletions that this worker missed before it started.
-    is_log_current: bool,
 }
 
 /// Acquisitions of requests.
@@ -169,8 +141,7 @@ impl<P: Payload> BlockManager<P> {
         first_index: u32,
         blocks: &[P],
     ) {
-        let reserved = ReservedBytes::default();
-        _ = self.insert_home_blocks(now, Put { reserved, owner }, chain, first_index, blocks);
+        _ = self.insert_home_blocks(now, Put::new(owner), chain, first_index, blocks);
     }
 
     /// Keeps the acquisition's blocks under its retention, including those that it did not insert
@@ -181,18 +152,8 @@ impl<P: Payload> BlockManager<P> {
         id: AcquisitionId,
         home_ranges: &[BlockRange],
     ) {
-        let Some(Acquisition { options, .. }) = self.acquirer.get_entry(id) else {
-            return;
-        };
-        let (store, now) = (&mut self.storage.store, options.get_use_time(now));
-        store.retain(
-            now,
-            &options.chain,
-            options.blocks.clone(),
-            options.retention,
-        );
-        for range in home_ranges {
-            store.retain(now, &options.chain, range.clone(), Retention::Home);
+        if let Some(entry) = self.acquirer.get_entry(id) {
+            entry.apply_retention(now, &mut self.storage.store, home_ranges);
         }
     }
 
@@ -223,21 +184,8 @@ impl<P: Payload> BlockManager<P> {
         let Some(entry) = self.acquirer.get_entry_mut(id) else {
             return;
         };
-        let (options, reserved) = (&entry.options, &mut entry.reserved_bytes);
-        let (store, chain) = (&mut self.storage.store, options.chain.clone());
-        let completed_chain =
-            (options.adoption.as_ref()).map(|adoption| store.complete_chain(&adoption.run));
-        let insertion = Insertion {
-            chain: completed_chain.as_deref().unwrap_or(&chain),
-            first_index,
-            payloads: blocks,
-            owner: options.owner,
-            retention: options.retention,
-        };
-        if store
-            .insert(options.get_use_time(now), insertion, reserved)
-            .is_ok()
-        {
+        if (entry.insert_blocks(now, &mut self.storage.store, first_index, blocks)).is_ok() {
+            let chain = entry.options.chain.clone();
             self.distribute_blocks(now, &chain, first_index, blocks, origin);
         } else {
             entry.failure = Some(AbortReason::OutOfMemory);
@@ -248,24 +196,12 @@ impl<P: Payload> BlockManager<P> {
     fn insert_home_blocks(
         &mut self,
         now: Timestamp,
-        Put {
-            mut reserved,
-            owner,
-        }: Put,
+        put: Put,
         chain: &Chain,
         first_index: u32,
         blocks: &[P],
-    ) -> Result<(), StoreFull> {
-        let insertion = Insertion {
-            chain,
-            first_index,
-            payloads: blocks,
-            owner: Some(owner),
-            retention: Retention::Home,
-        };
-        let result = self.storage.store.insert(now, insertion, &mut reserved);
-        self.storage.store.release(reserved);
-        result?;
+    ) -> Result<(), PutError> {
+        put.insert_blocks(now, &mut self.storage.store, chain, first_index, blocks)?;
         self.distribute_blocks(now, chain, first_index, blocks, BlockOrigin::Dram);
         Ok(())
     }
@@ -323,7 +259,7 @@ impl<P: Payload> BlockManager<P> {
         };
         // Requests name covered blocks only if they were admitted before the deletion, but a pool
         // client's keys stay the same.
-        if !self.is_log_current
+        if !self.storage.is_log_current()
             || (!is_worker && self.get_store().has_covered_blocks(&request.chain))
         {
             // Every block of a request without keys is answered as missing.
@@ -371,12 +307,10 @@ impl<P: Payload> BlockManager<P> {
 
     pub fn handle_ssd_write(&mut self, now: Timestamp, job: SsdWrite<P>, is_written: bool) {
         self.storage.finish_write(now, job, is_written);
-        self.storage.queue_demotions(now, self.is_draining);
     }
 
     pub fn handle_ssd_erasure(&mut self, now: Timestamp, job: SsdErasure, is_executed: bool) {
-        self.storage.store.finish_erasure(now, job, is_executed);
-        self.storage.queue_demotions(now, self.is_draining);
+        self.storage.finish_erasure(now, job, is_executed);
     }
 
     pub fn begin_put(
@@ -385,18 +319,10 @@ impl<P: Payload> BlockManager<P> {
         scope: CacheScope,
         byte_count: u64,
     ) -> Result<Put, PutError> {
-        if self.is_closed {
+        if self.storage.is_closed() {
             return Err(PutError::Draining);
         }
-        let mut put = Put {
-            reserved: ReservedBytes::default(),
-            owner: self.get_store().get_deletion_log().get_owner(scope),
-        };
-        let result = self
-            .storage
-            .store
-            .reserve(now, byte_count, &mut put.reserved);
-        result.map(|()| put).map_err(|_| PutError::OutOfMemory)
+        Put::reserve(now, &mut self.storage.store, scope, byte_count)
     }
 
     pub fn handle_put(
@@ -407,56 +333,28 @@ impl<P: Payload> BlockManager<P> {
         first_index: u32,
         blocks: &[P],
     ) -> Result<(), PutError> {
-        if first_index as usize + blocks.len() > chain.len() {
+        let end_index = first_index as usize + blocks.len();
+        if let Err(error) = put.check_blocks(self.get_store(), chain, end_index) {
             self.cancel_put(put);
-            return Err(PutError::OutsideChain);
+            return Err(error);
         }
-        let store = self.get_store();
-        if store.get_deletion_log().is_covered(Some(put.owner)) || store.has_covered_blocks(chain) {
-            self.cancel_put(put);
-            return Err(PutError::Deleted);
-        }
-        self.insert_home_blocks(now, put, chain, first_index, blocks)
-            .map_err(|_| PutError::OutOfMemory)?;
+        self.insert_home_blocks(now, put, chain, first_index, blocks)?;
         self.counters.received_bytes += self.settings.count_payload_bytes(blocks);
         Ok(())
     }
 
     pub fn cancel_put(&mut self, put: Put) {
-        self.storage.store.release(put.reserved);
+        put.release(&mut self.storage.store);
     }
 
     pub fn handle_pool_order(&mut self, now: Timestamp, order: PoolOrder) {
         let (storage, acquirer) = (&mut self.storage, &mut self.acquirer);
-        (self.copies).handle_order(
-            now,
-            &self.settings,
-            storage,
-            acquirer,
-            order,
-            !self.is_closed,
-        );
+        (self.copies).handle_order(now, &self.settings, storage, acquirer, order);
     }
 
     /// `relay` is the scheduler through which the offer came.
     pub fn handle_offer(&mut self, now: Timestamp, relay: NodeId, offer: HandoverOffer) {
-        let requires_room = offer.requires_room;
-        let adoption = Adoption::new(now, relay, offer);
-        let refusal = match self.is_closed || !self.copies.has_capacity() {
-            true => Some(HandoverResult::Declined),
-            false => adoption.check_store(now, &mut self.storage.store, requires_room),
-        };
-        if let Some(result) = refusal {
-            return self.adoption_replies.push(now, &adoption, result);
-        }
-        let byte_count = adoption.run.byte_count;
-        let (storage, options) = (&mut self.storage, adoption.into_options(now));
-        let (id, _) = self.acquirer.insert_entry(now, storage, options, false);
-        if !self.acquirer.reserve_dram(now, storage, id, byte_count) {
-            return self.end_copy(now, id);
-        }
-        self.acquirer.start_entry(id, true);
-        self.copies.add_copy(now, id);
+        (self.copies).handle_offer(now, &mut self.storage, &mut self.acquirer, relay, offer);
     }
 }
 
@@ -474,12 +372,7 @@ impl<P: Payload> BlockManager<P> {
             acquirer: Acquirer::new(link_rate),
             outbound: OutboundStreams::new(link_rate),
             copies: Copies::default(),
-            ssd_commands: VecDeque::new(),
             counters: WorkerCounters::default(),
-            adoption_replies: AdoptionReplies::default(),
-            is_closed: false,
-            is_draining: false,
-            is_log_current: false,
         }
     }
 
@@ -489,12 +382,12 @@ impl<P: Payload> BlockManager<P> {
 
     /// Lets the store serve its blocks, now that it has applied the deletions that it missed.
     pub fn mark_log_current(&mut self) {
-        self.is_log_current = true;
+        self.storage.mark_log_current();
     }
 
     /// Refuses new copies and puts.
     pub fn close(&mut self) {
-        self.is_closed = true;
+        self.storage.close();
     }
 
     pub fn has_copies(&self) -> bool {
@@ -503,15 +396,12 @@ impl<P: Payload> BlockManager<P> {
 
     /// Closes the store, and writes every home copy to SSD.
     pub fn start_drain(&mut self, now: Timestamp) {
-        (self.is_closed, self.is_draining) = (true, true);
-        self.storage.queue_demotions(now, true);
+        self.storage.start_drain(now);
     }
 
     /// Returns whether no reader and no SSD write would lose by an exit.
     pub fn is_idle(&self) -> bool {
-        self.outbound.count_streams() == 0
-            && self.storage.get_outstanding_write_count() == 0
-            && !self.get_store().is_erasure_pending()
+        self.outbound.count_streams() == 0 && self.storage.is_idle()
     }
 
     /// Returns whether a request depends on the timeouts of a stream.
@@ -534,34 +424,15 @@ impl<P: Payload> BlockManager<P> {
             self.acquirer.check_fetches(now, pause, recompute);
         }
         self.acquirer.streams.expire_probes(now);
-        self.storage.disk_meter.advance(now);
         (self.outbound).check_streams(now, pause, &self.settings, &self.acquirer);
         while let Some(id) = self.copies.find_expired(now) {
             self.end_copy(now, id);
         }
-        let store = &mut self.storage.store;
-        if self.is_log_current {
-            store.apply_deletions();
-        }
-        store.expire_blocks(now);
-        let erasure = store.begin_erasure(now).map(Box::new);
-        self.ssd_commands
-            .extend(erasure.map(BlockCommand::EraseSsd));
-        self.storage.queue_demotions(now, self.is_draining);
+        self.storage.run_tick(now);
     }
 
     fn end_copy(&mut self, now: Timestamp, id: AcquisitionId) {
-        if let Some(entry) = self.acquirer.get_entry(id)
-            && let Some(adoption) = &entry.options.adoption
-        {
-            let result = match entry.missing.is_empty() {
-                true => HandoverResult::Stored,
-                false => HandoverResult::Declined,
-            };
-            self.adoption_replies.push(now, adoption, result);
-        }
-        self.copies.remove_copy(id);
-        self.release_acquisition(now, id);
+        (self.copies).end_copy(now, &mut self.storage, &mut self.acquirer, id);
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
@@ -629,22 +500,20 @@ impl<P: Payload> BlockManager<P> {
     #[inline]
     pub fn run_limiters(&mut self, now: Timestamp) {
         self.outbound.send_ready_slices(now);
-        (self.adoption_replies).release_replies(now, &self.storage.store);
-        while let Some(command) = self.storage.poll_command(now) {
-            self.ssd_commands.push_back(command);
-        }
+        self.copies.release_replies(now, &self.storage);
+        self.storage.run_limiters(now);
     }
 
     #[inline]
     pub fn poll_command(&mut self) -> Option<BlockCommand<P>> {
         (self.acquirer.streams.poll_command())
             .or_else(|| self.outbound.poll_command())
-            .or_else(|| self.ssd_commands.pop_front())
+            .or_else(|| self.storage.poll_command())
     }
 
     #[inline]
     pub fn poll_network_command(&mut self) -> Option<NetworkCommand> {
-        self.adoption_replies.poll_command()
+        self.copies.poll_command()
     }
 
     pub fn is_adoption(&self, fetch: FetchId) -> bool {

@@ -4,8 +4,8 @@ use kvfleet_protocol::{BlockKey, BlockRange};
 use kvfleet_store::count_common_keys;
 use smallvec::SmallVec;
 
-/// Acquisitions or outbound streams by the first key of their chains. They are few, so a scan is cheaper than an
-/// index with an entry for each block.
+/// Acquisitions or outbound streams by the first key of their chains. They are few, so a scan is
+/// cheaper than an index with an entry for each block.
 #[derive(Default)]
 pub(super) struct RootIndex<Id>(Vec<(u64, Id)>);
 

@@ -1,10 +1,11 @@
-//! The store, with its SSD reads and writes paced at the device's rates.
+//! The store and its SSD jobs, with reads and writes paced at the device's rates.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{BlockKey, Payload, Timestamp, WorkerCounters};
-use kvfleet_store::{SsdWrite, Store};
+use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
 use super::command::{BlockCommand, SsdReadJob, SsdReader};
 use super::limiter::Limiter;
@@ -34,7 +35,7 @@ impl SsdReads {
 
 /// The time for which the real disk has had a read outstanding.
 #[derive(Default)]
-pub(super) struct DiskMeter {
+struct DiskMeter {
     outstanding_count: u32,
     measured_until: Timestamp,
     busy_time: Duration,
@@ -52,7 +53,7 @@ impl DiskMeter {
 
 pub(super) struct Storage<P: Payload> {
     pub store: Store<P>,
-    pub disk_meter: DiskMeter,
+    disk_meter: DiskMeter,
     reads: Limiter<SsdReadJob>,
     writes: Limiter<SsdWrite<P>>,
     outstanding_write_count: u32,
@@ -61,6 +62,13 @@ pub(super) struct Storage<P: Payload> {
     read_bytes: u64,
     written_bytes: u64,
     checksum_failures: u64,
+    commands: VecDeque<BlockCommand<P>>,
+    /// It takes no new copies or puts.
+    is_closed: bool,
+    /// It writes every home copy to SSD.
+    is_draining: bool,
+    /// A scheduler has sent the deletions that this worker missed before it started.
+    is_log_current: bool,
 }
 
 impl<P: Payload> Storage<P> {
@@ -79,6 +87,10 @@ impl<P: Payload> Storage<P> {
             read_bytes: 0,
             written_bytes: 0,
             checksum_failures: 0,
+            commands: VecDeque::new(),
+            is_closed: false,
+            is_draining: false,
+            is_log_current: false,
         }
     }
 
@@ -156,9 +168,9 @@ impl<P: Payload> Storage<P> {
         failed
     }
 
-    pub fn queue_demotions(&mut self, now: Timestamp, is_draining: bool) {
+    fn queue_demotions(&mut self, now: Timestamp) {
         while self.outstanding_write_count < MAX_OUTSTANDING_WRITES
-            && let Some(job) = (self.store).begin_demotion(now, self.write_blocks, is_draining)
+            && let Some(job) = (self.store).begin_demotion(now, self.write_blocks, self.is_draining)
         {
             self.outstanding_write_count += 1;
             (self.writes).push(now, Priority::new(now, None), job.get_byte_count(), job);
@@ -171,6 +183,50 @@ impl<P: Payload> Storage<P> {
         }
         self.store.finish_demotion(now, job, is_written);
         self.outstanding_write_count -= 1;
+        self.queue_demotions(now);
+    }
+
+    pub fn finish_erasure(&mut self, now: Timestamp, job: SsdErasure, is_executed: bool) {
+        self.store.finish_erasure(now, job, is_executed);
+        self.queue_demotions(now);
+    }
+
+    /// Removes covered and idle blocks, and begins the erasure and the demotions that are due.
+    pub fn run_tick(&mut self, now: Timestamp) {
+        self.disk_meter.advance(now);
+        if self.is_log_current {
+            self.store.apply_deletions();
+        }
+        self.store.expire_blocks(now);
+        let erasure = self.store.begin_erasure(now).map(Box::new);
+        self.commands.extend(erasure.map(BlockCommand::EraseSsd));
+        self.queue_demotions(now);
+    }
+
+    pub fn is_log_current(&self) -> bool {
+        self.is_log_current
+    }
+
+    pub fn mark_log_current(&mut self) {
+        self.is_log_current = true;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed
+    }
+
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    pub fn start_drain(&mut self, now: Timestamp) {
+        (self.is_closed, self.is_draining) = (true, true);
+        self.queue_demotions(now);
+    }
+
+    /// Returns whether no write and no erasure would be lost by an exit.
+    pub fn is_idle(&self) -> bool {
+        self.outstanding_write_count == 0 && !self.store.is_erasure_pending()
     }
 
     #[inline]
@@ -181,7 +237,19 @@ impl<P: Payload> Storage<P> {
     }
 
     #[inline]
-    pub fn poll_command(&mut self, now: Timestamp) -> Option<BlockCommand<P>> {
+    pub fn run_limiters(&mut self, now: Timestamp) {
+        while let Some(command) = self.pop_ready_job(now) {
+            self.commands.push_back(command);
+        }
+    }
+
+    #[inline]
+    pub fn poll_command(&mut self) -> Option<BlockCommand<P>> {
+        self.commands.pop_front()
+    }
+
+    #[inline]
+    fn pop_ready_job(&mut self, now: Timestamp) -> Option<BlockCommand<P>> {
         let read = self.reads.pop_ready(now);
         if read.is_some() {
             self.disk_meter.advance(now);

@@ -109,7 +109,7 @@ pub enum EngineEvent<P> {
     DecodeFailed { id: DecodeId, tokens: Vec<u32> },
     /// The engine can take the work of the role of [`Engine::switch_role`].
     RoleSwitched,
-    /// The engine has died or failed, for the given reason. The worker hands over its requests,
+    /// The engine has died or failed, for the given reason. The worker returns its requests,
     /// takes no new ones, and keeps serving its blocks.
     Unavailable(String),
     /// The engine works again, after `Unavailable` or [`Engine::probe_health`].

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{BlockRange, WorkerProfile};
+use kvfleet_protocol::{BlockRange, WorkerCounters, WorkerProfile};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct EngineProfile {
@@ -146,4 +146,17 @@ pub struct EngineLoad {
     /// The sum, over decode steps, of the context tokens in the batch.
     pub decode_context_token_steps: u64,
     pub output_tokens: u64,
+}
+
+impl EngineLoad {
+    /// Sets the counters of compute.
+    pub(crate) fn fill_counters(&self, counters: &mut WorkerCounters) {
+        counters.prefill_tokens = self.prefill_tokens;
+        counters.prefill_charged_tokens = self.charged_prefill.tokens;
+        counters.prefill_context_token_products = self.charged_prefill.context_products;
+        counters.busy_time = self.busy_time;
+        counters.decode_steps = self.decode_steps;
+        counters.decode_context_token_steps = self.decode_context_token_steps;
+        counters.output_tokens = self.output_tokens;
+    }
 }

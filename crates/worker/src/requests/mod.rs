@@ -203,8 +203,8 @@ impl Requests {
         }
     }
 
-    /// Hands every attempt back to its gateway, and ends the work that has outlived its attempt.
-    pub fn hand_over_requests<E: Engine>(&mut self, context: &mut Context<E>) {
+    /// Returns every attempt to its gateway, and ends the work that has outlived its attempt.
+    pub fn return_requests<E: Engine>(&mut self, context: &mut Context<E>) {
         let end = AttemptEnd::Aborted(AbortReason::Draining);
         for key in self.gateways.list_attempts(|_| true) {
             self.cancel_request(context, key, end);

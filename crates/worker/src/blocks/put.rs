@@ -1,0 +1,84 @@
+//! Blocks that enter the store as home copies without an acquisition.
+
+use kvfleet_protocol::{BlockOwner, CacheScope, Chain, Payload, Retention, Timestamp};
+use kvfleet_store::{Insertion, ReservedBytes, Store};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PutError {
+    #[error("the worker cannot evict enough DRAM for the blocks")]
+    OutOfMemory,
+    #[error("the worker is draining")]
+    Draining,
+    #[error("the blocks extend past the end of their chain")]
+    OutsideChain,
+    #[error("the tenant's blocks are being deleted")]
+    Deleted,
+}
+
+/// DRAM for a pool client's values in flight, until `handle_put` or `cancel_put`.
+#[derive(Debug)]
+#[must_use]
+pub struct Put {
+    reserved: ReservedBytes,
+    owner: BlockOwner,
+}
+
+impl Put {
+    pub(super) fn new(owner: BlockOwner) -> Self {
+        let reserved = ReservedBytes::default();
+        Self { reserved, owner }
+    }
+
+    /// Reserves `byte_count` bytes for blocks that any later deletion of `scope` covers.
+    pub(super) fn reserve<P: Payload>(
+        now: Timestamp,
+        store: &mut Store<P>,
+        scope: CacheScope,
+        byte_count: u64,
+    ) -> Result<Self, PutError> {
+        let mut put = Self::new(store.get_deletion_log().get_owner(scope));
+        let result = store.reserve(now, byte_count, &mut put.reserved);
+        result.map(|()| put).map_err(|_| PutError::OutOfMemory)
+    }
+
+    /// Checks a pool client's blocks, the last of which is before `end_index`.
+    pub(super) fn check_blocks<P: Payload>(
+        &self,
+        store: &Store<P>,
+        chain: &Chain,
+        end_index: usize,
+    ) -> Result<(), PutError> {
+        if end_index > chain.len() {
+            return Err(PutError::OutsideChain);
+        }
+        if store.get_deletion_log().is_covered(Some(self.owner)) || store.has_covered_blocks(chain)
+        {
+            return Err(PutError::Deleted);
+        }
+        Ok(())
+    }
+
+    pub(super) fn insert_blocks<P: Payload>(
+        mut self,
+        now: Timestamp,
+        store: &mut Store<P>,
+        chain: &Chain,
+        first_index: u32,
+        blocks: &[P],
+    ) -> Result<(), PutError> {
+        let insertion = Insertion {
+            chain,
+            first_index,
+            payloads: blocks,
+            owner: Some(self.owner),
+            retention: Retention::Home,
+        };
+        let result = store.insert(now, insertion, &mut self.reserved);
+        self.release(store);
+        result.map_err(|_| PutError::OutOfMemory)
+    }
+
+    pub(super) fn release<P: Payload>(self, store: &mut Store<P>) {
+        store.release(self.reserved);
+    }
+}
