@@ -21,7 +21,8 @@ const MAX_RECORDS_PER_TICK: usize = 1 << 18;
 struct Peer {
     name: Arc<str>,
     is_worker: bool,
-    /// Its last state, advanced by the records sent since. Absent until it has sent one.
+    /// Its last state, advanced by the records exchanged since.
+    /// Absent until it has sent one.
     state: Option<LogState>,
 }
 
@@ -111,6 +112,11 @@ impl LogRelay {
                 for segment in &batch.segments {
                     let new_records = self.log.merge(segment);
                     self.apply_records(now, new_records);
+                }
+                // A segment that does not continue the log is dropped, so it must be pulled later.
+                let peer = self.peers.get_mut(&sender);
+                if let Some(state) = peer.and_then(|peer| peer.state.as_mut()) {
+                    state.version.advance(&batch.segments);
                 }
                 if self.last_pulled_peer == Some(sender) {
                     self.pull_at = now;
@@ -268,4 +274,57 @@ fn send(outputs: &mut VecDeque<NetworkCommand>, peer: NodeId, message: DeletionM
         peer,
         Message::Deletion(Box::new(message)),
     ));
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_protocol::CacheScope;
+
+    use super::*;
+
+    #[test]
+    fn a_record_that_arrives_before_its_predecessors_is_requested_again() {
+        let (now, mut relay, mut outputs) = (Timestamp::ZERO, LogRelay::new(1), VecDeque::new());
+        let append_deletion = |log: &mut DeletionLog| {
+            DeletionMessage::Records(LogBatch {
+                segments: vec![log.append(2, LogRecord::Deletion(CacheScope::default()))],
+                is_complete: false,
+            })
+        };
+        let mut gateway_log = DeletionLog::default();
+        let first_records = append_deletion(&mut gateway_log);
+        let first_version = gateway_log.get_version().clone();
+        let [worker, gateway] = [(1, Role::Decode), (2, Role::Gateway)].map(|(port, role)| {
+            let id = NodeId::from((0, 0, port));
+            relay.add_peer(&NodeInfo {
+                id,
+                role,
+                name: format!("node-{port}"),
+                incarnation: 0,
+            });
+            let state = LogState {
+                version: first_version.clone(),
+                ..LogState::default()
+            };
+            relay.handle_message(now, id, &DeletionMessage::State(state), &mut outputs);
+            id
+        });
+        // The restarted scheduler asks the worker for record 0, and gets record 1 first.
+        relay.handle_tick(now, &mut outputs);
+        relay.handle_message(
+            now,
+            gateway,
+            &append_deletion(&mut gateway_log),
+            &mut outputs,
+        );
+        relay.handle_message(now, worker, &first_records, &mut outputs);
+        outputs.clear();
+        relay.handle_tick(now, &mut outputs);
+
+        let request = DeletionMessage::RecordRequest(relay.log.get_version().clone());
+        assert!(outputs.iter().any(|command| matches!(
+            command,
+            NetworkCommand::Send(peer, Message::Deletion(message)) if *peer == gateway && **message == request
+        )));
+    }
 }

@@ -62,6 +62,8 @@ impl<P: Payload> Store<P> {
             self.unpin_without_use(pin);
             result?;
         }
+        // A copy keeps its age, so it may be older than every block of the last scan.
+        self.schedule_idle_scan(now);
         reserved.0 -= new_bytes;
         self.accounting.reserved_bytes -= new_bytes;
         for start in blocks.clone().step_by(MAX_EXTENDABLE_SPANS) {

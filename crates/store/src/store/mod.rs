@@ -73,6 +73,7 @@ pub struct Store<P> {
     purge: PurgeState,
     write_backoff: WriteBackoff,
     next_idle_scan_at: Timestamp,
+    idle_scan_allowed_at: Timestamp,
 }
 
 impl<P: Payload> Store<P> {
@@ -89,6 +90,7 @@ impl<P: Payload> Store<P> {
             purge: PurgeState::new(recovered.log),
             write_backoff: WriteBackoff::default(),
             next_idle_scan_at: Timestamp::ZERO,
+            idle_scan_allowed_at: Timestamp::ZERO,
         };
         (recovered.written_slots.into_iter())
             .for_each(|slots| store.ssd_space.mark_unerased(slots));

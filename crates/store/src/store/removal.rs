@@ -85,8 +85,15 @@ impl<P: Payload> Store<P> {
             });
             self.purge.request_erasure();
         }
-        self.next_idle_scan_at =
-            (oldest_use + max_idle_age).max(now + max_idle_age / SCANS_PER_IDLE_AGE);
+        self.idle_scan_allowed_at = now + max_idle_age / SCANS_PER_IDLE_AGE;
+        self.next_idle_scan_at = Timestamp::MAX;
+        self.schedule_idle_scan(oldest_use);
+    }
+
+    /// Schedules a scan for when a block that was last used at `used_at` expires.
+    pub(super) fn schedule_idle_scan(&mut self, used_at: Timestamp) {
+        let scan_at = (used_at + self.options.max_idle_age).max(self.idle_scan_allowed_at);
+        self.next_idle_scan_at = self.next_idle_scan_at.min(scan_at);
     }
 
     /// Returns whether removed blocks, as opposed to evicted ones, are still on the disk.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use kvfleet_protocol::{BlockKey, CacheScope, DeletionLog, LogRecord, Retention};
-use kvfleet_store::{Pin, StoreOptions};
+use kvfleet_store::{Pin, RecoveredDisk, Store, StoreOptions};
 use tempfile::tempdir;
 
 use crate::disk::{LOG_FILE_NAME, Tiers, copy_version_1_fixture, create_fixture_chains};
@@ -215,4 +215,20 @@ fn idle_blocks_expire_while_running_and_at_start() {
     // A clock that has jumped back does not extend the retention without bound.
     Tiers::open_at(directory.path(), options, convert_seconds(10)).purge();
     assert_eq!(list_stored(), [false, false, false]);
+}
+
+#[test]
+fn a_block_that_arrives_with_an_age_expires_at_that_age() {
+    let options = StoreOptions {
+        max_idle_age: Duration::from_secs(100),
+        ..create_options(100, 100)
+    };
+    let mut store = Store::new(options, RecoveredDisk::default());
+    store.expire_blocks(convert_seconds(1000));
+    let chain = extend_chain(&[], 1, 5);
+    insert_chain(&mut store, convert_seconds(910), &chain, Retention::Home);
+    for (seconds, expected_block_count) in [(1009, 5), (1011, 0)] {
+        store.expire_blocks(convert_seconds(seconds));
+        assert_eq!(store.get_digest().dram.block_count, expected_block_count);
+    }
 }

@@ -334,7 +334,12 @@ impl<P: Payload> BlockManager<P> {
         blocks: &[P],
     ) -> Result<(), PutError> {
         let end_index = first_index as usize + blocks.len();
-        if let Err(error) = put.check_blocks(self.get_store(), chain, end_index) {
+        // A closed store may already have offered its blocks and erased its disk.
+        let result = match self.storage.is_closed() {
+            true => Err(PutError::Draining),
+            false => put.check_blocks(self.get_store(), chain, end_index),
+        };
+        if let Err(error) = result {
             self.cancel_put(put);
             return Err(error);
         }

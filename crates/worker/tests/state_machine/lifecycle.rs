@@ -125,3 +125,22 @@ fn a_longer_report_interval_loses_no_update() {
     assert_eq!(list_updates(&rare), list_updates(&frequent));
     assert_eq!(list_updates(&rare).len(), 3);
 }
+
+#[test]
+fn a_put_that_outlasts_a_decommission_is_refused() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let key = BlockKey([7; 16]);
+    let put = (cluster.nodes[0].worker).begin_put(cluster.now, CacheScope::default(), 16);
+    let message = Message::Handover(Box::new(HandoverMessage::Decommission));
+    cluster.send_message(SCHEDULER, 0, message);
+    cluster.run_for(milliseconds(2000));
+    let (chain, blocks) = (
+        Chain::from(vec![key]),
+        vec![Block::seal(key, vec![1; 16].into())],
+    );
+    let worker = &mut cluster.nodes[0].worker;
+    let result = worker.handle_put(cluster.now, put.unwrap(), &chain, 0, blocks);
+    assert_eq!(result, Err(kvfleet_worker::PutError::Draining));
+    assert_eq!(worker.get_store().list_owners().count(), 0);
+    assert_eq!(worker.get_store().get_reserved_bytes(), 0);
+}
