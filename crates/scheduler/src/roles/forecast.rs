@@ -16,6 +16,8 @@ const HISTORY_LENGTH: usize = 600;
 const REFERENCE_WINDOW_SECONDS: f64 = 10.0;
 /// A shorter window shows no trend that could be told from a step, in seconds.
 const MIN_TREND_WINDOW: usize = 60;
+/// Only a trend over this many seconds causes a switch ahead of a shortage.
+const MIN_DRIFT_WINDOW: f64 = 100.0;
 /// The time that a worker typically takes to empty, in seconds.
 const EMPTYING_SECONDS: f64 = 10.0;
 /// Noise is measured between blocks of this many seconds. Bursts correlate shorter blocks.
@@ -185,7 +187,7 @@ impl RoleController for ForecastController {
         let share = fit.predict_share(self.lead_seconds);
         Some(DemandEstimate {
             busy_workers: [share * total, (1.0 - share) * total],
-            is_drifting: fit.slope != 0.0,
+            is_drifting: fit.slope != 0.0 && fit.length >= MIN_DRIFT_WINDOW,
             share_tolerance: TOLERANCE_DEVIATIONS * fit.noise / fit.length.sqrt() / fit.mean_total,
         })
     }

@@ -3,6 +3,7 @@
 //!
 //! A controller estimates the demand, and the [`RoleManager`] turns that into proposals.
 
+mod balance;
 mod controller;
 mod demand;
 mod feedback;
@@ -18,6 +19,7 @@ use kvfleet_protocol::{NodeId, RefusalReason, Role, RoleProposal, RoleStatus, Ti
 use rustc_hash::FxHashMap;
 
 use crate::status::RoleSummary;
+use balance::{Shortage, divide_workers, find_shortage};
 pub use controller::Observation;
 use controller::{DemandEstimate, POOLS, PerPool, RoleController};
 pub use demand::DemandMeter;
@@ -89,19 +91,6 @@ pub struct RoleManager {
     shortage: Option<(usize, Timestamp)>,
     max_worker_count: usize,
     pub summary: RoleSummary,
-}
-
-fn find_pool(role: Role) -> Option<usize> {
-    POOLS.iter().position(|&pool| pool == role)
-}
-
-/// Returns the pools' sizes for `share` of `worker_count`, with a worker in each if there are two.
-fn divide_workers(worker_count: usize, share: f64) -> PerPool<usize> {
-    let prefill_count = (worker_count as f64 * share).round() as usize;
-    let prefill_count = prefill_count
-        .min(worker_count.saturating_sub(1))
-        .max(worker_count.min(1));
-    [prefill_count, worker_count - prefill_count]
 }
 
 impl RoleManager {
@@ -191,7 +180,7 @@ impl RoleManager {
             counts,
             targets,
         );
-        let shortage = shortage.filter(|&(pool, _)| {
+        let shortage = shortage.filter(|&Shortage { pool, .. }| {
             let min_utilization =
                 SATURATED_UTILIZATION.max(self.utilizations[pool] + UTILIZATION_GAP);
             counts[pool] == 0 || self.utilizations[1 - pool] < min_utilization
@@ -200,7 +189,12 @@ impl RoleManager {
         let has_grown = members.len() > self.max_worker_count;
         self.max_worker_count = self.max_worker_count.max(members.len());
         let previous = self.shortage.take().filter(|_| !has_grown);
-        let Some((pool, reason)) = shortage else {
+        let Some(Shortage {
+            pool,
+            worker_count,
+            reason,
+        }) = shortage
+        else {
             return proposals;
         };
         let since = previous
@@ -208,7 +202,7 @@ impl RoleManager {
             .map_or(now, |(_, since)| since);
         self.shortage = Some((pool, since));
         if now > since && now - since >= self.hold_time {
-            let donors = self.select_donors(now, members, 1 - pool, targets[pool] - counts[pool]);
+            let donors = self.select_donors(now, members, 1 - pool, worker_count);
             for member in donors {
                 proposals.push(self.create_proposal(now, member, pool, reason.clone()));
             }
@@ -301,7 +295,7 @@ impl RoleManager {
     ) -> Vec<&'a PoolMember<'a>> {
         let mut donors: Vec<_> = (members.iter())
             .filter(|member| {
-                find_pool(member.status.role) == Some(pool)
+                member.status.role == POOLS[pool]
                     && self.predict_role(now, member) == member.status.role
             })
             .collect();
@@ -342,38 +336,4 @@ impl RoleManager {
             },
         )
     }
-}
-
-/// Returns the pool that should grow to its target, and the reason. However idle the other is,
-/// a pool grows only if requests are refused, or if it has lost half of its margin, or any of it in a drift.
-fn find_shortage(
-    estimate: Option<DemandEstimate>,
-    is_refusing: bool,
-    counts: PerPool<usize>,
-    targets: PerPool<usize>,
-) -> Option<(usize, String)> {
-    let pool = (0..2).find(|&pool| counts[pool] < targets[pool])?;
-    let [name, other_name] = [pool, 1 - pool].map(|pool| POOLS[pool].as_str());
-    if counts[pool] == 0 {
-        return Some((pool, format!("no {name} worker is reachable")));
-    }
-    let estimate = estimate?;
-    let needed = estimate.compute_needed_workers();
-    let worker_count = (counts[0] + counts[1]) as f64;
-    let error = (estimate.compute_prefill_share() * worker_count - counts[0] as f64).abs();
-    let min_count = match estimate.is_drifting {
-        true => needed[pool],
-        false => (needed[pool] + estimate.busy_workers[pool]) / 2.0,
-    };
-    let is_short = is_refusing || min_count > counts[pool] as f64;
-    (is_short && error > 0.5 + estimate.share_tolerance * worker_count).then(|| {
-        let reason = format!(
-            "{name} needs {:.1} workers and has {}; {other_name} needs {:.1} and has {}",
-            needed[pool],
-            counts[pool],
-            needed[1 - pool],
-            counts[1 - pool]
-        );
-        (pool, reason)
-    })
 }
