@@ -43,9 +43,13 @@ pub fn find_shortage(
     let (count, other_count) = (counts[pool], counts[1 - pool]);
     let [name, other_name] = [pool, 1 - pool].map(|pool| POOLS[pool].as_str());
     if count == 0 {
+        // Its workers may return, so it gets no spare ones.
+        let worker_count = estimate.map_or(targets[pool].div_ceil(2), |estimate| {
+            (estimate.busy_workers[pool].ceil() as usize).clamp(1, targets[pool])
+        });
         return Some(Shortage {
             pool,
-            worker_count: targets[pool],
+            worker_count,
             reason: format!("no {name} worker is reachable"),
         });
     }
