@@ -41,6 +41,9 @@ const HOLD_SWITCH_TIME_SHARE: f64 = 0.4;
 /// A worker that is gone for this long is replaced, however long a switch takes.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(20);
 
+/// A pool is reduced to one worker only for an imbalance that has lasted this long. Any fault of
+/// that worker is an outage, and estimates from a few seconds of a small fleet are often wrong.
+const LAST_SPARE_HOLD_TIME: Duration = Duration::from_secs(30);
 /// Without demand for this long, the planner is taken not to track it.
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(60);
 /// The weight of the counts of requests and refusals that each observation keeps.
@@ -202,6 +205,9 @@ impl RoleManager {
             .map_or(now, |(_, since)| since);
         self.shortage = Some((pool, since));
         if now > since && now - since >= self.hold_time {
+            let should_keep_spare = counts[pool] > 0 && now - since < LAST_SPARE_HOLD_TIME;
+            let worker_count = worker_count
+                .min(counts[1 - pool].saturating_sub(1 + usize::from(should_keep_spare)));
             let donors = self.select_donors(now, members, 1 - pool, worker_count);
             for member in donors {
                 proposals.push(self.create_proposal(now, member, pool, reason.clone()));

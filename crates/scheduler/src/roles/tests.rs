@@ -199,7 +199,9 @@ fn an_empty_pool_is_refilled_by_workers_that_accept() {
 #[test]
 fn each_pool_keeps_a_worker() {
     let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
-    fleet.run_seconds(60, |_| [500.0, 0.0]);
+    fleet.run_seconds(35, |_| [500.0, 0.0]);
+    assert_eq!(fleet.count_serving(), [98, 2]);
+    fleet.run_seconds(25, |_| [500.0, 0.0]);
     assert_eq!(fleet.count_serving(), [99, 1]);
 }
 
