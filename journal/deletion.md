@@ -40,6 +40,10 @@ deletion therefore erases every freed slot, not only those of its scope. Holes a
 zeros written: a tenth of 4 TB would take 133 s of the SSD's write rate. Demotion pauses during an
 erasure, which is simpler than taking its slots out of the allocator.
 
+A black-box check found covered bytes in a file up to 0.25 s after the confirmation, in 21 of 96 deletions
+on a loaded machine. A write of another tenant had been given the freed slots, so they were not punched,
+and it was still waiting in the rate limiter. The confirming erasure now waits for all earlier writes.
+
 ## Values of any size
 
 Considered: byte-granular allocation with a separate record allocator (two allocators, and overlaps to

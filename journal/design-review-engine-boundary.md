@@ -35,7 +35,7 @@ Each has a test that fails without its fix.
 | A restarted scheduler dropped a gateway's new deletion if it arrived before the earlier records. When a worker then supplied those, nothing asked for the dropped one, and that scheduler dropped all later deletions of that gateway too. | Records that a peer sends advance its known version, so the scheduler pulls them. |
 | The next scan for idle blocks was set from the oldest block of the last scan. A copy keeps its age, so on a new worker it could stay almost twice `pool.max_idle_age`. | An insertion brings the scan forward. |
 | A put that began before a decommission and ended after it was acknowledged and kept, on a worker that deletions no longer wait for. | A closed store refuses a put at its end too, also in a drain. |
-| An erasure can confirm a deletion while a queued write has yet to overwrite a slot that held evicted, covered bytes. They stay until that write runs, or until the next start after a crash. | Not fixed, and found by reading only. The round would have to wait for earlier writes. |
+| An erasure can confirm a deletion while a queued write has yet to overwrite a slot that held evicted, covered bytes. They stay until that write runs, or until the next start after a crash. | Fixed: the round waits for earlier writes. |
 | A scheduler calls its log complete before it has pulled its peers' records. After a restart of all schedulers, a worker with an old disk can serve covered blocks until the records arrive. | Not fixed, and found by reading only. No scheduler can know that its log is whole; a short wait at start would narrow the window. |
 
 ## Structure

@@ -89,6 +89,11 @@ impl<E: PayloadMode> Simulation<E> {
                 "--fault {script} names a node that is not a worker, which {} requires",
                 script.kind
             );
+            anyhow::ensure!(
+                script.kind != FaultKind::Delete
+                    || (nodes.iter()).all(|&node| topology.get_role(node) == Role::Gateway),
+                "--fault {script} names a node that is not a gateway, which delete requires"
+            );
             if script.kind == FaultKind::PartitionWorkers {
                 peers.extend(topology.get_workers());
             }

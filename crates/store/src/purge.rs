@@ -41,6 +41,8 @@ pub(crate) struct PurgeState {
     erasure_due_at: Timestamp,
     erasure_allowed_at: Timestamp,
     is_erasing: bool,
+    /// Unfinished writes. Their slots may hold covered bytes until they end.
+    write_count: u32,
 }
 
 impl PurgeState {
@@ -55,8 +57,20 @@ impl PurgeState {
         }
     }
 
-    pub fn is_erasing(&self) -> bool {
-        self.is_erasing
+    /// Returns false during an erasure, and while a deletion waits only for the earlier writes.
+    pub fn allows_write(&self, now: Timestamp) -> bool {
+        let is_confirmation_due = now >= self.erasure_allowed_at
+            && (self.round.as_ref())
+                .is_some_and(|round| round.has_deletions && round.awaited_ids.is_empty());
+        !self.is_erasing && !is_confirmation_due
+    }
+
+    pub fn record_write_start(&mut self) {
+        self.write_count += 1;
+    }
+
+    pub fn record_write_end(&mut self) {
+        self.write_count -= 1;
     }
 
     pub fn request_erasure(&mut self) {
@@ -128,6 +142,9 @@ impl PurgeState {
         let round = self.round.as_ref();
         let round = round.filter(|round| round.awaited_ids.is_empty());
         let is_durable = round.is_some_and(|round| round.has_deletions);
+        if is_durable && self.write_count > 0 {
+            return None;
+        }
         let is_due = is_durable || now >= self.erasure_due_at || ssd_space.is_overcommitted();
         let mut slots = Vec::new();
         if is_due {

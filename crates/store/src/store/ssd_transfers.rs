@@ -104,7 +104,7 @@ impl<P: Payload> Store<P> {
         is_draining: bool,
     ) -> Option<SsdWrite<P>> {
         let backoff = &mut self.write_backoff;
-        if now < backoff.retry_at || self.purge.is_erasing() {
+        if now < backoff.retry_at || !self.purge.allows_write(now) {
             return None;
         }
         if (backoff
@@ -146,6 +146,7 @@ impl<P: Payload> Store<P> {
             span.slot_class_index = class_index;
             span.slot_offset = slots.start.wrapping_sub(extent_range.blocks.start);
         });
+        self.purge.record_write_start();
         let mut pin = Pin::default();
         self.pin_extent_range(extent_range.clone(), &mut pin);
         let extent = self.table.get(extent_range.id);
@@ -166,6 +167,7 @@ impl<P: Payload> Store<P> {
     }
 
     pub fn finish_demotion(&mut self, now: Timestamp, job: SsdWrite<P>, is_written: bool) {
+        self.purge.record_write_end();
         let state = if is_written {
             SsdState::Stored
         } else {

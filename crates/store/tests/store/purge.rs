@@ -232,3 +232,28 @@ fn a_block_that_arrives_with_an_age_expires_at_that_age() {
         assert_eq!(store.get_digest().dram.block_count, expected_block_count);
     }
 }
+
+#[test]
+fn a_deletion_is_not_confirmed_before_a_queued_write_replaces_covered_bytes() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 5));
+    let (mut log, scope) = (DeletionLog::default(), CacheScope::new("a", None));
+    let chain = write_scope(&mut tiers, &log, scope, 1);
+    tiers.store.remove(&chain, 0..5, true);
+    insert_chain(
+        &mut tiers.store,
+        tiers.now,
+        &extend_chain(&[], 2, 5),
+        Retention::Home,
+    );
+    let job = tiers.store.begin_demotion(tiers.now, 5, true).unwrap();
+
+    delete_scope(&mut tiers, &mut log, scope);
+    assert!(is_on_disk(directory.path(), &chain));
+    assert_ne!(tiers.store.get_confirmed_version(), log.get_version());
+    tiers.disk.write(&job).unwrap();
+    tiers.store.finish_demotion(tiers.now, job, true);
+    tiers.purge();
+    assert!(!is_on_disk(directory.path(), &chain));
+    assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+}
