@@ -97,3 +97,67 @@ constants in the planner outside the baselines, there were 94 and there are 70.
 
 The other 17 were not varied.
 
+## On seeds that were not used for tuning
+
+`simulate --workload random --sweep-seeds 5000..5060 --loads 0.7,0.85,0.95,1.2,2,3`, and `5060..5300` at
+0.95, with `--report-delay 300ms --jitter 10% --stream-interval 100ms`. Each seed has its own warm-up (300
+to 2,400 s) and scores half as long. The planner is that of 66b4e8a, which still averaged link
+utilization over a quarter of the target. 570 of the 600 runs finished in the time available, and 270
+of `least-loaded`'s.
+
+| Load | Runs | Mean good: `kvfleet` | `mooncake` | `local-cache` | Attainable input: `kvfleet` | `mooncake` | `local-cache` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.7 | 60 | 98.3% | 90.6% | 89.4% | 103% | 89% | 84% |
+| 0.85 | 60 | 96.6% | 87.0% | 85.4% | 104% | 88% | 82% |
+| 0.95 | 271 (baselines 300) | 96.1% | 87.6% | 82.3% | 104% | 87% | 74% |
+| 1.2 | 59 | 86.7% | 74.0% | 71.1% | 104% | 81% | 73% |
+| 2 | 60 | 60.6% | 53.7% | 54.5% | 102% | 72% | 70% |
+| 3 | 60 | 41.7% | 42.2% | 42.1% | 101% | 69% | 68% |
+
+`least-loaded` is 54% good at load 0.7, and under 1% from 1.2. At 0.85, the p99 TTFT of completed
+requests is 0.514 of `mooncake`'s as a geometric mean, against a target of 0.5. Bursts that fill the
+queues put both policies near 2 s on many seeds.
+
+No criterion holds in every run. The causes below are inferred from each seed's ceilings and hit
+ratios, and from traces of similar tuning seeds; none was confirmed on the seed itself.
+
+| Criterion | Runs that meet it | Seeds that miss | Likely cause |
+| --- | --- | --- | --- |
+| 99.5% of admitted requests good | 557 of 570 | 5002, 5018, 5027 | Saturated links. A request that shares blocks in flight waits at the other request's priority. |
+| | | 5025, 5042 | Full decode memory: waits beyond the forecast |
+| | | 5021, 5152 (88%), 5237, 5270 | Not examined |
+| At most 0.5% waste | 551 of 555 | 5042 (2.5%) | One full decode worker; admitted requests fail |
+| Within 0.1 point of a 99% good baseline | 126 of 132 | 5006, 5074, 5078, 5138, 5206, 5251 (1.15 points) | Refusals. Fair shedding refuses more requests than refusing only the longest does. |
+| 95% of attainable input | 132 of 179 | 5002, 5018, 5052 | The ceiling ignores the prefill workers' inbound links, which these would need 1.4 to 2 times over |
+| | | 5001, 5023, 5034, 5036, 5037, 5043, 5059 (54%) | Prefill is at its limit and decode links are at 60% or more of theirs |
+| | | 5003, 5006, 5013, 5024, 5026, 5031, 5032, 5054, 5055 | Follow-ups of refused requests are cold |
+| | | 5000, 5019, 5039, 5046 | Decode memory is the limit, and is not filled |
+| Each length at half the good share | 167 of 179 | 5010, 5033, 5051, 5053, 5057 | A range of at most 22 requests |
+| | | 5012, 5024, 5042, 5052 | Not examined. Going first does not help a prompt for which no plan is feasible. |
+| Under 1% late by 200 ms | 504 of 570 | 31 seeds; 5004 has 35% | On tuning seeds: saturated links, and waits for memory |
+| Median error under 50 ms | 542 of 570 | 14 seeds | Not examined |
+
+A baseline wins 67 of the 570 runs by the sweep's own rule. The largest wins are in overload, with both
+policies above the ceiling of the offered mix, and below capacity on seeds where no policy is 99% good.
+
+| Fixed scenarios, final prices | `kvfleet` | `mooncake` | `local-cache` | `kvfleet`, real processes |
+| --- | --- | --- | --- | --- |
+| Growing sessions, 40+60 | 100% (was 61%) | 99.63% | 50.2% | 99.02%: 81 chunk gaps, with all 103 nodes and the load on 8 cores |
+| `bursty`, 40+60 | 99.92% | 98.39% | 75.7% | 99.92% |
+| Prefill time four times as long at 128k, 8+12, load 0.3 (66b4e8a) | 100% | 97.4% | | |
+
+| Scenario | Result |
+| --- | --- |
+| `rated` at 400+600, 9 minutes of warm-up and 1 scored | 100% good, p99 TTFT 0.473 s, median error 12 ms, busiest link 85% |
+| Load 1.12, 15 minutes of warm-up (66b4e8a) | 100% good |
+| Load 3 from 7 minutes, scored from 8 (66b4e8a) | 98.8% of the ceiling |
+| 47 answers of 995,000 tokens on 8+12 at load 1 | The other tenant is 100% good (99.6% on seed 1) |
+| 600 answers of 60,000 tokens that grow to fill the pool | The other tenant, which needs about half of the pool, is 93% good |
+| All workers restart empty, 8+12 | No admitted request fails. New requests get 66 to 70% of prefill in the first 3 s, then 31%. |
+
+## What it costs
+
+A decision takes about 50 us instead of 12, and the profile is flat: about a dozen candidates for each
+role, each with calendar walks, and no prefetching. With 10,000 workers, whose reports also take
+longer, one scheduler admitted 4,500 to 8,500 requests/s instead of 30,000 (a build without LTO). That
+target is missed. Fewer candidates while nothing is scarce, and cheaper reports, were not tried.
