@@ -66,7 +66,7 @@ impl Scheduler {
             {
                 silent_workers.push(index);
             } else if worker.is_active {
-                quiet_count += u32::from(silence > quiet_time);
+                quiet_count += u32::from(silence > quiet_time && worker.role != Role::Auto);
                 counts.prefill_count += u32::from(worker.role == Role::Prefill);
                 counts.decode_count += u32::from(worker.role == Role::Decode);
                 counts.indexed_count += u32::from(worker.stream.is_indexed());
