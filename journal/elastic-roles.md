@@ -1,0 +1,59 @@
+# Elastic roles
+
+A fixed 40:60 split leaves one pool idle on most mixes. The question was what should move workers, and how
+a decode worker should empty. Unless stated, figures are from the simulator with a 300 ms report delay, 10%
+jitter, a 100 ms stream interval and a start at 40:60. Each is one run on seed 1, the seed used for tuning.
+
+## Forecast against feedback
+
+Both give the same estimate, the busy workers of each pool, to the same rules.
+
+| Workload | `forecast` | `feedback` |
+| --- | --- | --- |
+| `shifting-mix`, 100 workers, 318 requests/s | 99.93% good | 99.55% |
+| The same at 330 requests/s, 94% of the fleet ceiling | 99.77% | 98.65% |
+| Conversation trace, 20 workers, 249 requests/s | 100.00%, 4 switches | 98.14%, 5 |
+| Outputs triple, 100 workers | 99.98%, 20 switches | 99.75%, 17 |
+| `rated`, 20 workers | 100%, no switch | 99.63%, 1 |
+| `bursty`, 20 workers | 99.69%, no switch | 99.69%, 4 |
+| `hot-prefix`, 100 workers (fixed: 100%) | 99.86%, 13 switches | 100%, none |
+
+Feedback sees a longer answer only once it fills memory, and cannot see how far a saturated pool is from
+enough. Forecast is the default. It loses on the hot prefix, which changes the mix for five minutes: it
+moves workers that then have to come back.
+
+## Finish against migrate
+
+| Workload | Finish, migrate after 60 s | Migrate at once |
+| --- | --- | --- |
+| `shifting-mix` at 330 requests/s | 99.77% good, 25 s a switch, longest gap 130 ms | 99.84%, 17 s, 1,747 ms |
+| 14 of 40 prefill workers lost at load 0.7 | 99.70%, 28 s, 123 ms | 99.70%, 18 s, 1,567 ms |
+| Conversation trace | 100.00%, 30 s, 131 ms | 100.00%, 11 s, 131 ms |
+
+Migration was the first default. But a decode worker leaves exactly when prefill is short, and a resumed
+stream needs prefill, so the gaps come when they cannot be absorbed. A finishing worker still does useful
+work, which is why its longer switch costs almost no goodput.
+
+## What failed on the way
+
+| Version | Failure | Change, and its result |
+| --- | --- | --- |
+| A line through the longest consistent window | It took a step for a trend. After outputs tripled, prefill fell to 8 workers instead of 20: 98.39% good, 45 switches. | Both halves of the window must show the slope, and noise is a median: 99.98%, 20 switches. |
+| The offered mix, always | At load 2 the follow-ups of refused uploads are uncached, so prefill grew to 61 and was 55% busy while decode refused. | The admitted mix in overload: 71.0% good, against 71.1% for the fixed fleet. The 41% before is not comparable, because admission changed in between. |
+| Trust in the cost model | Before any answer had ended, `random` seed 6 gave prefill workers at 100% to a decode pool at 30%. | A saturated pool gives none to an idle one: 19 switches became 13. |
+| Any recent refusal starts a switch | After a loss of workers, old refusals moved workers back and forth. | Refusals during a switch are forgotten: 21 switches became 12. |
+| Round the ideal split, and move all the way | In fault seeds, fleets of 4 to 18 workers ended with too few decode workers: about 25 of 10,000 seeds missed the recovery check. | Minimize the higher utilization, stop at 1.15 times the need, refill without spares, and keep a second worker for 30 s. Not measured one by one. |
+| A tighter trigger for the hot prefix | None of it removed those switches: 20, then 13, then 15. | Open. |
+
+A larger decode margin (0.8 times the root instead of 0.4) and a tolerance of one deviation instead of two
+changed `shifting-mix` by under 0.1 points, so neither was kept.
+
+## Switch time
+
+| Switch time | `shifting-mix`, 100 workers, highest passing rate tried | Outputs triple | Conversation trace, 249 requests/s |
+| --- | --- | --- | --- |
+| 1 s | 339 requests/s | 99.98% good | 100.00% |
+| 10 s | 330 | 99.98% | 100.00% |
+| 120 s | 264; 285 fails | 99.00% | 99.99% |
+
+The best fixed split that was tried, 50+50, passes at 252 requests/s.
