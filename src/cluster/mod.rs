@@ -34,7 +34,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long the nodes of one role may drain before they are killed.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The automatic value assumes that a gateway has the machine to itself.
-const LARGE_FLEET_HTTP_THREADS: usize = 2;
+const LARGE_FLEET_HTTP_THREADS: usize = 4;
 
 /// Children are killed when this is dropped, and when the thread that spawned them exits.
 pub struct LocalCluster {
