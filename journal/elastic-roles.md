@@ -57,3 +57,15 @@ changed `shifting-mix` by under 0.1 points, so neither was kept.
 | 120 s | 264; 285 fails | 99.00% | 99.99% |
 
 The best fixed split that was tried, 50+50, passes at 252 requests/s.
+
+The controller and switch-time tables predate the last two rows of the table of failures. With those
+changes, `shifting-mix` at 318 requests/s gave 99.96% and the trace 99.99%.
+
+## Still open
+
+- On 32 unseen `random` seeds the capacity was 1.01 times that of the best of up to three fixed splits around
+  the ideal one, by the geometric mean. Seeds 7005 and 7023 reached only 0.86 and 0.93, and five more just under 0.95.
+- On 1,000 workers, `shifting-mix` with a 10-minute period gave 98.64% good at 92% of the fleet ceiling. The
+  run with the full period did not finish.
+- Of fault seeds 300000..310000, none broke a promise, and five with elastic workers missed the recovery
+  check: 301445, 303783, 305533, 306933 and 307533. In 306933 the forecast asked for 46 decode workers in a fleet of 16.
