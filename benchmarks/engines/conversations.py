@@ -5,6 +5,7 @@ workers are killed and paused while they stream, and blocks are corrupted on SSD
 """
 
 import argparse
+import functools
 import itertools
 import json
 import os
@@ -27,6 +28,7 @@ from harness import (
     MODEL,
     Cluster,
     divide_cores,
+    download_model,
     get_text,
     is_healthy,
     open_directory,
@@ -39,6 +41,7 @@ from harness import (
     use_cores,
     wait_until,
 )
+from transformers import PreTrainedTokenizerFast
 
 QUESTIONS = [
     "What is this text about?",
@@ -99,35 +102,37 @@ def stream_answer(
     return answer
 
 
+@functools.cache
+def load_tokenizer() -> Any:
+    """Follow `tokenizer.json`. vLLM's tokenizer class drops this model's rule for digits."""
+    return PreTrainedTokenizerFast.from_pretrained(download_model())
+
+
 def compare_answer(engine_url: str, answer: Answer, **options: Any) -> str:
     """Return `equal`, `near tie`, or a verdict that starts with `VIOLATION`."""
-    body = {"messages": answer.messages, "max_tokens": MAX_TOKENS, "temperature": 0}
-    body |= {"return_token_ids": True, "logprobs": True, "top_logprobs": 2, **options}
-    response = post_json(f"{engine_url}/v1/chat/completions", body)
-    (choice,) = response["choices"]
+    prompt = load_tokenizer().apply_chat_template(
+        answer.messages, add_generation_prompt=True, return_dict=False
+    )
+    if len(prompt) != answer.prompt_tokens:
+        return f"VIOLATION P1: {answer.prompt_tokens} prompt tokens, not {len(prompt)}"
+    body = {"prompt": prompt, "max_tokens": MAX_TOKENS, "temperature": 0, "logprobs": 2}
+    body |= {"return_token_ids": True, "return_tokens_as_token_ids": True, **options}
+    (choice,) = post_json(f"{engine_url}/v1/completions", body)["choices"]
     for index, (token, expected) in enumerate(
         zip(answer.token_ids, choice["token_ids"], strict=False)
     ):
         if token != expected:
-            first, second = choice["logprobs"]["content"][index]["top_logprobs"]
-            gap = first["logprob"] - second["logprob"]
+            *_, second, first = sorted(
+                choice["logprobs"]["top_logprobs"][index].values()
+            )
+            gap = first - second
             return (
                 "near tie"
                 if gap <= LOG_PROBABILITY_TOLERANCE
                 else f"VIOLATION P1: gap {gap}"
             )
-    actual = (
-        answer.token_ids,
-        answer.text,
-        answer.finish_reasons,
-        answer.prompt_tokens,
-    )
-    reference = (
-        choice["token_ids"],
-        choice["message"]["content"],
-        [choice["finish_reason"]],
-        response["usage"]["prompt_tokens"],
-    )
+    actual = (answer.token_ids, answer.text, answer.finish_reasons)
+    reference = (choice["token_ids"], choice["text"], [choice["finish_reason"]])
     return (
         "equal" if actual == reference else f"VIOLATION P1: {actual} is not {reference}"
     )
@@ -179,7 +184,7 @@ def find_busy_worker(cluster: Cluster, role: str) -> Any:
     workers = cluster.get_nodes(role)
     random.shuffle(workers)
     for worker in workers:
-        if read_metric(get_engine(cluster, worker)["url"], "vllm:num_requests_running"):
+        if read_state(worker)["reservation_count"]:
             return worker
     return None
 
@@ -266,6 +271,7 @@ def run_conversations(
             verdicts.append(checkers.submit(compare_answer, reference_url, answer))
             messages.append({"role": "assistant", "content": answer.text})
 
+    load_tokenizer()
     is_finished = threading.Event()
     with (
         ThreadPoolExecutor(8) as checkers,
