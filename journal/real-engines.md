@@ -40,3 +40,30 @@ blocks, and a preemption waits for them.
 - A gateway moved a stream off a stopped model before the worker's own hang check. The worker then had no
   work to judge by, and stayed healthy. A cancellation that leaves the engine idle now triggers a probe.
 - `pip download` of vLLM's source fails on a version mismatch unless `VLLM_VERSION_OVERRIDE` is set.
+- The first run of 210 chat requests had 99 equal answers, 1 near tie and 110 that differed from plain vLLM's,
+  58 of them only in the prompt's length. transformers' `GPT2Tokenizer` drops the digit rule of SmolLM2's
+  `tokenizer.json`, which the gateway follows. The reference now gets the tokens of that file.
+
+## Measurements
+
+32 cores, real processes, SmolLM2-135M-Instruct in float32.
+
+| 1 MiB values, one client, GB/s, median of 3 alternating runs | Put | Get |
+| --- | --- | --- |
+| Rust client | 18.2 | 20.2 |
+| Python, buffers in aligned huge pages | 17.0 | 19.6 |
+| On another machine: Rust client | 13.5 | 15.8 |
+| There: Python, NumPy's own allocation | 13.0 | 9.6 |
+| There: Mooncake Store's Python API, default | 2.1 | 2.2 |
+| There: the same, tuned | 6.6 | 5.7 |
+
+`capacity.py SYSTEM --seconds 15`, once each. With 15 to 60 requests at a rate, one late request fails it.
+
+| Large corpus, good requests | 1/s | 1.41/s | 2/s | 2.83/s | 4/s |
+| --- | --- | --- | --- | --- | --- |
+| kvfleet, 2+2 | | | 30/30 | 39/42 | 59/60 |
+| sglang-router | 15/15 | 10/21 | | | |
+| sglang-router and Mooncake's connector | | | 30/30 | 41/42 | |
+
+The router alone reached 2/s on the small corpus. kvfleet's median error in the predicted time to the
+first token was 23% to 38%, mostly too low.
