@@ -43,6 +43,9 @@ blocks, and a preemption waits for them.
 - The first run of 210 chat requests had 99 equal answers, 1 near tie and 110 that differed from plain vLLM's,
   58 of them only in the prompt's length. transformers' `GPT2Tokenizer` drops the digit rule of SmolLM2's
   `tokenizer.json`, which the gateway follows. The reference now gets the tokens of that file.
+- With that reference, 40 requests under seven faults gave 35 equal answers. The other five, one conversation,
+  had 6 more prompt tokens and were not compared. A literal `<|im_end|>`, which the gateway keeps as 7 text
+  tokens, would explain that, so the documents no longer contain one. This was not run again.
 
 ## Measurements
 

@@ -322,7 +322,9 @@ def open_directory() -> Iterator[Path]:
 def read_documents() -> list[str]:
     """Return the project's own documentation and journal, longest first."""
     paths = sorted([*REPOSITORY.glob("docs/*.md"), *REPOSITORY.glob("journal/*.md")])
-    return sorted((path.read_text() for path in paths), key=len, reverse=True)
+    # The gateway keeps a special token in a message as text, unlike the reference.
+    texts = (path.read_text().replace("<|", "<") for path in paths)
+    return sorted(texts, key=len, reverse=True)
 
 
 def tokenize_documents(engine_url: str) -> list[int]:
