@@ -16,6 +16,6 @@ workers on one machine.
 | 80+120 on separate machines, faults on one machine | af20cdd | |
 | Deletion at 400+600, decommissioning | 9a2b105 | 9101, 5 |
 | Fault seeds, CPU and transfers | about 10cb9d1 | |
-| Real engines | 5a04e5e and f87375f | |
+| Real engines | 5a04e5e and f87375f; equal answers on 727c6e6 | |
 | The index | 17eee01 | |
 | Searches | 7c96593 and 5aff541 | |

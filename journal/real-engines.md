@@ -45,7 +45,8 @@ blocks, and a preemption waits for them.
   `tokenizer.json`, which the gateway follows. The reference now gets the tokens of that file.
 - With that reference, 40 requests under seven faults gave 35 equal answers. The other five, one conversation,
   had 6 more prompt tokens and were not compared. A literal `<|im_end|>`, which the gateway keeps as 7 text
-  tokens, would explain that, so the documents no longer contain one. This was not run again.
+  tokens, would explain that, so the documents no longer contain one. The run with faults was not repeated.
+- Without faults, all 210 answers equalled that reference's, with 171,776 of 198,330 prompt tokens cached.
 
 ## Measurements
 
