@@ -1,0 +1,222 @@
+//! The recorder's figures.
+
+use super::*;
+
+#[test]
+fn each_target_bounds_a_good_request() {
+    let cases: [(fn(&mut RequestRecord), _); 5] = [
+        (|_| {}, None),
+        (
+            |record| record.scheduled_at -= 1.51,
+            Some(MissedTarget::FirstToken),
+        ),
+        (
+            |record| record.max_gap = 0.251,
+            Some(MissedTarget::ChunkGap),
+        ),
+        (
+            |record| record.output_tokens = 2,
+            Some(MissedTarget::TokenInterval),
+        ),
+        (|record| record.timeout = 0.59, Some(MissedTarget::Deadline)),
+    ];
+    for (modify, expected) in cases {
+        assert_eq!(
+            modify_good_record(modify).find_missed_target(create_workload().get_plan()),
+            expected
+        );
+    }
+}
+
+#[test]
+fn an_unavoidable_time_over_the_target_extends_the_budget() {
+    let mut plan = create_workload().get_plan().clone();
+    let get_budget = |plan: &RunPlan, cached_tokens| {
+        let mut record = modify_good_record(|_| {});
+        (record.prompt_tokens, record.cached_tokens) = (1_000_000, cached_tokens);
+        (record.get_first_token_budget(plan) * 100.0).round() / 100.0
+    };
+    // The link takes 0.72 s. Eight workers compute in 0.86 s, and two in 3.44 s.
+    assert_eq!(get_budget(&plan, 0), 2.0);
+    plan.fleet.prefill_workers = 2;
+    assert_eq!(
+        (get_budget(&plan, 0), get_budget(&plan, 900_000)),
+        (6.15, 2.0)
+    );
+}
+
+fn create_outage_report() -> Report {
+    let records = create_workload().map(create_record_with_outage);
+    create_report(records, Vec::new(), FleetObservations::default())
+}
+
+#[test]
+fn the_attainable_input_is_capped_by_the_ceiling_in_each_window() {
+    let mut report = create_outage_report();
+    report.ceiling.input_tokens_per_second = 10.0;
+    report.by_second.truncate(4);
+    for (second, (offered, good)) in
+        report
+            .by_second
+            .iter_mut()
+            .zip([(90, 12), (10, 6), (4, 4), (6, 5)])
+    {
+        (
+            second.counts.offered_input_tokens,
+            second.counts.good_input_tokens,
+        ) = (offered, good);
+    }
+    assert_eq!(report.compute_attainable_share(), Some(27.0 / 30.0));
+}
+
+#[test]
+fn the_prediction_error_covers_admitted_requests() {
+    let records = create_workload().take(100).map(|arrival| {
+        let mut record = create_good_record(&arrival);
+        let delay = [0.3, -0.3].get(arrival.index as usize).unwrap_or(&0.04);
+        record.predicted_first_token_at = record.first_token_at.map(|time| time - delay);
+        record
+    });
+    let prediction = create_report(records, Vec::new(), FleetObservations::default())
+        .prediction
+        .unwrap();
+    assert_eq!(prediction.late_share, 0.01);
+    assert!((prediction.absolute_error.p50.unwrap() - 0.04).abs() < 1e-4);
+}
+
+#[test]
+fn a_comparison_lists_the_seeds_that_miss_each_criterion() {
+    let base = RunSummary::new(&create_outage_report(), 0.85, String::new());
+    let create_run = |seed, policy: &str, modify: fn(&mut RunSummary)| {
+        let mut run = base.clone();
+        (run.seed, run.policy, run.good_share) = (seed, policy.to_owned(), 0.999);
+        (run.attainable_share, run.p99_ttft) = (Some(1.0), Some(1.0));
+        modify(&mut run);
+        run
+    };
+    let runs = vec![
+        create_run(1, "kvfleet", |run| run.admitted_good_share = 0.5),
+        create_run(1, "kvfleet", |run| run.p99_ttft = Some(0.16)),
+        create_run(1, "mooncake", |run| run.good_share = 0.9995),
+        create_run(2, "kvfleet", |run| run.good_share = 0.9975),
+        create_run(2, "mooncake", |_| {}),
+        create_run(3, "kvfleet", |run| run.admitted_good_share = 0.99),
+        create_run(4, "kvfleet", |run| run.wasted_prefill_share = Some(0.006)),
+        create_run(5, "kvfleet", |run| {
+            (run.load, run.attainable_share) = (2.0, Some(0.94))
+        }),
+        create_run(6, "kvfleet", |run| {
+            (run.load, run.by_length) = (2.0, [("long".to_owned(), (9, 0.49))].into())
+        }),
+    ];
+    let text = Comparison::new(runs).to_string();
+    for (heading, seed) in [
+        ("Missed: within 0.1 point", 2),
+        ("A baseline wins\n", 2),
+        ("Missed: 99.5% of admitted", 3),
+        ("Missed: at most 0.5%", 4),
+        ("Missed: overload: 95%", 5),
+        ("Missed: overload: each length", 6),
+    ] {
+        let section = text
+            .split("\n\n")
+            .find(|section| section.starts_with(heading))
+            .expect(heading);
+        assert!(
+            section.matches("seed").count() == 1 && section.contains(&format!("seed {seed},")),
+            "{section}"
+        );
+    }
+    assert!(text.contains("0.400 over 2 seeds"), "{text}");
+}
+
+#[test]
+fn report_gives_shares_percentiles_the_ceiling_and_fault_windows() {
+    let fault = Fault {
+        description: "outage".to_owned(),
+        start: 20.0,
+        end: 22.0,
+        ..Fault::default()
+    };
+    let report = create_report(
+        create_workload().map(create_record_with_outage),
+        vec![fault],
+        FleetObservations::default(),
+    );
+    let is_near = |actual: f64, expected: f64| (actual / expected - 1.0).abs() < 0.01;
+    assert!(is_near(report.total.good_share, 58.0 / 60.0) && report.admitted_good_share == 1.0);
+    assert_eq!(
+        (report.total.ttft.p99, report.find_worst_second()),
+        (None, Some((20, 0.0)))
+    );
+    assert!(
+        is_near(report.total.ttft.p50.unwrap(), 0.5)
+            && is_near(report.total.completed_ttft.p99.unwrap(), 0.5)
+    );
+    assert!(is_near(report.refusal_latency.max.unwrap(), 0.003));
+    assert_eq!(report.total.hit_ratio, report.reference_hit_ratio);
+    assert_eq!(
+        report
+            .by_length
+            .iter()
+            .map(|group| group.report.counts.offered)
+            .sum::<u64>(),
+        report.total.counts.offered
+    );
+    // 64 million tokens/s over 0.3 x 60,000 + 0.7 x (500 + half a block) tokens.
+    assert!(
+        is_near(report.ceiling.prefill_requests_per_second, 3454.0),
+        "{:?}",
+        report.ceiling
+    );
+    // 600 x 4 million / 28 ms over 397.6 steps of 61,550 tokens.
+    assert!(
+        is_near(report.ceiling.decode_requests_per_second, 3502.0),
+        "{:?}",
+        report.ceiling
+    );
+    let recovery = report.recovery.unwrap();
+    let fault = &recovery.faults[0];
+    assert_eq!(
+        [&fault.before, &fault.during, &fault.after].map(|window| window.good_share),
+        [1.0, 0.0, 1.0]
+    );
+    assert!(
+        (1700..1900).contains(&fault.affected.counts.offered)
+            && is_near(fault.stall.max.unwrap(), 0.5)
+    );
+    assert!(recovery.meets_targets());
+}
+
+#[test]
+fn usage_meter_finds_the_busiest_link_and_survives_a_restart() {
+    let plan = create_workload().get_plan().clone();
+    let link_rate = plan
+        .hardware
+        .scale_to(&plan.model)
+        .link_bytes_per_second
+        .unwrap();
+    let mut meter = UsageMeter::new(&plan);
+    for (second, prefill_tokens, link_seconds) in [(0, 50, 7.0), (1, 150, 7.25), (2, 30, 0.5)] {
+        let counters = WorkerCounters {
+            prefill_tokens,
+            received_bytes: (link_seconds * link_rate) as u64,
+            ..Default::default()
+        };
+        meter.add_sample(
+            Duration::from_secs(second),
+            3,
+            "prefill-3",
+            Role::Prefill,
+            &counters,
+        );
+        meter.finish_round(Duration::from_secs(second));
+    }
+    let usage = meter.into_usage();
+    let link = usage.busiest_link.unwrap();
+    assert_eq!(
+        (usage.prefill_tokens, usage.windows.len(), link.at),
+        (130, 2, 1.0)
+    );
+    assert!((link.utilization - 0.5).abs() < 1e-6);
+}
