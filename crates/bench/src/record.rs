@@ -276,14 +276,14 @@ impl RequestRecord {
     }
 
     /// Returns the TTFT target, plus the unavoidable time if that alone exceeds the target. It is
-    /// the time to compute the uncached tokens on as many workers as a prompt may use, and to send
-    /// the prompt over one link.
+    /// the time to compute the tokens that the reference cache lacks on as many workers as a prompt
+    /// may use, and to send the prompt over one link. A policy's own misses buy it no time.
     pub fn get_first_token_budget(&self, plan: &RunPlan) -> f64 {
         let hardware = &plan.hardware;
         let segment_count = plan.fleet.prefill_workers.min(MAX_PREFILL_SEGMENTS as u32);
         let speedup = (f64::from(segment_count) / SPLIT_OVERHEAD).max(1.0);
         let mut uncached_tokens = PromptTokens::default();
-        uncached_tokens.add_range(self.cached_tokens, self.prompt_tokens);
+        uncached_tokens.add_range(self.reference_cached_tokens, self.prompt_tokens);
         let mut unavoidable_seconds = uncached_tokens.compute_seconds(hardware) / speedup;
         if hardware.rate_limiters {
             unavoidable_seconds +=

@@ -96,6 +96,8 @@ pub(crate) struct Checker {
     gateway_faults: Vec<Fault>,
     /// `None` unless the run keeps audit logs.
     refused_requests: Option<Vec<RequestId>>,
+    /// Those of the record being checked. A request counts once, however many attempts it had.
+    record_violations: Vec<ViolationKind>,
     report: CheckReport,
 }
 
@@ -108,6 +110,7 @@ impl Checker {
                 .cloned()
                 .collect(),
             refused_requests: is_audited.then(Vec::new),
+            record_violations: Vec::new(),
             report: CheckReport::default(),
         }
     }
@@ -118,6 +121,10 @@ impl Checker {
         record: &RequestRecord,
         detail: impl FnOnce() -> String,
     ) {
+        if self.record_violations.contains(&kind) {
+            return;
+        }
+        self.record_violations.push(kind);
         self.report.violations.add_violation(kind, || {
             let request_id = record
                 .attempts
@@ -136,6 +143,7 @@ impl Checker {
 
     pub fn check_record(&mut self, record: &RequestRecord) {
         self.report.request_count += 1;
+        self.record_violations.clear();
         self.check_answer(record);
         self.check_outcome(record);
         let mut is_client_judged = false;

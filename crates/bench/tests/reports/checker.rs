@@ -57,6 +57,24 @@ fn wrong_answers_break_p1() {
 }
 
 #[test]
+fn a_request_with_several_interrupted_attempts_is_one_missing_outcome() {
+    let records = create_workload().take(2).map(|arrival| {
+        let mut record = RequestRecord::new(&arrival);
+        for _ in 0..3 {
+            record.record_attempt(arrival.at, 0);
+            record.record_interruption();
+        }
+        record.record_outcome(arrival.at, Outcome::Abandoned);
+        record
+    });
+    let report = create_report(records, Vec::new(), FleetObservations::default());
+    assert_eq!(
+        report.check.violations.0[&ViolationKind::MissingOutcome].count,
+        2
+    );
+}
+
+#[test]
 fn bad_outcomes_break_p2() {
     let cases: [(fn(&mut RequestRecord), _); 7] = [
         (

@@ -33,7 +33,9 @@ fn an_unavoidable_time_over_the_target_extends_the_budget() {
     let mut plan = create_workload().get_plan().clone();
     let get_budget = |plan: &RunPlan, cached_tokens| {
         let mut record = modify_good_record(|_| {});
-        (record.prompt_tokens, record.cached_tokens) = (1_000_000, cached_tokens);
+        (record.prompt_tokens, record.reference_cached_tokens) = (1_000_000, cached_tokens);
+        // The policy missed what the reference cache holds.
+        record.cached_tokens = 0;
         (record.get_first_token_budget(plan) * 100.0).round() / 100.0
     };
     // The link takes 0.72 s. Eight workers compute in 0.86 s, and two in 3.44 s.
