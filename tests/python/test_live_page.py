@@ -104,6 +104,12 @@ class Cluster:
 
         return wait_until(get_answer)
 
+    def start_long_answer(self):
+        fields = {"max_tokens": 100_000, "ignore_eos": True, "stream": True}
+        body = json.dumps({"prompt": [1], **fields}).encode()
+        url = self.gateway_urls[0] + "/v1/completions"
+        self.stack.enter_context(HTTP.open(url, body, timeout=60))
+
     def get_health(self, gateway_index):
         return send_request(self.gateway_urls[gateway_index] + "/health")[0]
 
@@ -268,11 +274,18 @@ def test_a_paused_or_dead_gateway_is_an_outage(start_cluster, page):
     page.goto(cluster.get_page_url())
     row = find_row(page, "gateways", "gateway-0")
     expect(row).to_contain_text("active")
+    good_share = page.locator("#headline b").first
+    wait_until(lambda: cluster.complete_prompt() and "%" in good_share.inner_text())
+    cluster.start_long_answer()
+    expect(row.locator("td").nth(3)).to_have_text("1")
     for number, state in [(signal.SIGSTOP, "silent"), (signal.SIGKILL, "lost")]:
         cluster.send_signal("gateway-0", number)
         expect(row).to_contain_text(f"{state}, last seen")
         expect(row.locator("td").nth(2)).to_have_text("–")
         expect_verdict(page, "critical", "No gateway is serving")
+        assert good_share.inner_text() == "–"
+    failed_rate = page.locator("#charts .figures div", has_text="failed").locator("b")
+    expect(failed_rate).not_to_have_text("0.0")
     expect(find_row(page, "schedulers", "scheduler-1")).to_contain_text("unknown")
     save_screenshot(page, "dead-gateway")
 

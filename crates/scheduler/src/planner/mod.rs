@@ -80,6 +80,20 @@ pub struct Explanation {
     pub demand_rank: f32,
     /// The highest `demand_rank` that is admitted.
     pub admitted_rank: f32,
+    /// Set for an `over_fair_share` refusal.
+    pub shed_cause: Option<ShedCause>,
+}
+
+/// The demand that outranked a shed request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShedCause {
+    /// Its tenant's requests of a higher priority take all of that tenant's share.
+    Priority,
+    /// It would be admitted if no other tenant had demand.
+    TenantShare,
+    /// Its tenant's requests of the same priority and at most its cost fill the pool.
+    Cost,
 }
 
 #[derive(Clone, Debug)]

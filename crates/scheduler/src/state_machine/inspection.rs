@@ -12,7 +12,7 @@ use crate::status::{
     GatewayStatus, HotPrefix, Overview, RefusalCount, RosterState, SchedulerStatus, Targets,
     Verdict, WorkerCondition, WorkerStatus, WorkerUsage,
 };
-use crate::telemetry::{DecisionRecord, judge_status};
+use crate::telemetry::{DecisionRecord, compute_verdict};
 
 /// The share of requests that must be good.
 const TARGET_GOOD_RATIO: f32 = 0.99;
@@ -122,7 +122,13 @@ impl Scheduler {
     /// The name is left empty, for the driver.
     pub fn get_status(&self, now: Timestamp) -> SchedulerStatus {
         let gateways = self.gateway_monitor.list_gateways(now);
-        let (recent_traffic, refusal_rates) = self.traffic.summarize_recent_traffic();
+        let (mut recent_traffic, refusal_rates) = self.traffic.summarize_recent_traffic();
+        if !self.gateway_monitor.has_current_report(now) {
+            // The requests that clients now fail to send are counted nowhere.
+            recent_traffic.good_ratio = None;
+            recent_traffic.first_token_p50_seconds = None;
+            recent_traffic.first_token_p99_seconds = None;
+        }
         let workers = (self.workers.iter()).map(|(index, _)| self.get_worker_status(now, index));
         let workers = workers
             .chain(self.departures.iter_workers(now))
@@ -152,7 +158,7 @@ impl Scheduler {
             recent_traffic,
             history: self.traffic.samples.iter().copied().collect(),
         };
-        status.verdict = judge_status(&status);
+        status.verdict = compute_verdict(&status);
         status
     }
 

@@ -18,7 +18,11 @@ impl Scheduler {
                 self.gateway_monitor.record_connection(now, peer)
             }
             NetworkEvent::Connected { peer, .. } => self.departures.record_connection(peer),
-            NetworkEvent::Disconnected(peer) => self.gateway_monitor.record_disconnection(*peer),
+            NetworkEvent::Disconnected(peer) => {
+                if let Some(request_count) = self.gateway_monitor.record_disconnection(*peer) {
+                    self.traffic.record_lost_requests(request_count);
+                }
+            }
             NetworkEvent::Received(_, Message::Report(report)) => self
                 .readiness
                 .record_peer_worker_count(report.peer_worker_count),

@@ -7,7 +7,7 @@ use kvfleet_protocol::{AttemptId, NodeId, Plan, PlanRequest, RefusalReason, Requ
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use crate::planner::Explanation;
+use crate::planner::{Explanation, ShedCause};
 
 /// A plan can be admitted and then cancelled.
 const STATE_CHANGES_PER_DECISION: usize = 2;
@@ -80,7 +80,10 @@ impl DecisionRecord {
                 },
             ),
             DecisionResult::Refused { reason } => {
-                format!("refused {subject}: {}.", describe_reason(*reason))
+                format!(
+                    "refused {subject}: {}.",
+                    describe_reason(*reason, self.explanation)
+                )
             }
         };
         if figures.predicted_first_token_seconds > 0.0 {
@@ -94,14 +97,23 @@ impl DecisionRecord {
     }
 }
 
-fn describe_reason(reason: RefusalReason) -> &'static str {
+fn describe_reason(reason: RefusalReason, explanation: Option<Explanation>) -> &'static str {
     match reason {
-        RefusalReason::Unavailable => "it was not ready, or reached no worker of one role",
+        RefusalReason::Unavailable if explanation.is_none() => "it was still starting",
+        RefusalReason::Unavailable => "one role had no available worker",
         RefusalReason::PrefillOverload => "the prefill workers had no capacity for it",
         RefusalReason::DecodeOverload => "the decode workers had no capacity for it",
-        RefusalReason::OverFairShare => {
-            "the fleet was overloaded, and its tenant, priority or prompt length was over its share"
-        }
+        RefusalReason::OverFairShare => match explanation.and_then(|figures| figures.shed_cause) {
+            Some(ShedCause::Priority) => {
+                "the fleet was overloaded, and its tenant's requests of a higher priority went first"
+            }
+            Some(ShedCause::Cost) => {
+                "the fleet was overloaded, and requests that cost no more than this one filled it"
+            }
+            Some(ShedCause::TenantShare) | None => {
+                "the fleet was overloaded, and its tenant was over its fair share"
+            }
+        },
         RefusalReason::DeadlineTooShort => "the answer could not end before its deadline",
     }
 }

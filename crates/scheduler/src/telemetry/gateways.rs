@@ -80,10 +80,22 @@ impl GatewayMonitor {
         self.gateways.insert(peer.id, gateway);
     }
 
-    pub fn record_disconnection(&mut self, peer: NodeId) {
-        if let Some(gateway) = self.gateways.get_mut(&peer) {
-            gateway.is_connected = false;
-        }
+    /// Returns the number of requests that the gateway had in progress, unless it was draining.
+    pub fn record_disconnection(&mut self, peer: NodeId) -> Option<u64> {
+        let gateway = self
+            .gateways
+            .get_mut(&peer)
+            .filter(|gateway| gateway.is_connected)?;
+        gateway.is_connected = false;
+        let report = gateway
+            .report
+            .as_ref()
+            .filter(|report| !report.is_draining)?;
+        Some(report.active_request_count)
+    }
+
+    pub fn has_current_report(&self, now: Timestamp) -> bool {
+        (self.gateways.values()).any(|gateway| gateway.get_current_report(now).is_some())
     }
 
     /// Returns the totals of the previous report on this connection.

@@ -9,7 +9,7 @@ mod traffic;
 mod usage;
 mod verdict;
 
-pub use crate::planner::Explanation;
+pub use crate::planner::{Explanation, ShedCause};
 pub(crate) use decisions::DecisionLog;
 pub use decisions::{DecisionRecord, DecisionResult, PlanState};
 pub(crate) use departures::Departures;
@@ -18,4 +18,4 @@ pub(crate) use lookups::{LookupReply, LookupTarget, Lookups};
 pub(crate) use prefixes::PrefixSampler;
 pub(crate) use traffic::TrafficHistory;
 pub(crate) use usage::{USAGE_WINDOW, UsageMeter};
-pub(crate) use verdict::judge_status;
+pub(crate) use verdict::compute_verdict;

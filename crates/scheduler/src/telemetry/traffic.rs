@@ -66,6 +66,11 @@ impl TrafficHistory {
         }
     }
 
+    /// Counts the requests of a lost gateway as failed, since it gives them no outcome.
+    pub fn record_lost_requests(&mut self, request_count: u64) {
+        self.current.failed_count = self.current.failed_count.saturating_add(request_count);
+    }
+
     pub fn handle_tick(&mut self, now: Timestamp) {
         self.current.duration = now - self.current_started_at;
         if self.current.duration < SAMPLE_INTERVAL {
@@ -84,7 +89,7 @@ impl TrafficHistory {
             .push_back(self.sum_intervals(SMOOTHED_INTERVAL_COUNT).to_sample());
     }
 
-    /// Returns the traffic that the verdict judges, and its rate of refusals by reason.
+    /// Returns the traffic that the verdict covers, and its rate of refusals by reason.
     pub fn summarize_recent_traffic(&self) -> (TrafficSample, BTreeMap<String, f32>) {
         let total = self.sum_intervals(RECENT_INTERVAL_COUNT);
         let rates = (total.refused_counts.iter())

@@ -1,4 +1,4 @@
-//! Judges a scheduler's status against the targets, for the live page and `kvfleet status`.
+//! Compares a scheduler's status with the targets, for the live page and `kvfleet status`.
 
 use crate::status::{
     GatewayCondition, SchedulerCondition, SchedulerStatus, Severity, Verdict, WorkerCondition,
@@ -112,7 +112,7 @@ fn find_node_problems(status: &SchedulerStatus) -> Vec<String> {
     problems.into_iter().flatten().collect()
 }
 
-pub(crate) fn judge_status(status: &SchedulerStatus) -> Verdict {
+pub(crate) fn compute_verdict(status: &SchedulerStatus) -> Verdict {
     let (outages, missed_target) = (find_outages(status), find_missed_target(status));
     let node_problems = find_node_problems(status);
     let has_traffic = status.recent_traffic.good_ratio.is_some();

@@ -178,10 +178,11 @@ impl Admission {
             explanation.demand_rank = (rank.request / capacity) as f32;
             explanation.admitted_rank = admitted_rank as f32;
             if rank.tenant > capacity && rank.request > admitted_rank * capacity {
-                return Err(match rank.request > capacity {
-                    true => RefusalReason::OverFairShare,
-                    false => reason,
-                });
+                if rank.request <= capacity {
+                    return Err(reason);
+                }
+                explanation.shed_cause = Some(rank.find_shed_cause(capacity));
+                return Err(RefusalReason::OverFairShare);
             }
         }
         Ok(())

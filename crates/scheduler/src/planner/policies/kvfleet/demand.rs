@@ -3,6 +3,8 @@
 use kvfleet_protocol::TenantId;
 use rustc_hash::FxHashMap;
 
+use crate::planner::ShedCause;
+
 /// The rates are refreshed this many times in one averaging window.
 const REFRESHES_PER_WINDOW: f64 = 8.0;
 /// A refresh visits every tenant, so refreshes are at least this far apart for each.
@@ -59,6 +61,23 @@ pub struct Rank {
     pub request: f64,
     /// The same for the last request of its tenant.
     pub tenant: f64,
+    /// The same for the first request of its tenant and priority.
+    priority: f64,
+    /// The part of `request` that is its own tenant's.
+    within_tenant: f64,
+}
+
+impl Rank {
+    /// Returns why a request ranks beyond `capacity`.
+    pub fn find_shed_cause(&self, capacity: f64) -> ShedCause {
+        if self.priority > capacity {
+            ShedCause::Priority
+        } else if self.within_tenant <= capacity {
+            ShedCause::TenantShare
+        } else {
+            ShedCause::Cost
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -126,7 +145,12 @@ impl DemandTable {
         let class_rate =
             (classes.get(position)).map_or(0.0, |demand| demand.rate[resource as usize]);
         let earlier_rate = sum_rates(&classes[..position], resource) + draw * class_rate;
+        let priority_index =
+            classes.partition_point(|demand| demand.class.priority < class.priority);
         Rank {
+            priority: self
+                .sum_capped_rates(resource, sum_rates(&classes[..priority_index], resource)),
+            within_tenant: earlier_rate,
             request: self.sum_capped_rates(resource, earlier_rate),
             tenant: self.sum_capped_rates(resource, sum_rates(classes, resource)),
         }
@@ -187,5 +211,51 @@ impl DemandTable {
                 sum += *rate;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns why the last of `demands` is shed from 10 workers. Each is a tenant, a priority and
+    /// a number of busy workers.
+    fn find_last_shed_cause(demands: &[(u8, i64, f64)]) -> ShedCause {
+        let create_class = |priority| Class {
+            priority,
+            has_share: true,
+            cost_class: 0,
+        };
+        let mut table = DemandTable::default();
+        for second in 1..20 {
+            for &(tenant, priority, workers) in demands {
+                let (tenant, class) = (TenantId(tenant.into()), create_class(priority));
+                table.record_request(
+                    second.into(),
+                    1.0,
+                    tenant,
+                    class,
+                    Resource::ALL.map(|_| workers),
+                );
+            }
+        }
+        let (tenant, priority, _) = demands[demands.len() - 1];
+        let (tenant, class) = (TenantId(tenant.into()), create_class(priority));
+        let rank = table.get_rank(Resource::PrefillTime, tenant, class, 0.9);
+        assert!(rank.request > 10.0);
+        rank.find_shed_cause(10.0)
+    }
+
+    #[test]
+    fn a_shed_request_has_one_cause() {
+        assert_eq!(find_last_shed_cause(&[(0, 0, 20.0)]), ShedCause::Cost);
+        assert_eq!(
+            find_last_shed_cause(&[(0, 0, 4.0), (1, 0, 9.0)]),
+            ShedCause::TenantShare
+        );
+        assert_eq!(
+            find_last_shed_cause(&[(0, 0, 4.0), (1, 0, 7.0), (1, 5, 1.0)]),
+            ShedCause::Priority
+        );
     }
 }
