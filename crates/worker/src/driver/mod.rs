@@ -8,6 +8,7 @@ mod engine;
 mod executors;
 mod inbound;
 mod memory;
+mod memory_limit;
 mod metrics;
 mod node;
 mod options;
@@ -61,7 +62,7 @@ pub async fn run_worker(
 
 /// Like [`run_worker`] with any engine. `config.model` must have the engine's block geometry.
 pub async fn run_worker_with_engine<E: ProcessEngine>(
-    config: Config,
+    mut config: Config,
     node_options: NodeOptions,
     options: DriverOptions,
     shutdown: CancellationToken,
@@ -72,6 +73,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         "--initial-role needs --role auto, but --role is {}",
         options.role.as_str()
     );
+    memory_limit::limit_dram_capacity(&mut config, memory_limit::read_memory_limit()?);
     let audit_log = options.audit_log.as_ref().map(|path| {
         let file = File::options().create(true).append(true).open(path);
         file.with_context(|| format!("cannot open --audit-log {}", path.display()))

@@ -1,0 +1,55 @@
+//! Keeps the DRAM tier within the memory that the process may use.
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use kvfleet_config::Config;
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+
+/// The remainder is for the index, socket buffers, freed buffers and the page cache.
+const MAX_DRAM_SHARE: f64 = 0.8;
+
+/// Returns the memory limit of this process's cgroup, or else the machine's memory.
+pub fn read_memory_limit() -> Result<ByteSize> {
+    let (mut system, pid) = (System::new()?, Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    let processes = ProcessesToUpdate::Some(&[pid]);
+    system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
+    let limits = system
+        .process(pid)
+        .and_then(|process| process.cgroup_limits());
+    Ok(ByteSize(limits.map_or(system.total_memory(), |limits| {
+        limits.total_memory
+    })))
+}
+
+/// Lowers `hardware.dram_capacity` if a full tier would get the process killed. A smaller cache
+/// costs only recomputation.
+pub fn limit_dram_capacity(config: &mut Config, memory_limit: ByteSize) {
+    let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes;
+    let max_bytes = memory_limit.as_u64() as f64 * MAX_DRAM_SHARE;
+    if dram_bytes as f64 > max_bytes {
+        tracing::warn!(
+            "hardware.dram_capacity needs {}, but the memory limit is {memory_limit}; caching at most {}",
+            ByteSize(dram_bytes),
+            ByteSize(max_bytes as u64),
+        );
+        let capacity = &mut config.hardware.dram_capacity;
+        *capacity = ByteSize((capacity.as_u64() as f64 * max_bytes / dram_bytes as f64) as u64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_scaled_capacity_is_lowered_only_above_the_limit() {
+        for (bytes_per_token, expected_megabytes) in [(35, 500), (3584, 800), (35_840, 800)] {
+            let mut config = Config::default();
+            config.model.bytes_per_token = bytes_per_token;
+            limit_dram_capacity(&mut config, ByteSize::gb(1));
+            let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes;
+            assert_eq!(dram_bytes.div_ceil(1_000_000), expected_megabytes);
+        }
+    }
+}
