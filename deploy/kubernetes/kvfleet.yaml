@@ -57,7 +57,9 @@ spec:
             - {name: node, containerPort: 7000}
             - {name: admin, containerPort: 9100}
           resources: {requests: {cpu: "2", memory: 1Gi}}
-          readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1}
+          # A new pod has a new address. The delay outlasts the 30 s for which cluster DNS may serve
+          # the old one, so that every node has reconnected before a rollout stops the next replica.
+          readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1, initialDelaySeconds: 45}
           volumeMounts:
             - {name: config, mountPath: /etc/kvfleet}
       volumes:
@@ -83,7 +85,7 @@ spec:
     metadata:
       labels: {app: kvfleet, role: gateway}
     spec:
-      terminationGracePeriodSeconds: 150
+      terminationGracePeriodSeconds: 165
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
@@ -105,6 +107,8 @@ spec:
             - {name: node, containerPort: 7000}
             - {name: admin, containerPort: 9100}
             - {name: https, containerPort: 8000}
+          # Load balancers still send requests for some seconds after a pod begins to terminate.
+          lifecycle: {preStop: {exec: {command: [sleep, "15"]}}}
           resources: {requests: {cpu: "2", memory: 1Gi}}
           readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1}
           volumeMounts:
@@ -145,6 +149,7 @@ spec:
             - worker
             - --role=prefill
             - --data-dir=/var/lib/kvfleet
+            - --set=worker.drain_timeout=50s
             - --name=$(POD_NAME)
             - --config=/etc/kvfleet/config.toml
             - --listen=[$(POD_IP)]:7000
@@ -158,7 +163,7 @@ spec:
           ports:
             - {name: node, containerPort: 7000}
             - {name: admin, containerPort: 9100}
-          resources: {requests: {cpu: "1", memory: 512Mi}}
+          resources: {requests: {cpu: "1", memory: 512Mi}, limits: {memory: 512Mi}}
           readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1}
           volumeMounts:
             - {name: config, mountPath: /etc/kvfleet}
@@ -200,6 +205,7 @@ spec:
             - worker
             - --role=decode
             - --data-dir=/var/lib/kvfleet
+            - --set=worker.drain_timeout=50s
             - --name=$(POD_NAME)
             - --config=/etc/kvfleet/config.toml
             - --listen=[$(POD_IP)]:7000
@@ -213,7 +219,7 @@ spec:
           ports:
             - {name: node, containerPort: 7000}
             - {name: admin, containerPort: 9100}
-          resources: {requests: {cpu: "1", memory: 512Mi}}
+          resources: {requests: {cpu: "1", memory: 512Mi}, limits: {memory: 512Mi}}
           readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1}
           volumeMounts:
             - {name: config, mountPath: /etc/kvfleet}
