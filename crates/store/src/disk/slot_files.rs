@@ -12,7 +12,7 @@ use bytes::Bytes;
 use kvfleet_protocol::{Block, Timestamp};
 use nix::libc;
 use nix::sys::uio::pwritev;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::format::{
@@ -155,7 +155,13 @@ impl SlotFiles {
     }
 
     pub fn write(&self, job: &SsdWrite<Block>, sequence_number: u64) -> io::Result<()> {
-        self.preallocate_slots(job.first_slot + job.keys.len() as u32);
+        let slots = job.first_slot..job.first_slot + job.keys.len() as u32;
+        self.preallocate_slots(slots.end)?;
+        // A partial write would keep the volume's last bytes, which the other files need.
+        (self.write_slots(job, sequence_number)).inspect_err(|_| _ = self.erase(&slots))
+    }
+
+    fn write_slots(&self, job: &SsdWrite<Block>, sequence_number: u64) -> io::Result<()> {
         // Padding overwrites the end of a longer value, which no later erasure would reach.
         let get_padding_bytes = |block: &Block| self.slot_bytes - block.bytes.len();
         let padding = vec![
@@ -217,21 +223,26 @@ impl SlotFiles {
     }
 
     /// Allocates the data file in large steps, because direct writes that extend a file run one at a
-    /// time. If this fails, the write that follows reports why.
-    fn preallocate_slots(&self, slot_count: u32) {
+    /// time. A step takes at most half of the volume's free space, so that records can be written.
+    fn preallocate_slots(&self, slot_count: u32) -> io::Result<()> {
         let Some(allocated_bytes) = &self.allocated_bytes else {
-            return;
+            return Ok(());
         };
-        let end = (u64::from(slot_count) * self.slot_bytes as u64)
-            .next_multiple_of(PREALLOCATION_BYTES)
-            .min(u64::from(self.slot_count) * self.slot_bytes as u64);
+        let slot_bytes = self.slot_bytes as u64;
+        let required_bytes = u64::from(slot_count) * slot_bytes;
         // Held during the call, or concurrent writes would overtake it and extend the file.
         let mut allocated_bytes = allocated_bytes.lock().expect("no holder panics");
         let start = *allocated_bytes;
-        *allocated_bytes = start.max(end);
-        if start < end {
+        if start < required_bytes {
+            let volume = fstatvfs(&self.data_file)?;
+            let end = (required_bytes.next_multiple_of(PREALLOCATION_BYTES))
+                .min(u64::from(self.slot_count) * slot_bytes)
+                .min(start + volume.f_bavail * volume.f_frsize / 2);
+            // If this fails, the write that follows reports why.
             _ = fallocate(&self.data_file, FallocateFlags::empty(), start, end - start);
+            *allocated_bytes = end.max(required_bytes);
         }
+        Ok(())
     }
 
     /// Splits a job's `items`, one for each block, into the parts for one system call, each with its

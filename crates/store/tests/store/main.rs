@@ -8,4 +8,5 @@ mod operations;
 mod purge;
 mod recovery_fuzz;
 mod shares;
+mod small_volume;
 mod support;
