@@ -30,7 +30,7 @@ pub use parallel::choose_thread_count;
 pub use recovery::check_fault_run;
 pub use scenario::{PlantedBug, Scenario};
 pub use script::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, select_nodes};
-pub use search::{Objective, RunScenario, Search};
+pub use search::{Objective, RunScenario, Search, estimate_busy_workers};
 pub use seeds::{add_random_faults, generate_scenario};
 pub use simulation::run_simulation;
 pub use topology::{NodeIndex, Topology};

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use kvfleet_bench::{FleetSize, Report, WorkloadOptions};
 use kvfleet_config::Config;
-use kvfleet_sim::{FaultTrigger, Objective, Scenario, Search, Topology, run_simulation};
+use kvfleet_sim::{
+    FaultTrigger, Objective, Scenario, Search, Topology, estimate_busy_workers, run_simulation,
+};
 
 const OBJECTIVE: Objective = Objective {
     min_good: 0.97,
@@ -174,6 +176,17 @@ fn a_large_fleet_is_sized_on_a_model_and_confirmed_at_full_size() {
             .collect::<Vec<_>>(),
         [(1, false), (2, false)]
     );
+}
+
+#[test]
+fn a_large_fleet_that_passes_near_its_ceiling_needs_no_model() {
+    let scenario = create_scenario(1, Some(2800.0));
+    let run = &|scenario: &Scenario| create_report(scenario, true);
+    let report = Search { run, ..SEARCH }.find_fleet(&scenario).unwrap();
+    let [estimate, _] = estimate_busy_workers(&scenario).unwrap();
+    let headroom = f64::from(report.plan.fleet.prefill_workers) / estimate;
+    assert!((1.0..1.05).contains(&headroom), "{headroom}");
+    assert_eq!(report.search.unwrap().trials.len(), 2);
 }
 
 #[test]

@@ -16,7 +16,8 @@ use kvfleet_bench::{FleetSize, Report, ReportOptions, WorkloadOptions};
 use kvfleet_config::{Config, ConfigArgs, PolicyName};
 use kvfleet_sim::{
     FaultTarget, Objective, Scenario, ScriptedFault, Search, Topology, add_random_faults,
-    check_fault_run, choose_thread_count, generate_scenario, parse_share, run_simulation,
+    check_fault_run, choose_thread_count, estimate_busy_workers, generate_scenario, parse_share,
+    run_simulation,
 };
 use rayon::prelude::*;
 use tracing::subscriber::NoSubscriber;
@@ -227,7 +228,13 @@ fn run_scenarios(args: &Args) -> anyhow::Result<()> {
     };
     let reports = scenarios.par_iter().map(|scenario| match args.runs.find {
         Some(SearchTarget::Capacity) => search.find_capacity(scenario),
-        Some(SearchTarget::Fleet) => search.find_fleet(scenario),
+        Some(SearchTarget::Fleet) => {
+            let [prefill, decode] = estimate_busy_workers(scenario)?.map(f64::ceil);
+            progress.suspend(|| {
+                eprintln!("Estimate from the ceiling: about {prefill}+{decode} workers, before headroom. Simulating to confirm it.")
+            });
+            search.find_fleet(scenario)
+        }
         None => run(scenario),
     });
     let reports = reports.collect::<anyhow::Result<Vec<_>>>()?;

@@ -1,5 +1,6 @@
 //! Searches over simulations: the capacity of a fleet, and the fleet that a workload needs.
 
+mod fleet;
 mod grid;
 mod objective;
 mod steady_state;
@@ -7,11 +8,11 @@ mod steady_state;
 use std::iter::successors;
 
 use anyhow::{Context, ensure};
-use itertools::Itertools;
-use kvfleet_bench::{Ceiling, FleetSize, Report, SearchReport, SearchTrial, WorkloadName};
+use kvfleet_bench::{Ceiling, Report, SearchReport, SearchTrial, WorkloadName};
 use rayon::prelude::*;
 
 use crate::{Scenario, choose_thread_count};
+pub use fleet::estimate_busy_workers;
 use grid::{Axis, Point, SearchGrid};
 pub use objective::Objective;
 use steady_state::add_warm_up;
@@ -22,13 +23,8 @@ const LOAD_STEP: f64 = 1.005;
 const MIN_CEILING_SHARE: f64 = 0.01;
 /// A capacity search stops at this multiple of the ceiling, which only a lax objective reaches.
 const MAX_CEILING_SHARE: f64 = 20.0;
-/// The ratio between neighboring worker counts, before rounding.
-const WORKER_COUNT_STEP: f64 = 1.01;
-const MAX_WORKERS_PER_ROLE: f64 = 10_000.0;
 /// A search first covers up to this multiple of the resources that the ceiling needs.
 const FIRST_HEADROOM: f64 = 1.25;
-/// A search for a fleet over three times this size runs on a model of this many workers first.
-const MODEL_WORKER_COUNT: f64 = 80.0;
 /// Beyond this many workers for each core, fewer runs at a time save both time and memory.
 const WORKERS_PER_CORE: usize = 128;
 
@@ -86,21 +82,6 @@ fn multiply_load(scenario: &Scenario, factor: f64) -> Scenario {
     scenario
 }
 
-/// `counts` holds the prefill and the decode workers. Of an elastic fleet only their sum matters.
-fn resize_fleet(scenario: &Scenario, counts: &[f64]) -> Scenario {
-    let mut scenario = scenario.clone();
-    let fleet = match scenario.topology.get_fleet().is_elastic {
-        true => FleetSize::from_elastic_workers(counts.iter().sum::<f64>().ceil().max(2.0) as u32),
-        false => FleetSize {
-            prefill_workers: counts[0].ceil() as u32,
-            decode_workers: counts[1].ceil() as u32,
-            is_elastic: false,
-        },
-    };
-    scenario.topology.set_fleet(fleet);
-    scenario
-}
-
 /// Returns `None` for `random`, whose next seed is another workload.
 fn change_seed(scenario: &Scenario) -> Option<Scenario> {
     let mut scenario = scenario.clone();
@@ -140,79 +121,6 @@ impl Search<'_> {
             )
         };
         self.create_report("the highest load", trials, answer, &describe_answer)
-    }
-
-    /// Searches for the fewest workers that meet the objective.
-    pub fn find_fleet(&self, scenario: &Scenario) -> anyhow::Result<Report> {
-        let workload = &scenario.workload;
-        ensure!(
-            workload.rate.is_some() && workload.load_steps.is_empty() || workload.trace.is_some(),
-            "--find fleet needs --rate or --trace, because a load is relative to the fleet"
-        );
-        let (rate, min_counts) = count_busy_workers(scenario)?;
-        let steady_scenario = add_warm_up(scenario, rate)?;
-        let scale = MODEL_WORKER_COUNT / (min_counts[0] + min_counts[1]);
-        let mut trials = Vec::new();
-        let answer = if scale < 1.0 / 3.0 {
-            let model = add_warm_up(&multiply_load(scenario, scale), rate * scale)?;
-            let model_counts = min_counts.map(|count| count * scale);
-            let model_answer = self.search_fleets(&model, model_counts, false, &mut trials)?;
-            for trial in &mut trials {
-                trial.summary.is_scale_model = true;
-            }
-            match model_answer.map(|index| trials[index].report.plan.fleet) {
-                Some(fleet) => {
-                    let headroom = f64::from(fleet.get_worker_count()) / MODEL_WORKER_COUNT;
-                    let counts = match fleet.is_elastic {
-                        true => min_counts.map(|count| count * headroom),
-                        false => [fleet.prefill_workers, fleet.decode_workers]
-                            .map(|count| f64::from(count) / scale),
-                    };
-                    self.confirm_scaled_fleet(&steady_scenario, min_counts, counts, &mut trials)?
-                }
-                None => None,
-            }
-        } else {
-            self.search_fleets(&steady_scenario, min_counts, true, &mut trials)?
-        };
-        let describe_answer = |trial: &Trial| {
-            format!(
-                "{} for {:.1} requests/s, which keep {:.1}+{:.1} fully busy",
-                describe_fleet(&trial.report),
-                trial.report.offered_requests_per_second,
-                min_counts[0],
-                min_counts[1]
-            )
-        };
-        self.create_report("the fewest workers", trials, answer, &describe_answer)
-    }
-
-    fn search_fleets(
-        &self,
-        scenario: &Scenario,
-        min_counts: [f64; 2],
-        is_confirmed: bool,
-        trials: &mut Vec<Trial>,
-    ) -> anyhow::Result<Option<usize>> {
-        let (min_counts, first_count) = match scenario.topology.get_fleet().is_elastic {
-            true => (vec![min_counts[0] + min_counts[1]], 2.0),
-            false => (min_counts.to_vec(), 1.0),
-        };
-        let axes = min_counts.into_iter().map(|min_count| {
-            // A burst or a TTFT objective can need several times the mean, and a split needs 8.
-            let max_count = (min_count * 8.0 + 16.0).min(MAX_WORKERS_PER_ROLE);
-            let counts = successors(Some(first_count), |count| Some(count * WORKER_COUNT_STEP));
-            let counts = counts
-                .map(f64::round)
-                .take_while(|&count| count <= max_count);
-            Axis::new(
-                counts.dedup().collect(),
-                min_count,
-                min_count * FIRST_HEADROOM + 1.0,
-            )
-        });
-        let create_scenario = |counts: &[f64]| Ok(resize_fleet(scenario, counts));
-        self.search_grid(axes.collect(), &create_scenario, is_confirmed, trials)
     }
 
     /// Returns the index of the trial with the fewest resources that passed, on a second seed too
@@ -273,39 +181,6 @@ impl Search<'_> {
         }
     }
 
-    /// Runs fleets with growing shares of a model's headroom at full size, on two seeds, and
-    /// returns the index of the first trial whose fleet passed on both. A large fleet averages its
-    /// load better than its model, so half of the headroom often suffices.
-    fn confirm_scaled_fleet(
-        &self,
-        scenario: &Scenario,
-        min_counts: [f64; 2],
-        scaled_counts: [f64; 2],
-        trials: &mut Vec<Trial>,
-    ) -> anyhow::Result<Option<usize>> {
-        let create_scenarios = |share: &f64| {
-            let counts = [0, 1].map(|role| {
-                let headroom =
-                    (scaled_counts[role] - min_counts[role]).max(0.02 * min_counts[role]);
-                (scaled_counts[role] + (share - 1.0) * headroom).max(1.0)
-            });
-            let scenario = resize_fleet(scenario, &counts);
-            let second_scenario = change_seed(&scenario);
-            [scenario].into_iter().chain(second_scenario)
-        };
-        let seed_count = create_scenarios(&1.0).count();
-        let width = self.count_simultaneous_runs(&resize_fleet(scenario, &scaled_counts));
-        for shares in [0.5, 1.0, 1.5, 2.0, 3.0, 5.0].chunks((width / seed_count).clamp(1, 2)) {
-            let first_index = trials.len();
-            trials.extend(self.run_round(shares.iter().flat_map(create_scenarios).collect())?);
-            let mut fleets = trials[first_index..].chunks(seed_count);
-            if let Some(position) = fleets.position(|runs| runs.iter().all(Trial::has_passed)) {
-                return Ok(Some(first_index + position * seed_count));
-            }
-        }
-        Ok(None)
-    }
-
     fn count_simultaneous_runs(&self, scenario: &Scenario) -> usize {
         let worker_count = scenario.topology.get_workers().len();
         let cores_per_run = (self.thread_count).unwrap_or((worker_count / WORKERS_PER_CORE).max(1));
@@ -360,30 +235,4 @@ impl Search<'_> {
         });
         Ok(report)
     }
-}
-
-/// Returns the mean requests/s of `scenario`, and the prefill and decode workers that it keeps busy.
-fn count_busy_workers(scenario: &Scenario) -> anyhow::Result<(f64, [f64; 2])> {
-    let count_workers = |scenario: &Scenario| {
-        let (rate, ceiling) = measure_workload(scenario)?;
-        let total =
-            scenario.topology.get_workers().len() as f64 * rate / ceiling.fleet_requests_per_second;
-        let counts = [
-            ceiling.ideal_prefill_share,
-            1.0 - ceiling.ideal_prefill_share,
-        ]
-        .map(|share| share * total);
-        ensure!(
-            counts
-                .iter()
-                .all(|&count| count <= MAX_WORKERS_PER_ROLE / FIRST_HEADROOM),
-            "{rate:.0} requests/s keep {:.0}+{:.0} workers busy, but a search is limited to {MAX_WORKERS_PER_ROLE} of each role",
-            counts[0],
-            counts[1]
-        );
-        Ok((rate, counts))
-    };
-    // The hit ratio depends on the fleet's size, and the mix on the warm-up.
-    let (rate, counts) = count_workers(scenario)?;
-    count_workers(&add_warm_up(&resize_fleet(scenario, &counts), rate)?)
 }
