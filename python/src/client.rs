@@ -26,7 +26,15 @@ fn convert_error(error: kvfleet_client::PoolError) -> PyErr {
         Rejected { .. } => RejectedError::new_err(message),
         Unavailable(_) => UnavailableError::new_err(message),
         NotStored { .. } => NotStoredError::new_err(message),
+        Interrupted => Python::attach(PyErr::fetch),
     }
+}
+
+/// Returns whether a handler raised an exception, which stays set for [`convert_error`].
+fn run_signal_handlers() -> bool {
+    let run_handlers =
+        |python: Python<'_>| (python.check_signals()).map_err(|error| error.restore(python));
+    Python::try_attach(run_handlers) == Some(Err(()))
 }
 
 #[derive(FromPyObject)]
@@ -91,6 +99,7 @@ impl PoolClient {
             timeout: timeout.map_or(Ok(defaults.timeout), convert_timeout)?,
             zero_copy: zero_copy.unwrap_or(defaults.zero_copy),
             deprioritize_bulk: deprioritize_bulk.unwrap_or(defaults.deprioritize_bulk),
+            is_interrupted: Some(run_signal_handlers),
             ..defaults
         };
         let client = python.detach(|| kvfleet_client::PoolClient::connect(options));

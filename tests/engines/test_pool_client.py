@@ -4,14 +4,17 @@ import array
 import ctypes
 import mmap
 import os
+import signal
 import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import kvfleet
 import numpy as np
 import pytest
 import torch
-from harness import Cluster, find_free_port
+from harness import Cluster, find_free_port, pause_processes
 
 
 @pytest.fixture(scope="module")
@@ -130,3 +133,43 @@ def test_a_forked_child_gets_an_error(client: kvfleet.PoolClient) -> None:
             os._exit(1)
     assert os.waitpid(child_id, 0)[1] == 0
     assert client.lookup(["fork"]) == 0
+
+
+@pytest.mark.parametrize(
+    ("method", "roles"),
+    [
+        ("get", ("prefill", "decode")),
+        ("put", ("scheduler",)),
+        ("lookup", ("scheduler",)),
+        ("connect", ("scheduler",)),
+    ],
+)
+def test_ctrl_c_ends_a_blocked_call(
+    pool: Cluster, method: str, roles: tuple[str, ...]
+) -> None:
+    client = kvfleet.PoolClient(pool.get_schedulers(), timeout=600)
+    keys, values = ["interrupted"], [bytearray(8)]
+    if method == "get":
+        client.put(keys, 0, values)
+    calls = {
+        "get": lambda: client.get(keys, 0, values),
+        "put": lambda: client.put(keys, 0, values),
+        "lookup": lambda: client.lookup(keys),
+        "connect": lambda: kvfleet.PoolClient(pool.get_schedulers(), timeout=600),
+    }
+    # A shell starts background jobs with SIGINT ignored.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with ExitStack() as pause:
+        pause.enter_context(
+            pause_processes([node["pid"] for node in pool.get_nodes(*roles)])
+        )
+        has_resumed = threading.Event()
+        pause.callback(has_resumed.set)
+        watchdog = threading.Timer(20, pause.close)
+        watchdog.start()
+        with pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.1, os.kill, [os.getpid(), signal.SIGINT]).start()
+            calls[method]()
+        watchdog.cancel()
+        assert not has_resumed.is_set()
+    assert client.lookup(["absent"]) == 0

@@ -39,6 +39,9 @@ pub struct PoolClientOptions {
     /// such calls fall to a third of their speed beside busy threads. Turn it on where small calls
     /// must stay fast beside large ones (journal/small-transfers.md).
     pub deprioritize_bulk: bool,
+    /// A blocked call runs this on the caller's thread every 50 ms. If it returns true, the call
+    /// ends with [`PoolError::Interrupted`].
+    pub is_interrupted: Option<fn() -> bool>,
 }
 
 impl PoolClientOptions {
@@ -53,6 +56,7 @@ impl PoolClientOptions {
             timeout: Duration::from_secs(1),
             zero_copy: true,
             deprioritize_bulk: false,
+            is_interrupted: None,
         }
     }
 }
@@ -81,6 +85,9 @@ pub enum PoolError {
         value_bytes: usize,
         buffer_bytes: usize,
     },
+    /// Values of the call may have been stored, and its buffers have unspecified contents.
+    #[error("the call was interrupted")]
+    Interrupted,
 }
 
 /// Stores and reads chains of values. A value is identified by its key and all keys before it.
@@ -92,6 +99,7 @@ pub struct PoolClient {
     bulk_threads: TransferThreads,
     directory: Directory,
     tenant: String,
+    is_interrupted: Option<fn() -> bool>,
     timeout: Duration,
 }
 
@@ -130,13 +138,15 @@ impl PoolClient {
             false => || {},
         })?;
         let directory = Directory::new(options.schedulers, options.timeout);
-        let tenant = interactive_threads
-            .run_operation(async |_| directory.authenticate(&connector, &handshake).await)?;
+        let tenant = interactive_threads.run_call(options.is_interrupted, |threads| {
+            threads.run_operation(async |_| directory.authenticate(&connector, &handshake).await)
+        })?;
         Ok(Self {
             interactive_threads,
             bulk_threads,
             directory,
             tenant,
+            is_interrupted: options.is_interrupted,
             timeout: options.timeout,
         })
     }
@@ -172,7 +182,9 @@ impl PoolClient {
             )));
         }
         let threads = self.select_threads(values.iter().map(|value| count_bytes(value)).sum());
-        threads.install(|| self.put_values(threads, &hashed, first_index, &values))
+        threads.run_call(self.is_interrupted, |threads| {
+            self.put_values(threads, &hashed, first_index, &values)
+        })
     }
 
     /// Returns the number of leading `keys` whose values are cached. It is a hint: a value may be
@@ -181,7 +193,11 @@ impl PoolClient {
         let hashed = self.hash_keys(keys, 0, keys.len())?;
         let holders = self
             .interactive_threads
-            .run_operation(async |client| self.directory.locate_values(client, &hashed).await)?;
+            .run_call(self.is_interrupted, |threads| {
+                threads.run_operation(async |client| {
+                    self.directory.locate_values(client, &hashed).await
+                })
+            })?;
         Ok(holders
             .iter()
             .take_while(|holders| !holders.is_empty())
@@ -211,7 +227,9 @@ impl PoolClient {
         let hashed = self.hash_keys(keys, first_index, buffers.len())?;
         let buffers: Vec<_> = buffers.iter_mut().map(AsMut::as_mut).collect();
         let threads = self.select_threads(buffers.iter().map(|buffer| count_bytes(buffer)).sum());
-        threads.install(|| self.get_values(threads, &hashed, first_index, buffers))
+        threads.run_call(self.is_interrupted, |threads| {
+            self.get_values(threads, &hashed, first_index, buffers)
+        })
     }
 
     fn select_threads(&self, byte_count: usize) -> &TransferThreads {

@@ -4,12 +4,18 @@
 //! that reads it directly.
 
 use std::io;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
 use rayon::ThreadPool;
 use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 use tokio::runtime::{Builder, Runtime};
+use tokio_util::sync::CancellationToken;
 
+use super::PoolError;
+
+const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_IDLE_CONNECTIONS_PER_THREAD: usize = 32;
 
 pub(super) struct TransferThreads {
@@ -49,39 +55,71 @@ impl TransferThreads {
         Ok(Self { pool, contexts })
     }
 
-    pub fn get_thread_count(&self) -> usize {
-        self.contexts.len()
+    /// Runs `steps` on a thread of the pool, so that they need no further thread switch. It returns
+    /// only after every operation has ended, since operations borrow the caller's memory.
+    pub fn run_call<T: Send>(
+        &self,
+        is_interrupted: Option<fn() -> bool>,
+        steps: impl FnOnce(&CallThreads) -> Result<T, PoolError> + Send,
+    ) -> Result<T, PoolError> {
+        let call = &CallThreads {
+            threads: self,
+            cancellation: CancellationToken::new(),
+        };
+        let Some(is_interrupted) = is_interrupted else {
+            return self.pool.install(|| steps(call));
+        };
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.pool.in_place_scope(|scope| {
+            scope.spawn(move |_| drop(sender.send(steps(call))));
+            loop {
+                match receiver.recv_timeout(INTERRUPT_POLL_INTERVAL) {
+                    Ok(result) => return result,
+                    Err(RecvTimeoutError::Timeout) if !is_interrupted() => {}
+                    // If `steps` panicked, the scope resumes the panic.
+                    Err(_) => {
+                        call.cancellation.cancel();
+                        return Err(PoolError::Interrupted);
+                    }
+                }
+            }
+        })
     }
+}
 
-    /// Runs `call` on a thread of the pool, so that its steps need no further thread switch.
-    pub fn install<T: Send>(&self, call: impl FnOnce() -> T + Send) -> T {
-        self.pool.install(call)
+/// The threads as one call uses them. Its operations are cancelled together.
+pub(super) struct CallThreads<'a> {
+    threads: &'a TransferThreads,
+    cancellation: CancellationToken,
+}
+
+impl CallThreads<'_> {
+    pub fn get_thread_count(&self) -> usize {
+        self.threads.contexts.len()
     }
 
     /// Runs `operation` on an idle thread.
     pub fn run_operation<T: Send>(
         &self,
-        operation: impl AsyncFnOnce(&DataClient) -> T + Send,
-    ) -> T {
-        self.pool.install(|| {
-            let index = self
-                .pool
-                .current_thread_index()
-                .expect("this is a thread of the pool");
-            let (client, runtime) = &self.contexts[index];
-            runtime.block_on(operation(client))
+        operation: impl AsyncFnOnce(&DataClient) -> Result<T, PoolError> + Send,
+    ) -> Result<T, PoolError> {
+        let TransferThreads { pool, contexts } = self.threads;
+        pool.install(|| {
+            let index = (pool.current_thread_index()).expect("this is a thread of the pool");
+            let (client, runtime) = &contexts[index];
+            let result = runtime.block_on(self.cancellation.run_until_cancelled(operation(client)));
+            result.unwrap_or(Err(PoolError::Interrupted))
         })
     }
 
     /// Runs `operation` for all `items` in parallel, and returns the first error.
-    pub fn run_for_each<I: Send, E: Send>(
+    pub fn run_for_each<I: Send>(
         &self,
         items: Vec<I>,
-        operation: impl AsyncFn(&DataClient, I) -> Result<(), E> + Sync,
-    ) -> Result<(), E> {
+        operation: impl AsyncFn(&DataClient, I) -> Result<(), PoolError> + Sync,
+    ) -> Result<(), PoolError> {
         let run_item = |item| self.run_operation(async |client| operation(client, item).await);
-        self.pool
-            .install(|| items.into_par_iter().with_max_len(1).try_for_each(run_item))
+        (self.threads.pool).install(|| items.into_par_iter().with_max_len(1).try_for_each(run_item))
     }
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 use tokio::time::timeout;
 
-use super::threads::TransferThreads;
+use super::threads::CallThreads;
 use super::{HashedKeys, PoolClient, PoolError, count_bytes};
 
 /// A call is divided evenly among the threads, within these bounds for a batch.
@@ -51,7 +51,7 @@ impl Destination<'_, '_> {
 impl PoolClient {
     pub(super) fn put_values(
         &self,
-        threads: &TransferThreads,
+        threads: &CallThreads,
         keys: &HashedKeys,
         first_index: usize,
         values: &[&[&[u8]]],
@@ -102,7 +102,7 @@ impl PoolClient {
 
     pub(super) fn get_values(
         &self,
-        threads: &TransferThreads,
+        threads: &CallThreads,
         keys: &HashedKeys,
         first_index: usize,
         buffers: Vec<&mut [&mut [u8]]>,
