@@ -11,14 +11,11 @@ use tokio::process::Child;
 use tokio::time::{Duration, sleep, timeout};
 
 use super::addresses::AddressReservations;
+use super::devices::assign_devices;
 use super::manifest::EngineEntry;
 use super::{LocalCluster, STOP_TIMEOUT};
 
 const READINESS_INTERVAL: Duration = Duration::from_millis(500);
-/// In GiB. Without it, each of vLLM's CPU engines takes most of the machine's memory.
-const DEFAULT_CPU_CACHE_SPACE: &str = "2";
-/// One core in this many is left to the nodes and to vLLM's API and scheduler processes.
-const RESERVED_CORE_DIVISOR: usize = 8;
 
 /// A server and its child processes, which are killed when this is dropped.
 struct ProcessGroup {
@@ -143,48 +140,4 @@ impl LocalEngines {
         });
         futures::future::join_all(exits).await;
     }
-}
-
-/// Returns the `NAME=VALUE` settings that give the engine `index` its own GPU, or its own cores.
-fn assign_devices(
-    index: usize,
-    engine_count: usize,
-    flags: &[String],
-) -> anyhow::Result<Vec<String>> {
-    let gpu = match std::env::var("CUDA_VISIBLE_DEVICES") {
-        Ok(list) => list
-            .split(',')
-            .cycle()
-            .nth(index)
-            .unwrap_or_default()
-            .to_owned(),
-        Err(_) => index.to_string(),
-    };
-    let affinity = rustix::thread::sched_getaffinity(None)?;
-    let cores = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| affinity.is_set(core));
-    let cores = select_cores(&cores.collect::<Vec<_>>(), index, engine_count);
-    let mut settings = vec![
-        format!("CUDA_VISIBLE_DEVICES={gpu}"),
-        format!("VLLM_CPU_OMP_THREADS_BIND={}", cores.join(",")),
-    ];
-    let has_cache_size = std::env::var_os("VLLM_CPU_KVCACHE_SPACE").is_some()
-        || flags
-            .iter()
-            .any(|flag| flag.starts_with("--kv-cache-memory"));
-    if !has_cache_size {
-        settings.push(format!("VLLM_CPU_KVCACHE_SPACE={DEFAULT_CPU_CACHE_SPACE}"));
-    }
-    Ok(settings)
-}
-
-/// Engines share a core only if there are fewer cores than engines.
-fn select_cores(cores: &[usize], index: usize, engine_count: usize) -> Vec<String> {
-    let cores = &cores[cores.len() / RESERVED_CORE_DIVISOR..];
-    let core_count = (cores.len() / engine_count).max(1);
-    let selected = cores
-        .iter()
-        .cycle()
-        .skip(index * core_count)
-        .take(core_count);
-    selected.map(ToString::to_string).collect()
 }

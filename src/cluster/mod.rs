@@ -1,6 +1,7 @@
 //! A cluster of child processes on this machine.
 
 mod addresses;
+mod devices;
 mod engines;
 mod large_fleet;
 mod layout;
