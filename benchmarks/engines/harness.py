@@ -226,6 +226,7 @@ def start_engines(
     cache_blocks: int = 256,
     flags: Sequence[object] = (),
     environment: Mapping[str, str] | None = None,
+    model: Path | None = None,
 ) -> Iterator[list[Engine]]:
     """Start one vLLM server for each of `connector_configs`, where None is no connector."""
     with ExitStack() as stack:
@@ -236,7 +237,7 @@ def start_engines(
                 *(
                     "vllm",
                     "serve",
-                    download_model(),
+                    model or download_model(),
                     "--host",
                     "127.0.0.1",
                     "--port",
@@ -348,6 +349,7 @@ def start_vllm_cluster(
     *flags: object,
     cache_blocks: int = 256,
     engine_flags: Sequence[object] = (),
+    model: Path | None = None,
 ) -> AbstractContextManager[Cluster]:
     return start_cluster(
         directory,
@@ -355,7 +357,7 @@ def start_vllm_cluster(
             "--engine",
             "vllm",
             "--model",
-            download_model(),
+            model or download_model(),
             *flags,
             "--",
             *ENGINE_FLAGS,
