@@ -100,3 +100,17 @@ pub enum Message {
     Deletion(Box<DeletionMessage>),
     Handover(Box<HandoverMessage>),
 }
+
+impl Message {
+    /// Returns whether the message may be lost on a connection that stays open. Nothing waits for
+    /// such a message, so a backlogged connection drops it to keep room for the others.
+    pub fn is_droppable(&self) -> bool {
+        matches!(
+            self,
+            Self::PoolOrder(_)
+                | Self::PlanShared(..)
+                | Self::Preconnect { .. }
+                | Self::Probe { .. }
+        )
+    }
+}

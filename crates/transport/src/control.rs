@@ -22,6 +22,8 @@ use crate::socket::enable_failure_detection;
 const MAX_QUEUED_MESSAGES: usize = 1 << 17;
 /// Encoded bytes that the socket has not accepted when another message is sent.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// Droppable messages are dropped beyond this part of either queue, so that they never fill it.
+pub(crate) const DROPPABLE_QUEUE_DIVISOR: usize = 4;
 /// The time that a connection closed by this node has to deliver what is queued.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -171,7 +173,14 @@ impl ControlTask {
                 )));
             }
             for message in batch.drain(..) {
-                self.connection.queue_frame(&message)?;
+                let queued_bytes = self.connection.get_queued_byte_count();
+                if message.is_droppable()
+                    && queued_bytes > MAX_QUEUED_BYTES / DROPPABLE_QUEUE_DIVISOR
+                {
+                    self.shared.metrics.dropped_messages.inc();
+                } else {
+                    self.connection.queue_frame(&message)?;
+                }
             }
         }
         Poll::Ready(Ok(()))

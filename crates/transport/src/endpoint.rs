@@ -15,7 +15,9 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::control::{ConnectionId, ControlContext, ControlEvent, OpenedConnection, Origin};
+use crate::control::{
+    ConnectionId, ControlContext, ControlEvent, DROPPABLE_QUEUE_DIVISOR, OpenedConnection, Origin,
+};
 use crate::credentials::Credentials;
 use crate::data_client::DataClient;
 use crate::dialer::{DialerContext, Target, run_dialer};
@@ -285,15 +287,7 @@ impl Endpoint {
     /// Never blocks.
     pub fn execute(&mut self, command: NetworkCommand) {
         match command {
-            NetworkCommand::Send(peer, message) => {
-                if let Some(connection) = self.connections.get(&peer)
-                    && let Err(TrySendError::Full(_)) = connection.outgoing.try_send(message)
-                {
-                    tracing::warn!(%peer, "closing a control connection whose send queue is full");
-                    self.dialer_context.control.metrics.send_overflows.inc();
-                    self.close_connection(peer);
-                }
-            }
+            NetworkCommand::Send(peer, message) => self.send_message(peer, message),
             NetworkCommand::Dial(peer) => {
                 if let Entry::Vacant(entry) = self.dialers.entry(peer) {
                     let dialer = run_dialer(Target::Node(peer), self.dialer_context.clone());
@@ -305,6 +299,23 @@ impl Endpoint {
                 self.close_connection(peer);
             }
             NetworkCommand::Reset(peer) => self.close_connection(peer),
+        }
+    }
+
+    fn send_message(&mut self, peer: NodeId, message: Message) {
+        let Some(PeerConnection { outgoing, .. }) = self.connections.get(&peer) else {
+            return;
+        };
+        let (metrics, limit) = (
+            &self.dialer_context.control.metrics,
+            outgoing.max_capacity(),
+        );
+        if message.is_droppable() && limit - outgoing.capacity() > limit / DROPPABLE_QUEUE_DIVISOR {
+            metrics.dropped_messages.inc();
+        } else if let Err(TrySendError::Full(_)) = outgoing.try_send(message) {
+            tracing::warn!(%peer, "closing a control connection whose send queue is full");
+            metrics.send_overflows.inc();
+            self.close_connection(peer);
         }
     }
 

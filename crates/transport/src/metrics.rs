@@ -10,6 +10,7 @@ pub(crate) struct ControlMetrics {
     pub shared_fetch_connections: Gauge,
     pub disconnects: Counter,
     pub send_overflows: Counter,
+    pub dropped_messages: Counter,
     pub handshake_failures: Counter,
 }
 
@@ -29,6 +30,11 @@ impl ControlMetrics {
             "kvfleet_control_send_overflows",
             "Peers disconnected because their send queue was full",
             self.send_overflows.clone(),
+        );
+        registry.register(
+            "kvfleet_control_dropped_messages",
+            "Pool orders and other hints that were dropped because their connection was backlogged",
+            self.dropped_messages.clone(),
         );
         registry.register(
             "kvfleet_handshake_failures",

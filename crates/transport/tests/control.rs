@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use common::*;
 use kvfleet_config::Config;
-use kvfleet_protocol::{MembershipUpdate, Message, NetworkCommand, NetworkEvent, Role};
-use kvfleet_transport::{Endpoint, HandshakeRequest, bind_listener};
+use kvfleet_protocol::{
+    BlockKey, MAX_FRAME_BYTES, MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId,
+    PoolOrder, Role,
+};
+use kvfleet_transport::{Connection, Endpoint, HandshakeRequest, bind_listener};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -160,8 +163,8 @@ async fn only_a_confirmed_connection_replaces_the_current_one() {
     expect_ping(&mut scheduler, 2).await;
 }
 
-#[tokio::test]
-async fn a_peer_that_does_not_read_is_disconnected() {
+/// Returns a scheduler, its peer's id, and the peer's connection, which no task reads.
+async fn connect_idle_peer() -> (Endpoint, NodeId, Connection) {
     let config = Config::default();
     let mut scheduler = bind_endpoint(&config, Role::Scheduler, &[]).await;
     let gateway = bind_endpoint(&config, Role::Gateway, &[]).await;
@@ -179,7 +182,42 @@ async fn a_peer_that_does_not_read_is_disconnected() {
     connection.queue_frame(&()).unwrap();
     connection.flush().await.unwrap();
     expect_connected(&mut scheduler).await;
+    (scheduler, peer, connection)
+}
 
+#[tokio::test]
+async fn excess_orders_are_dropped_and_their_connection_stays_open() {
+    // The first case exceeds the limit on bytes, and the second the limit on messages.
+    for (block_count, order_count) in [(6000, 300), (0, 140_000)] {
+        let (mut scheduler, peer, mut connection) = connect_idle_peer().await;
+        let order = Message::PoolOrder(Box::new(PoolOrder::Drop {
+            chain: vec![BlockKey::from_bits(u128::MAX); block_count].into(),
+            blocks: 0..0,
+            includes_home: false,
+        }));
+        for value in 0..3 {
+            for _ in 0..order_count {
+                scheduler.execute(NetworkCommand::Send(peer, order.clone()));
+            }
+            scheduler.execute(NetworkCommand::Send(peer, Message::Ping(value)));
+            tokio::task::yield_now().await;
+        }
+        let (mut ping_count, mut received_order_count) = (0, 0);
+        while ping_count < 3 {
+            let frame = timeout(TEST_TIMEOUT, connection.read_frame(MAX_FRAME_BYTES));
+            match frame.await.unwrap().unwrap() {
+                Message::Ping(_) => ping_count += 1,
+                _ => received_order_count += 1,
+            }
+        }
+        assert!((1..3 * order_count).contains(&received_order_count));
+        assert!(scheduler.try_receive().is_none());
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_does_not_read_is_disconnected() {
+    let (mut scheduler, peer, _connection) = connect_idle_peer().await;
     // Each message has about 1 MB.
     let update = MembershipUpdate {
         added: vec![peer; 90_000],
