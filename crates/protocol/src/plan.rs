@@ -32,7 +32,8 @@ pub struct PlanRequest {
     /// What is left of the request's deadline.
     pub deadline_after: Duration,
     /// The request was admitted earlier, so load shedding does not apply to it.
-    pub is_resumed: bool,
+    #[serde(rename = "is_resumed")]
+    pub is_admitted: bool,
     /// The request was admitted before it had workers. It is never refused, and is placed like a
     /// new one.
     #[serde(default)]
@@ -47,6 +48,11 @@ pub struct PlanRequest {
 }
 
 impl PlanRequest {
+    /// Returns whether the request continues after the loss of an attempt that had started.
+    pub fn is_resumed(&self) -> bool {
+        self.is_admitted && !self.is_credited
+    }
+
     pub fn get_owner(&self) -> BlockOwner {
         let (tenant, salt) = (self.tenant, self.salt);
         BlockOwner {
@@ -125,6 +131,8 @@ pub enum RefusalReason {
     OverFairShare,
     /// The answer cannot end before the deadline.
     DeadlineTooShort,
+    /// Plan requests arrive faster than the scheduler decides them. Only for new requests.
+    SchedulerOverload,
     #[serde(other)]
     PrefillOverload,
 }
@@ -137,6 +145,7 @@ impl RefusalReason {
             Self::DecodeOverload => "decode_overload",
             Self::OverFairShare => "over_fair_share",
             Self::DeadlineTooShort => "deadline_too_short",
+            Self::SchedulerOverload => "scheduler_overload",
         }
     }
 }
@@ -199,6 +208,9 @@ pub enum PoolOrder {
     Copy {
         chain: Chain,
         step: FetchStep,
+        /// More steps of the same kind. They share the order because a chain can have megabytes.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        further_steps: Vec<FetchStep>,
         retention: Retention,
         #[serde(default)]
         owner: BlockOwner,

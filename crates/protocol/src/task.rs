@@ -22,7 +22,8 @@ pub struct Reservation {
     /// Everything that the attempt holds on the worker expires after this time.
     pub deadline_after: Duration,
     /// The request was admitted earlier, so the worker takes it if it fits at all.
-    pub is_resumed: bool,
+    #[serde(rename = "is_resumed")]
+    pub is_admitted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -97,7 +97,7 @@ impl Corrupter {
         self.corrupt_limits(&mut request.limits);
         self.corrupt_durations([&mut request.first_token_budget, &mut request.deadline_after]);
         self.replace(&mut request.priority, &[i64::MIN, i64::MAX]);
-        self.replace(&mut request.is_resumed, &[true]);
+        self.replace(&mut request.is_admitted, &[true]);
         let first_key = request.chain.first().copied();
         for key in Arc::make_mut(&mut request.chain).iter_mut().step_by(12) {
             self.replace(key, first_key.as_slice());

@@ -49,11 +49,8 @@ impl Refusal {
     /// Returns the `error.code` and metric label.
     pub fn as_str(self) -> &'static str {
         match self {
-            Self::Scheduler(RefusalReason::PrefillOverload) => "prefill_overload",
-            Self::Scheduler(RefusalReason::DecodeOverload) => "decode_overload",
-            Self::Scheduler(RefusalReason::OverFairShare) => "over_fair_share",
-            Self::Scheduler(RefusalReason::DeadlineTooShort) => "deadline_too_short",
-            Self::Scheduler(RefusalReason::Unavailable) | Self::Unavailable => "unavailable",
+            Self::Scheduler(reason) => reason.as_str(),
+            Self::Unavailable => "unavailable",
             Self::WorkersBusy => "workers_busy",
             Self::GatewayOverload => "gateway_overload",
             Self::Draining => "draining",

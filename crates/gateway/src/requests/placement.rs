@@ -52,7 +52,7 @@ impl<C> RequestManager<C> {
             limits: submission.limits.subtract_tokens(request.attempt_offset),
             first_token_budget,
             deadline_after: request.get_failure_time() - now,
-            is_resumed: request.is_admitted,
+            is_admitted: request.is_admitted,
             is_credited: request.is_admitted && request.started_attempt_count == 0,
             round_trip: self.round_trip.get_mean(),
             excluded_workers: self.workers.get_excluded_workers().to_vec(),
@@ -139,7 +139,7 @@ impl<C> RequestManager<C> {
                 }
             }
             // The scheduler did not know that the request has been admitted on credit since.
-            Err(_) if request.is_admitted && !placement.plan_request.is_resumed => {
+            Err(_) if request.is_admitted && !placement.plan_request.is_admitted => {
                 self.abandon_attempt(now, slot);
                 self.request_plan(now, slot);
             }
@@ -169,7 +169,7 @@ impl<C> RequestManager<C> {
             plan: plan.clone(),
             limits: placement.plan_request.limits,
             deadline_after,
-            is_resumed: request.is_admitted,
+            is_admitted: request.is_admitted,
         };
         let timeout_at = if request.is_admitted {
             now + self.round_trip.get_admitted_reply_timeout()

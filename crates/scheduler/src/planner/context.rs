@@ -253,7 +253,7 @@ impl PlanContext<'_> {
 
     /// Returns whether the request continues after a failure, and so has a stalled stream.
     pub fn is_stalled(&self) -> bool {
-        self.request.is_resumed && !self.request.is_credited
+        self.request.is_resumed()
     }
 
     pub fn get_local_blocks(&self, worker: WorkerIndex) -> LocalBlocks {

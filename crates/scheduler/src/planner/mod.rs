@@ -258,7 +258,7 @@ impl Planner {
                 if let Some(booking) = self.bookings.get_mut(request.attempt) {
                     let (now, budget_seconds) =
                         (now.as_secs_f64(), explanation.first_token_budget_seconds);
-                    booking.prediction = (!request.is_resumed).then(|| Prediction {
+                    booking.prediction = (!request.is_admitted).then(|| Prediction {
                         first_token_time: now + plan.predicted_first_token_after.as_secs_f64(),
                         latest_time: now + f64::from(budget_seconds),
                     });

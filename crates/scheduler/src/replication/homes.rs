@@ -93,7 +93,7 @@ impl HomeDirectory {
     ) -> Stripes {
         let mut stripes = Stripes::new();
         // The sources of a resumed request's earlier orders may have failed.
-        let order_time = if request.is_resumed {
+        let order_time = if request.is_admitted {
             Timestamp::MAX
         } else {
             now

@@ -73,9 +73,26 @@ impl OrderQueue {
         retention: Retention,
         (owner, idle_for): (BlockOwner, Duration),
     ) {
+        // The orders for one chain are queued together, with one owner and idle time.
+        for (queued_worker, order) in self.0.iter_mut().rev() {
+            match order {
+                PoolOrder::Copy {
+                    chain: queued_chain,
+                    further_steps,
+                    retention: queued_retention,
+                    ..
+                } if Chain::ptr_eq(queued_chain, chain) => {
+                    if (*queued_worker, *queued_retention) == (worker, retention) {
+                        return further_steps.push(step);
+                    }
+                }
+                _ => break,
+            }
+        }
         let order = PoolOrder::Copy {
             chain: chain.clone(),
             step,
+            further_steps: Vec::new(),
             retention,
             owner,
             idle_for,

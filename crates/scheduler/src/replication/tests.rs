@@ -96,7 +96,7 @@ impl Fixture {
             },
             first_token_budget: Duration::from_secs(2),
             deadline_after: Duration::from_secs(100),
-            is_resumed: false,
+            is_admitted: false,
             is_credited: false,
             salt: 0,
             deletion_epoch: 0,
@@ -179,15 +179,20 @@ impl Fixture {
     fn take_orders(&mut self) -> Vec<Order> {
         let orders = std::iter::from_fn(|| self.pool.poll_order());
         orders
-            .map(|(worker, order)| match order {
+            .flat_map(|(worker, order)| match order {
                 PoolOrder::Copy {
-                    step, retention, ..
-                } => Order::Copy(worker, step, retention),
+                    step,
+                    further_steps,
+                    retention,
+                    ..
+                } => ([step].into_iter().chain(further_steps))
+                    .map(|step| Order::Copy(worker, step, retention))
+                    .collect(),
                 PoolOrder::Drop {
                     blocks,
                     includes_home,
                     ..
-                } => Order::Drop(worker, blocks, includes_home),
+                } => vec![Order::Drop(worker, blocks, includes_home)],
             })
             .collect()
     }
@@ -450,4 +455,13 @@ fn puts_are_spread_in_proportion_to_capacity_and_find_the_last_worker() {
     let homes = keys.iter().map(|&key| fixture.pool.select_home(key));
     let count = homes.filter(|&home| home == Some(get_node_id(0))).count();
     assert!((900..1100).contains(&count), "{count}");
+}
+
+#[test]
+fn a_worker_gets_one_order_for_all_of_its_stripes_of_a_chain() {
+    let mut fixture = Fixture::new(4);
+    let attempt = fixture.prepare_request(&extend_chain(&[], 1, 6000));
+    fixture.pool.handle_admitted(fixture.now, attempt);
+    // Two workers are not participants and get homes. One gets the decode worker's backups.
+    assert_eq!(std::iter::from_fn(|| fixture.pool.poll_order()).count(), 3);
 }

@@ -115,6 +115,7 @@ fn describe_reason(reason: RefusalReason, explanation: Option<Explanation>) -> &
             }
         },
         RefusalReason::DeadlineTooShort => "the answer could not end before its deadline",
+        RefusalReason::SchedulerOverload => "requests arrived faster than it could plan them",
     }
 }
 
@@ -167,7 +168,7 @@ impl DecisionLog {
             prompt_tokens: request.prompt_tokens,
             max_tokens: request.limits.max_tokens,
             priority: request.priority,
-            is_resumed: request.is_resumed,
+            is_resumed: request.is_resumed(),
             result,
             explanation,
         });

@@ -50,23 +50,31 @@ impl Copies {
             PoolOrder::Copy {
                 chain,
                 step,
+                further_steps,
                 retention,
                 owner,
                 idle_for,
-            } if is_within_chain(&step.blocks, &chain) => {
+            } if ([&step].into_iter().chain(&further_steps))
+                .all(|step| is_within_chain(&step.blocks, &chain)) =>
+            {
                 if storage.store.get_deletion_log().is_covered(Some(owner)) {
                     return;
                 }
                 let used_at = now - idle_for;
-                (storage.store).retain(used_at, &chain, step.blocks.clone(), retention);
-                if !step.sources.is_empty() && self.can_start_copy(storage) {
+                for step in [step].into_iter().chain(further_steps) {
+                    (storage.store).retain(used_at, &chain, step.blocks.clone(), retention);
+                    if step.sources.is_empty() || !self.can_start_copy(storage) {
+                        continue;
+                    }
                     let needs_dram =
                         retention != Retention::Home || step.sources.contains(&settings.id);
-                    let options = create_order_options(now, chain, step, retention, owner, used_at);
+                    let options =
+                        create_order_options(now, chain.clone(), step, retention, owner, used_at);
                     let (id, shortfall) = acquirer.insert_entry(now, storage, options, needs_dram);
                     let byte_count = settings.get_byte_count(shortfall.unexpected.count_blocks());
                     if !acquirer.reserve_dram(now, storage, id, byte_count) {
-                        return acquirer.remove_entry(now, storage, id);
+                        acquirer.remove_entry(now, storage, id);
+                        continue;
                     }
                     acquirer.start_entry(id, false);
                     self.add_copy(now, id);

@@ -131,7 +131,7 @@ impl Attempt {
 
     /// Returns whether the worker rejects the attempt for its load.
     pub fn is_rejectable(&self) -> bool {
-        self.is_admission_checked() && !self.reservation.is_resumed
+        self.is_admission_checked() && !self.reservation.is_admitted
     }
 
     pub fn create_acquisition_options(&self, now: Timestamp) -> AcquisitionOptions {

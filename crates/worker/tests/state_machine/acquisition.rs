@@ -20,14 +20,17 @@ pub fn create_reader(prefill: usize, sources: &[usize], decode: usize) -> Reques
 }
 
 fn order_copy(cluster: &mut Cluster, worker: usize, blocks: BlockRange, source: usize) {
+    let middle = blocks.start.midpoint(blocks.end);
+    let [step, second_step] = [blocks.start..middle, middle..blocks.end].map(|blocks| FetchStep {
+        blocks,
+        sources: [to_node_id(source)].into_iter().collect(),
+    });
     let order = PoolOrder::Copy {
         owner: BlockOwner::default(),
         idle_for: Default::default(),
         chain: cluster.build_prompt(&create_tokens(1, 51_300)).chain,
-        step: FetchStep {
-            blocks,
-            sources: [to_node_id(source)].into_iter().collect(),
-        },
+        step,
+        further_steps: vec![second_step],
         retention: Retention::Home,
     };
     cluster.send_message(SCHEDULER, worker, Message::PoolOrder(Box::new(order)));
@@ -302,6 +305,7 @@ fn copy_order_does_not_renew_the_idle_age() {
     cluster.complete_request(Request::new(tokens, 0, &[], 1));
     cluster.run_for(milliseconds(3000));
     let order = PoolOrder::Copy {
+        further_steps: Vec::new(),
         step: FetchStep {
             blocks: 0..chain.len() as u32,
             sources: Default::default(),

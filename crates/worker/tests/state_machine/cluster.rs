@@ -175,7 +175,7 @@ impl Cluster {
             plan: Arc::new(request.plan.clone()),
             limits: request.limits,
             deadline_after: request.deadline_after,
-            is_resumed: false,
+            is_admitted: false,
         };
         for worker in request.list_workers() {
             self.send_message(

@@ -207,7 +207,7 @@ fn a_request_admitted_on_a_plan_moves_after_silence_or_a_rejection() {
         }
         let (scheduler, request) = harness.get_last_plan_request();
         assert_eq!(
-            (request.attempt, request.is_resumed),
+            (request.attempt, request.is_admitted),
             (get_attempt(2), true)
         );
         harness.receive_plan(scheduler.to_address().port() - 1, request.attempt, 1);
@@ -353,7 +353,7 @@ fn an_estimate_is_admitted_but_only_the_real_prompt_starts() {
     harness.collect_outputs();
     let request = harness.get_last_plan_request().1;
     assert_eq!(
-        (request.prompt_tokens, request.is_resumed),
+        (request.prompt_tokens, request.is_admitted),
         (PROMPT_TOKENS, true)
     );
     harness.accept_attempt(get_attempt(2), 0);

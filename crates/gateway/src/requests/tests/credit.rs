@@ -47,7 +47,7 @@ fn a_refusal_is_final_before_the_cutoff_but_not_after_admission() {
         } else {
             assert_eq!(harness.events, [Observed::Admitted]);
             let request = harness.get_last_plan_request().1;
-            assert!(request.attempt.number == 2 && request.is_credited && request.is_resumed);
+            assert!(request.attempt.number == 2 && request.is_credited && request.is_admitted);
         }
     }
 }

@@ -33,7 +33,7 @@ fn migrates_off_a_paused_worker_and_drops_its_late_tokens() {
         (14, 2)
     );
     assert_eq!(request.excluded_workers, [get_decode(0)]);
-    assert!(request.is_resumed);
+    assert!(request.is_admitted);
 
     harness.prefill_attempt(get_attempt(2), 1);
     harness.connect(get_decode(0), None);

@@ -178,7 +178,7 @@ impl Policy for CacheAwarePolicy {
             keep_one_home(context, &mut plan, rng);
         }
         let request = context.request;
-        if request.is_resumed {
+        if request.is_admitted {
             return Ok(plan);
         }
 

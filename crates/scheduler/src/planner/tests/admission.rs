@@ -74,7 +74,7 @@ fn full_fleet_defers_a_stalled_request_and_places_a_credited_one() {
         Err(RefusalReason::DecodeOverload)
     );
     let request = PlanRequest {
-        is_resumed: true,
+        is_admitted: true,
         ..harness.create_request(21, 80_000)
     };
     assert_eq!(harness.plan(&request), Err(RefusalReason::PrefillOverload));
@@ -95,7 +95,7 @@ fn stalled_requests_leave_prefill_time_to_new_ones() {
         // Stalled requests retry nine times as often as new ones arrive.
         let is_resumed = tick % 10 > 0;
         let request = PlanRequest {
-            is_resumed,
+            is_admitted: is_resumed,
             ..harness.create_request(tick.into(), 60_000)
         };
         let is_admitted = harness.plan(&request).is_ok();
@@ -167,6 +167,21 @@ fn very_long_answers_block_memory_only_as_they_grow_and_then_yield() {
         plan_after_steps(790_000, 7),
         Err(RefusalReason::OverFairShare)
     );
+}
+
+#[test]
+fn resumed_request_is_over_its_share_only_while_another_tenant_has_demand() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let report = create_batch_report(7, 5, 20, 995_000, 790_000);
+    harness.send_report(1, Duration::ZERO, &report);
+    let resumed = PlanRequest {
+        tenant: TenantId(7),
+        is_admitted: true,
+        ..harness.create_request(1, 200_000)
+    };
+    assert_eq!(harness.plan(&resumed), Err(RefusalReason::DecodeOverload));
+    harness.plan_document(2, 1000).unwrap();
+    assert_eq!(harness.plan(&resumed), Err(RefusalReason::OverFairShare));
 }
 
 #[test]

@@ -115,7 +115,7 @@ impl Harness {
             limits: LIMITS,
             first_token_budget: Duration::from_secs(2),
             deadline_after: Duration::from_secs(112),
-            is_resumed: false,
+            is_admitted: false,
             is_credited: false,
             salt: 0,
             deletion_epoch: 0,

@@ -103,7 +103,7 @@ fn segments_of_a_resumed_request_overtake_uploads() {
         .map(|document| harness.plan_document(document, 64_000).unwrap())
         .collect();
     let request = PlanRequest {
-        is_resumed: true,
+        is_admitted: true,
         ..harness.create_request(9, 160_000)
     };
     let plan = harness.plan(&request).unwrap();
@@ -122,7 +122,7 @@ fn resumed_request_that_waits_for_an_ssd_is_due_before_queued_work() {
     let mut harness = create_harness(1, 2);
     let upload = harness.plan_document(1, 40_000).unwrap();
     let request = PlanRequest {
-        is_resumed: true,
+        is_admitted: true,
         ..harness.create_request(2, 128 * 512 + 100)
     };
     // The read outlasts the upload, so overtaking it saves no compute time.
@@ -217,8 +217,8 @@ proptest! {
                 harness.store_blocks(worker, &stored, stripe * 64..stripe * 64 + length, tier);
             }
         }
-        for (position, (document, prompt_tokens, is_resumed)) in prompts.into_iter().enumerate() {
-            let request = PlanRequest { is_resumed, is_credited: is_resumed && position % 2 == 0, ..harness.create_request(document, prompt_tokens) };
+        for (position, (document, prompt_tokens, is_admitted)) in prompts.into_iter().enumerate() {
+            let request = PlanRequest { is_admitted, is_credited: is_admitted && position % 2 == 0, ..harness.create_request(document, prompt_tokens) };
             let result = harness.plan(&request);
             prop_assert!(result.is_ok() || (position > 0 && !request.is_credited), "{result:?}");
         }

@@ -54,7 +54,7 @@ fn create_reservation() -> Arc<Reservation> {
             ignore_eos: false,
         },
         deadline_after: Duration::MAX,
-        is_resumed: false,
+        is_admitted: false,
     })
 }
 
