@@ -305,6 +305,34 @@ def test_ids_equal_those_of_transformers(
         compare_ids(gateway, reference)
 
 
+def test_operators_follow_python(gateway: Gateway, tmp_path: Path) -> None:
+    expressions = [
+        '"x"|safe + text',
+        'text + "x"|safe + text + text|safe',
+        '"x"|safe ~ text',
+        'text|e + "/"|escape',
+        "[1] + [1 + messages|length]",
+        "days.items.type",
+        'days["items"].type',
+        "days.pop is defined",
+        '"yes" if zone["items"] and zone.items else "no"',
+        'zone["items"].type',
+        "namespace(items=1).items",
+        "days.items()|length",
+    ]
+    reference = build_reference(
+        "{% set text = messages[1].content %}"
+        "{% set days = tools[0].function.parameters.properties.days %}"
+        "{% set zone = tools[0].function.parameters.properties.zone %}"
+        + ";".join(f"{{{{ {expression} }}}}" for expression in expressions)
+    )
+    reference.save_pretrained(tmp_path)
+    with gateway.run(tmp_path):
+        actual = gateway.get_prompt_ids(REQUESTS["tools"])
+    expected = compute_ids(reference, REQUESTS["tools"])
+    assert reference.decode(actual) == reference.decode(expected)
+
+
 @pytest.mark.parametrize("name", ["mistral_7b_v0_3", "phi3", "tinyllama"])
 def test_tokenizer_that_prepends_a_space(
     gateway: Gateway, tmp_path: Path, name: str

@@ -167,6 +167,30 @@ mod tests {
     }
 
     #[test]
+    fn stop_string_matches_before_an_incomplete_character() {
+        // A space and the first bytes of an emoji.
+        let partial_token = encode_text(&BUILT_IN, " 🦀", 0)[0];
+        let byte_token = encode_text(&BUILT_IN, "🦀", 0)[0];
+        for (mut tokens, stop, expected) in [
+            (
+                encode_text(&BUILT_IN, "one two", 0),
+                "two ",
+                "one ".to_owned(),
+            ),
+            (vec![byte_token; 100], " ", "\u{FFFD}".repeat(100)),
+        ] {
+            tokens.push(partial_token);
+            let mut answer = AnswerText::new(BUILT_IN.clone(), build_options(&[stop]).into());
+            assert_eq!(answer.append_tokens(&tokens), tokens.len());
+            assert_eq!(
+                answer.get_stop_reason(),
+                Some(&StopReason::String(stop.into()))
+            );
+            answer.take_text(true, |text| assert_eq!(text, expected));
+        }
+    }
+
+    #[test]
     fn stop_token_counts_but_has_text_only_on_request() {
         for (includes_stop_text, min_tokens, expected_text, expected_count) in [
             (false, 0, "a", 2),

@@ -52,7 +52,8 @@ impl BulkStrings {
     fn decode_string(&self, index: usize) -> Result<String, ApiError> {
         serde_json::from_slice(&self.literals[self.ranges[index].clone()]).map_err(|error| {
             ApiError::reject_json(format!(
-                "the body is not valid JSON: {error} of a string in the prompt"
+                "{} of a string in the prompt",
+                super::describe_syntax_error(&error)
             ))
         })
     }

@@ -139,7 +139,7 @@ fn parse_fields(body: &[u8]) -> Result<Fields, ApiError> {
     }
     serde_json::from_slice(body).map_err(|error| {
         if !error.is_data() {
-            return ApiError::reject_json(format!("the body is not valid JSON: {error}"));
+            return ApiError::reject_json(describe_syntax_error(&error));
         }
         // Tracking the path allocates for each key, so only a failed parse repeats with it.
         let mut deserializer = serde_json::Deserializer::from_slice(body);
@@ -150,6 +150,17 @@ fn parse_fields(body: &[u8]) -> Result<Fields, ApiError> {
             _ => ApiError::reject_value(error),
         }
     })
+}
+
+/// serde_json reports an unpaired surrogate in terms of its own parser, and has no code for it.
+fn describe_syntax_error(error: &serde_json::Error) -> String {
+    match error.to_string().split_once("hex escape") {
+        Some((_, position)) => format!(
+            "the body has an unpaired UTF-16 surrogate (\\ud800 to \\udfff), as in a text that was \
+             cut inside an emoji,{position}"
+        ),
+        None => format!("the body is not valid JSON: {error}"),
+    }
 }
 
 /// `extracted_ids` is the content of the first array in `prompt`, if it was extracted.

@@ -384,6 +384,17 @@ fn structure_limit_counts_whitespace_and_unknown_fields_but_not_the_prompt() {
 }
 
 #[test]
+fn unpaired_surrogate_is_named() {
+    for length in [0, MIN_LONG_STRING_BYTES] {
+        for text in [r"\ud83d", r"\ude00", r"\ud83d\n", r"\ud83d\u0041"] {
+            let body = format!(r#"{{"prompt": "{}{text}"}}"#, "a".repeat(length));
+            let message = parse_prompt(&[body.as_bytes()]).unwrap_err().message;
+            assert!(message.contains("unpaired UTF-16 surrogate"), "{message}");
+        }
+    }
+}
+
+#[test]
 fn nulls_and_unknown_fields_leave_the_defaults() {
     let fields = json!({
         "prompt": ["a"], "model": null, "max_tokens": null, "stream": null, "stream_options": null,

@@ -3,9 +3,11 @@
 use anyhow::Context;
 use tokenizers::DecodeOptions;
 
-/// A run of tokens with parts of characters is decoded after each token up to this length. A longer
-/// one waits for a whole token, so that invalid UTF-8 takes linear time.
-const MAX_EAGER_RUN_TOKENS: usize = 32;
+/// A run of tokens with parts of characters is decoded after each token. At this length its first
+/// half is dropped, so that invalid UTF-8 takes linear time.
+const MAX_RUN_TOKENS: usize = 32;
+/// An incomplete character has up to three bytes, and a decoder may write U+FFFD for each.
+const MAX_INCOMPLETE_BYTES: usize = 3 * char::REPLACEMENT_CHARACTER.len_utf8();
 
 enum TokenText {
     Whole(Box<str>),
@@ -26,8 +28,10 @@ pub(crate) struct Decoder {
 /// The state of decoding one answer.
 #[derive(Default)]
 pub(crate) struct DecoderState {
-    /// The tokens that wait for the rest of their character.
+    /// The tokens whose text ends in an incomplete character.
     pending_ids: Vec<u32>,
+    /// The length of the start of that text which is in the output already.
+    written_bytes: usize,
 }
 
 impl Decoder {
@@ -93,27 +97,37 @@ impl Decoder {
                 self.flush_pending(state, output);
                 output.push_str(text);
             }
-            Some(TokenText::Partial) => {
-                state.pending_ids.push(id);
-                if (2..=MAX_EAGER_RUN_TOKENS).contains(&state.pending_ids.len())
-                    && let text =
-                        self.decode_continuation(&state.pending_ids, &DecodeOptions::default())
-                    && !text.ends_with(char::REPLACEMENT_CHARACTER)
-                {
-                    output.push_str(&text);
-                    state.pending_ids.clear();
-                }
-            }
+            Some(TokenText::Partial) => self.append_partial_token(state, id, output),
             None => {}
         }
+    }
+
+    /// The complete characters of such a token may end a stop string, so they cannot wait.
+    fn append_partial_token(&self, state: &mut DecoderState, id: u32, output: &mut String) {
+        state.pending_ids.push(id);
+        let text = self.decode_unwritten_text(state);
+        let complete_text = text.trim_end_matches(char::REPLACEMENT_CHARACTER);
+        let incomplete_bytes = (text.len() - complete_text.len()).min(MAX_INCOMPLETE_BYTES);
+        output.push_str(&text[..text.len() - incomplete_bytes]);
+        state.written_bytes += text.len() - incomplete_bytes;
+        if incomplete_bytes == 0 {
+            *state = DecoderState::default();
+        } else if state.pending_ids.len() == MAX_RUN_TOKENS {
+            state.pending_ids.drain(..MAX_RUN_TOKENS / 2);
+            let text = self.decode_continuation(&state.pending_ids, &DecodeOptions::default());
+            state.written_bytes = text.len().saturating_sub(incomplete_bytes);
+        }
+    }
+
+    fn decode_unwritten_text(&self, state: &DecoderState) -> String {
+        let mut text = self.decode_continuation(&state.pending_ids, &DecodeOptions::default());
+        text.split_off(text.ceil_char_boundary(state.written_bytes))
     }
 
     /// Appends the tokens that still wait, with U+FFFD for an incomplete character.
     pub fn flush_pending(&self, state: &mut DecoderState, output: &mut String) {
         if !state.pending_ids.is_empty() {
-            output
-                .push_str(&self.decode_continuation(&state.pending_ids, &DecodeOptions::default()));
-            state.pending_ids.clear();
+            output.push_str(&self.decode_unwritten_text(&std::mem::take(state)));
         }
     }
 }

@@ -17,6 +17,7 @@ pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
             .build()?,
     );
     environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+    super::python_operators::add_filters(&mut environment);
     environment.add_filter("tojson", format_json);
     environment.add_test("iterable", |value: &Value| {
         !value.is_none() && tests::is_iterable(value)

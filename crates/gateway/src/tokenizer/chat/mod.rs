@@ -4,6 +4,7 @@
 mod content_format;
 mod environment;
 mod python_json;
+mod python_operators;
 mod values;
 
 use anyhow::Context;
@@ -11,6 +12,7 @@ use minijinja::Environment;
 use serde_json::{Value, json};
 
 pub(super) use self::environment::remove_comments;
+use self::python_operators::CompiledTemplate;
 use super::control_tokens::ControlTokens;
 use super::files::TokenizerFiles;
 use crate::error::ApiError;
@@ -30,7 +32,7 @@ const DEFAULT_TEMPLATE: &str = "\
 {% if add_generation_prompt %}<|im_start|>assistant\n{% endif %}";
 
 struct NamedTemplate {
-    name: &'static str,
+    compiled: CompiledTemplate,
     /// It expects each `content` as an array of parts, not as a string.
     reads_content_parts: bool,
     has_developer_role: bool,
@@ -49,12 +51,14 @@ impl ChatTemplate {
         for (name, token) in &files.named_tokens {
             environment.add_global(name.clone(), token.clone());
         }
-        let mut add_template = |name, source: &str| {
-            environment
-                .add_template_owned(name, environment::adapt_source(source))
-                .with_context(|| format!("the chat template {name:?} is not valid"))?;
+        let add_template = |name, source: &str| {
             anyhow::Ok(NamedTemplate {
-                name,
+                compiled: CompiledTemplate::new(
+                    &environment,
+                    name,
+                    environment::adapt_source(source),
+                )
+                .with_context(|| format!("the chat template {name:?} is not valid"))?,
                 reads_content_parts: content_format::reads_content_parts(source),
                 has_developer_role: source.contains("\"developer\"")
                     || source.contains("'developer'"),
@@ -114,11 +118,9 @@ impl ChatTemplate {
         };
         variables.insert("messages".into(), messages.into());
         let context = values::convert_json(variables.into());
-        let text = (self.environment.get_template(template.name))
-            .and_then(|template| template.render(context))
-            .map_err(|error| {
-                ApiError::reject_value(format!("the chat template rejects `messages`: {error}"))
-            })?;
+        let text = (template.compiled.render(&self.environment, context)).map_err(|error| {
+            ApiError::reject_value(format!("the chat template rejects `messages`: {error}"))
+        })?;
         match continued_text {
             Some(continued_text) => cut_at_tag(text, &continued_text),
             None => Ok(text),
