@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use kvfleet_protocol::WorkerProfile;
+use kvfleet_protocol::{EngineCapabilities, WorkerProfile};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::ModelConfig;
@@ -97,6 +97,7 @@ impl HardwareProfile {
             link_bytes_per_second: scale_rate(self.link_rate),
             ssd_read_bytes_per_second: scale_rate(self.ssd_read_rate),
             ssd_write_bytes_per_second: scale_rate(self.ssd_write_rate),
+            engine: EngineCapabilities::SIMULATED,
         }
     }
 }

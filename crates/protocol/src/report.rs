@@ -22,6 +22,25 @@ pub struct WorkerProfile {
     pub link_bytes_per_second: Option<f64>,
     pub ssd_read_bytes_per_second: Option<f64>,
     pub ssd_write_bytes_per_second: Option<f64>,
+    #[serde(default)]
+    pub engine: EngineCapabilities,
+}
+
+/// What a worker's engine can do. Planners assume nothing else.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct EngineCapabilities {
+    /// The most sequences in a batch. Further ones wait, even if the memory has room for them.
+    pub max_sequences: Option<u32>,
+    /// It makes room for a waiting sequence as [`crate::Plan::preempted_tenant`] asks.
+    pub can_preempt: bool,
+}
+
+impl EngineCapabilities {
+    pub const SIMULATED: Self = Self {
+        max_sequences: None,
+        can_preempt: true,
+    };
 }
 
 /// Totals since the worker started. Bytes count block payload only.

@@ -78,6 +78,7 @@ fn create_profile() -> WorkerProfile {
         link_bytes_per_second: Some(hardware.link_rate.0 as f64 * scale),
         ssd_read_bytes_per_second: Some(hardware.ssd_read_rate.0 as f64 * scale),
         ssd_write_bytes_per_second: Some(hardware.ssd_write_rate.0 as f64 * scale),
+        engine: kvfleet_protocol::EngineCapabilities::SIMULATED,
     }
 }
 

@@ -271,5 +271,6 @@ pub fn create_profile() -> WorkerProfile {
         link_bytes_per_second: Some(5_580_000.0),
         ssd_read_bytes_per_second: Some(781_000.0),
         ssd_write_bytes_per_second: Some(335_000.0),
+        engine: kvfleet_protocol::EngineCapabilities::SIMULATED,
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{BlockRange, WorkerCounters, WorkerProfile};
+use kvfleet_protocol::{BlockRange, EngineCapabilities, WorkerCounters, WorkerProfile};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct EngineProfile {
@@ -12,6 +12,7 @@ pub struct EngineProfile {
     pub block_bytes: u64,
     /// The context tokens that fit in device memory, outputs included.
     pub memory_tokens: u64,
+    pub capabilities: EngineCapabilities,
     /// Nominal: the worker and the schedulers learn how far the real times differ.
     pub cost: ComputeCost,
 }
@@ -25,6 +26,7 @@ impl EngineProfile {
             block_tokens: config.model.block_tokens,
             block_bytes: config.model.get_block_bytes(),
             memory_tokens: hardware.decode_memory_tokens,
+            capabilities: EngineCapabilities::SIMULATED,
             cost: ComputeCost {
                 prefill_seconds_per_token,
                 prefill_seconds_per_context_product: match hardware.prefill_context_tokens {
@@ -48,6 +50,7 @@ impl EngineProfile {
             },
             decode_step_base: Duration::from_secs_f64(self.cost.step_base_seconds),
             decode_step_seconds_per_token: self.cost.step_seconds_per_token,
+            engine: self.capabilities,
             ..config.hardware.scale_to(&config.model)
         }
     }

@@ -1,11 +1,12 @@
 //! A decode worker's memory and step time: reported sequences and the bookings made since.
 
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, OutputLimits, TenantId, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, EngineCapabilities, OutputLimits, TenantId, WorkerProfile,
+    WorkerReport,
 };
 use rustc_hash::FxHashMap;
 
-use super::memory_forecast::{MemoryForecast, SequenceShape};
+use super::memory_forecast::{MemoryForecast, SequenceShape, find_free_slot_step};
 use super::output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 use super::speed::Slowdown;
 use super::{Targets, UNCLAIMED_TIMEOUT_SECONDS};
@@ -43,6 +44,7 @@ struct Sequence {
 #[derive(Clone, Debug)]
 pub struct DecodeLoad {
     pub memory_tokens: f64,
+    pub engine: EngineCapabilities,
     step_base_seconds: f64,
     step_seconds_per_token: f64,
     targets: Targets,
@@ -96,6 +98,7 @@ impl DecodeLoad {
     pub fn new(now: f64, profile: &WorkerProfile, targets: Targets) -> Self {
         let mut load = Self {
             memory_tokens: profile.decode_memory_tokens as f64,
+            engine: profile.engine,
             step_base_seconds: profile.decode_step_base.as_secs_f64(),
             step_seconds_per_token: profile.decode_step_seconds_per_token,
             targets,
@@ -150,7 +153,30 @@ impl DecodeLoad {
         let peak_tokens = self
             .forecast
             .predict_peak_tokens(step, SAFE_DEVIATIONS as f32);
-        self.get_startable_tokens() - f64::from(peak_tokens)
+        // A batch that is short of slots counts as that short of memory.
+        let slot_share = (self.engine.max_sequences).map_or(0.0, |count| {
+            self.get_sequence_count() as f64 / f64::from(count.max(1))
+        });
+        let startable_tokens = self.get_startable_tokens();
+        startable_tokens - f64::from(peak_tokens).max(slot_share * startable_tokens)
+    }
+
+    /// Returns the first time from `time` at which the batch has a slot for one more sequence.
+    pub fn predict_slot_time(&self, time: f64, lengths: &OutputLengths, deviations: f64) -> f64 {
+        let Some(max_sequences) = (self.engine.max_sequences)
+            .filter(|&count| self.get_sequence_count() >= count as usize)
+        else {
+            return time;
+        };
+        let first_step = self.convert_to_step(time);
+        let step = find_free_slot_step(
+            self.iter_shapes(),
+            lengths,
+            max_sequences,
+            first_step,
+            deviations as f32,
+        );
+        time + f64::from(step - first_step) * self.forecast_step_seconds
     }
 
     /// Returns the expected context of the batch at `time`.
@@ -355,6 +381,16 @@ impl DecodeLoad {
         }
     }
 
+    fn iter_shapes(&self) -> impl Iterator<Item = SequenceShape> {
+        let unreported = self.unreported_sequences.values().map(|entry| &entry.0);
+        (self.sequences.values().chain(unreported)).map(|sequence| {
+            self.create_shape(
+                &sequence.booking,
+                sequence.count_output_tokens(self.reported_steps),
+            )
+        })
+    }
+
     fn rebuild_forecast(&mut self, lengths: &OutputLengths) {
         self.forecast_time = self.report_time;
         self.forecast_step_seconds = self.predict_full_step_seconds();
@@ -364,13 +400,8 @@ impl DecodeLoad {
         });
         let unknown_tokens = self.running_tokens.saturating_sub(known_tokens.sum());
         let mut forecast = MemoryForecast::new(unknown_tokens as f32);
-        let unreported = self.unreported_sequences.values().map(|entry| &entry.0);
-        for sequence in self.sequences.values().chain(unreported) {
-            let output_tokens = sequence.count_output_tokens(self.reported_steps);
-            forecast.add_sequence(
-                &self.create_shape(&sequence.booking, output_tokens),
-                lengths,
-            );
+        for shape in self.iter_shapes() {
+            forecast.add_sequence(&shape, lengths);
         }
         self.forecast = forecast;
         self.has_lasting_sequence =

@@ -91,12 +91,16 @@ impl MemoryForecast {
     pub fn add_sequence(&mut self, shape: &SequenceShape, lengths: &OutputLengths) {
         let mut last_tokens = 0.0;
         shape.visit_points(lengths, |point, tokens, probability| {
-            self.means[point] += probability * tokens;
-            self.variances[point] += probability * (1.0 - probability) * tokens * tokens;
-            self.maximums[point] += tokens;
+            self.add_tokens(point, tokens, probability);
             last_tokens = tokens;
         });
         self.peak_tokens += last_tokens;
+    }
+
+    fn add_tokens(&mut self, point: usize, tokens: f32, probability: f32) {
+        self.means[point] += probability * tokens;
+        self.variances[point] += probability * (1.0 - probability) * tokens * tokens;
+        self.maximums[point] += tokens;
     }
 
     /// Returns the occupancy at `point` that is `deviations` standard deviations above its mean.
@@ -155,5 +159,32 @@ impl MemoryForecast {
             true => previous_step,
             false => start_step,
         }
+    }
+}
+
+/// Returns the first step from `first_step` at which fewer than `max_sequences` of `shapes` run, if
+/// their number is `deviations` standard deviations above its mean.
+pub fn find_free_slot_step(
+    shapes: impl Iterator<Item = SequenceShape>,
+    lengths: &OutputLengths,
+    max_sequences: u32,
+    first_step: f32,
+    deviations: f32,
+) -> f32 {
+    // A slot is forecast like one token of memory that does not grow.
+    let (mut slots, mut last_start_step) = (MemoryForecast::new(0.0), first_step);
+    for shape in shapes {
+        shape.visit_points(lengths, |point, _, probability| {
+            slots.add_tokens(point, 1.0, probability)
+        });
+        last_start_step = last_start_step.max(shape.start_step);
+    }
+    // The engine starts sequences in order, and a sequence counts from the point after its start.
+    let first_point = FORECAST_STEPS.partition_point(|&step| step < last_start_step);
+    let has_free_slot =
+        |&point: &usize| slots.get_bound(point, deviations) + 1.0 <= max_sequences as f32;
+    match (first_point..POINT_COUNT).find(has_free_slot) {
+        Some(point) if point == first_point => last_start_step,
+        point => FORECAST_STEPS[point.unwrap_or(POINT_COUNT - 1)].max(last_start_step),
     }
 }

@@ -1,4 +1,4 @@
-use kvfleet_protocol::AttemptUpdate;
+use kvfleet_protocol::{AttemptUpdate, EngineCapabilities};
 use rand::{Rng, SeedableRng};
 
 use super::*;
@@ -167,6 +167,52 @@ fn very_long_answers_block_memory_only_as_they_grow_and_then_yield() {
         plan_after_steps(790_000, 7),
         Err(RefusalReason::OverFairShare)
     );
+}
+
+/// Returns one prefill worker and one decode worker, which has `engine` and has sent `report`.
+fn create_decode_harness(engine: EngineCapabilities, report: &WorkerReport) -> Harness {
+    let (mut harness, config) = (Harness::new(PolicyName::Kvfleet, 1, 0), Config::default());
+    let mut profile = config.hardware.scale_to(&config.model);
+    profile.engine = engine;
+    harness.index.add_worker(1);
+    (harness.planner).add_worker(harness.now, 1, get_id(1), Role::Decode, &profile);
+    harness.send_report(1, Duration::ZERO, report);
+    harness
+}
+
+#[test]
+fn full_memory_is_an_overload_without_preemption_or_another_tenant() {
+    let report = create_batch_report(7, 5, 20, 995_000, 790_000);
+    for (engine, tenant, is_resumed) in [
+        (EngineCapabilities::default(), 0, false),
+        (EngineCapabilities::SIMULATED, 7, true),
+    ] {
+        let mut harness = create_decode_harness(engine, &report);
+        let request = PlanRequest {
+            tenant: TenantId(tenant),
+            is_resumed,
+            ..harness.create_request(1, 200_000)
+        };
+        assert_eq!(harness.plan(&request), Err(RefusalReason::DecodeOverload));
+    }
+}
+
+#[test]
+fn sequence_is_admitted_only_if_a_slot_of_the_batch_frees_in_time() {
+    let engine = EngineCapabilities {
+        max_sequences: Some(8),
+        can_preempt: false,
+    };
+    for (running_count, max_tokens, expected_count) in [(8, 1000, 0), (5, 1000, 3), (8, 10, 8)] {
+        let report = create_batch_report(0, running_count, 20, max_tokens, 0);
+        let mut harness = create_decode_harness(engine, &report);
+        let admitted = (0..20).filter(|&document| {
+            let mut request = harness.create_request(document, 100);
+            request.limits.min_tokens = 1000;
+            harness.plan(&request).is_ok()
+        });
+        assert_eq!(admitted.count(), expected_count);
+    }
 }
 
 #[test]

@@ -139,14 +139,16 @@ impl DecodePlacer {
     ) -> DecodeChoice {
         let (request, view) = (context.request, &context.fleet[worker]);
         let (decode, prompt_tokens) = (&view.decode, f64::from(request.prompt_tokens));
-        let sequence = BookedSequence {
-            tenant: request.tenant,
-            prompt_tokens: request.prompt_tokens,
-            limits: request.limits,
-            start_time: block_time,
+        let predict_start = |deviations| {
+            let lengths = &context.fleet.output_lengths;
+            let sequence = BookedSequence {
+                tenant: request.tenant,
+                prompt_tokens: request.prompt_tokens,
+                limits: request.limits,
+                start_time: decode.predict_slot_time(block_time, lengths, deviations),
+            };
+            decode.predict_start_time(&sequence, work.tail_tokens, deviations)
         };
-        let predict_start =
-            |deviations| decode.predict_start_time(&sequence, work.tail_tokens, deviations);
         let mut safe_start_time = predict_start(SAFE_DEVIATIONS);
         let is_blocked = safe_start_time
             > block_time.max(prices.latest_time - 2.0 * decode.predict_full_step_seconds());
@@ -211,10 +213,14 @@ impl DecodePlacer {
 /// than the request's tenant would with the request. Refusals do not free such memory for hours.
 fn find_dominant_tenant(context: &PlanContext, worker: WorkerIndex) -> Option<TenantId> {
     let (request, decode) = (context.request, &context.fleet[worker].decode);
-    if !decode.has_lasting_sequence {
+    if !decode.has_lasting_sequence || !decode.engine.can_preempt {
         return None;
     }
     let sums = decode.sum_tokens_by_tenant();
+    // An admitted request competes only with its own tenant here, so it waits for memory.
+    if request.is_resumed && sums.keys().all(|&tenant| tenant == request.tenant) {
+        return None;
+    }
     let (&tenant, &(_, lasting_tokens)) =
         (sums.iter()).max_by(|first, second| first.1.1.total_cmp(&second.1.1))?;
     let own_tokens = match tenant == request.tenant {
