@@ -35,7 +35,7 @@ impl Drop for Volume {
 }
 
 #[test]
-#[ignore = "mounts a file system, which needs root"]
+#[ignore = "needs root, and must run alone: its child processes inherit other tests' file locks"]
 fn the_tier_fills_a_volume_that_is_smaller_than_one_preallocation() {
     const BLOCK_BYTES: u64 = 4 << 20;
     let volume = Volume::mount(16 * BLOCK_BYTES);
