@@ -183,14 +183,14 @@ fn create_decode_harness(engine: EngineCapabilities, report: &WorkerReport) -> H
 #[test]
 fn full_memory_is_an_overload_without_preemption_or_another_tenant() {
     let report = create_batch_report(7, 5, 20, 995_000, 790_000);
-    for (engine, tenant, is_resumed) in [
+    for (engine, tenant, is_admitted) in [
         (EngineCapabilities::default(), 0, false),
         (EngineCapabilities::SIMULATED, 7, true),
     ] {
         let mut harness = create_decode_harness(engine, &report);
         let request = PlanRequest {
             tenant: TenantId(tenant),
-            is_resumed,
+            is_admitted,
             ..harness.create_request(1, 200_000)
         };
         assert_eq!(harness.plan(&request), Err(RefusalReason::DecodeOverload));

@@ -218,7 +218,7 @@ fn find_dominant_tenant(context: &PlanContext, worker: WorkerIndex) -> Option<Te
     }
     let sums = decode.sum_tokens_by_tenant();
     // An admitted request competes only with its own tenant here, so it waits for memory.
-    if request.is_resumed && sums.keys().all(|&tenant| tenant == request.tenant) {
+    if request.is_resumed() && sums.keys().all(|&tenant| tenant == request.tenant) {
         return None;
     }
     let (&tenant, &(_, lasting_tokens)) =
