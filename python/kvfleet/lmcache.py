@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from kvfleet import PoolClient
+from kvfleet._lazy_client import LazyClient
 
 logger = logging.getLogger(__name__)
 
@@ -23,12 +23,13 @@ class KvfleetL2Adapter:
     """Stores each object as a chain of one key, since LMCache's keys already cover the prefix.
 
     Those keys omit the model's revision, the data type and the memory layout, so `namespace` must
-    identify them. The other arguments are those of `PoolClient`.
+    identify them. They also omit the LoRA adapter, which `kvfleet.vllm.lmcache` adds in the engine.
+    The other arguments are those of `PoolClient`.
     """
 
     def __init__(self, namespace: str, **client_options: Any) -> None:
         self._key_prefix = f"lmcache:{len(namespace)}:{namespace}"
-        self._client = PoolClient(**client_options)
+        self._pool = LazyClient(client_options, logger)
         self._batch_executor = ThreadPoolExecutor(_CONCURRENT_BATCHES, "kvfleet-batch")
         self._call_executor = ThreadPoolExecutor(_CONCURRENT_CALLS, "kvfleet-call")
         self._operation_ids = itertools.count()
@@ -44,7 +45,7 @@ class KvfleetL2Adapter:
         self, keys: Sequence[str], values: Sequence[memoryview]
     ) -> int:
         def put_value(chain: list[str], index: int) -> bool:
-            self._client.put(chain, 0, [values[index]])
+            self._pool.get_client().put(chain, 0, [values[index]])
             return True
 
         return self._submit_batch(keys, put_value)
@@ -53,7 +54,7 @@ class KvfleetL2Adapter:
         self, keys: Sequence[str], buffers: Sequence[memoryview]
     ) -> int:
         def get_value(chain: list[str], index: int) -> bool:
-            return self._client.get(chain, 0, [buffers[index]]) == [
+            return self._pool.get_client().get(chain, 0, [buffers[index]]) == [
                 buffers[index].nbytes
             ]
 
@@ -61,7 +62,7 @@ class KvfleetL2Adapter:
 
     def submit_batch_exists(self, keys: Sequence[str]) -> int:
         return self._submit_batch(
-            keys, lambda chain, _: self._client.lookup(chain) == 1
+            keys, lambda chain, _: self._pool.get_client().lookup(chain) == 1
         )
 
     def drain_completions(self) -> list[Completion]:

@@ -3,6 +3,8 @@
 import ctypes
 import json
 import logging
+import uuid
+from collections.abc import Callable
 from typing import Any, NoReturn
 
 import torch
@@ -13,8 +15,15 @@ from sglang.srt.mem_cache.hicache_storage import (
 )
 
 from kvfleet import PoolClient, PoolError
+from kvfleet._lazy_client import LazyClient
+from kvfleet._threads import TransferExecutor, count_leading_successes
 
 logger = logging.getLogger(__name__)
+
+_CONCURRENT_CALLS = 16
+# The random id of each namespace's last `clear`. It is global because a decode server has a second
+# back end for offloading, which SGLang does not clear.
+_clear_ids: dict[str, str] = {}
 
 # The attributes of a host pool that shape a page's bytes. Each kind of pool has some of them.
 _LAYOUT_ATTRIBUTES = (
@@ -31,7 +40,9 @@ _LAYOUT_ATTRIBUTES = (
 
 
 class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
-    """Stores each page, with all its layers, as one value.
+    """Stores each page, with all its layers, as a chain of one key.
+
+    SGLang's keys already cover the prefix, and a decode server offloads pages without the earlier keys.
 
     `extra_config["kvfleet"]` holds the arguments of `PoolClient` and `namespace`, which must
     identify the model's revision and quantization, because SGLang does not pass those on.
@@ -51,17 +62,19 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         head_shard = (
             None if config.is_rank_replicated else (config.tp_rank, config.tp_size)
         )
+        self._namespace = options.pop("namespace")
         self._identity = [
             "sglang",
-            options.pop("namespace"),
+            self._namespace,
             config.model_name,
             head_shard,
             (config.pp_rank, config.pp_size),
             (config.attn_cp_rank, config.attn_cp_size),
             (config.dcp_rank, config.dcp_size),
         ]
-        self._client = PoolClient(**options)
-        self._has_warned = False
+        self._pool = LazyClient(options, logger)
+        self._read_executor = TransferExecutor("read", _CONCURRENT_CALLS)
+        self._write_executor = TransferExecutor("write", _CONCURRENT_CALLS)
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
@@ -72,8 +85,12 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     def batch_exists(
         self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None = None
     ) -> int:
-        chain = self._build_chain(keys, extra_info)
-        return max(0, self._client.lookup(chain) - (len(chain) - len(keys)))
+        def has_page(client: PoolClient, chain: list[str], _: int) -> bool:
+            return client.lookup(chain) == 1
+
+        return count_leading_successes(
+            self._run_batch(self._read_executor, keys, has_page)
+        )
 
     def batch_get_v1(
         self,
@@ -81,15 +98,12 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         host_indices: torch.Tensor,
         extra_info: HiCacheStorageExtraInfo | None = None,
     ) -> list[bool]:
-        chain, pages = (
-            self._build_chain(keys, extra_info),
-            self._view_pages(host_indices),
-        )
-        lengths = self._client.get(chain, len(chain) - len(keys), pages)
-        return [
-            length == sum(map(len, page))
-            for length, page in zip(lengths, pages, strict=True)
-        ]
+        pages = self._view_pages(host_indices)
+
+        def get_page(client: PoolClient, chain: list[str], index: int) -> bool:
+            return client.get(chain, 0, [pages[index]]) == [sum(map(len, pages[index]))]
+
+        return self._run_batch(self._read_executor, keys, get_page)
 
     def batch_set_v1(
         self,
@@ -97,15 +111,27 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         host_indices: torch.Tensor,
         extra_info: HiCacheStorageExtraInfo | None = None,
     ) -> list[bool]:
-        chain = self._build_chain(keys, extra_info)
-        try:
-            self._client.put(
-                chain, len(chain) - len(keys), self._view_pages(host_indices)
-            )
-        except PoolError as error:
-            logger.warning("cannot store %d pages: %s", len(keys), error)
-            return [False] * len(keys)
-        return [True] * len(keys)
+        pages = self._view_pages(host_indices)
+
+        def put_page(client: PoolClient, chain: list[str], index: int) -> bool:
+            client.put(chain, 0, [pages[index]])
+            return True
+
+        return self._run_batch(self._write_executor, keys, put_page)
+
+    def clear(self) -> None:
+        """Change every key. A counter would repeat in a server with other new weights."""
+        _clear_ids[self._namespace] = uuid.uuid4().hex
+        # Ranks now differ in their keys, so each must store its own copy of a replicated page.
+        self.requires_rank_local_backup = True
+        logger.warning(
+            "The weights may have changed, so this server shares no pages until it restarts or "
+            "attaches the back end with another namespace"
+        )
+
+    def close(self) -> None:
+        self._read_executor.shutdown()
+        self._write_executor.shutdown()
 
     def _reject_call(self, *_: object, **__: object) -> NoReturn:
         raise NotImplementedError(
@@ -114,17 +140,24 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
 
     get = set = exists = batch_get = batch_set = _reject_call
 
-    def _build_chain(
-        self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None
-    ) -> list[str]:
-        prefix_keys = extra_info.prefix_keys if extra_info else None
-        if prefix_keys is None and not self._has_warned:
-            self._has_warned = True
-            logger.warning(
-                'most pages miss without "hicache_storage_pass_prefix_keys": true'
+    def _run_batch(
+        self,
+        executor: TransferExecutor,
+        keys: list[str],
+        call: Callable[[PoolClient, list[str], int], bool],
+    ) -> list[bool]:
+        """An exception would end one of SGLang's storage threads, so a failure counts as a miss."""
+        prefix = f"{self._key_prefix}{_clear_ids.get(self._namespace, '')}:"
+        try:
+            client = self._pool.get_client()
+            return executor.run_until_failure(
+                lambda index: call(client, [prefix + keys[index]], index), len(keys)
             )
-        chain = [*(prefix_keys or ()), *keys]
-        return [self._key_prefix + key for key in chain[:1]] + chain[1:]
+        except (PoolError, ValueError) as error:
+            logger.warning(
+                "%s failed for %d pages: %s", call.__name__, len(keys), error
+            )
+            return [False] * len(keys)
 
     def _view_pages(
         self, host_indices: torch.Tensor

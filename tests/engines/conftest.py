@@ -1,7 +1,11 @@
+import os
 from collections.abc import Iterator
 
 import pytest
 from harness import Cluster, start_pool
+
+# LMCache would otherwise send usage statistics.
+os.environ["LMCACHE_TRACK_USAGE"] = "false"
 
 
 @pytest.fixture(scope="module")

@@ -5,17 +5,21 @@ import select
 import subprocess
 import sys
 
-from harness import Cluster
+from harness import Cluster, pause_processes, wait_until
 from kvfleet.lmcache import Completion, KvfleetL2Adapter
 
 
-def test_lmcache_verifies_a_round_trip(pool: Cluster) -> None:
+def build_adapter_config(pool: Cluster) -> str:
     adapter = {
         "type": "native_plugin",
         "module_path": "kvfleet.lmcache",
         "class_name": "KvfleetL2Adapter",
         "adapter_params": {"schedulers": pool.get_schedulers(), "namespace": "bench"},
     }
+    return json.dumps(adapter)
+
+
+def test_lmcache_verifies_a_round_trip(pool: Cluster) -> None:
     command = [
         sys.executable,
         "-m",
@@ -26,7 +30,7 @@ def test_lmcache_verifies_a_round_trip(pool: Cluster) -> None:
     ]
     flags = [
         "--l2-adapter",
-        json.dumps(adapter),
+        build_adapter_config(pool),
         "--in-flight",
         "2",
         "--data-size-kb",
@@ -62,3 +66,18 @@ def test_other_sizes_and_namespaces_are_misses(pool: Cluster) -> None:
     assert wait_for_completion(other, other.submit_batch_exists("x"))[3] == [False]
     writer.close()
     other.close()
+
+
+def test_the_adapter_starts_while_the_pool_is_down(pool: Cluster) -> None:
+    def store_value() -> bool:
+        return wait_for_completion(
+            adapter, adapter.submit_batch_set("x", [memoryview(b"x")])
+        )[1]
+
+    with pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]):
+        adapter = KvfleetL2Adapter(
+            "down", schedulers=pool.get_schedulers(), timeout=0.2
+        )
+        assert not store_value()
+    wait_until("the adapter connects", store_value)
+    adapter.close()

@@ -1,12 +1,16 @@
 """The HiCache back end with SGLang's own factory and host pool."""
 
+import os
+import signal
 import sys
+from pathlib import Path
 from unittest.mock import MagicMock
 
+import kvfleet
 import pytest
 import torch
 import transformers  # noqa: F401 (it must find no torchvision before the mock exists)
-from harness import Cluster, wait_until
+from harness import Cluster, pause_processes, start_pool, wait_until
 
 # SGLang imports this for images, and conda-forge has no build of it for this PyTorch.
 for name in ["", ".io", ".transforms", ".transforms.functional"]:
@@ -24,7 +28,9 @@ PAGE_TOKENS = 16
 LAYER_COUNT = 4
 
 
-def create_backend(pool: Cluster, layout: str, dtype=torch.bfloat16, rank=0):
+def create_backend(
+    pool: Cluster, layout="page_first", dtype=torch.bfloat16, rank=0, **options
+):
     device_pool = MHATokenToKVPool(
         256, PAGE_TOKENS, dtype, 3, 64, LAYER_COUNT, "cpu", False
     )
@@ -41,7 +47,11 @@ def create_backend(pool: Cluster, layout: str, dtype=torch.bfloat16, rank=0):
         "module_path": "kvfleet.sglang",
         "class_name": "KvfleetHiCacheStorage",
         "interface_v1": 1,
-        "kvfleet": {"schedulers": pool.get_schedulers(), "namespace": "test"},
+        "kvfleet": {
+            "schedulers": pool.get_schedulers(),
+            "namespace": "test",
+            **options,
+        },
     }
     config = HiCacheStorageConfig(
         *(rank, 2, 0, 1, 0, 1, False, False, layout == "page_first", "model"),
@@ -85,3 +95,62 @@ def test_pages_round_trip_between_host_pools(pool: Cluster, layout: str) -> None
         assert (
             create_backend(pool, layout, **other)[0].batch_exists(["a"], at_root) == 0
         )
+
+
+def test_pages_that_decode_offloads_are_hits(pool: Cluster) -> None:
+    prefill, decode = (create_backend(pool, namespace="offload")[0] for _ in range(2))
+    prefill.batch_set_v1(["prompt"], get_token_indices(0), HiCacheStorageExtraInfo([]))
+    decode.batch_set_v1(["answer"], get_token_indices(1), HiCacheStorageExtraInfo(None))
+    keys, at_root = ["prompt", "answer"], HiCacheStorageExtraInfo([])
+    wait_until(
+        "both pages are hits", lambda: prefill.batch_exists(keys, at_root) == 2, 20
+    )
+    assert prefill.batch_get_v1(keys, get_token_indices(2, 3), at_root) == [True] * 2
+
+
+def test_clear_hides_the_pages_from_every_back_end_of_the_process(
+    pool: Cluster,
+) -> None:
+    backends = [create_backend(pool, namespace="clear")[0] for _ in range(2)]
+    for _ in range(2):
+        assert backends[0].batch_set_v1(["a"], get_token_indices(0)) == [True]
+        wait_until("the page is indexed", lambda: backends[1].batch_exists(["a"]))
+        backends[0].clear()
+        for backend in backends:
+            assert backend.batch_exists(["a"]) == 0
+            assert backend.batch_get_v1(["a"], get_token_indices(1)) == [False]
+
+
+def assert_calls_fail(backend) -> None:
+    assert backend.batch_exists(["a"]) == 0
+    assert backend.batch_get_v1(["a"], get_token_indices(0)) == [False]
+    assert backend.batch_set_v1(["a"], get_token_indices(0)) == [False]
+
+
+def test_the_back_end_starts_while_the_pool_is_down(pool: Cluster) -> None:
+    with pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]):
+        backend, _ = create_backend(pool, namespace="down", timeout=0.2)
+        assert_calls_fail(backend)
+    wait_until(
+        "the back end connects",
+        lambda: all(backend.batch_set_v1(["a"], get_token_indices(0))),
+    )
+
+
+def test_a_revoked_key_causes_misses(tmp_path: Path) -> None:
+    def is_rejected() -> bool:
+        try:
+            client.lookup(["a"])
+        except kvfleet.RejectedError:
+            return True
+        return False
+
+    setting = 'security.api_keys=[{key = "old-key", tenant = "a"}]'
+    with start_pool(tmp_path, "64MiB", "--set", setting) as pool:
+        backend, _ = create_backend(pool, api_key="old-key")
+        client = kvfleet.PoolClient(pool.get_schedulers(), api_key="old-key")
+        path = pool.directory / "generated-config.toml"
+        path.write_text(path.read_text().replace("old-key", "new-key"))
+        os.kill(pool.get_nodes("scheduler")[0]["pid"], signal.SIGHUP)
+        wait_until("the scheduler rejects the key", is_rejected)
+        assert_calls_fail(backend)
