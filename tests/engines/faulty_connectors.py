@@ -7,7 +7,10 @@ is lost between the lookup and the read.
 import os
 from concurrent import futures
 
+from kvfleet import _paged_cache
 from kvfleet.vllm import KvfleetPoolConnector
+from kvfleet.vllm.connector import view_cache
+from mock_cuda import MOCK_CUDA
 
 
 class LossyConnector(KvfleetPoolConnector):
@@ -18,11 +21,13 @@ class LossyConnector(KvfleetPoolConnector):
 
 
 class StagedConnector(LossyConnector):
-    """Copies blocks through host memory, as for a GPU."""
+    """Copies blocks one by one through staging buffers, as for a GPU."""
 
     def register_kv_caches(self, kv_caches):
         super().register_kv_caches(kv_caches)
-        self.cache.is_in_host_memory = False
+        _paged_cache.cuda = MOCK_CUDA
+        tensors = view_cache(self._kv_cache_config, kv_caches)
+        self.cache = _paged_cache.GpuCache(tensors, self.cache.block_bytes)
 
 
 class UnguardedConnector(LossyConnector):

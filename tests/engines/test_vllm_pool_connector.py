@@ -1,12 +1,13 @@
 """The pool connector in real vLLM servers."""
 
+import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
+from answers import Answer, complete, reset_caches, wait_for_saves
 from harness import (
     BLOCK_TOKENS,
     LOG_PROBABILITY_TOLERANCE,
@@ -15,7 +16,6 @@ from harness import (
     build_pool_connector_config,
     divide_cores,
     pause_processes,
-    post_json,
     read_metric,
     start_engines,
     tokenize_documents,
@@ -32,21 +32,6 @@ class Engines:
     tokens: list[int]
 
 
-@dataclass
-class Answer:
-    cached_tokens: int
-    token_ids: list[int]
-    log_probabilities: list[float]
-
-    def measure_error(self, expected: "Answer") -> float:
-        pairs = zip(self.log_probabilities, expected.log_probabilities, strict=True)
-        return max(abs(left - right) for left, right in pairs)
-
-    def assert_matches(self, expected: "Answer") -> None:
-        assert self.token_ids == expected.token_ids
-        assert self.measure_error(expected) < LOG_PROBABILITY_TOLERANCE
-
-
 @pytest.fixture(scope="module")
 def engines(
     pool: Cluster, tmp_path_factory: pytest.TempPathFactory
@@ -59,7 +44,8 @@ def engines(
     ]
     failure_flag = directory / "fail"
     environment = {
-        "PYTHONPATH": str(Path(__file__).parent),
+        "PYTHONPATH": f"{Path(__file__).parent}:{os.environ.get('PYTHONPATH', '')}",
+        "VLLM_SERVER_DEV_MODE": "1",
         "FAILING_LOADS": str(failure_flag),
     }
     # Without vLLM's own prefix cache, every hit comes from the pool.
@@ -68,33 +54,6 @@ def engines(
         directory, configs, divide_cores(3), 12, flags, environment
     ) as started:
         yield Engines(*started, failure_flag, tokenize_documents(started[0].url))
-
-
-def complete(
-    engine: Engine, prompt: list[int], salt: str, max_tokens: int = 4
-) -> Answer:
-    options = {
-        "temperature": 0,
-        "logprobs": 0,
-        "return_token_ids": True,
-        "ignore_eos": True,
-    }
-    body = {"prompt": prompt, "cache_salt": salt, "max_tokens": max_tokens, **options}
-    response = post_json(f"{engine.url}/v1/completions", body)
-    (choice,) = response["choices"]
-    cached_tokens = response["usage"]["prompt_tokens_details"]["cached_tokens"]
-    return Answer(
-        cached_tokens, choice["token_ids"], choice["logprobs"]["token_logprobs"]
-    )
-
-
-@contextmanager
-def wait_for_saves(pool: Cluster, block_count: int) -> Iterator[None]:
-    expected_count = pool.count_blocks() + block_count
-    yield
-    wait_until(
-        "the blocks are in the pool", lambda: pool.count_blocks() >= expected_count
-    )
 
 
 @pytest.mark.parametrize("tail_tokens", [0, 9])
@@ -169,3 +128,23 @@ def test_a_paused_pool_costs_only_recomputation(
     for roles in [("prefill", "decode"), ("scheduler",)]:
         with pause_processes([node["pid"] for node in pool.get_nodes(*roles)]):
             complete(engines.guarded, prompt, salt="paused").assert_matches(expected)
+
+
+def test_a_reset_separates_the_engine_from_the_blocks_of_other_weights(
+    pool: Cluster, engines: Engines
+) -> None:
+    """This test comes last, because the engine shares no blocks afterwards."""
+    prompt = engines.tokens[11000:][: BLOCK_TOKENS + 9]
+    wait_until(
+        "the pool has recovered from the pause",
+        lambda: complete(engines.guarded, prompt, "before reset", 1).cached_tokens,
+    )
+    reset_caches(engines.guarded)
+    for salt in ["before reset", "after reset"]:
+        with wait_for_saves(pool, 1):
+            assert complete(engines.guarded, prompt, salt, 1).cached_tokens == 0
+    wait_until(
+        "the engine finds its own new block",
+        lambda: complete(engines.guarded, prompt, "after reset", 1).cached_tokens,
+    )
+    assert complete(engines.staged, prompt, "after reset", 1).cached_tokens == 0

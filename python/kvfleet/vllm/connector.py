@@ -5,11 +5,11 @@ Every load is therefore asynchronous: vLLM neither runs the request nor shares i
 has the load's result, and then recomputes from the first block that failed.
 """
 
-import os
 import time
 from abc import abstractmethod
+from collections.abc import Callable
 from concurrent import futures
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import torch
@@ -23,19 +23,22 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 from vllm.logger import init_logger
 from vllm.v1.core.kv_cache_manager import KVCacheBlocks
 from vllm.v1.core.sched.output import SchedulerOutput
-from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig
+from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet import PoolError
+from kvfleet._paged_cache import BlockView, GpuCache, HostCache, MoveBlocks, view_pages
+from kvfleet._threads import TransferExecutor, reset_affinity
 from kvfleet.vllm.fingerprint import compute_fingerprint, describe_layout
-from kvfleet.vllm.paged_cache import BlockView, PagedCache
+from kvfleet.vllm.support import require_supported
 
 # vLLM configures only the loggers below its own.
 logger = init_logger("vllm.kvfleet")
 
 _CONCURRENT_TRANSFERS = 4
-# A queued save keeps its blocks allocated, so a stalled store must not queue them without bound.
-_MAX_QUEUED_SAVES = 64
+# A queued save keeps its blocks allocated. While saves fail, one that has waited this long fails too,
+# so that a stalled store does not stall the engine.
+_SAVE_QUEUE_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass
@@ -45,6 +48,20 @@ class Transfer:
     locator: Any
     first_index: int
     block_ids: list[int]
+
+    def bind_call(
+        self, call: "Callable[[Transfer, list[BlockView]], int]"
+    ) -> MoveBlocks:
+        """Return a function that passes `call` the part of this transfer that its views cover."""
+
+        def move_blocks(offset: int, views: list[BlockView]) -> int:
+            block_ids = self.block_ids[offset : offset + len(views)]
+            part = replace(
+                self, first_index=self.first_index + offset, block_ids=block_ids
+            )
+            return call(part, views)
+
+        return move_blocks
 
 
 @dataclass
@@ -65,6 +82,7 @@ class _RequestState:
     """Lasts until the request finishes or is preempted."""
 
     request: Request
+    preemption_count: int
     first_load_index: int
     next_save_index: int
     has_loaded: bool = False
@@ -74,19 +92,13 @@ class _RequestState:
 @dataclass
 class _Load:
     block_ids: list[int]
-    views: list[BlockView]
     loaded_count: futures.Future[int]
 
 
 def create_executor(
     name: str, thread_count: int = _CONCURRENT_TRANSFERS
-) -> futures.Executor:
-    """Return threads that do not inherit the one core to which OpenMP binds the model's thread."""
-    return futures.ThreadPoolExecutor(
-        thread_count,
-        name,
-        lambda: os.sched_setaffinity(0, os.sched_getaffinity(os.getppid())),
-    )
+) -> TransferExecutor:
+    return TransferExecutor(name, thread_count, reset_affinity)
 
 
 class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
@@ -99,17 +111,19 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         kv_cache_config: KVCacheConfig,
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        _require_supported(vllm_config, kv_cache_config)
+        require_supported(vllm_config, kv_cache_config)
         self.block_tokens: int = kv_cache_config.kv_cache_groups[
             0
         ].kv_cache_spec.block_size
+        self.fingerprint = ""
         self._states: dict[str, _RequestState] = {}
         self._next_step = StepTransfers()
-        self._load_executor = create_executor("kvfleet-load")
-        self._save_executor = create_executor("kvfleet-save")
+        self._load_executor = create_executor("load")
+        self._save_executor = create_executor("save")
         self._loads: dict[str, _Load] = {}
         self._saves: dict[str, list[futures.Future[None]]] = {}
         self._finished_saver_ids: set[str] = set()
+        self._has_last_save_failed = False
 
     @abstractmethod
     def count_stored_blocks(self, request: Request) -> int | None:
@@ -128,8 +142,8 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         """Fill `views`, and return how many leading ones are valid. It runs on any thread."""
 
     @abstractmethod
-    def save_blocks(self, transfer: Transfer, views: list[BlockView]) -> None:
-        """Store `views`. It runs on any thread."""
+    def save_blocks(self, transfer: Transfer, views: list[BlockView]) -> int:
+        """Store `views`, and return how many leading ones the store took. It runs on any thread."""
 
     # The scheduler's instance.
 
@@ -138,6 +152,9 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         return False
 
     def set_xfer_handshake_metadata(self, metadata: dict[int, RankLayout]) -> None:
+        # vLLM calls this again after sleep mode, when the files may differ from the loaded weights.
+        if self.fingerprint:
+            return
         self.rank_layouts = [metadata[rank] for rank in sorted(metadata)]
         self.fingerprint = compute_fingerprint(
             self._vllm_config,
@@ -149,7 +166,7 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
     ) -> tuple[int | None, bool]:
-        state = self._states.get(request.request_id)
+        state = self._get_state(request.request_id)
         if state and state.has_loaded:
             return 0, False
         stored_count = self.count_stored_blocks(request)
@@ -157,7 +174,7 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             return None, False
         local_count = num_computed_tokens // self.block_tokens
         self._states[request.request_id] = _RequestState(
-            request, local_count, stored_count
+            request, request.num_preemptions, local_count, stored_count
         )
         token_count = max(0, stored_count - local_count) * self.block_tokens
         return token_count, token_count > 0
@@ -175,10 +192,8 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> StepTransfers:
         step, self._next_step = self._next_step, StepTransfers()
         step.preempted_request_ids = set(scheduler_output.preempted_req_ids or ())
-        for request_id in step.preempted_request_ids:
-            self._states.pop(request_id, None)
         for request_id, token_count in scheduler_output.num_scheduled_tokens.items():
-            if state := self._states.get(request_id):
+            if state := self._get_state(request_id):
                 indices = self._take_blocks_to_save(state, token_count)
                 if indices:
                     state.has_saved = True
@@ -189,8 +204,16 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         self, request: Request, block_ids: list[int]
     ) -> tuple[bool, dict[str, Any] | None]:
         """Keep the blocks of a request with saves until `get_finished` returns it."""
-        state = self._states.pop(request.request_id, None)
+        state = self._get_state(request.request_id)
+        self._states.pop(request.request_id, None)
         return state is not None and state.has_saved, None
+
+    def _get_state(self, request_id: str) -> _RequestState | None:
+        """A reset of the cache preempts a request and resumes it within one step."""
+        state = self._states.get(request_id)
+        if state and state.preemption_count == state.request.num_preemptions:
+            return state
+        return None
 
     def _take_blocks_to_save(
         self, state: _RequestState, scheduled_token_count: int
@@ -225,7 +248,8 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
     # A rank's instance.
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
-        self.cache = PagedCache(self._kv_cache_config, kv_caches)
+        tensors = view_cache(self._kv_cache_config, kv_caches)
+        self.cache = HostCache(tensors) if tensors[0].is_cpu else GpuCache(tensors)
         self.rank: int = self._vllm_config.parallel_config.rank
         self._layout = describe_layout(self._vllm_config, kv_caches)
 
@@ -240,12 +264,12 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             )
 
     def start_load_kv(self, forward_context: object, **_: object) -> None:
-        for transfer in self._get_connector_metadata().loads:
-            views = self.cache.view_for_load(transfer.block_ids)
-            loaded_count = self._load_executor.submit(self._run_load, transfer, views)
-            self._loads[transfer.request_id] = _Load(
-                transfer.block_ids, views, loaded_count
-            )
+        transfers = self._get_connector_metadata().loads
+        # Kernels that are already launched may still use the blocks for their previous owners.
+        event = self.cache.record_event() if transfers else None
+        for transfer in transfers:
+            loaded_count = self._load_executor.submit(self._run_load, transfer, event)
+            self._loads[transfer.request_id] = _Load(transfer.block_ids, loaded_count)
 
     def wait_for_layer_load(self, layer_name: str) -> None:
         """No forward pass reads a block that is being loaded."""
@@ -254,16 +278,12 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         """A block is saved whole, after the last layer."""
 
     def wait_for_save(self) -> None:
-        for transfer in self._get_connector_metadata().saves:
-            queued_count = sum(
-                not save.done() for saves in self._saves.values() for save in saves
-            )
-            saves = self._saves.setdefault(transfer.request_id, [])
-            if queued_count < _MAX_QUEUED_SAVES:
-                views = self.cache.view_for_save(transfer.block_ids)
-                saves.append(
-                    self._save_executor.submit(self._run_save, transfer, views)
-                )
+        transfers = self._get_connector_metadata().saves
+        event = self.cache.record_event() if transfers else None
+        deadline = time.monotonic() + _SAVE_QUEUE_TIMEOUT_SECONDS
+        for transfer in transfers:
+            save = self._save_executor.submit(self._run_save, transfer, event, deadline)
+            self._saves.setdefault(transfer.request_id, []).append(save)
 
     def get_finished(self, finished_req_ids: set[str]) -> tuple[set[str], set[str]]:
         self._finished_saver_ids |= finished_req_ids & self._saves.keys()
@@ -280,32 +300,48 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         }
         self._invalid_block_ids: set[int] = set()
         for load in map(self._loads.pop, loaded_ids):
-            count = load.loaded_count.result()
-            self.cache.commit_load(load.block_ids[:count], load.views[:count])
-            self._invalid_block_ids.update(load.block_ids[count:])
+            self._invalid_block_ids.update(load.block_ids[load.loaded_count.result() :])
         return saved_ids, loaded_ids
 
     def get_block_ids_with_load_errors(self) -> set[int]:
         """vLLM calls this after each `get_finished`."""
         return self._invalid_block_ids
 
-    def _run_load(self, transfer: Transfer, views: list[BlockView]) -> int:
+    def _run_load(self, transfer: Transfer, event: Any) -> int:
         start_time = time.perf_counter()
         try:
-            count = self.load_blocks(transfer, views)
+            count = self.cache.load_blocks(
+                transfer.block_ids, event, transfer.bind_call(self.load_blocks)
+            )
         except (PoolError, OSError, ValueError) as error:
             logger.warning("Cannot load blocks for %s: %r", transfer.request_id, error)
             return 0
         milliseconds = (time.perf_counter() - start_time) * 1e3
         logger.info(
-            "Loaded %d of %d blocks in %.1f ms", count, len(views), milliseconds
+            "Loaded %d of %d blocks in %.1f ms",
+            count,
+            len(transfer.block_ids),
+            milliseconds,
         )
         return count
 
-    def _run_save(self, transfer: Transfer, views: list[BlockView]) -> None:
+    def _run_save(self, transfer: Transfer, event: Any, deadline: float) -> None:
         try:
-            self.save_blocks(transfer, views)
+            if self._has_last_save_failed and time.monotonic() > deadline:
+                raise TimeoutError("the save was queued behind saves that failed")
+            count = self.cache.save_blocks(
+                transfer.block_ids, event, transfer.bind_call(self.save_blocks)
+            )
+            self._has_last_save_failed = False
+            if count < len(transfer.block_ids):
+                logger.info(
+                    "The store took %d of %d blocks of %s",
+                    count,
+                    len(transfer.block_ids),
+                    transfer.request_id,
+                )
         except (PoolError, OSError, ValueError) as error:
+            self._has_last_save_failed = True
             logger.warning("Cannot save blocks of %s: %r", transfer.request_id, error)
         except Exception:
             # Nothing reads the future's result.
@@ -316,20 +352,16 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             executor.shutdown(cancel_futures=True)
 
 
-def _require_supported(config: VllmConfig, cache: KVCacheConfig) -> None:
-    if config.kv_transfer_config.kv_load_failure_policy != "recompute":
-        raise ValueError(
-            'the KV transfer config needs "kv_load_failure_policy": "recompute", because a block '
-            "may be evicted between its lookup and its load"
+def view_cache(
+    config: KVCacheConfig, layers: dict[str, torch.Tensor]
+) -> list[torch.Tensor]:
+    return [
+        view_pages(
+            [layers[name] for name in placement.layers],
+            config.num_blocks,
+            config.kv_cache_groups[0].kv_cache_spec.page_size_bytes,
+            placement.block_stride,
+            placement.layer_stride,
         )
-    specs = [group.kv_cache_spec for group in cache.kv_cache_groups]
-    if len(specs) != 1 or not isinstance(specs[0], FullAttentionSpec):
-        names = [type(spec).__name__ for spec in specs]
-        raise ValueError(
-            f"kvfleet needs one full-attention KV cache group, but there are {names}"
-        )
-    parallel = config.parallel_config
-    if parallel.world_size != parallel.tensor_parallel_size or (
-        parallel.decode_context_parallel_size > 1
-    ):
-        raise ValueError("kvfleet supports neither pipeline nor context parallelism")
+        for placement in config.kv_cache_tensors
+    ]

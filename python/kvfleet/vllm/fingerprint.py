@@ -3,17 +3,38 @@
 import hashlib
 import json
 import platform
-from concurrent.futures import ThreadPoolExecutor
+import re
 from pathlib import Path
 
 import torch
 import vllm
-from vllm.config import VllmConfig
+from vllm.config import ModelConfig, VllmConfig
+from vllm.config.utils import get_hash_factors
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
 
-_WEIGHT_SUFFIXES = {".safetensors", ".bin", ".pt", ".gguf"}
+from kvfleet.vllm.files import hash_files
+
 # These keys of a model's configuration differ between installations of one model.
 _INSTALLATION_KEYS = {"_name_or_path", "transformers_version"}
+# Every other setting of the model, its loader and its multimodal inputs is in the fingerprint, so an
+# unknown one can cause a miss, but no wrong hit.
+_IGNORED_SETTINGS = {
+    # Locations and sources, whose contents are covered instead.
+    *("model", "model_weights", "revision", "served_model_name", "download_dir"),
+    *("hf_config", "hf_text_config", "hf_config_path", "hf_overrides", "hf_token"),
+    *("config_format", "multimodal_config"),
+    # What precedes the token ids.
+    *("tokenizer", "tokenizer_mode", "tokenizer_revision", "skip_tokenizer_init"),
+    *("allowed_local_media_path", "allowed_media_domains", "renderer_num_workers"),
+    # What follows the last layer.
+    *("seed", "generation_config", "override_generation_config", "logits_processors"),
+    *("max_logprobs", "logprobs_mode", "return_sampling_mask", "use_fp64_gumbel"),
+    # Limits and speed.
+    *("max_model_len", "spec_target_max_model_len", "limit_per_prompt"),
+    *("enforce_eager", "disable_cascade_attn", "use_tqdm_on_load"),
+    *("enable_sleep_mode", "enable_cumem_allocator", "safetensors_load_strategy"),
+    *("mm_processor_cache_gb", "mm_processor_cache_type", "skip_mm_profiling"),
+}
 
 
 def describe_layout(config: VllmConfig, layers: dict[str, torch.Tensor]) -> str:
@@ -34,47 +55,48 @@ def compute_fingerprint(
     config: VllmConfig, cache_layout: str | None, ranks: list[str]
 ) -> str:
     """`ranks` holds each rank's `describe_layout`."""
-    model, parallel = config.model_config, config.parallel_config
-    architecture = model.hf_config.to_dict()
-    factors = [
-        vllm.__version__,
-        _identify_weights(model.model_weights or model.model, model.revision),
-        config.load_config.load_format == "dummy",
-        {
-            key: value
-            for key, value in architecture.items()
-            if key not in _INSTALLATION_KEYS
-        },
-        model.dtype,
-        model.quantization,
-        config.cache_config.cache_dtype,
-        config.cache_config.block_size,
-        cache_layout,
-        parallel.tensor_parallel_size,
-        ranks,
-    ]
+    model = config.model_config
+    settings = [model, model.multimodal_config, config.load_config]
+    return hash_factors(
+        [
+            vllm.__version__,
+            _identify_weights(model.model_weights or model.model, model.revision),
+            _describe_architecture(model),
+            [get_hash_factors(part, _IGNORED_SETTINGS) for part in settings if part],
+            config.cache_config.cache_dtype,
+            config.cache_config.kv_cache_dtype_skip_layers,
+            config.cache_config.block_size,
+            cache_layout,
+            config.parallel_config.tensor_parallel_size,
+            ranks,
+        ]
+    )
+
+
+def hash_factors(factors: list[object]) -> str:
     return hashlib.sha256(
         json.dumps(factors, sort_keys=True, default=str).encode()
     ).hexdigest()
 
 
+def _describe_architecture(model: ModelConfig) -> object:
+    architecture = {
+        key: value
+        for key, value in model.hf_config.to_dict().items()
+        if key not in _INSTALLATION_KEYS
+    }
+    # LongRoPE selects its rotation frequencies by the engine's context limit.
+    return architecture, "longrope" in str(architecture) and model.max_model_len
+
+
 def _identify_weights(model: str, revision: str | None) -> object:
-    """Return a hub model's commit, or the hashes of a local model's files."""
-    path = Path(model)
-    if not path.exists():
-        commit = getattr(revision, "resolved", revision)
-        if commit is None:
-            raise ValueError(
-                f"cannot resolve the commit of {model}; name it with --revision"
-            )
-        return model, commit
-    files = [path] if path.is_file() else sorted(path.iterdir())
-    with ThreadPoolExecutor() as executor:
-        return list(
-            executor.map(_hash_file, [f for f in files if f.suffix in _WEIGHT_SUFFIXES])
+    """Return the hashes of a local model's files, or a hub model's commit."""
+    if Path(model).exists():
+        return hash_files(Path(model))
+    commit = getattr(revision, "resolved", revision)
+    if not re.fullmatch("[0-9a-f]{40}", commit or ""):
+        raise ValueError(
+            f"cannot identify the weights of {model} at revision {commit}; give --revision a full "
+            "commit hash, or serve a local directory"
         )
-
-
-def _hash_file(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
+    return model, commit

@@ -1,6 +1,5 @@
 """The connector for an engine behind any router: the pool is its shared prefix cache."""
 
-import threading
 from concurrent import futures
 from typing import Any
 
@@ -9,9 +8,12 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
-from kvfleet import PoolClient, PoolError, UnavailableError
+from kvfleet import PoolError
+from kvfleet._lazy_client import LazyClient
+from kvfleet._paged_cache import BlockView
+from kvfleet._threads import count_leading_successes
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
-from kvfleet.vllm.paged_cache import BlockView
+from kvfleet.vllm.namespace import KeyNamespaces
 
 # A lookup that takes longer continues in the background, while vLLM serves other requests.
 _LOOKUP_WAIT_SECONDS = 0.002
@@ -27,35 +29,32 @@ class KvfleetPoolConnector(BlockConnector):
         kv_cache_config: KVCacheConfig,
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        self._client: PoolClient | None = None
-        self._client_lock = threading.Lock()
-        self._lookup_executor = create_executor("kvfleet-lookup")
+        self._namespaces = KeyNamespaces(vllm_config)
+        self._lookup_executor = create_executor("lookup")
         self._lookups: dict[str, futures.Future[int]] = {}
-        try:
-            self._lookup_executor.submit(self._get_client).result()
-        except UnavailableError as error:
-            logger.warning("Serving without the pool until it is available: %s", error)
+        options = self._kv_transfer_config.kv_connector_extra_config
+        # The client's threads inherit the cores of the thread that creates it.
+        self._pool = self._lookup_executor.submit(LazyClient, options, logger).result()
 
-    def _get_client(self) -> PoolClient:
-        with self._client_lock:
-            options = self._kv_transfer_config.kv_connector_extra_config
-            self._client = self._client or PoolClient(**options)
-            return self._client
+    def reset_cache(self) -> bool:
+        self._namespaces.abandon_blocks()
+        return True
 
     def count_stored_blocks(self, request: Request) -> int | None:
         lookup = self._lookups.get(request.request_id)
         if lookup is None:
-            keys = self.build_locator(request, len(request.block_hashes))
-            lookup = self._lookup_executor.submit(self._look_up_ranks, keys)
+            lookup = self._lookup_executor.submit(self._look_up_ranks, request)
             self._lookups[request.request_id] = lookup
             futures.wait([lookup], _LOOKUP_WAIT_SECONDS)
         return self._lookups.pop(request.request_id).result() if lookup.done() else None
 
-    def _look_up_ranks(self, keys: list[bytes]) -> int:
+    def _look_up_ranks(self, request: Request) -> int:
+        keys = self.build_locator(request, _count_keyed_blocks(request))
         ranks = range(len(self.rank_layouts))
         try:
             return min(
-                self._get_client().lookup(_build_chain(keys, rank)) for rank in ranks
+                self._pool.get_client().lookup(_build_chain(keys, rank))
+                for rank in ranks
             )
         except PoolError as error:
             logger.warning("A lookup counts as a miss: %s", error)
@@ -63,15 +62,16 @@ class KvfleetPoolConnector(BlockConnector):
 
     def get_savable_blocks(self, request: Request) -> range:
         return range(
-            len(request.block_hashes) if self._kv_transfer_config.is_kv_producer else 0
+            _count_keyed_blocks(request)
+            if self._kv_transfer_config.is_kv_producer
+            else 0
         )
 
     def build_locator(self, request: Request, block_count: int) -> list[bytes]:
-        """vLLM's hashes cover the tokens, the cache salt, the LoRA adapter and multimodal inputs."""
-        hashes = request.block_hashes[:block_count]
-        return [self.fingerprint.encode() + first for first in hashes[:1]] + list(
-            hashes[1:]
-        )
+        """vLLM's hashes cover the tokens, the cache salt and multimodal inputs."""
+        prefix = self.fingerprint + self._namespaces.get_namespace(request.lora_request)
+        hashes: list[bytes] = request.block_hashes[:block_count]
+        return [f"{prefix}:".encode() + first for first in hashes[:1]] + hashes[1:]
 
     def request_finished(
         self, request: Request, block_ids: list[int]
@@ -81,14 +81,20 @@ class KvfleetPoolConnector(BlockConnector):
 
     def load_blocks(self, transfer: Transfer, views: list[BlockView]) -> int:
         chain = _build_chain(transfer.locator, self.rank)
-        lengths = self._get_client().get(chain, transfer.first_index, views)
-        return [*(length == self.cache.block_bytes for length in lengths), False].index(
-            False
+        lengths = self._pool.get_client().get(chain, transfer.first_index, views)
+        return count_leading_successes(
+            [length == self.cache.block_bytes for length in lengths]
         )
 
-    def save_blocks(self, transfer: Transfer, views: list[BlockView]) -> None:
+    def save_blocks(self, transfer: Transfer, views: list[BlockView]) -> int:
         chain = _build_chain(transfer.locator, self.rank)
-        self._get_client().put(chain, transfer.first_index, views)
+        self._pool.get_client().put(chain, transfer.first_index, views)
+        return len(views)
+
+
+def _count_keyed_blocks(request: Request) -> int:
+    """A request with streaming input discards tokens that its hashes may still cover."""
+    return 0 if request.resumable else len(request.block_hashes)
 
 
 def _build_chain(keys: list[bytes], rank: int) -> list[bytes]:

@@ -2,7 +2,7 @@
 
 The worker names a job in each request's `kv_transfer_params`. A transfer connects to the worker's
 Unix socket, passes it shared memory for one block, and exchanges one message for each block. The
-other side is `crates/worker/src/engine/vllm/exchange.rs`.
+other side is `crates/worker/src/driver/vllm/exchange.rs`.
 """
 
 import ctypes
@@ -23,8 +23,8 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
-from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor
-from kvfleet.vllm.paged_cache import BlockView
+from kvfleet._paged_cache import BlockView
+from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
@@ -91,8 +91,15 @@ class KvfleetWorkerConnector(BlockConnector):
         kv_cache_config: KVCacheConfig,
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        self._stripe_executor = create_executor("kvfleet-stripe", _LOAD_STRIPES)
+        self._stripe_executor = create_executor("stripe", _LOAD_STRIPES)
         self._idle_memory: queue.SimpleQueue[_SharedBlock] = queue.SimpleQueue()
+
+    def reset_cache(self) -> bool:
+        logger.error(
+            "One engine cannot reset the cluster's cache. Use `kvfleet delete-cache`, or restart "
+            "the cluster to change the weights"
+        )
+        return False
 
     def count_stored_blocks(self, request: Request) -> int:
         job = _get_job(request)
@@ -158,12 +165,13 @@ class KvfleetWorkerConnector(BlockConnector):
         futures.wait(stripes)
         return min(stripe.result() for stripe in stripes)
 
-    def save_blocks(self, transfer: Transfer, views: list[BlockView]) -> None:
+    def save_blocks(self, transfer: Transfer, views: list[BlockView]) -> int:
         with self._connect(transfer.locator) as (connection, memory):
             for offset, view in enumerate(views):
                 _copy_block(view, memory.split_like(view))
                 if not self._send_message(connection, transfer, offset, is_save=True):
-                    return
+                    return offset
+        return len(views)
 
     @contextmanager
     def _connect(self, job: _Job) -> Iterator[tuple[socket.socket, _SharedBlock]]:

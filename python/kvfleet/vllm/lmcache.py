@@ -1,0 +1,34 @@
+"""LMCache's connector for vLLM, with keys that are safe to keep in the pool.
+
+LMCache's own keys omit the LoRA adapter, and its reset leaves the L2 tier as it is. An L2 adapter
+sees neither, so this connector adds both to each request's salt.
+"""
+
+from typing import Any
+
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
+from vllm.config import VllmConfig
+from vllm.v1.request import Request
+
+from kvfleet.vllm.fingerprint import hash_factors
+from kvfleet.vllm.namespace import KeyNamespaces
+
+
+class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
+    def __init__(self, vllm_config: VllmConfig, *arguments: Any) -> None:
+        super().__init__(vllm_config, *arguments)
+        self._namespaces = KeyNamespaces(vllm_config)
+
+    def reset_cache(self) -> bool:
+        self._namespaces.abandon_blocks()
+        # A request that has a tracker keeps its salt, because LMCache holds locks under it.
+        return not self.request_trackers
+
+    def _get_or_create_request_tracker(self, request: Request) -> Any:
+        previous_tracker = self.request_trackers.get(request.request_id)
+        tracker = super()._get_or_create_request_tracker(request)
+        if tracker is not previous_tracker and (
+            namespace := self._namespaces.get_namespace(request.lora_request)
+        ):
+            tracker.cache_salt = hash_factors([namespace, request.cache_salt])
+        return tracker

@@ -1,0 +1,84 @@
+"""Refuses at start the engines whose blocks the connectors are not known to move correctly."""
+
+from collections.abc import Iterator
+
+from vllm.config import VllmConfig
+from vllm.v1.kv_cache_interface import (
+    FullAttentionSpec,
+    KVCacheConfig,
+    MLAAttentionSpec,
+)
+
+# In these, one layer's part of a block is contiguous. LHBNC and BHLNC divide it by head.
+_LAYOUTS = ("LBHNC", "LBNHC", "BLHNC", "BLNHC")
+_DEVICE_TYPES = ("cpu", "cuda")
+# These read no weights but those at the model's path, which the fingerprint covers.
+_LOAD_FORMATS = (
+    "auto",
+    "dummy",
+    "fastsafetensors",
+    "hf",
+    "instanttensor",
+    "mistral",
+    "pt",
+    "runai_streamer",
+    "runai_streamer_sharded",
+    "safetensors",
+    "sharded_state",
+)
+
+
+def require_supported(config: VllmConfig, cache: KVCacheConfig) -> None:
+    if config.kv_transfer_config.kv_load_failure_policy != "recompute":
+        raise ValueError(
+            'the KV transfer config needs "kv_load_failure_policy": "recompute", because a block '
+            "may be evicted between its lookup and its load"
+        )
+    features = [*_list_cache_conflicts(cache), *_list_engine_conflicts(config)]
+    if features:
+        raise ValueError(f"kvfleet does not support {'; '.join(features)}")
+
+
+def _list_cache_conflicts(cache: KVCacheConfig) -> Iterator[str]:
+    if cache.kv_cache_layout not in _LAYOUTS:
+        yield (
+            f"the KV cache layout {cache.kv_cache_layout} (set VLLM_KV_CACHE_LAYOUT to one of "
+            f"{', '.join(_LAYOUTS)})"
+        )
+    specs = [group.kv_cache_spec for group in cache.kv_cache_groups]
+    # Subclasses differ in what a block holds. RSWASpec, for one, frees blocks of a running request.
+    if [type(spec) for spec in specs] not in ([FullAttentionSpec], [MLAAttentionSpec]):
+        yield (
+            f"the KV cache groups {[type(spec).__name__ for spec in specs]} (it needs one "
+            "FullAttentionSpec or one MLAAttentionSpec)"
+        )
+        return
+    (spec,) = specs
+    if spec.non_causal:
+        yield "non-causal attention, where a block depends on later tokens"
+    if spec.tokens_per_state != 1:
+        yield f"a KV cache with tokens_per_state={spec.tokens_per_state}"
+    if cache.hash_block_size not in (None, spec.block_size):
+        yield (
+            f"--prefix-match-unit {cache.hash_block_size} with blocks of "
+            f"{spec.block_size} tokens"
+        )
+
+
+def _list_engine_conflicts(config: VllmConfig) -> Iterator[str]:
+    parallel, speculation = config.parallel_config, config.speculative_config
+    if config.device_config.device_type not in _DEVICE_TYPES:
+        yield f"the device type {config.device_config.device_type}"
+    if (
+        parallel.world_size != parallel.tensor_parallel_size
+        or parallel.decode_context_parallel_size > 1
+    ):
+        yield "pipeline or context parallelism"
+    if speculation and speculation.uses_draft_kv_cache():
+        yield f"the speculative method {speculation.method}, whose draft model has a KV cache"
+    if config.diffusion_config or config.attention_config.use_non_causal:
+        yield "diffusion or use_non_causal, where a block depends on later tokens"
+    if config.weight_transfer_config:
+        yield "--weight-transfer-config, which changes the weights of a running engine"
+    if config.load_config.load_format not in _LOAD_FORMATS:
+        yield f"--load-format {config.load_config.load_format}, whose weights it cannot identify"

@@ -1,0 +1,254 @@
+"""Engine configurations that each need their own servers. Run them with `pytest -m slow`."""
+
+import itertools
+import json
+import os
+import re
+import shutil
+import sys
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+from answers import Answer, complete, reset_caches, wait_for_saves
+from harness import (
+    BLOCK_TOKENS,
+    Cluster,
+    Engine,
+    build_pool_connector_config,
+    divide_cores,
+    download_model,
+    find_free_port,
+    open_request,
+    post_json,
+    start_engines,
+    start_process,
+    start_vllm_cluster,
+    tokenize_documents,
+    wait_until,
+)
+from peers import is_listening
+from safetensors.torch import save_file
+from test_lmcache import build_adapter_config
+from transformers import (
+    AutoModelForCausalLM,
+    DeepseekV3Config,
+    LlamaConfig,
+    PreTrainedConfig,
+)
+
+pytestmark = pytest.mark.slow
+
+# Without vLLM's own prefix cache, every hit comes from the pool.
+FLAGS = ["--no-enable-prefix-caching", "--max-model-len", 1024]
+PROMPT = list(range(1000, 1000 + 2 * BLOCK_TOKENS + 9))
+HIDDEN_SIZE = 256
+# The large weights make every answer depend strongly on the cached blocks.
+DIMENSIONS = {
+    "vocab_size": 49152,
+    "hidden_size": HIDDEN_SIZE,
+    "intermediate_size": 512,
+    "num_hidden_layers": 3,
+    "num_attention_heads": 4,
+    "max_position_embeddings": 1024,
+    "initializer_range": 0.1,
+}
+LLAMA = LlamaConfig(**DIMENSIONS, num_key_value_heads=2)
+
+
+def create_model(directory: Path, config: PreTrainedConfig) -> Path:
+    """Save random weights with the usual model's tokenizer."""
+    torch.manual_seed(1)
+    path = directory / "model"
+    AutoModelForCausalLM.from_config(config).save_pretrained(path)
+    for name in ["tokenizer.json", "tokenizer_config.json"]:
+        shutil.copy(download_model() / name, path)
+    return path
+
+
+def write_adapter(directory: Path, seed: int) -> None:
+    torch.manual_seed(seed)
+    directory.mkdir(exist_ok=True)
+    config = {"r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
+    (directory / "adapter_config.json").write_text(json.dumps(config))
+    module = "base_model.model.model.layers.0.self_attn.v_proj"
+    weights = {
+        f"{module}.lora_A.weight": torch.randn(8, HIDDEN_SIZE) / 5,
+        f"{module}.lora_B.weight": torch.randn(HIDDEN_SIZE, 8) / 5,
+    }
+    save_file(weights, directory / "adapter_model.safetensors")
+
+
+def wait_for_hit(engine: Engine, salt: str, **options: Any) -> Answer:
+    wait_until(
+        "the prompt is cached",
+        lambda: (
+            complete(engine, PROMPT, salt, **options).cached_tokens == 2 * BLOCK_TOKENS
+        ),
+    )
+    return complete(engine, PROMPT, salt, **options)
+
+
+def build_writer_and_reader_configs(pool: Cluster) -> list[dict[str, Any]]:
+    config = build_pool_connector_config(pool)
+    return [config, config | {"kv_role": "kv_consumer"}]
+
+
+@pytest.fixture
+def even_head_model(tmp_path: Path) -> Path:
+    """Two ranks cannot divide SmolLM2's 9 heads. TENSOR_PARALLEL_MODEL may name a real model's directory."""
+    return Path(
+        os.environ.get("TENSOR_PARALLEL_MODEL") or create_model(tmp_path, LLAMA)
+    )
+
+
+def test_the_pool_connector_with_two_ranks(
+    pool: Cluster, tmp_path: Path, even_head_model: Path
+) -> None:
+    cores = [",".join(map(str, part)) for part in divide_cores(2)]
+    with start_engines(
+        tmp_path,
+        build_writer_and_reader_configs(pool),
+        divide_cores(2),
+        32,
+        [*FLAGS, "--tensor-parallel-size", 2],
+        {"VLLM_CPU_OMP_THREADS_BIND": "|".join(cores)},
+        model=even_head_model,
+    ) as (writer, reader):
+        with wait_for_saves(pool, 4):
+            expected = complete(writer, PROMPT, "ranks", 32)
+        wait_for_hit(reader, "ranks", max_tokens=32).assert_matches(expected)
+
+
+def test_a_cluster_with_two_ranks_answers_like_one_rank(
+    tmp_path: Path, even_head_model: Path
+) -> None:
+    with (
+        start_vllm_cluster(
+            tmp_path,
+            *(
+                "--set",
+                "requests.first_token_target=120s",
+                "--set",
+                "requests.base_timeout=600s",
+            ),
+            *(
+                "--set",
+                "requests.token_interval_target=10s",
+                "--set",
+                "worker.engine_timeout=120s",
+            ),
+            cache_blocks=32,
+            engine_flags=["--max-model-len", 1024, "--tensor-parallel-size", 2],
+            model=even_head_model,
+        ) as cluster,
+        start_engines(
+            tmp_path, [None], divide_cores(1), 32, FLAGS, model=even_head_model
+        ) as (reference,),
+    ):
+        tokens = tokenize_documents(reference.url)
+        for offset, length in itertools.product(range(0, 5000, 1000), [300, 600]):
+            body = {
+                "prompt": tokens[offset:][:length],
+                "temperature": 0,
+                "max_tokens": 16,
+            }
+            answer, expected = (
+                post_json(f"{url}/v1/completions", body)
+                for url in [cluster.get_url(), reference.url]
+            )
+            assert answer["choices"][0]["text"] == expected["choices"][0]["text"]
+        log = (cluster.directory / "logs/decode-0-engine.log").read_text()
+        for rank in range(2):
+            assert len(re.findall(rf"TP{rank}.* Loaded 2 of 2 blocks", log)) == 10
+
+
+def test_latent_attention_continues_from_the_pool(
+    pool: Cluster, tmp_path: Path
+) -> None:
+    model = create_model(
+        tmp_path, DeepseekV3Config(**DIMENSIONS, num_key_value_heads=4, q_lora_rank=64)
+    )
+    configs = build_writer_and_reader_configs(pool)
+    with start_engines(tmp_path, configs, divide_cores(2), 12, FLAGS, model=model) as (
+        writer,
+        reader,
+    ):
+        expected = complete(writer, PROMPT, "latent")
+        wait_for_hit(reader, "latent").assert_matches(expected)
+
+
+def test_a_lora_adapter_is_shared_until_its_files_change(
+    pool: Cluster, tmp_path: Path
+) -> None:
+    path = tmp_path / "adapter"
+    write_adapter(path, 1)
+    with start_engines(
+        tmp_path,
+        build_writer_and_reader_configs(pool),
+        divide_cores(2),
+        12,
+        [*FLAGS, "--enable-lora", "--lora-modules", f"adapter={path}"],
+        {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"},
+        model=create_model(tmp_path, LLAMA),
+    ) as (writer, reader):
+        original = complete(writer, PROMPT, "lora", model="adapter")
+        wait_for_hit(reader, "lora", model="adapter").assert_matches(original)
+        write_adapter(path, 2)
+        body = {"lora_name": "adapter", "lora_path": str(path), "load_inplace": True}
+        open_request(f"{reader.url}/v1/load_lora_adapter", body).close()
+        expected = complete(reader, PROMPT, "uncached", model="adapter")
+        assert expected.token_ids != original.token_ids
+        complete(reader, PROMPT, "lora", model="adapter").assert_matches(expected)
+
+
+def test_lmcache_separates_adapters_and_resets(pool: Cluster, tmp_path: Path) -> None:
+    path, port = tmp_path / "adapter", find_free_port()
+    write_adapter(path, 1)
+    command = [
+        *(
+            sys.executable,
+            "-m",
+            "lmcache.cli.main",
+            "server",
+            "--host",
+            "127.0.0.1",
+            "--port",
+            port,
+        ),
+        *("--http-host", "127.0.0.1", "--http-port", find_free_port()),
+        *(
+            "--l1-size-gb",
+            1,
+            "--eviction-policy",
+            "LRU",
+            "--supported-transfer-mode",
+            "auto",
+        ),
+        *("--disable-metrics", "--l2-adapter", build_adapter_config(pool)),
+    ]
+    config = {
+        "kv_connector": "KvfleetLMCacheConnector",
+        "kv_connector_module_path": "kvfleet.vllm.lmcache",
+        "kv_role": "kv_both",
+        "kv_connector_extra_config": {
+            "lmcache.mp.host": "tcp://127.0.0.1",
+            "lmcache.mp.port": port,
+        },
+    }
+    flags = [*FLAGS, "--enable-lora", "--lora-modules", f"adapter={path}"]
+    environment = {"VLLM_SERVER_DEV_MODE": "1"}
+    model = create_model(tmp_path, LLAMA)
+    with start_process(command, tmp_path / "lmcache.log", environment) as server:
+        server.wait_until_ready(lambda: is_listening(port))
+        with start_engines(
+            tmp_path, [config], divide_cores(1), 12, flags, environment, model=model
+        ) as (engine,):
+            with wait_for_saves(pool, 1):
+                original = complete(engine, PROMPT, "lmcache")
+            wait_for_hit(engine, "lmcache").assert_matches(original)
+            expected = complete(engine, PROMPT, "uncached", model="adapter")
+            wait_for_hit(engine, "lmcache", model="adapter").assert_matches(expected)
+            reset_caches(engine)
+            assert complete(engine, PROMPT, "lmcache").cached_tokens == 0
