@@ -29,7 +29,7 @@ Sample = dict[str, Any]
 
 # The capacities of a short run, which fill within six minutes.
 CLUSTER_FLAGS = (
-    "--prefill 40 --gateways 2 --bytes-per-token 1 --stream-interval 100ms "
+    "--prefill 40 --gateways 2 --bytes-per-token 1 "
     "--dram-capacity 51.2GB --ssd-capacity 400GB --restart"
 )
 WARM_UP_SECONDS = 420

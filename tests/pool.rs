@@ -9,7 +9,7 @@ fn run_simulation(flags: &str) -> Value {
     let directory = tempfile::tempdir().unwrap();
     let report_path = directory.path().join("report.json");
     let output = Command::new(env!("CARGO_BIN_EXE_kvfleet"))
-        .args("simulate --policy kvfleet --report-delay 300ms --stream-interval 100ms".split(' '))
+        .args("simulate --policy kvfleet --report-delay 300ms".split(' '))
         .args(flags.split(' '))
         .arg("--json")
         .arg(&report_path)

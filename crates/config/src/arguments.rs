@@ -27,7 +27,7 @@ pub struct ConfigArgs {
     /// Scheduling policy
     #[arg(long, value_name = "NAME")]
     pub policy: Option<PolicyName>,
-    /// Coalesce the stream chunks after the first [default: send each decode step]
+    /// Coalesce the stream chunks after the first; 0s sends each decode step [default: 100ms]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub stream_interval: Option<Duration>,
     /// Hugging Face tokenizer: a file, a directory or a hub name [default: built in]
@@ -186,8 +186,8 @@ mod tests {
         assert_eq!(expected.hardware.dram_capacity, ByteSize::gb(64));
         let text = "\u{feff}\r\n[hardware]\r\n\r\ndram_capacity = \"64 gb\"";
         assert_eq!(parse_config(text).unwrap(), expected);
-        let config = parse_config("[worker]\nstream_interval = \"100 MS\"").unwrap();
-        assert_eq!(config.worker.stream_interval, Duration::from_millis(100));
+        let config = parse_config("[worker]\nstream_interval = \"200 MS\"").unwrap();
+        assert_eq!(config.worker.stream_interval, Duration::from_millis(200));
     }
 
     #[test]

@@ -26,7 +26,7 @@ pub struct RequestsConfig {
     /// tokens it is three times the longest recent gap between tokens, from 60% to 100% of this.
     #[serde(with = "kvfleet_model::duration")]
     pub worker_timeout: Duration,
-    /// With a `worker.stream_interval`, a gateway holds back as many tokens of a stream as last this
+    /// The playout buffer: a gateway holds back as many tokens of a stream as last this
     /// long at `token_interval_target`, and sends them while the worker stalls or is replaced. The
     /// first and the last token are never delayed. Zero sends every token at once.
     #[serde(with = "kvfleet_model::duration")]

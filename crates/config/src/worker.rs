@@ -16,7 +16,8 @@ const MAX_SLICE_BYTES: u64 = 4 << 20;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct WorkerConfig {
-    /// Coalesces the tokens after the first; zero sends each decode step.
+    /// The time between the chunks of a stream, apart from its first and last. Zero sends each decode
+    /// step at once, which takes about four times the chunks and turns `requests.stream_reserve` off.
     #[serde(with = "kvfleet_model::duration")]
     pub stream_interval: Duration,
     /// The time between reports to a scheduler, which may ask for a longer one in a large fleet.
@@ -49,7 +50,7 @@ pub struct WorkerConfig {
 impl Default for WorkerConfig {
     fn default() -> Self {
         Self {
-            stream_interval: Duration::ZERO,
+            stream_interval: Duration::from_millis(100),
             report_interval: Duration::from_millis(50),
             heartbeat_interval: Duration::from_millis(175),
             prefill_chunk_tokens: 2048,

@@ -44,7 +44,6 @@ fn create_scenario(prefill_workers: u32, rate: Option<f64>) -> Scenario {
         ..WorkloadOptions::default()
     };
     let mut config = Config::default();
-    config.worker.stream_interval = Duration::from_millis(100);
     config.model.mean_output_tokens = 100;
     Scenario::new(config, workload, topology)
 }

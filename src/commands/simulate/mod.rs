@@ -25,9 +25,6 @@ use tracing::subscriber::NoSubscriber;
 /// The largest fleet whose fault runs use real payloads without `--real-payloads`.
 const MAX_REAL_PAYLOAD_WORKERS: u32 = 100;
 
-/// Coalescing chunks makes a run several times faster, and keeps their gaps within the target.
-const SEARCH_STREAM_INTERVAL: Duration = Duration::from_millis(100);
-
 /// About a hundred times what one seed takes.
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -150,7 +147,7 @@ struct RunArgs {
     )]
     policies: Vec<PolicyName>,
     /// Search for what meets the objective. Without --warm-up, runs warm up for 20 minutes, and
-    /// other times count from then. The default --stream-interval is 100ms
+    /// other times count from then
     #[arg(long, value_name = "WHAT")]
     find: Option<SearchTarget>,
     /// Simulations at a time [default: one for each core]
@@ -348,11 +345,7 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
     if let Some(worker_count) = args.workers {
         topology.set_fleet(FleetSize::from_elastic_workers(worker_count));
     }
-    let mut defaults = Config::default();
-    if args.runs.find.is_some() {
-        defaults.worker.stream_interval = SEARCH_STREAM_INTERVAL;
-    }
-    let mut config = args.config.load_config_over(&defaults)?;
+    let mut config = args.config.load_config()?;
     config.worker.jitter = args.jitter.unwrap_or(config.worker.jitter);
     config
         .validate()

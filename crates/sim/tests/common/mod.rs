@@ -26,7 +26,6 @@ pub fn create_scenario(prefill_workers: u32, seconds: u64, faults: &[&str]) -> S
     };
     let mut config = Config::default();
     config.model.bytes_per_token = 1;
-    config.worker.stream_interval = Duration::from_millis(100);
     let mut scenario = Scenario::new(config, workload, topology);
     scenario.faults = faults.iter().map(|text| text.parse().unwrap()).collect();
     scenario.has_real_payloads = true;

@@ -5,7 +5,6 @@ use super::*;
 /// Returns a gateway that has received one token, and then `run_length` more each 100 ms, three times.
 fn start_stream(run_length: u32) -> Harness {
     let mut config = Config::default();
-    config.worker.stream_interval = Duration::from_millis(100);
     config.requests.stream_reserve = Duration::from_millis(300);
     let mut harness = Harness::with_config(&config);
     harness.submit(REQUEST);
