@@ -140,6 +140,14 @@ impl From<Failure> for ApiError {
                 StatusCode::BAD_GATEWAY,
                 "its workers were lost and no others could continue it",
             ),
+            Failure::EngineFailed => (
+                StatusCode::BAD_GATEWAY,
+                "several engines failed while they ran it, so it was not moved to another",
+            ),
+            Failure::EngineRejected(ref cause) => {
+                let message = format!("the engine rejected the request: {cause}");
+                return Self::reject(StatusCode::BAD_REQUEST, failure.as_str(), message);
+            }
         };
         let message = format!("the request failed: {cause}");
         Self {

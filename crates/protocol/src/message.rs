@@ -35,6 +35,9 @@ pub enum Message {
     SchedulerHeartbeat(SchedulerHeartbeat),
     Membership(MembershipUpdate),
     Credit(Box<AdmissionCredit>),
+    /// A pool has no worker that serves, and one is switching to it. Sent each second, so that
+    /// admitted requests wait for the switch.
+    PoolRefilling,
     /// Whether an overloaded gateway may fail `/health`. Sent when it changes.
     WithdrawalPermit {
         is_granted: bool,
@@ -64,6 +67,11 @@ pub enum Message {
     Tokens(TokenBatch),
     /// The worker has dropped the attempt. Tokens that it sent earlier remain valid.
     Aborted(AttemptId, AbortReason),
+    /// The engine found the request invalid, so no other worker would serve it. `Aborted` follows.
+    EngineRejected {
+        attempt: AttemptId,
+        cause: Box<str>,
+    },
 
     /// Between a gateway and a worker that share attempts, when nothing else was sent.
     Heartbeat,

@@ -48,7 +48,8 @@ pub struct RoleSwitch {
 }
 
 /// A worker accepts a proposal only from its highest-ranked reachable scheduler, for its current
-/// epoch, outside a switch and after the minimum time in its role. Its reports are the only reply.
+/// epoch and after the minimum time in its role. While it still empties itself for a switch, a proposal
+/// replaces that switch, and one of its present role cancels it. Its reports are the only reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RoleProposal {
     /// As last reported.
@@ -57,6 +58,10 @@ pub struct RoleProposal {
     pub role: Role,
     /// A decode worker lets its sequences finish for this long, then moves the rest to other workers.
     pub migrate_after: Duration,
+    /// The pool of `role` has no worker, so the minimum time in a role does not apply, and the worker
+    /// returns all its requests to their gateways at once.
+    #[serde(default)]
+    pub is_pool_empty: bool,
     /// For operators.
     pub reason: String,
 }

@@ -45,6 +45,8 @@ pub enum AbortReason {
     Draining,
     /// The first token would come after the plan's `first_token_limit`.
     TooLate,
+    /// The engine died, or returned an error, while it had the attempt.
+    EngineFailed,
     /// The reservation was not started, the gateway went silent, or the deadline passed.
     #[serde(other)]
     Expired,

@@ -37,7 +37,8 @@ pub(crate) enum ProposalOutcome {
     Ignored,
     /// A new worker has its first role, at once.
     Assigned(Role),
-    SwitchStarted,
+    /// A switch has started, or was replaced or cancelled.
+    SwitchChanged,
 }
 
 pub(crate) struct RoleState {
@@ -127,10 +128,10 @@ impl RoleState {
                 .min_by_key(|link| link.rank)
                 .is_some_and(|link| link.id == sender)
             && proposal.epoch == self.epoch
-            && self.switch.is_none()
-            && now >= self.accepts_at
+            && self.get_engine_target().is_none()
+            && (now >= self.accepts_at || proposal.is_pool_empty)
             && matches!(proposal.role, Role::Prefill | Role::Decode)
-            && proposal.role != self.role;
+            && (proposal.role != self.role || self.is_emptying());
         if !is_acceptable {
             return ProposalOutcome::Ignored;
         }
@@ -141,7 +142,8 @@ impl RoleState {
             return ProposalOutcome::Assigned(self.role);
         }
         let migrate_at = now + proposal.migrate_after;
-        self.switch = Some(Switch {
+        self.accepts_at = now;
+        self.switch = (proposal.role != self.role).then(|| Switch {
             status: RoleSwitch {
                 target: proposal.role,
                 is_empty: false,
@@ -149,11 +151,12 @@ impl RoleState {
             },
             migrate_at,
             return_at: match self.role {
+                _ if proposal.is_pool_empty => now,
                 Role::Prefill => now + self.drain_timeout,
                 _ => migrate_at + LARGE_SEQUENCE_TIMEOUT,
             },
         });
-        ProposalOutcome::SwitchStarted
+        ProposalOutcome::SwitchChanged
     }
 
     /// `is_empty` says that the worker has no request.

@@ -456,7 +456,7 @@ impl<E: Engine> Worker<E> {
                 match self.role.handle_proposal(now, scheduler, *proposal) {
                     ProposalOutcome::Ignored => {}
                     ProposalOutcome::Assigned(role) => self.apply_role(now, role),
-                    ProposalOutcome::SwitchStarted => self.send_reports(now, ALL_STREAMS),
+                    ProposalOutcome::SwitchChanged => self.send_reports(now, ALL_STREAMS),
                 }
             }
             message => self.reporter.handle_message(now, scheduler, message),

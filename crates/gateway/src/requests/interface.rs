@@ -59,26 +59,32 @@ impl Refusal {
 }
 
 /// Why an admitted request did not complete.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// The answer cannot end before the deadline (HTTP 504).
     DeadlineExceeded,
     /// Its workers failed, and the bounded retries found no others (HTTP 502).
     RetriesExhausted,
+    /// Engines failed repeatedly while they ran it, so it may be the cause (HTTP 502).
+    EngineFailed,
+    /// An engine found it invalid, for the given cause (HTTP 400).
+    EngineRejected(Box<str>),
 }
 
 impl Failure {
     /// Returns the `error.code` and metric label.
-    pub fn as_str(self) -> &'static str {
+    pub fn as_str(&self) -> &'static str {
         match self {
             Self::DeadlineExceeded => "deadline_exceeded",
             Self::RetriesExhausted => "retries_exhausted",
+            Self::EngineFailed => "engine_failed",
+            Self::EngineRejected(_) => "engine_rejected",
         }
     }
 }
 
 /// A request yields `Refused`, or `Admitted`, any number of `Tokens`, then `Completed` or `Failed`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RequestEvent<'a> {
     /// `after` runs from arrival. It exceeds [`ADMISSION_TIMEOUT`] only if the gateway stalled.
     Admitted {

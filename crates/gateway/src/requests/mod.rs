@@ -75,6 +75,8 @@ pub struct RequestManager<C> {
     credit: CreditAccount,
     deletions: Deletions,
     retry_budget: RetryBudget,
+    /// When a scheduler last said that a worker is switching to an empty pool.
+    last_refill_notice_at: Timestamp,
     playout: Playout,
     summary: OutcomeSummary,
     counters: RequestCounters,
@@ -98,6 +100,7 @@ impl<C> RequestManager<C> {
             credit: CreditAccount::default(),
             deletions: Deletions::new(seed),
             retry_budget: RetryBudget::default(),
+            last_refill_notice_at: Timestamp::ZERO,
             playout: Playout::new(config),
             summary: OutcomeSummary::default(),
             counters: RequestCounters::default(),
@@ -320,6 +323,7 @@ impl<C> RequestManager<C> {
             }
             Message::Deletion(message) => self.deletions.handle_message(now, scheduler, *message),
             Message::PlanReply(reply) => self.handle_plan_reply(now, scheduler, reply),
+            Message::PoolRefilling => self.last_refill_notice_at = now,
             Message::Credit(credit) if self.schedulers.can_grant_credit(now, scheduler) => {
                 self.credit.accept_grant(now, scheduler, *credit);
             }
@@ -338,6 +342,9 @@ impl<C> RequestManager<C> {
                 computed_tokens,
             } => self.handle_prefill_finished(now, worker, attempt, computed_tokens),
             Message::Aborted(attempt, reason) => self.handle_aborted(now, worker, attempt, reason),
+            Message::EngineRejected { attempt, cause } => {
+                self.handle_engine_rejection(now, attempt, cause);
+            }
             _ => {}
         }
     }

@@ -22,8 +22,14 @@ const REFUSAL_BACKOFF: Backoff = Backoff {
     min: Duration::from_millis(20),
     max: Duration::from_millis(500),
 };
-/// How long an admitted request may stay without workers, unless a scheduler defers it.
+/// How long an admitted request may stay without workers, unless a scheduler defers it or refills a pool.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// An engine that fails before an attempt has this many tokens adds 2 to the request's
+/// `engine_failure_score`, and a later failure adds 1.
+const EARLY_FAILURE_TOKENS: usize = 16;
+/// The score at which a request fails. One that crashes every engine at once stops after two, and
+/// the streams that were running on the first of them survive both.
+const MAX_ENGINE_FAILURE_SCORE: u32 = 4;
 /// Retries are paced only while more workers than this are excluded.
 const MAX_UNPACED_EXCLUSIONS: usize = 100;
 /// A gateway that has lost much of a large fleet replans thousands of streams, each with the list
@@ -73,9 +79,33 @@ impl<C> RequestManager<C> {
                     .extend(prefill_workers.map(|entry| entry.worker));
             }
             AbortReason::BlocksUnavailable => request.busy_workers = vec![worker],
-            AbortReason::TooLate | AbortReason::Expired => {}
+            // Without a task on that engine, the request had no part in its failure.
+            AbortReason::EngineFailed if request.has_engine_task(worker) => {
+                let token_count = request.output.len() - request.attempt_offset as usize;
+                request.engine_failure_score += 1 + u32::from(token_count < EARLY_FAILURE_TOKENS);
+                request.busy_workers.push(worker);
+                if request.engine_failure_score >= MAX_ENGINE_FAILURE_SCORE {
+                    return self.fail_request(now, slot, Failure::EngineFailed);
+                }
+            }
+            AbortReason::EngineFailed | AbortReason::TooLate | AbortReason::Expired => {}
         }
         self.handle_participant_lost(now, slot, worker);
+    }
+
+    /// A request that has tokens was valid for an earlier engine. Its rejection is then a fault of
+    /// this engine, which the `Aborted` that follows reports.
+    pub(super) fn handle_engine_rejection(
+        &mut self,
+        now: Timestamp,
+        attempt: AttemptId,
+        cause: Box<str>,
+    ) {
+        if let Some(slot) = self.requests.find_attempt(attempt, Phase::Prefilling)
+            && self.requests[slot].output.is_empty()
+        {
+            self.fail_request(now, slot, Failure::EngineRejected(cause));
+        }
     }
 
     fn handle_participant_lost(&mut self, now: Timestamp, slot: usize, worker: NodeId) {
@@ -128,13 +158,14 @@ impl<C> RequestManager<C> {
             Refusal::Scheduler(RefusalReason::DeadlineTooShort) => {
                 return self.fail_request(now, slot, Failure::DeadlineExceeded);
             }
-            // The stream was preempted, and its tenant still has more than its share.
-            Refusal::Scheduler(RefusalReason::OverFairShare) => {
-                return self.fail_request(now, slot, Failure::RetriesExhausted);
+            // The scheduler has workers, and defers the request until they have room. A preempted
+            // stream whose tenant stays over its share could wait for hours, so it times out.
+            Refusal::Scheduler(reason) if reason != RefusalReason::OverFairShare => {
+                request.unplaced_since = now
             }
-            // The scheduler has workers, and defers the request until they have room.
-            Refusal::Scheduler(_) => request.unplaced_since = now,
-            _ if now - request.unplaced_since >= RECOVERY_TIMEOUT => {
+            _ if now - request.unplaced_since.max(self.last_refill_notice_at)
+                >= RECOVERY_TIMEOUT =>
+            {
                 return self.fail_request(now, slot, Failure::RetriesExhausted);
             }
             _ => {}

@@ -89,6 +89,8 @@ pub(super) struct Request<C> {
     pub asked_at: Timestamp,
     pub started_attempt_count: u32,
     pub starts_without_token: u32,
+    /// The evidence that the request makes engines fail.
+    pub engine_failure_score: u32,
     pub computed_tokens: u32,
     pub first_token_at: Timestamp,
 }
@@ -123,6 +125,7 @@ impl<C> Request<C> {
             asked_at: submission.arrived_at,
             started_attempt_count: 0,
             starts_without_token: 0,
+            engine_failure_score: 0,
             computed_tokens: 0,
             first_token_at: Timestamp::MAX,
             submission,
@@ -167,6 +170,16 @@ impl<C> Request<C> {
         self.participants
             .iter()
             .position(|participant| participant.worker == worker)
+    }
+
+    /// Returns whether `worker` computes for the live attempt: a prefill segment that has not
+    /// finished or, once all have, the sequence.
+    pub fn has_engine_task(&self, worker: NodeId) -> bool {
+        self.find_participant(worker)
+            .is_some_and(|index| match index {
+                0 => !self.has_pending_participant(),
+                _ => self.phase == Phase::Prefilling && self.participants[index].is_pending,
+            })
     }
 
     pub fn has_pending_participant(&self) -> bool {

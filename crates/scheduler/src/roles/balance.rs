@@ -36,20 +36,21 @@ pub fn divide_workers(worker_count: usize, prefill_share: f64) -> PerPool<usize>
 pub fn find_shortage(
     estimate: Option<DemandEstimate>,
     is_refusing: bool,
+    empty_pool: Option<usize>,
     counts: PerPool<usize>,
     targets: PerPool<usize>,
 ) -> Option<Shortage> {
     let pool = (0..2).find(|&pool| counts[pool] < targets[pool])?;
     let (count, other_count) = (counts[pool], counts[1 - pool]);
     let [name, other_name] = [pool, 1 - pool].map(|pool| POOLS[pool].as_str());
-    if count == 0 {
+    if empty_pool == Some(pool) {
         // Its workers may return, so it gets no spare ones.
         let worker_count = estimate.map_or(targets[pool].div_ceil(2), |estimate| {
             (estimate.busy_workers[pool].ceil() as usize).clamp(1, targets[pool])
         });
         return Some(Shortage {
             pool,
-            worker_count,
+            worker_count: worker_count.saturating_sub(count),
             reason: format!("no {name} worker is reachable"),
         });
     }

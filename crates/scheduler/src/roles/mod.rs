@@ -12,10 +12,13 @@ mod log;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use kvfleet_config::{Config, RoleControllerName};
-use kvfleet_protocol::{NodeId, RefusalReason, Role, RoleProposal, RoleStatus, Timestamp};
+use kvfleet_protocol::{
+    NodeId, RefusalReason, RequestStage, Role, RoleProposal, RoleStatus, Timestamp,
+};
 use rustc_hash::FxHashMap;
 
 use crate::status::RoleSummary;
@@ -48,6 +51,8 @@ const LAST_SPARE_HOLD_TIME: Duration = Duration::from_secs(30);
 const DEMAND_TIMEOUT: Duration = Duration::from_secs(60);
 /// The weight of the counts of requests and refusals that each observation keeps.
 const RETAINED_COUNT_WEIGHT: f64 = 0.98;
+/// The weight of `own_plan_margin` that each observation keeps.
+const RETAINED_MARGIN_WEIGHT: f64 = 0.7;
 /// The fleet is short of workers while it refuses more than this share of the requests.
 const MAX_REFUSED_SHARE: f64 = 0.002;
 
@@ -57,6 +62,9 @@ const UTILIZATION_WEIGHT: f64 = 0.2;
 /// An estimate that asks for one is wrong, as before the first answers have shown their length.
 const SATURATED_UTILIZATION: f64 = 0.9;
 const UTILIZATION_GAP: f64 = 0.1;
+
+/// Donors do not wait for their sequences to finish while a pool's demand is this multiple of its size.
+const CRITICAL_DEMAND_RATIO: f64 = 1.5;
 
 /// A worker that is active and does not drain.
 pub struct PoolMember<'a> {
@@ -83,6 +91,9 @@ pub struct RoleManager {
     /// Since the last observation.
     request_count: f64,
     refusal_count: f64,
+    shared_plan_count: f64,
+    /// This scheduler's recent decisions less the other schedulers' recent plans.
+    own_plan_margin: f64,
     /// Decaying counts.
     recent_request_count: f64,
     recent_refusal_count: f64,
@@ -93,7 +104,18 @@ pub struct RoleManager {
     /// The pool that lacks workers, and since when.
     shortage: Option<(usize, Timestamp)>,
     max_worker_count: usize,
+    /// The pool that had no serving worker at the last observation.
+    empty_pool: Option<usize>,
+    /// The pool whose shortage costs more than the migration of sequences does.
+    critical_pool: Option<usize>,
+    is_refilling_pool: bool,
     pub summary: RoleSummary,
+}
+
+fn count_serving_workers(members: &[PoolMember], pool: usize) -> usize {
+    (members.iter())
+        .filter(|member| member.status.role == POOLS[pool] && member.status.can_take_work())
+        .count()
 }
 
 impl RoleManager {
@@ -110,6 +132,8 @@ impl RoleManager {
             last_observed_at: now,
             request_count: 0.0,
             refusal_count: 0.0,
+            shared_plan_count: 0.0,
+            own_plan_margin: 0.0,
             recent_request_count: 0.0,
             recent_refusal_count: 0.0,
             demand_age: Duration::MAX,
@@ -117,11 +141,26 @@ impl RoleManager {
             proposals: FxHashMap::default(),
             shortage: None,
             max_worker_count: 0,
+            empty_pool: None,
+            critical_pool: None,
+            is_refilling_pool: false,
             summary: RoleSummary::default(),
         }
     }
 
-    pub fn record_decision(&mut self, refusal: Option<RefusalReason>) {
+    pub fn record_shared_plan(&mut self) {
+        self.shared_plan_count += 1.0;
+    }
+
+    fn is_standby(&self) -> bool {
+        self.own_plan_margin < 0.0
+    }
+
+    /// A stalled request asks again until it is placed, and is no lasting demand.
+    pub fn record_decision(&mut self, stage: RequestStage, refusal: Option<RefusalReason>) {
+        if stage == RequestStage::Stalled {
+            return;
+        }
         self.request_count += 1.0;
         self.refusal_count += f64::from(matches!(
             refusal,
@@ -151,18 +190,27 @@ impl RoleManager {
         self.proposals
             .retain(|_, proposal| now - proposal.sent_at < PROPOSAL_RETRY_INTERVAL);
         self.record_utilizations(&observation, members);
-        let estimate = self.estimate_demand(observation);
-        self.summarize_fleet(estimate, members);
+        // A standby also plans a few hedged requests, which say nothing about the demand.
+        let shared_count = std::mem::take(&mut self.shared_plan_count);
+        self.own_plan_margin =
+            self.own_plan_margin * RETAINED_MARGIN_WEIGHT + self.request_count - shared_count;
+        let is_planning = is_planning && !self.is_standby();
+        let estimate = self.estimate_demand(observation, shared_count);
+        self.summarize_fleet(estimate.filter(|_| !self.is_standby()), members);
+        self.critical_pool = estimate.and_then(|estimate| {
+            let ratios = [0, 1].map(|pool| {
+                estimate.busy_workers[pool] / count_serving_workers(members, pool) as f64
+            });
+            (0..2).find(|&pool| {
+                ratios[pool] > CRITICAL_DEMAND_RATIO
+                    && self.utilizations[1 - pool] < SATURATED_UTILIZATION
+            })
+        });
         let share = estimate.map_or(DEFAULT_PREFILL_SHARE, |estimate| {
             estimate.compute_prefill_share()
         });
         let targets = divide_workers(members.len(), share);
-        let mut counts = POOLS.map(|role| {
-            members
-                .iter()
-                .filter(|member| self.predict_role(now, member) == role)
-                .count()
-        });
+        let mut counts = self.predict_counts(now, members);
         let mut proposals = Vec::new();
         for member in members {
             if self.predict_role(now, member) == Role::Auto {
@@ -172,6 +220,11 @@ impl RoleManager {
                 proposals.push(self.create_proposal(now, member, pool, "new worker".to_owned()));
             }
         }
+        // While a fleet starts, its pools fill in any order.
+        let has_grown = members.len() > self.max_worker_count;
+        self.max_worker_count = self.max_worker_count.max(members.len());
+        proposals.extend(self.refill_empty_pool(now, members, has_grown));
+        let counts = self.predict_counts(now, members);
         if self.summary.switching_worker_count > 0 {
             // Those refusals have been acted on.
             self.recent_refusal_count = 0.0;
@@ -180,17 +233,15 @@ impl RoleManager {
         let shortage = find_shortage(
             estimate.filter(|_| is_planning),
             is_refusing,
+            self.empty_pool,
             counts,
             targets,
         );
         let shortage = shortage.filter(|&Shortage { pool, .. }| {
             let min_utilization =
                 SATURATED_UTILIZATION.max(self.utilizations[pool] + UTILIZATION_GAP);
-            counts[pool] == 0 || self.utilizations[1 - pool] < min_utilization
+            self.empty_pool == Some(pool) || self.utilizations[1 - pool] < min_utilization
         });
-        // While a fleet starts, its pools fill in any order.
-        let has_grown = members.len() > self.max_worker_count;
-        self.max_worker_count = self.max_worker_count.max(members.len());
         let previous = self.shortage.take().filter(|_| !has_grown);
         let Some(Shortage {
             pool,
@@ -205,7 +256,8 @@ impl RoleManager {
             .map_or(now, |(_, since)| since);
         self.shortage = Some((pool, since));
         if now > since && now - since >= self.hold_time {
-            let should_keep_spare = counts[pool] > 0 && now - since < LAST_SPARE_HOLD_TIME;
+            let should_keep_spare =
+                self.empty_pool != Some(pool) && now - since < LAST_SPARE_HOLD_TIME;
             let worker_count = worker_count
                 .min(counts[1 - pool].saturating_sub(1 + usize::from(should_keep_spare)));
             let donors = self.select_donors(now, members, 1 - pool, worker_count);
@@ -216,18 +268,66 @@ impl RoleManager {
         proposals
     }
 
+    /// Returns whether a pool has no serving worker, and one is switching to it.
+    pub fn is_refilling_pool(&self) -> bool {
+        self.is_refilling_pool
+    }
+
+    /// Ends an outage as early as possible: a pool that has no serving worker at two observations gets
+    /// one without the hold time. Its own workers may return, so any others follow only after that.
+    fn refill_empty_pool(
+        &mut self,
+        now: Timestamp,
+        members: &[PoolMember],
+        has_grown: bool,
+    ) -> Option<(NodeId, RoleProposal)> {
+        let previous_pool = self.empty_pool;
+        self.empty_pool = (0..2).find(|&pool| count_serving_workers(members, pool) == 0);
+        self.is_refilling_pool = false;
+        let pool = (self.empty_pool).filter(|&pool| previous_pool == Some(pool) && !has_grown)?;
+        let is_emptied = |member: &PoolMember| {
+            member
+                .status
+                .switch
+                .as_ref()
+                .is_some_and(|switch| switch.is_empty)
+        };
+        let incoming = (members.iter())
+            .filter(|member| self.predict_role(now, member) == POOLS[pool])
+            .max_by_key(|member| is_emptied(member));
+        let member = incoming.or_else(|| self.select_donors(now, members, 1 - pool, 1).pop())?;
+        self.is_refilling_pool = true;
+        let reason = format!("no {} worker is reachable", POOLS[pool].as_str());
+        (!is_emptied(member) && self.find_proposal(member).is_none())
+            .then(|| self.create_proposal(now, member, pool, reason))
+    }
+
+    fn predict_counts(&self, now: Timestamp, members: &[PoolMember]) -> PerPool<usize> {
+        POOLS.map(|role| {
+            let roles = members.iter().map(|member| self.predict_role(now, member));
+            roles.filter(|&predicted| predicted == role).count()
+        })
+    }
+
     fn record_utilizations(&mut self, observation: &Observation, members: &[PoolMember]) {
         for (pool, utilization) in self.utilizations.iter_mut().enumerate() {
-            let count = (members.iter())
-                .filter(|member| member.status.role == POOLS[pool] && member.status.can_take_work())
-                .count();
+            let count = count_serving_workers(members, pool);
             let sample = observation.busy_workers[pool] / count.max(1) as f64;
             *utilization += (sample.min(1.0) - *utilization) * UTILIZATION_WEIGHT;
         }
     }
 
-    fn estimate_demand(&mut self, observation: Observation) -> Option<DemandEstimate> {
+    fn estimate_demand(
+        &mut self,
+        observation: Observation,
+        shared_count: f64,
+    ) -> Option<DemandEstimate> {
+        // The planner measures only the requests that it decides on.
+        let own_share = (self.request_count + 1.0) / (self.request_count + 1.0 + shared_count);
         let observation = Observation {
+            offered_workers: observation
+                .offered_workers
+                .map(|workers| workers / own_share),
             request_count: std::mem::take(&mut self.request_count),
             refusal_count: std::mem::take(&mut self.refusal_count),
             ..observation
@@ -237,6 +337,9 @@ impl RoleManager {
         self.recent_refusal_count =
             self.recent_refusal_count * RETAINED_COUNT_WEIGHT + observation.refusal_count;
         let feedback = self.feedback.estimate_demand(&observation);
+        if self.is_standby() {
+            return feedback;
+        }
         let forecast = self
             .forecast
             .as_mut()
@@ -292,6 +395,7 @@ impl RoleManager {
     }
 
     /// Returns up to `count` of the least loaded workers of `pool`, and leaves it one that serves.
+    /// Those that are still emptying on their way to it go first, since they only cancel their switch.
     fn select_donors<'a>(
         &self,
         now: Timestamp,
@@ -300,18 +404,26 @@ impl RoleManager {
         count: usize,
     ) -> Vec<&'a PoolMember<'a>> {
         let mut donors: Vec<_> = (members.iter())
-            .filter(|member| {
-                member.status.role == POOLS[pool]
-                    && self.predict_role(now, member) == member.status.role
-            })
+            .filter(|member| self.predict_role(now, member) == POOLS[pool])
             .collect();
-        let count = count.min(donors.len().saturating_sub(1));
+        let serving_count = (donors.iter())
+            .filter(|member| member.status.role == POOLS[pool])
+            .count();
+        let is_urgent = self.empty_pool == Some(1 - pool);
         donors.retain(|member| {
             member.status.is_elastic
-                && member.status.accepts_after.is_zero()
+                && (member.status.accepts_after.is_zero() || is_urgent)
+                && (member.status.switch.as_ref()).is_none_or(|switch| !switch.is_empty)
                 && self.find_proposal(member).is_none()
         });
-        donors.sort_by(|first, second| first.load.total_cmp(&second.load));
+        let get_cost = |member: &PoolMember| (member.status.switch.is_none(), member.load);
+        donors.sort_by(|first, second| {
+            get_cost(first)
+                .partial_cmp(&get_cost(second))
+                .unwrap_or(Ordering::Equal)
+        });
+        let emptying_count = donors.partition_point(|member| member.status.switch.is_some());
+        let count = count.min((emptying_count + serving_count).saturating_sub(1));
         donors.truncate(count);
         donors
     }
@@ -337,7 +449,11 @@ impl RoleManager {
             RoleProposal {
                 epoch,
                 role,
-                migrate_after: self.migrate_after,
+                migrate_after: match self.critical_pool == Some(pool) {
+                    true => Duration::ZERO,
+                    false => self.migrate_after,
+                },
+                is_pool_empty: self.empty_pool == Some(pool),
                 reason,
             },
         )

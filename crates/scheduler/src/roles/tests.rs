@@ -18,8 +18,11 @@ struct TestFleet {
     first_listening_index: usize,
     /// The planner's decode demand over the real one.
     decode_overestimate: f64,
+    /// The plans that other schedulers share each second, beside this one's 100 requests.
+    shared_plan_count: f64,
     second: u64,
     switch_count: usize,
+    last_proposal: Option<RoleProposal>,
     random: Xoshiro256PlusPlus,
 }
 
@@ -44,8 +47,10 @@ impl TestFleet {
             workers: workers.collect(),
             first_listening_index: 0,
             decode_overestimate: 1.0,
+            shared_plan_count: 0.0,
             second: 0,
             switch_count: 0,
+            last_proposal: None,
             random: Xoshiro256PlusPlus::seed_from_u64(1),
         }
     }
@@ -78,6 +83,7 @@ impl TestFleet {
                 .fold(1.0, f64::min);
             let busy_workers = demand.map(|demand| demand * admitted_share);
             self.manager.request_count = 100.0;
+            self.manager.shared_plan_count = self.shared_plan_count;
             self.manager.refusal_count = 100.0 * (1.0 - admitted_share);
             let observation = Observation {
                 offered_workers: [demand[0], demand[1] * self.decode_overestimate],
@@ -110,6 +116,7 @@ impl TestFleet {
             return;
         }
         status.epoch += 1;
+        self.last_proposal = Some(proposal.clone());
         if status.role == Role::Auto {
             status.role = proposal.role;
         } else {
@@ -227,4 +234,53 @@ fn fixed_workers_keep_their_role_and_the_best_split_is_recommended() {
         (25..=30).contains(&(summary.needed_prefill_workers + summary.needed_decode_workers)),
         "{summary:?}"
     );
+}
+
+#[test]
+fn a_lost_pool_has_a_worker_after_one_switch_time() {
+    for (pool, role) in POOLS.into_iter().enumerate() {
+        let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+        fleet.run_seconds(30, |_| [10.0, 15.0]);
+        fleet.workers.retain(|(status, _)| status.role != role);
+        for (status, _) in &mut fleet.workers {
+            status.accepts_after = Duration::from_secs(20);
+        }
+        fleet.run_seconds(2, |_| [0.0; 2]);
+        assert!(fleet.manager.is_refilling_pool());
+        assert!(fleet.last_proposal.as_ref().unwrap().is_pool_empty);
+        fleet.run_seconds(SWITCH_SECONDS, |_| [0.0; 2]);
+        assert_eq!(fleet.count_serving()[pool], 1);
+        fleet.run_seconds(4, |_| [0.0; 2]);
+        assert!(fleet.count_serving()[pool] >= 8 && !fleet.manager.is_refilling_pool());
+    }
+}
+
+#[test]
+fn sequences_migrate_at_once_only_for_a_critical_shortage() {
+    for (lost_count, expected_seconds) in [(24, 60), (36, 0)] {
+        let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+        fleet.run_seconds(60, |_| [20.0, 30.0]);
+        fleet.workers.drain(..lost_count);
+        fleet.run_seconds(6, |_| [20.0, 30.0]);
+        assert_eq!(
+            fleet.last_proposal.unwrap().migrate_after.as_secs(),
+            expected_seconds
+        );
+    }
+}
+
+#[test]
+fn a_standby_that_plans_hedged_requests_gives_no_advice() {
+    let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
+    fleet.shared_plan_count = 1000.0;
+    fleet.run_seconds(60, |_| [70.0, 10.0]);
+    let summary = fleet.manager.summary;
+    assert_eq!(
+        summary.needed_prefill_workers + summary.needed_decode_workers,
+        0
+    );
+    assert_eq!(fleet.switch_count, 0);
+    fleet.shared_plan_count = 0.0;
+    fleet.run_seconds(30, |_| [70.0, 10.0]);
+    assert!(fleet.manager.summary.needed_prefill_workers >= 70);
 }

@@ -224,6 +224,7 @@ impl Scheduler {
                     .record_plan_state(attempt, PlanState::Admitted);
             }
             Message::PlanShared(ref request, ref plan) => {
+                self.roles.record_shared_plan();
                 self.planner
                     .handle_shared(now, request, plan, &self.index_feed.get_index().read());
                 self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
@@ -257,7 +258,7 @@ impl Scheduler {
         tracing::debug!(request_id = %request.attempt.request, attempt = request.attempt.number, ?plan, ?explanation, "decided");
         self.decisions
             .record_decision(now, request, plan, explanation);
-        self.roles.record_decision(plan.err());
+        self.roles.record_decision(request.get_stage(), plan.err());
         if plan.is_ok() {
             self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
         }

@@ -47,5 +47,8 @@ impl Scheduler {
             tracing::debug!(%worker, role = proposal.role.as_str(), reason = proposal.reason, "proposing a role");
             self.send(worker, Message::ProposeRole(Box::new(proposal)));
         }
+        if self.roles.is_refilling_pool() {
+            self.send_to_gateways(Message::PoolRefilling);
+        }
     }
 }

@@ -23,10 +23,22 @@ fn propose_role(
         epoch,
         role,
         migrate_after,
+        is_pool_empty: false,
         reason: "test".to_owned(),
     };
     cluster.send_message(scheduler, worker, Message::ProposeRole(Box::new(proposal)));
     cluster.run_for(milliseconds(1));
+}
+
+fn propose_refill(cluster: &mut Cluster, worker: usize, epoch: u64, role: Role) {
+    let proposal = RoleProposal {
+        epoch,
+        role,
+        migrate_after: NEVER,
+        is_pool_empty: true,
+        reason: "test".to_owned(),
+    };
+    cluster.send_message(SCHEDULER, worker, Message::ProposeRole(Box::new(proposal)));
 }
 
 fn get_status(cluster: &Cluster, worker: usize) -> &RoleStatus {
@@ -166,4 +178,33 @@ fn new_worker_takes_its_first_role_at_once_and_a_fixed_one_takes_none() {
     }
     assert_eq!(cluster.nodes[0].saved_role, Some(Role::Prefill));
     cluster.complete_request(create_reader(0, &[], 1));
+}
+
+#[test]
+fn refill_waits_neither_for_sequences_nor_for_the_minimum_time_in_the_role() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let large = Request::new(create_tokens(2, 300_000), 0, &[], 1).with_max_tokens(50_000);
+    let large = cluster.submit_request(large);
+    cluster.run_for(milliseconds(3000));
+    propose_role(&mut cluster, (SCHEDULER, 1), 0, Role::Prefill, NEVER);
+    for (epoch, role) in [(1, Role::Prefill), (2, Role::Decode)] {
+        let started_at = cluster.now;
+        propose_refill(&mut cluster, 1, epoch, role);
+        cluster.run_until(|cluster| get_status(cluster, 1).role == role);
+        assert_milliseconds(cluster.now - started_at, 10_000..10_200);
+    }
+    let abort = cluster.wait_for_outcome(large).abort;
+    assert_eq!(abort, Some(AbortReason::Draining));
+}
+
+#[test]
+fn proposal_of_the_present_role_cancels_a_switch_that_is_still_emptying() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let running = cluster.submit_request(create_reader(0, &[], 1).with_max_tokens(500));
+    cluster.run_for(milliseconds(500));
+    propose_role(&mut cluster, (SCHEDULER, 1), 0, Role::Prefill, NEVER);
+    propose_role(&mut cluster, (SCHEDULER, 1), 1, Role::Decode, NEVER);
+    assert!(get_status(&cluster, 1).can_take_work());
+    cluster.complete_request(create_reader(0, &[], 1));
+    cluster.expect_answer(running);
 }

@@ -144,7 +144,7 @@ fn retries_are_spaced_and_only_a_deferred_request_waits_until_its_deadline() {
         (
             RefusalReason::OverFairShare,
             Failure::RetriesExhausted,
-            0.0..0.1,
+            10.0..11.0,
         ),
     ] {
         let mut harness = start_streaming();
@@ -159,6 +159,24 @@ fn retries_are_spaced_and_only_a_deferred_request_waits_until_its_deadline() {
         assert!(f64::from(get_attempt_number(&harness)) < 10.0 + 3.0 * seconds.end);
         harness.assert_idle();
     }
+}
+
+#[test]
+fn a_stream_waits_for_a_pool_that_is_being_refilled() {
+    let mut harness = start_streaming();
+    for rank in 0..3 {
+        let unready = Message::SchedulerHeartbeat(SchedulerHeartbeat::default());
+        harness.receive(get_scheduler(rank), unready);
+    }
+    harness.handle_event(NetworkEvent::Disconnected(get_decode(0)));
+    for _ in 0..15 {
+        harness.advance_milliseconds(1000);
+        harness.receive(get_scheduler(0), Message::PoolRefilling);
+    }
+    harness.receive_heartbeat(0, true);
+    harness.advance_milliseconds(600);
+    assert_eq!(harness.events, []);
+    assert!(get_attempt_number(&harness) > 1);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod admission;
 mod credit;
+mod engine_failures;
 mod migration;
 mod playout;
 mod suspicion;
@@ -76,9 +77,12 @@ struct Harness {
 }
 
 impl Harness {
-    /// Returns a gateway that is connected to three ready schedulers and four workers.
+    /// Returns a gateway that is connected to three ready schedulers and four workers, and relays
+    /// each token at once.
     fn new() -> Self {
-        Self::with_config(&Config::default())
+        let mut config = Config::default();
+        config.worker.stream_interval = Duration::ZERO;
+        Self::with_config(&config)
     }
 
     fn with_config(config: &Config) -> Self {
