@@ -22,8 +22,7 @@ pub struct RequestsConfig {
     /// See `base_timeout`.
     #[serde(with = "kvfleet_model::duration")]
     pub timeout_per_token: Duration,
-    /// The silence after which a gateway moves a worker's requests. For a worker that streams
-    /// tokens it is three times the longest recent gap between tokens, from 60% to 100% of this.
+    /// The silence after which a gateway moves a worker's requests.
     #[serde(with = "kvfleet_model::duration")]
     pub worker_timeout: Duration,
     /// The playout buffer: a gateway holds back as many tokens of a stream as last this

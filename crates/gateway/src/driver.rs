@@ -16,8 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::answer_text::AnswerText;
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
-use crate::metrics::Metrics;
-use crate::monitoring::{REPORT_INTERVAL, Reporter};
+use crate::monitoring::{GatewayStatus, REPORT_INTERVAL, Reporter};
 use crate::requests::{DeletionOutcome, Output, RequestEvent, RequestManager, Submission};
 use crate::tokenizer::Tokenizer;
 
@@ -84,6 +83,7 @@ pub(crate) struct Submitter {
     /// Unbounded, but `gateway.max_connections` limits the requests in progress.
     commands: mpsc::UnboundedSender<Command>,
     pub clock: Clock,
+    pub status: Arc<GatewayStatus>,
 }
 
 impl Submitter {
@@ -98,11 +98,10 @@ impl Submitter {
         &self,
         submission: Submission,
         estimated_tokens: Option<u32>,
-        is_streaming: bool,
         stop_text: Option<AnswerText>,
     ) -> OpenRequest {
         let progress = Arc::new(Mutex::new(Progress {
-            is_streaming,
+            is_streaming: submission.is_streaming,
             ..Progress::default()
         }));
         let request = OpenRequest {
@@ -279,7 +278,7 @@ pub(crate) struct Driver {
     endpoint: Endpoint,
     commands: mpsc::UnboundedReceiver<Command>,
     clock: Clock,
-    metrics: Arc<Metrics>,
+    status: Arc<GatewayStatus>,
     reporter: Reporter,
     deletions: Slab<oneshot::Sender<DeletionOutcome>>,
     tokenizer: Arc<Tokenizer>,
@@ -289,7 +288,7 @@ impl Driver {
     pub fn new(
         config: &Config,
         endpoint: Endpoint,
-        metrics: Arc<Metrics>,
+        status: Arc<GatewayStatus>,
         reporter: Reporter,
         tokenizer: Arc<Tokenizer>,
     ) -> (Self, Submitter) {
@@ -302,7 +301,7 @@ impl Driver {
                 endpoint,
                 commands,
                 clock,
-                metrics,
+                status: status.clone(),
                 reporter,
                 deletions: Slab::new(),
                 tokenizer,
@@ -310,6 +309,7 @@ impl Driver {
             Submitter {
                 commands: sender,
                 clock,
+                status,
             },
         )
     }
@@ -351,7 +351,7 @@ impl Driver {
                 self.manager.handle_timeout(now);
             }
             self.dispatch_outputs(now);
-            self.metrics.record_manager_state(now, &self.manager);
+            *self.status.manager.lock() = self.manager.get_status(now);
             // An early wake-up is harmless, so the timer is only reset to an earlier time.
             if let Some(timeout_at) = self.manager.poll_timeout()
                 && timer_at.is_none_or(|timer_at| timeout_at < timer_at)

@@ -1,15 +1,19 @@
 //! The Prometheus metrics of a gateway.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry, Unit};
 
-use crate::monitoring::TenantMetrics;
-use crate::requests::RequestManager;
+use crate::monitoring::{GatewayStatus, TenantMetrics};
+use crate::requests::{ManagerStatus, RequestCounters};
 
 const ADMISSION_BUCKETS: [f64; 10] = [
     0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.1,
@@ -30,27 +34,13 @@ pub(crate) struct Metrics {
     pub cached_tokens: Counter,
     pub output_tokens: Counter,
     pub estimated_requests: Counter,
-    pub connections: Gauge,
-    pub active_requests: Gauge,
-    pub body_bytes: Gauge,
-    pub open_requests: Gauge,
-    pub connected_workers: Gauge,
-    pub ready: Gauge,
-    /// 0 until a scheduler has reported it.
-    pub max_context_tokens: Gauge,
     pub tenants: TenantMetrics,
-    pub has_credit: Gauge,
-    credited_requests: Counter,
-    pub withdrawn: Gauge,
-    hedges: Counter,
-    failed_reservations: Counter,
-    migrations: Counter,
-    worker_failures: Counter,
 }
 
 impl Metrics {
-    pub fn new(registry: &mut Registry) -> Self {
+    pub fn new(registry: &mut Registry, status: Arc<GatewayStatus>) -> Self {
         let registry = registry.sub_registry_with_prefix("kvfleet_gateway");
+        registry.register_collector(Box::new(StatusCollector(status)));
         let mut add_histogram = |name, help, buckets: &[f64]| {
             let histogram = Histogram::new(buckets.iter().copied());
             registry.register_with_unit(name, help, Unit::Seconds, histogram.clone());
@@ -97,73 +87,7 @@ impl Metrics {
                 "estimated_requests",
                 "Requests submitted on an estimate of their length",
             ),
-            connections: add_metric(registry, "connections", "Open client connections"),
-            active_requests: add_metric(
-                registry,
-                "active_requests",
-                "Completion requests between their headers and the end of their response",
-            ),
-            body_bytes: add_metric(
-                registry,
-                "body_bytes",
-                "Memory charged to gateway.body_memory_limit",
-            ),
-            open_requests: add_metric(
-                registry,
-                "open_requests",
-                "Submitted requests without an outcome",
-            ),
-            connected_workers: add_metric(
-                registry,
-                "connected_workers",
-                "Workers with a control connection",
-            ),
             tenants: TenantMetrics::new(registry),
-            max_context_tokens: add_metric(
-                registry,
-                "max_context_tokens",
-                "The most tokens of one request that the workers can hold",
-            ),
-            ready: add_metric(
-                registry,
-                "ready",
-                "1 if a scheduler and the workers are reachable",
-            ),
-            has_credit: add_metric(
-                registry,
-                "has_credit",
-                "1 if a request can be admitted before its plan arrives",
-            ),
-            credited_requests: add_metric(
-                registry,
-                "credited_requests",
-                "Requests admitted on credit",
-            ),
-            withdrawn: add_metric(
-                registry,
-                "withdrawn",
-                "1 while /health fails because this gateway cannot keep up",
-            ),
-            hedges: add_metric(
-                registry,
-                "hedges",
-                "Plan requests repeated to another scheduler",
-            ),
-            failed_reservations: add_metric(
-                registry,
-                "failed_reservations",
-                "Reservations that a worker rejected or did not answer",
-            ),
-            migrations: add_metric(
-                registry,
-                "migrations",
-                "Started requests that moved to other workers",
-            ),
-            worker_failures: add_metric(
-                registry,
-                "worker_failures",
-                "Workers lost while they had requests",
-            ),
         }
     }
 
@@ -172,31 +96,65 @@ impl Metrics {
             .get_or_create(&[("outcome", outcome), ("reason", reason)])
             .inc();
     }
+}
 
-    pub fn record_manager_state<C>(
-        &self,
-        now: kvfleet_protocol::Timestamp,
-        manager: &RequestManager<C>,
-    ) {
-        let counters = manager.get_counters();
-        for (counter, total) in [
-            (&self.credited_requests, counters.credited_count),
-            (&self.hedges, counters.hedge_count),
-            (&self.failed_reservations, counters.failed_reservation_count),
-            (&self.migrations, counters.migration_count),
-            (&self.worker_failures, counters.worker_failure_count),
-        ] {
-            counter.inner().store(total, Ordering::Relaxed);
+/// A metric's name, its help text, and how to read it.
+type StatusMetric<T> = (&'static str, &'static str, fn(&T) -> u64);
+
+#[rustfmt::skip]
+const HTTP_GAUGES: [StatusMetric<GatewayStatus>; 4] = [
+    ("connections", "Open client connections.", |status| status.connections.get_count() as u64),
+    ("active_requests", "Completion requests between their headers and the end of their response.",
+        |status| status.active_requests.get_count() as u64),
+    ("body_bytes", "Memory charged to gateway.body_memory_limit.",
+        |status| status.body_bytes.load(Ordering::Relaxed) as u64),
+    ("withdrawn", "1 while /health fails because this gateway cannot keep up.",
+        |status| status.is_withdrawn().into()),
+];
+
+#[rustfmt::skip]
+const MANAGER_GAUGES: [StatusMetric<ManagerStatus>; 5] = [
+    ("open_requests", "Submitted requests without an outcome.",
+        |manager| manager.state.open_request_count),
+    ("connected_workers", "Workers with a control connection.",
+        |manager| manager.state.connected_worker_count),
+    ("max_context_tokens", "The most tokens of one request that the workers can hold.",
+        |manager| manager.max_context_tokens.into()),
+    ("ready", "1 if a scheduler and the workers are reachable.", |manager| manager.is_ready.into()),
+    ("has_credit", "1 if a request can be admitted before its plan arrives.",
+        |manager| manager.has_credit.into()),
+];
+
+#[rustfmt::skip]
+const REQUEST_COUNTERS: [StatusMetric<RequestCounters>; 5] = [
+    ("credited_requests", "Requests admitted on credit.", |counters| counters.credited_count),
+    ("hedges", "Plan requests repeated to another scheduler.", |counters| counters.hedge_count),
+    ("failed_reservations", "Reservations that a worker rejected or did not answer.",
+        |counters| counters.failed_reservation_count),
+    ("migrations", "Started requests that moved to other workers.",
+        |counters| counters.migration_count),
+    ("worker_failures", "Workers lost while they had requests.",
+        |counters| counters.worker_failure_count),
+];
+
+/// Reads the status at each scrape.
+#[derive(Debug)]
+struct StatusCollector(Arc<GatewayStatus>);
+
+impl Collector for StatusCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let manager = self.0.get_manager_status();
+        let http_gauges = HTTP_GAUGES.map(|(name, help, read)| (name, help, read(&self.0)));
+        let manager_gauges = MANAGER_GAUGES.map(|(name, help, read)| (name, help, read(&manager)));
+        for (name, help, value) in http_gauges.into_iter().chain(manager_gauges) {
+            let metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            ConstGauge::new(value as i64).encode(metric)?;
         }
-        let state = manager.get_state();
-        self.open_requests.set(state.open_request_count as i64);
-        self.connected_workers
-            .set(state.connected_worker_count as i64);
-        if let Some(token_count) = manager.get_max_context_tokens() {
-            self.max_context_tokens.set(token_count.into());
+        for (name, help, read) in REQUEST_COUNTERS {
+            let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            ConstCounter::new(read(&manager.counters)).encode(metric)?;
         }
-        self.ready.set(manager.is_ready().into());
-        self.has_credit.set(manager.has_credit(now).into());
+        Ok(())
     }
 }
 
@@ -208,26 +166,4 @@ pub(crate) fn add_metric<M: Metric + Clone + Default>(
     let metric = M::default();
     registry.register(name, help, metric.clone());
     metric
-}
-
-/// Adds 1 to a gauge until it is dropped.
-pub(crate) struct GaugeGuard {
-    gauge: Gauge,
-    /// The gauge's value just after the addition.
-    pub count: usize,
-}
-
-impl GaugeGuard {
-    pub fn new(gauge: &Gauge) -> Self {
-        Self {
-            count: gauge.inc() as usize + 1,
-            gauge: gauge.clone(),
-        }
-    }
-}
-
-impl Drop for GaugeGuard {
-    fn drop(&mut self) {
-        self.gauge.dec();
-    }
 }

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::routing::get;
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions, SecurityConfig};
-use kvfleet_protocol::{GatewayState, Role};
+use kvfleet_protocol::Role;
 use kvfleet_transport::{Endpoint, bind_listener, enable_receive_timestamps};
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
@@ -18,7 +18,7 @@ use crate::credentials::watch_credentials;
 use crate::driver::Driver;
 use crate::http::{CompletionHandler, HttpThreads, Router, grow_receive_buffer, serve_connections};
 use crate::metrics::Metrics;
-use crate::monitoring::{Health, Reporter, RequestLog};
+use crate::monitoring::{GatewayStatus, Reporter, RequestLog};
 use crate::priority::raise_thread_priority;
 use crate::tokenizer::Tokenizer;
 
@@ -60,14 +60,14 @@ pub async fn run_gateway(
 
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
-    let metrics = Arc::new(Metrics::new(&mut registry));
-    let health = Arc::new(Health::new(metrics.ready.clone(), shutdown.clone()));
+    let status = GatewayStatus::new(shutdown.clone());
+    let metrics = Arc::new(Metrics::new(&mut registry, status.clone()));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
-    let reporter = Reporter::new(health.clone(), log.clone(), metrics.clone());
+    let reporter = Reporter::new(status.clone(), log.clone());
     let (driver, submitter) = Driver::new(
         &config,
         endpoint,
-        metrics.clone(),
+        status.clone(),
         reporter,
         tokenizer.clone(),
     );
@@ -95,10 +95,10 @@ pub async fn run_gateway(
     let router = Router::new(
         config.clone(),
         credentials.clone(),
-        health.clone(),
+        status.clone(),
         completions,
         log,
-        metrics.clone(),
+        metrics,
     );
     // The accept loop runs on the first HTTP thread.
     let server = http_threads.handles[0].spawn(serve_connections(
@@ -106,20 +106,17 @@ pub async fn run_gateway(
         credentials,
         Arc::new(router),
         config,
-        metrics.clone(),
         shutdown,
         http_threads.handles.clone(),
     ));
 
-    let get_state = async move || {
-        Json(GatewayState {
-            open_request_count: metrics.open_requests.get() as u64,
-            connected_worker_count: metrics.connected_workers.get() as u64,
-        })
+    let get_state = {
+        let status = status.clone();
+        async move || Json(status.get_manager_status().state)
     };
     let routes = axum::Router::new().route("/state", get(get_state));
     tokio::select! {
-        () = admin_server.serve(move || health.check_health().is_ok(), registry, routes) => {}
+        () = admin_server.serve(move || status.check_health().is_ok(), registry, routes) => {}
         result = server => result??,
     }
     drop(http_threads);

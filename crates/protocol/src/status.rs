@@ -31,7 +31,7 @@ pub struct SchedulerState {
     pub index: BTreeMap<String, StoreDigest>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayState {
     pub open_request_count: u64,
     pub connected_worker_count: u64,

@@ -401,6 +401,7 @@ impl Clients {
             scope: CacheScope::new(&tenant.name, None),
             priority: tenant.priority.into(),
             timeout: attempt.timeout,
+            is_streaming: true,
         });
         let mut send = |delay, input| {
             self.actions.push_back(ClientAction::Send(

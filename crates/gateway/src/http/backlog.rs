@@ -1,86 +1,60 @@
-//! Sheds requests while they queue for the HTTP threads. See `journal/gateway-overload.md`.
+//! Applies the refusal cutoff to requests that queue for an HTTP thread, before their bodies are
+//! parsed. See `journal/gateway-overload.md`.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use crate::requests::REFUSAL_CUTOFF;
 
-/// A shorter wait is no sign of a queue.
+/// A shorter wait is no sign of a queue. It is also the longest wait in overload, where a queue as
+/// long as the cutoff would leave no request the time for a plan.
 const MIN_QUEUE_WAIT: Duration = Duration::from_millis(5);
-/// The mean wait at which the HTTP threads count as overloaded.
-const OVERLOAD_WAIT: Duration = Duration::from_millis(4);
-/// The number of recent requests in that mean. A shorter burst is served up to `MAX_WAIT`.
-const MEAN_REQUEST_COUNT: u32 = 512;
-/// The mean restarts after this long without a queue, so that one burst does not shed the next.
-const MEAN_RESET_TIME: Duration = Duration::from_millis(100);
-/// A request that has waited longer is refused at once, since admission would most likely be late.
-const MAX_WAIT: Duration = Duration::from_millis(28);
-
-/// With credit, a queue that is younger than this is a burst, and its requests may be admitted late.
-/// Shedding that starts after a longer time would itself be late.
+/// A queue that lasts longer than this is overload and not a burst.
 const MAX_BURST_TIME: Duration = Duration::from_millis(50);
-/// Within this time of the last shed request, a new queue is the same overload and not a burst.
-const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
-
-/// A thread that has taken no request for this long, while one waited, has stalled.
+/// An overload ends once no request has queued for this long.
+const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(500);
+/// A thread that takes no request for this long has stalled or was idle, so its next queue is new.
 const MIN_STALL_TIME: Duration = Duration::from_millis(20);
 
 thread_local! {
-    /// When this thread last took a request, and when its last stall ended.
-    static THREAD_PROGRESS: Cell<Option<(Instant, Option<Instant>)>> = const { Cell::new(None) };
+    static BACKLOG: RefCell<Backlog> = RefCell::new(Backlog::new(Instant::now()));
 }
 
-/// Returns the part of a request's `wait` that is after the calling thread's last stall. Only that
-/// part shows a queue. Call it for every request.
-pub(super) fn measure_wait_since_stall(now: Instant, wait: Duration) -> Duration {
-    let progress = THREAD_PROGRESS.get();
-    let gap = progress.map_or(Duration::MAX, |(taken_at, _)| now - taken_at);
-    let resumed_at = match gap.min(wait) >= MIN_STALL_TIME {
-        true => Some(now),
-        false => progress.and_then(|(_, resumed_at)| resumed_at),
-    };
-    THREAD_PROGRESS.set(Some((now, resumed_at)));
-    resumed_at.map_or(wait, |resumed_at| wait.min(now - resumed_at))
+/// Returns whether to refuse a request whose headers have waited `wait` for the calling thread. Call it
+/// for every request.
+pub(super) fn should_shed_request(now: Instant, wait: Duration, has_credit: bool) -> bool {
+    // Credit can admit a request after the cutoff.
+    BACKLOG.with_borrow_mut(|backlog| backlog.record_wait(now, wait))
+        || wait >= REFUSAL_CUTOFF && !has_credit
 }
 
-/// Sheds requests before their bodies are parsed while a standing queue exists.
-#[derive(Default)]
-pub(super) struct BacklogMonitor {
-    history: Mutex<WaitHistory>,
+struct Backlog {
+    last_request_at: Instant,
+    queue_started_at: Instant,
+    overloaded_until: Instant,
 }
 
-#[derive(Default)]
-struct WaitHistory {
-    mean_wait: Duration,
-    /// The last time that a request had waited `MIN_QUEUE_WAIT` or more.
-    last_queued_at: Option<Instant>,
-    /// The first such time since a request waited less.
-    queued_since: Option<Instant>,
-    last_shed_at: Option<Instant>,
-}
-
-impl BacklogMonitor {
-    /// Records the `wait` of a request's headers, and returns whether to refuse the request.
-    pub fn record_and_check(&self, now: Instant, wait: Duration, has_credit: bool) -> bool {
-        let mut history = self.history.lock();
-        history.mean_wait = history.mean_wait * (MEAN_REQUEST_COUNT - 1) / MEAN_REQUEST_COUNT;
-        if wait < MIN_QUEUE_WAIT {
-            history.queued_since = None;
-            return false;
+impl Backlog {
+    fn new(now: Instant) -> Self {
+        Self {
+            last_request_at: now,
+            queue_started_at: now,
+            overloaded_until: now,
         }
-        let previous_at = history.last_queued_at.replace(now);
-        if previous_at.is_some_and(|previous_at| now - previous_at > MEAN_RESET_TIME) {
-            (history.mean_wait, history.queued_since) = (Duration::ZERO, None);
+    }
+
+    /// Returns whether the request is part of a standing queue.
+    fn record_wait(&mut self, now: Instant, wait: Duration) -> bool {
+        let gap = now - std::mem::replace(&mut self.last_request_at, now);
+        if wait < MIN_QUEUE_WAIT || gap >= MIN_STALL_TIME {
+            self.queue_started_at = now;
         }
-        history.mean_wait += wait.min(MAX_WAIT) / MEAN_REQUEST_COUNT;
-        let is_burst = now - *history.queued_since.get_or_insert(now) < MAX_BURST_TIME
-            && (history.last_shed_at).is_none_or(|shed_at| now - shed_at > OVERLOAD_MEMORY);
-        let is_shed =
-            !(has_credit && is_burst) && (wait > MAX_WAIT || history.mean_wait > OVERLOAD_WAIT);
-        if is_shed {
-            history.last_shed_at = Some(now);
+        let is_standing = wait >= MIN_QUEUE_WAIT
+            && (now < self.overloaded_until || now - self.queue_started_at >= MAX_BURST_TIME);
+        if is_standing {
+            self.overloaded_until = now + OVERLOAD_HOLD_TIME;
         }
-        is_shed
+        is_standing
     }
 }
 
@@ -88,60 +62,41 @@ impl BacklogMonitor {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_stall_is_no_queue_but_the_time_after_it_is() {
+    /// Takes the time and the wait of each request in milliseconds, and returns the times of those shed.
+    fn list_shed_times(requests: &[(u64, u64)], has_credit: bool) -> Vec<u64> {
         let start = Instant::now();
-        for (now, wait, expected) in [
-            (0, 1, 1),
-            // A stall from 10 to 80 ms, and then the requests that arrived during it.
-            (80, 70, 0),
-            (81, 40, 1),
-            (95, 30, 15),
-            (110, 40, 30),
-            // The thread is busy, and its queue grows.
-            (125, 42, 42),
-            // It was idle.
-            (500, 6, 6),
-        ] {
-            let [now, wait] = [now, wait].map(Duration::from_millis);
-            let actual = measure_wait_since_stall(start + now, wait);
-            assert_eq!(actual.as_millis(), expected, "at {now:?}");
-        }
+        BACKLOG.set(Backlog::new(start));
+        let is_shed = |&&(time, wait): &&(u64, u64)| {
+            let [time, wait] = [time, wait].map(Duration::from_millis);
+            should_shed_request(start + time, wait, has_credit)
+        };
+        requests
+            .iter()
+            .filter(is_shed)
+            .map(|request| request.0)
+            .collect()
     }
 
     #[test]
-    fn credit_spares_a_burst_but_not_a_standing_queue() {
-        let (monitor, start) = (BacklogMonitor::default(), Instant::now());
-        for (now, wait, is_shed) in [
-            (0, 30, false),
-            (40, 45, false),
-            (45, 1, false),
-            (60, 30, false),
-            (115, 30, true),
-            // Shedding has emptied the queue, but the overload goes on.
-            (120, 1, false),
-            (150, 30, true),
-            (2000, 30, false),
-        ] {
-            let [now, wait] = [now, wait].map(Duration::from_millis);
-            assert_eq!(
-                monitor.record_and_check(start + now, wait, true),
-                is_shed,
-                "at {now:?}"
-            );
-        }
+    fn a_request_that_a_stall_has_made_late_needs_credit() {
+        let requests = [(0, 1), (80, 70), (81, 40), (95, 29), (170, 90), (185, 20)];
+        assert!(list_shed_times(&requests, true).is_empty());
+        assert_eq!(list_shed_times(&requests, false), [80, 81, 170]);
     }
 
     #[test]
-    fn sheds_late_requests_and_those_in_a_standing_queue() {
-        let (monitor, now) = (BacklogMonitor::default(), Instant::now());
-        assert!(monitor.record_and_check(now, Duration::from_secs(10), false));
-        let decisions: Vec<_> = (0..500)
-            .map(|_| monitor.record_and_check(now, 2 * OVERLOAD_WAIT, false))
-            .collect();
-        assert!(!decisions[300] && decisions[499]);
-        assert!(!monitor.record_and_check(now, Duration::ZERO, false));
-        assert!(monitor.record_and_check(now + MEAN_RESET_TIME, 2 * OVERLOAD_WAIT, false));
-        assert!(!monitor.record_and_check(now + 3 * MEAN_RESET_TIME, 2 * OVERLOAD_WAIT, false));
+    fn a_standing_queue_is_shed_until_the_overload_has_ended() {
+        let requests = [
+            (15, 8),
+            (30, 8),
+            (45, 8),
+            (60, 8),
+            (61, 1),
+            (150, 8),
+            (2000, 8),
+        ];
+        for has_credit in [false, true] {
+            assert_eq!(list_shed_times(&requests, has_credit), [60, 150]);
+        }
     }
 }

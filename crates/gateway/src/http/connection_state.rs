@@ -3,12 +3,11 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use super::socket::SocketActivity;
-use crate::metrics::GaugeGuard;
+use crate::monitoring::{CountGuard, GuardCount};
 
 pub(super) struct ConnectionState {
     pub socket: Arc<SocketActivity>,
@@ -19,7 +18,7 @@ pub(super) struct ConnectionState {
     permit: OnceLock<OwnedSemaphorePermit>,
     has_request: AtomicBool,
     /// Requests that wait for their status line.
-    unanswered_requests: Gauge,
+    unanswered_requests: GuardCount,
 }
 
 impl ConnectionState {
@@ -30,7 +29,7 @@ impl ConnectionState {
             permits,
             permit: OnceLock::new(),
             has_request: AtomicBool::new(false),
-            unanswered_requests: Gauge::default(),
+            unanswered_requests: GuardCount::default(),
         }
     }
 
@@ -49,12 +48,12 @@ impl ConnectionState {
     }
 
     pub fn has_unanswered_requests(&self) -> bool {
-        self.unanswered_requests.get() > 0
+        self.unanswered_requests.get_count() > 0
     }
 
     /// The request counts as unanswered until the result is dropped.
-    pub fn count_request(&self) -> GaugeGuard {
+    pub fn count_request(&self) -> CountGuard {
         self.has_request.store(true, Ordering::Relaxed);
-        GaugeGuard::new(&self.unanswered_requests)
+        self.unanswered_requests.create_guard()
     }
 }

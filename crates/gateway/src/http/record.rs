@@ -8,8 +8,8 @@ use kvfleet_protocol::{FinishReason, RequestId};
 use super::response::{JsonResponse, build_error_response, insert_duration_header};
 use crate::driver::Completion;
 use crate::error::{ApiError, ErrorKind};
-use crate::metrics::{GaugeGuard, Metrics};
-use crate::monitoring::{RequestEnd, RequestLog, TenantCounters};
+use crate::metrics::Metrics;
+use crate::monitoring::{CountGuard, RequestEnd, RequestLog, TenantCounters};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Usage {
@@ -30,7 +30,7 @@ pub(super) struct RequestRecord {
     /// The time of the last byte, or of the headers until then.
     pub arrived_at: Instant,
     pub admitted_after: Option<Duration>,
-    pub active_requests: GaugeGuard,
+    _active_guard: CountGuard,
     metrics: Arc<Metrics>,
     log: Arc<RequestLog>,
     log_index: usize,
@@ -47,6 +47,7 @@ impl RequestRecord {
         caller_id: Option<&str>,
         log: Arc<RequestLog>,
         metrics: Arc<Metrics>,
+        active_guard: CountGuard,
     ) -> Self {
         if let Some(caller_id) = caller_id {
             tracing::debug!(request_id = %id, ?caller_id, "request started");
@@ -55,7 +56,7 @@ impl RequestRecord {
             id,
             arrived_at: Instant::now(),
             admitted_after: None,
-            active_requests: GaugeGuard::new(&metrics.active_requests),
+            _active_guard: active_guard,
             metrics,
             log_index: log.record_start(id, caller_id),
             log,

@@ -13,7 +13,7 @@ use kvfleet_protocol::RequestId;
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
-use super::backlog::{BacklogMonitor, measure_wait_since_stall};
+use super::backlog::should_shed_request;
 use super::body::{EncodedBody, RequestBody, discard_body};
 use super::completion::{CompletionHandler, RequestHead, Response};
 use super::connection_state::ConnectionState;
@@ -23,7 +23,7 @@ use super::response::{JsonResponse, build_error_response, build_json_response, g
 use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
-use crate::monitoring::{Health, RequestLog};
+use crate::monitoring::{GatewayStatus, RequestLog};
 use crate::parsing::Api;
 
 const TIMEOUT_HEADER: &str = "x-request-timeout-ms";
@@ -36,11 +36,10 @@ const MAX_CALLER_ID_BYTES: usize = 512;
 pub(crate) struct Router {
     config: Arc<Config>,
     credentials: CurrentCredentials,
-    health: Arc<Health>,
+    pub(super) status: Arc<GatewayStatus>,
     completions: Arc<CompletionHandler>,
     log: Arc<RequestLog>,
     metrics: Arc<Metrics>,
-    backlog: BacklogMonitor,
     next_request_id: AtomicU64,
     started_at: u64,
 }
@@ -57,7 +56,7 @@ impl Router {
     pub fn new(
         config: Arc<Config>,
         credentials: CurrentCredentials,
-        health: Arc<Health>,
+        status: Arc<GatewayStatus>,
         completions: Arc<CompletionHandler>,
         log: Arc<RequestLog>,
         metrics: Arc<Metrics>,
@@ -65,11 +64,10 @@ impl Router {
         Self {
             config,
             credentials,
-            health,
+            status,
             completions,
             log,
             metrics,
-            backlog: BacklogMonitor::default(),
             next_request_id: AtomicU64::new(rand::random()),
             started_at: get_unix_time(),
         }
@@ -103,8 +101,8 @@ impl Router {
             connection.closing.cancel();
         }
         let is_last = connection.closing.is_cancelled()
-            || self.health.is_draining()
-            || self.health.is_withdrawn()
+            || self.status.is_draining()
+            || self.status.is_withdrawn()
             || matches!(
                 response.status(),
                 StatusCode::REQUEST_TIMEOUT | StatusCode::PAYLOAD_TOO_LARGE
@@ -133,6 +131,7 @@ impl Router {
             get_caller_id(&headers),
             self.log.clone(),
             self.metrics.clone(),
+            self.status.active_requests.create_guard(),
         );
         let socket = &connection.socket;
         match self.check_head(api, headers, &mut incoming, connection, &mut record) {
@@ -165,19 +164,15 @@ impl Router {
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
         if !connection.acquire_permit()
-            || record.active_requests.count > self.config.gateway.max_connections
+            || self.status.active_requests.get_count() > self.config.gateway.max_connections
         {
             return Err(ApiError::refuse_locally(
                 "gateway.max_connections is reached",
             ));
         }
         let now = Instant::now();
-        let wait = connection.socket.get_wait(now);
-        let queue_wait = measure_wait_since_stall(now, wait);
-        // With credit, a request that is late only because of a stall can still be admitted.
-        let has_credit = self.metrics.has_credit.get() == 1;
-        let wait = if has_credit { queue_wait } else { wait };
-        if self.backlog.record_and_check(now, wait, has_credit) {
+        let has_credit = self.status.get_manager_status().has_credit;
+        if should_shed_request(now, connection.socket.get_wait(now), has_credit) {
             return Err(ApiError::refuse_for_cpu());
         }
         Ok(RequestHead {
@@ -190,7 +185,7 @@ impl Router {
     async fn answer_query(&self, route: Route<'_>, head: &Parts) -> Result<JsonResponse, ApiError> {
         let respond = |value: Value| Ok(build_json_response(value.to_string().into()));
         if let Route::Health = route {
-            self.health.check_health()?;
+            self.status.check_health()?;
             return respond(json!({"status": "ok"}));
         }
         let tenant = self.authenticate_tenant(&head.headers)?;

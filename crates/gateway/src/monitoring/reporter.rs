@@ -10,10 +10,9 @@ use kvfleet_protocol::{
 };
 use kvfleet_transport::Endpoint;
 
-use super::health::Health;
 use super::overload::OverloadDetector;
 use super::request_log::RequestLog;
-use crate::metrics::Metrics;
+use super::status::GatewayStatus;
 
 pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A scheduler that has sent no heartbeat for this long is reported as absent.
@@ -26,19 +25,17 @@ struct SchedulerView {
 }
 
 pub(crate) struct Reporter {
-    health: Arc<Health>,
+    status: Arc<GatewayStatus>,
     log: Arc<RequestLog>,
-    metrics: Arc<Metrics>,
     overload: OverloadDetector,
     schedulers: BTreeMap<NodeId, SchedulerView>,
 }
 
 impl Reporter {
-    pub fn new(health: Arc<Health>, log: Arc<RequestLog>, metrics: Arc<Metrics>) -> Self {
+    pub fn new(status: Arc<GatewayStatus>, log: Arc<RequestLog>) -> Self {
         Self {
-            health,
+            status,
             log,
-            metrics,
             overload: OverloadDetector::default(),
             schedulers: BTreeMap::new(),
         }
@@ -106,11 +103,11 @@ impl Reporter {
             .map(|view| view.permits_withdrawal)
             .min();
         let is_withdrawn = self.overload.is_overloaded(now) && is_permitted == Some(true);
-        self.health.set_withdrawn(is_withdrawn);
-        self.metrics.withdrawn.set(is_withdrawn.into());
+        self.status.set_withdrawn(is_withdrawn);
     }
 
     fn send_reports(&self, now: Timestamp, endpoint: &mut Endpoint) {
+        let manager = self.status.get_manager_status();
         let listed = endpoint.list_schedulers();
         for &receiver in self.schedulers.keys() {
             let others = listed.iter().filter(|(_, id)| *id != Some(receiver));
@@ -121,12 +118,12 @@ impl Reporter {
                     .cloned(),
             };
             let report = GatewayReport {
-                is_ready: self.metrics.ready.get() == 1,
-                is_draining: self.health.is_draining(),
+                is_ready: manager.is_ready,
+                is_draining: self.status.is_draining(),
                 is_overloaded: self.overload.is_overloaded(now),
-                is_withdrawn: self.health.is_withdrawn(),
-                active_request_count: self.metrics.active_requests.get() as u64,
-                connected_worker_count: self.metrics.connected_workers.get() as u64,
+                is_withdrawn: self.status.is_withdrawn(),
+                active_request_count: self.status.active_requests.get_count() as u64,
+                connected_worker_count: manager.state.connected_worker_count,
                 outcomes: self.log.get_totals(),
                 other_schedulers: others.map(describe_scheduler).collect(),
             };

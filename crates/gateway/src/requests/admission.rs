@@ -8,15 +8,15 @@ use kvfleet_protocol::{RefusalReason, Timestamp};
 use super::request::{Phase, Request};
 use super::round_trip::MIN_PLACEMENT_TIME;
 use super::table::QueuedEvent;
-use super::{ADMISSION_TIMEOUT, Refusal, RequestManager};
+use super::{REFUSAL_CUTOFF, Refusal, RequestManager};
 
 impl<C> RequestManager<C> {
     pub(super) fn open_request(&mut self, now: Timestamp, mut request: Request<C>) {
         let submission = &mut request.submission;
         Arc::make_mut(&mut submission.prompt).set_owner(self.deletions.get_owner(submission.scope));
         let arrived_at = submission.arrived_at;
-        request.placement_ends_at = self.round_trip.get_placement_end(now, arrived_at);
-        if now - arrived_at > ADMISSION_TIMEOUT / 2 {
+        request.cutoff_at = arrived_at + self.round_trip.get_refusal_cutoff();
+        if now - arrived_at > REFUSAL_CUTOFF * 2 / 3 {
             request.refusal = Refusal::GatewayOverload;
         }
         let earliest_admission = now + MIN_PLACEMENT_TIME;
@@ -43,7 +43,7 @@ impl<C> RequestManager<C> {
         let (phase, asked_at) = (request.phase, request.asked_at);
         // A rejection is a sign of overload that the scheduler's booking has missed.
         let is_booked = phase == Phase::Reserving
-            && request.busy_workers.is_empty()
+            && request.refusal != Refusal::WorkersBusy
             && now < request.get_failure_time()
             && self.is_ready();
         if !is_booked && !self.charge_credit(now, slot) {

@@ -73,20 +73,20 @@ impl<C> RequestManager<C> {
             request.placement = None;
             request.first_token_at = request.first_token_at.min(now);
             request.starts_without_token = 0;
-            request.busy_workers.clear();
+            request.avoided_workers.clear();
             let capacity = max_tokens.min(INITIAL_OUTPUT_CAPACITY);
             request.output.reserve(capacity as usize);
-        } else {
-            self.suspicion.record_token_gap(now - request.last_token_at);
         }
         let request = &mut self.requests[slot];
         request.output.extend_from_slice(tokens);
-        request.last_token_at = now;
         // The timer is not moved: when it fires, it finds the later time and is set again.
         request.phase_ends_at = now + self.progress_timeout;
         match run.finish_reason {
             None => {
-                let end = self.playout.select_end(now, &request.delivery, end);
+                let end = match request.submission.is_streaming {
+                    true => self.playout.select_end(now, &request.delivery, end),
+                    false => end,
+                };
                 let tokens = request.delivery.advance(now, end);
                 self.requests.push_event(slot, QueuedEvent::Tokens(tokens));
             }

@@ -4,18 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    CacheScope, FinishReason, NetworkCommand, OutputLimits, Prompt, RefusalReason, RequestId,
-    Timestamp,
+    CacheScope, FinishReason, GatewayState, NetworkCommand, OutputLimits, Prompt, RefusalReason,
+    RequestId, Timestamp,
 };
 
-/// The longest wait for a plan, from arrival. It leaves time to deliver a refusal in 50 ms.
-pub const ADMISSION_TIMEOUT: Duration = Duration::from_millis(40);
+/// The time from a request's arrival until it is admitted or refused, wherever in the gateway it then
+/// waits. It leaves 20 of a refusal's 50 ms for being scheduled and for delivery.
+pub const REFUSAL_CUTOFF: Duration = Duration::from_millis(30);
 
 /// A valid, hashed request.
 #[derive(Clone, Debug)]
 pub struct Submission {
     pub id: RequestId,
-    /// When the request's last byte arrived. The admission window and the deadline start here.
+    /// When the request's last byte arrived. The refusal cutoff and the deadline start here.
     pub arrived_at: Timestamp,
     pub prompt: Arc<Prompt>,
     pub limits: OutputLimits,
@@ -24,6 +25,8 @@ pub struct Submission {
     pub priority: i64,
     /// The deadline, from `arrived_at`.
     pub timeout: Duration,
+    /// The client reads the tokens as they come, so they pass through the playout buffer.
+    pub is_streaming: bool,
 }
 
 /// Why a request was not admitted. No prefill work was done for it.
@@ -86,7 +89,7 @@ impl Failure {
 /// A request yields `Refused`, or `Admitted`, any number of `Tokens`, then `Completed` or `Failed`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RequestEvent<'a> {
-    /// `after` runs from arrival. It exceeds [`ADMISSION_TIMEOUT`] only if the gateway stalled.
+    /// `after` runs from arrival.
     Admitted {
         after: Duration,
     },
@@ -136,4 +139,18 @@ pub struct RequestCounters {
     pub migration_count: u64,
     /// Workers that went silent or disconnected while they had attempts.
     pub worker_failure_count: u64,
+}
+
+/// What the rest of a gateway needs to know of its state machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ManagerStatus {
+    /// A scheduler is ready, most of its workers are connected, and they answer.
+    pub is_ready: bool,
+    /// A request that is submitted after its refusal cutoff may still be admitted.
+    pub has_credit: bool,
+    /// The most tokens, prompt and answer together, that the workers can hold for one request, or 0
+    /// until a scheduler knows.
+    pub max_context_tokens: u32,
+    pub state: GatewayState,
+    pub counters: RequestCounters,
 }

@@ -20,8 +20,8 @@ mod request;
 mod retry;
 mod round_trip;
 mod schedulers;
+mod silence;
 mod summary;
-mod suspicion;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -50,7 +50,6 @@ use retry::RetryBudget;
 use round_trip::RoundTripEstimate;
 use schedulers::SchedulerSet;
 use summary::OutcomeSummary;
-use suspicion::Suspicion;
 use table::{QueuedEvent, RequestTable};
 use workers::WorkerLinks;
 
@@ -71,7 +70,6 @@ pub struct RequestManager<C> {
     workers: WorkerLinks,
     readiness: Readiness,
     round_trip: RoundTripEstimate,
-    suspicion: Suspicion,
     credit: CreditAccount,
     deletions: Deletions,
     retry_budget: RetryBudget,
@@ -96,7 +94,6 @@ impl<C> RequestManager<C> {
             workers: WorkerLinks::default(),
             readiness: Readiness::default(),
             round_trip: RoundTripEstimate::default(),
-            suspicion: Suspicion::new(config.requests.worker_timeout),
             credit: CreditAccount::default(),
             deletions: Deletions::new(seed),
             retry_budget: RetryBudget::default(),
@@ -233,11 +230,11 @@ impl<C> RequestManager<C> {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         if let Some(due_at) = self.poll_timeout() {
-            self.suspicion.record_timer(now, due_at);
+            self.workers.grace_period.record_timer(now, due_at);
         }
-        let is_streaming = |slot| self.requests[slot].phase == Phase::Streaming;
-        let (suspicion, commands) = (&mut self.suspicion, &mut self.commands);
-        for worker in (self.workers).check_liveness(now, suspicion, is_streaming, commands) {
+        let (timeout, commands) = (self.config.worker_timeout, &mut self.commands);
+        let can_replan = self.schedulers.find_active_worker_count() > Some(0);
+        for worker in (self.workers).check_liveness(now, timeout, can_replan, commands) {
             self.handle_worker_lost(now, worker);
         }
         self.update_readiness(now);
@@ -278,33 +275,25 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// Returns whether a new request can be admitted: a scheduler is ready, most of its workers are
-    /// connected, and they answer.
     pub fn is_ready(&self) -> bool {
-        self.readiness.is_ready() && !self.workers.is_cut_off()
+        self.readiness.is_ready() && !self.workers.is_partitioned()
     }
 
-    /// Returns whether a request that is submitted after its refusal cutoff may still be admitted.
-    pub fn has_credit(&self, now: Timestamp) -> bool {
-        self.credit.has_balance(now) && self.is_ready()
-    }
-
-    /// Returns the most tokens, prompt and answer together, that the workers can hold for one
-    /// request, once a scheduler knows.
-    pub fn get_max_context_tokens(&self) -> Option<u32> {
-        self.schedulers.find_max_context_tokens()
+    pub fn get_status(&self, now: Timestamp) -> ManagerStatus {
+        ManagerStatus {
+            is_ready: self.is_ready(),
+            has_credit: self.credit.has_balance(now) && self.is_ready(),
+            max_context_tokens: self.schedulers.max_context_tokens,
+            state: self.get_state(),
+            counters: self.counters,
+        }
     }
 
     pub fn get_state(&self) -> GatewayState {
         GatewayState {
             open_request_count: self.requests.get_open_count() as u64,
-            connected_worker_count: self.get_connected_worker_count() as u64,
+            connected_worker_count: self.workers.get_responsive_count() as u64,
         }
-    }
-
-    /// Counts the workers that are connected and answer.
-    pub fn get_connected_worker_count(&self) -> usize {
-        self.workers.get_known_count() - self.workers.get_excluded_workers().len()
     }
 
     pub fn get_counters(&self) -> RequestCounters {
@@ -358,14 +347,14 @@ impl<C> RequestManager<C> {
             };
         }
         let (phase, mut ends_at) = (request.phase, request.phase_ends_at);
-        let excused_until = self.suspicion.get_excused_until();
+        let grace_end = self.workers.grace_period.ends_at;
         match phase {
-            _ if excused_until == Timestamp::ZERO => {}
+            _ if grace_end == Timestamp::ZERO => {}
             Phase::Prefilling | Phase::Streaming => {
-                ends_at = ends_at.max(excused_until + self.config.worker_timeout);
+                ends_at = ends_at.max(grace_end + self.config.worker_timeout);
             }
-            Phase::Reserving if excused_until > request.asked_at => {
-                ends_at = ends_at.max(excused_until + self.round_trip.get_admitted_reply_timeout());
+            Phase::Reserving if grace_end > request.asked_at => {
+                ends_at = ends_at.max(grace_end + self.round_trip.get_admitted_reply_timeout());
             }
             _ => {}
         }
@@ -377,7 +366,7 @@ impl<C> RequestManager<C> {
             Phase::Prefilling | Phase::Streaming => {
                 // Avoid the participants that made no progress.
                 let stalled = request.participants.iter().map(|entry| entry.worker);
-                request.busy_workers.extend(stalled);
+                request.avoided_workers.extend(stalled);
                 self.migrate_request(now, slot);
             }
             Phase::Queued | Phase::Finished | Phase::Cancelled => {}

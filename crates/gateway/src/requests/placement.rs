@@ -55,8 +55,13 @@ impl<C> RequestManager<C> {
             is_admitted: request.is_admitted,
             is_credited: request.is_admitted && request.started_attempt_count == 0,
             round_trip: self.round_trip.get_mean(),
-            excluded_workers: self.workers.get_excluded_workers().to_vec(),
-            busy_workers: request.busy_workers.to_vec(),
+            excluded_workers: self
+                .workers
+                .get_excluded_workers()
+                .iter()
+                .copied()
+                .collect(),
+            busy_workers: request.avoided_workers.to_vec(),
         };
         request.placement = Some(Box::new(Placement {
             prompt,
@@ -196,7 +201,7 @@ impl<C> RequestManager<C> {
         }
         for participant in request.participants.iter().filter(|entry| entry.is_pending) {
             self.counters.failed_reservation_count += 1;
-            self.workers.set_excluded(participant.worker, true);
+            self.workers.mark_overdue(participant.worker);
         }
         if is_speculative {
             self.retry_budget.record_speculation();
@@ -231,7 +236,7 @@ impl<C> RequestManager<C> {
         if let Err(reason) = result {
             tracing::debug!(request_id = %attempt.request, %worker, ?reason, "reservation rejected");
             self.counters.failed_reservation_count += 1;
-            request.busy_workers.push(worker);
+            request.avoided_workers.push(worker);
             request.refusal = Refusal::WorkersBusy;
             self.retry_placement(now, slot);
         } else if now >= request.get_failure_time() {
@@ -316,7 +321,7 @@ impl<C> RequestManager<C> {
             self.retry_after_refusal(now, slot, refusal);
         } else if refusal != Refusal::Unavailable {
             self.refuse_request(now, slot, refusal);
-        } else if request.busy_workers.is_empty() && self.workers.has_slow_worker(now) {
+        } else if request.refusal != Refusal::WorkersBusy && self.workers.has_slow_worker(now) {
             self.abandon_attempt(now, slot);
             match self.has_time_to_retry(retry_at, slot) {
                 true => (self.requests).enter_phase(now, slot, Phase::Waiting, retry_at),

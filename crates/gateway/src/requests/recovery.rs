@@ -69,21 +69,23 @@ impl<C> RequestManager<C> {
         }
         tracing::debug!(request_id = %attempt.request, %worker, ?reason, "attempt aborted");
         match reason {
-            AbortReason::OutOfMemory | AbortReason::Draining => request.busy_workers.push(worker),
+            AbortReason::OutOfMemory | AbortReason::Draining => {
+                request.avoided_workers.push(worker)
+            }
             // Either end of the handoff may be cut off from other workers while it looks healthy
             // to the scheduler, so successive attempts avoid each end in turn.
             AbortReason::BlocksUnavailable if request.starts_without_token % 2 == 1 => {
                 let prefill_workers = request.participants.iter().skip(1);
                 request
-                    .busy_workers
+                    .avoided_workers
                     .extend(prefill_workers.map(|entry| entry.worker));
             }
-            AbortReason::BlocksUnavailable => request.busy_workers = vec![worker],
+            AbortReason::BlocksUnavailable => request.avoided_workers = vec![worker],
             // Without a task on that engine, the request had no part in its failure.
             AbortReason::EngineFailed if request.has_engine_task(worker) => {
                 let token_count = request.output.len() - request.attempt_offset as usize;
                 request.engine_failure_score += 1 + u32::from(token_count < EARLY_FAILURE_TOKENS);
-                request.busy_workers.push(worker);
+                request.avoided_workers.push(worker);
                 if request.engine_failure_score >= MAX_ENGINE_FAILURE_SCORE {
                     return self.fail_request(now, slot, Failure::EngineFailed);
                 }
@@ -170,7 +172,7 @@ impl<C> RequestManager<C> {
             }
             _ => {}
         }
-        request.busy_workers.clear();
+        request.avoided_workers.clear();
         let backoff = REFUSAL_BACKOFF.compute_delay(request.backoff_count, self.random.random());
         request.backoff_count += 1;
         self.abandon_attempt(now, slot);

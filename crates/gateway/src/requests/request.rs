@@ -7,7 +7,7 @@ use kvfleet_protocol::{AttemptId, NodeId, Plan, PlanRequest, Prompt, Timestamp};
 use smallvec::SmallVec;
 
 use super::playout::Delivery;
-use super::{ADMISSION_TIMEOUT, Refusal, Submission};
+use super::{Refusal, Submission};
 
 /// The least time left for the final error to reach the client, which is 1% of the timeout.
 const MIN_DELIVERY_MARGIN: Duration = Duration::from_millis(25);
@@ -33,7 +33,7 @@ pub(super) enum Phase {
 
 pub(super) struct Participant {
     pub worker: NodeId,
-    /// It owes a `ReserveReply` while reserving, and `PrefillFinished` while prefilling.
+    /// Its `ReserveReply` is outstanding while reserving, and its `PrefillFinished` while prefilling.
     pub is_pending: bool,
 }
 
@@ -55,13 +55,12 @@ pub(super) struct Request<C> {
     /// The length of `output` when the attempt began.
     pub attempt_offset: u32,
     pub phase_ends_at: Timestamp,
-    pub last_token_at: Timestamp,
     pub delivery: Delivery,
     /// Every token that has arrived.
     pub output: Vec<u32>,
     pub context: C,
     pub submission: Submission,
-    /// `submission.prompt` is a stand-in of about the right length.
+    /// `submission.prompt` is a placeholder of about the right length.
     pub is_estimate: bool,
     pub is_admitted: bool,
     /// What it was charged for its admission on credit, until it has a plan.
@@ -73,11 +72,11 @@ pub(super) struct Request<C> {
     pub placement: Option<Box<Placement>>,
     /// The decode worker, then the prefill workers that have not been released.
     pub participants: SmallVec<[Participant; 2]>,
-    /// Workers that rejected or aborted an attempt since the last backoff or token.
-    pub busy_workers: Vec<NodeId>,
+    /// Workers that rejected, aborted or stalled an attempt since the last backoff or token.
+    pub avoided_workers: Vec<NodeId>,
     /// When the gateway stops waiting for the plan and the reservations of a new request.
-    pub placement_ends_at: Timestamp,
-    /// The reason given if the admission window ends.
+    pub cutoff_at: Timestamp,
+    /// The reason given at the cutoff.
     pub refusal: Refusal,
     /// Attempts that did not start, since the last one that did.
     pub unplaced_attempt_count: u32,
@@ -105,7 +104,6 @@ impl<C> Request<C> {
             phase: Phase::Waiting,
             attempt_offset: 0,
             phase_ends_at: Timestamp::MAX,
-            last_token_at: Timestamp::MAX,
             delivery: Delivery::default(),
             output: Vec::new(),
             context,
@@ -116,8 +114,8 @@ impl<C> Request<C> {
             timer_at: Timestamp::MAX,
             placement: None,
             participants: SmallVec::new(),
-            busy_workers: Vec::new(),
-            placement_ends_at: Timestamp::MAX,
+            avoided_workers: Vec::new(),
+            cutoff_at: Timestamp::MAX,
             refusal: Refusal::Unavailable,
             unplaced_attempt_count: 0,
             backoff_count: 0,
@@ -144,8 +142,7 @@ impl<C> Request<C> {
         if self.is_admitted {
             return self.get_failure_time();
         }
-        let window_end = self.submission.arrived_at + ADMISSION_TIMEOUT;
-        (window_end.min(self.placement_ends_at)).min(self.get_failure_time())
+        self.cutoff_at.min(self.get_failure_time())
     }
 
     pub fn get_cached_tokens(&self, block_tokens: u32) -> u32 {

@@ -42,7 +42,7 @@ impl SchedulerLink {
 
     /// The overdue reply usually shows the end of the fault. Probes cover one that never comes,
     /// because its request was lost with an earlier connection.
-    fn is_worth_asking(&self, now: Timestamp) -> bool {
+    fn should_receive_requests(&self, now: Timestamp) -> bool {
         (self.reply_overdue_since).is_none_or(|since| now - since < UNRESPONSIVE_TIMEOUT)
             || now - self.last_asked_at >= PROBE_INTERVAL
     }
@@ -60,6 +60,8 @@ pub(super) struct SchedulerSet {
     /// The earliest time of the next batch of shared plans.
     next_share_at: Timestamp,
     has_unsent_plans: bool,
+    /// The largest of the ready schedulers. It stays while none is ready.
+    pub max_context_tokens: u32,
 }
 
 impl SchedulerSet {
@@ -98,7 +100,13 @@ impl SchedulerSet {
         };
         link.last_received_at = now;
         match message {
-            Message::SchedulerHeartbeat(heartbeat) => link.heartbeat = *heartbeat,
+            Message::SchedulerHeartbeat(heartbeat) => {
+                link.heartbeat = *heartbeat;
+                let limits = self
+                    .iter_ready_heartbeats()
+                    .map(|ready| ready.max_context_tokens);
+                self.max_context_tokens = limits.max().unwrap_or(self.max_context_tokens);
+            }
             Message::PlanReply(_) => link.reply_overdue_since = None,
             _ => {}
         }
@@ -113,17 +121,14 @@ impl SchedulerSet {
         }
     }
 
-    /// Returns the most workers that any ready scheduler can plan with.
-    pub fn find_active_worker_count(&self) -> Option<u32> {
-        let heartbeats = self.links.iter().map(|link| link.heartbeat);
-        let ready = heartbeats.filter(|heartbeat| heartbeat.is_ready);
-        ready.map(|heartbeat| heartbeat.active_worker_count).max()
+    fn iter_ready_heartbeats(&self) -> impl Iterator<Item = SchedulerHeartbeat> {
+        (self.links.iter().map(|link| link.heartbeat)).filter(|heartbeat| heartbeat.is_ready)
     }
 
-    pub fn find_max_context_tokens(&self) -> Option<u32> {
-        let heartbeats = self.links.iter().map(|link| link.heartbeat);
-        let ready = heartbeats.filter(|heartbeat| heartbeat.is_ready);
-        ready.map(|heartbeat| heartbeat.max_context_tokens).max()
+    /// Returns the most workers that any ready scheduler can plan with.
+    pub fn find_active_worker_count(&self) -> Option<u32> {
+        let ready = self.iter_ready_heartbeats();
+        ready.map(|heartbeat| heartbeat.active_worker_count).max()
     }
 
     /// Returns whether `id` may grant credit: it is the first choice for plans, and it is not
@@ -172,7 +177,7 @@ impl SchedulerSet {
     ) -> bool {
         let is_candidate = |link: &SchedulerLink| {
             !placement.asked_schedulers.contains(&link.id)
-                && (can_wait || link.is_worth_asking(now))
+                && (can_wait || link.should_receive_requests(now))
         };
         let id = self.select_link(now, is_candidate).map(|link| link.id);
         let Some(link) = id.and_then(|id| self.find_link(id)) else {

@@ -1,5 +1,8 @@
 //! Connections to workers: membership, heartbeats and failure detection.
+//!
+//! A worker's [`LinkState`] alone decides whether this gateway's requests may use it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvfleet_protocol::{
@@ -9,19 +12,29 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use super::CommandQueue;
-use super::suspicion::{SilenceCounts, Suspicion};
+use super::silence::{GracePeriod, SilenceCounts};
 
 /// The time between liveness checks while any worker has attempts.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
-/// A worker that has owed a reply for longer than this is unlikely to send it in the next few
+/// A worker whose reply is outstanding for longer than this is unlikely to send it in the next few
 /// milliseconds.
 const SLOW_REPLY_TIME: Duration = Duration::from_millis(60);
-/// A gateway whose reservations no worker has answered for this long is cut off from the fleet.
-const CUT_OFF_TIMEOUT: Duration = Duration::from_millis(500);
+/// A gateway whose reservations no worker has answered for this long is partitioned from the fleet.
+const PARTITION_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum LinkState {
+    /// It has no connection, or timed out. A new connection proves that both directions work.
+    #[default]
+    Disconnected,
+    /// A `ReserveReply` is late. Its attempts go on, and it gets no new one until it replies.
+    Overdue,
+    Responsive,
+}
 
 #[derive(Default)]
 struct WorkerLink {
-    is_connected: bool,
+    state: LinkState,
     /// The connected schedulers whose membership has the worker.
     listing_schedulers: SmallVec<[NodeId; 3]>,
     /// A scheduler removed it from its membership, and none has added it since.
@@ -33,48 +46,55 @@ struct WorkerLink {
     last_received_at: Timestamp,
     last_sent_at: Timestamp,
     unanswered_reservation_count: u32,
-    /// Since when a `ReserveReply` is owed. This detects a partition towards the worker, through
+    /// Since when a `ReserveReply` is outstanding. This detects a partition towards the worker, through
     /// which its tokens and heartbeats still arrive.
-    reply_owed_since: Timestamp,
+    reply_pending_since: Timestamp,
+}
+
+impl WorkerLink {
+    fn is_connected(&self) -> bool {
+        self.state != LinkState::Disconnected
+    }
 }
 
 #[derive(Default)]
 pub(super) struct WorkerLinks {
+    pub grace_period: GracePeriod,
     links: FxHashMap<NodeId, WorkerLink>,
     connected_count: usize,
-    /// Sorted. The known workers that are disconnected or owe an overdue `ReserveReply`.
-    excluded_workers: Vec<NodeId>,
+    /// The known workers that are not `Responsive`.
+    excluded_workers: BTreeSet<NodeId>,
     next_check_at: Option<Timestamp>,
     /// The time of the first reservation since any worker last answered one.
     unanswered_since: Option<Timestamp>,
-    is_cut_off: bool,
+    is_partitioned: bool,
 }
 
 impl WorkerLinks {
-    pub fn get_known_count(&self) -> usize {
-        self.links.len()
+    pub fn get_responsive_count(&self) -> usize {
+        self.links.len() - self.excluded_workers.len()
     }
 
     pub fn get_connected_count(&self) -> usize {
         self.connected_count
     }
 
-    pub fn get_excluded_workers(&self) -> &[NodeId] {
+    pub fn get_excluded_workers(&self) -> &BTreeSet<NodeId> {
         &self.excluded_workers
     }
 
-    pub fn is_cut_off(&self) -> bool {
-        self.is_cut_off
+    pub fn is_partitioned(&self) -> bool {
+        self.is_partitioned
     }
 
     pub fn is_usable(&self, worker: NodeId) -> bool {
-        self.links.contains_key(&worker) && self.excluded_workers.binary_search(&worker).is_err()
+        (self.links.get(&worker)).is_some_and(|link| link.state == LinkState::Responsive)
     }
 
     /// Returns whether some worker is excluded only for a reply that may be about to arrive.
     pub fn has_slow_worker(&self, now: Timestamp) -> bool {
         let mut links = (self.excluded_workers.iter()).filter_map(|id| self.links.get(id));
-        links.any(|link| link.is_connected && now - link.reply_owed_since < SLOW_REPLY_TIME)
+        links.any(|link| link.is_connected() && now - link.reply_pending_since < SLOW_REPLY_TIME)
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
@@ -91,12 +111,12 @@ impl WorkerLinks {
             if let Some(link) = self.links.get_mut(&worker) {
                 link.listing_schedulers.retain(|id| *id != scheduler);
                 link.is_delisted = true;
-                self.forget_if_unused(worker, commands);
+                self.remove_if_unused(worker, commands);
             }
         }
         for worker in update.added {
             if !self.links.contains_key(&worker) {
-                self.set_excluded(worker, true);
+                self.excluded_workers.insert(worker);
                 commands.push_back(NetworkCommand::Dial(worker));
             }
             let link = self.links.entry(worker).or_default();
@@ -114,40 +134,48 @@ impl WorkerLinks {
             link.listing_schedulers.retain(|id| *id != scheduler);
         }
         for worker in self.links.keys().copied().collect::<Vec<_>>() {
-            self.forget_if_unused(worker, commands);
+            self.remove_if_unused(worker, commands);
         }
     }
 
-    fn forget_if_unused(&mut self, worker: NodeId, commands: &mut CommandQueue) {
+    fn remove_if_unused(&mut self, worker: NodeId, commands: &mut CommandQueue) {
         if let Some(link) = self.links.get(&worker)
             && link.slots.is_empty()
             && link.listing_schedulers.is_empty()
-            && (link.is_delisted || !link.is_connected)
+            && (link.is_delisted || !link.is_connected())
         {
-            self.connected_count -= usize::from(link.is_connected);
+            self.connected_count -= usize::from(link.is_connected());
             self.links.remove(&worker);
-            self.set_excluded(worker, false);
+            self.excluded_workers.remove(&worker);
             commands.push_back(NetworkCommand::Forget(worker));
         }
     }
 
-    pub fn set_excluded(&mut self, worker: NodeId, is_excluded: bool) {
-        match (self.excluded_workers.binary_search(&worker), is_excluded) {
-            (Err(index), true) => self.excluded_workers.insert(index, worker),
-            (Ok(index), false) => drop(self.excluded_workers.remove(index)),
-            _ => {}
+    /// The only place that changes a link's state, and with it `connected_count` and `excluded_workers`.
+    fn set_state(&mut self, worker: NodeId, state: LinkState) {
+        let Some(link) = self.links.get_mut(&worker) else {
+            return;
+        };
+        self.connected_count -= usize::from(link.is_connected());
+        link.state = state;
+        self.connected_count += usize::from(link.is_connected());
+        match state {
+            LinkState::Responsive => self.excluded_workers.remove(&worker),
+            _ => self.excluded_workers.insert(worker),
+        };
+    }
+
+    pub fn mark_overdue(&mut self, worker: NodeId) {
+        if self.is_usable(worker) {
+            self.set_state(worker, LinkState::Overdue);
         }
     }
 
     pub fn handle_connection(&mut self, worker: NodeId) {
-        if let Some(link) = self.links.get_mut(&worker) {
-            self.connected_count += usize::from(!std::mem::replace(&mut link.is_connected, true));
-            self.set_excluded(worker, false);
-        }
+        self.set_state(worker, LinkState::Responsive);
     }
 
-    /// Returns the slots of the worker's requests. It stays excluded until a new connection opens,
-    /// which proves that it runs and that both directions work.
+    /// Returns the slots of the worker's requests.
     pub fn handle_disconnection(
         &mut self,
         worker: NodeId,
@@ -156,11 +184,10 @@ impl WorkerLinks {
         let Some(link) = self.links.get_mut(&worker) else {
             return Vec::new();
         };
-        self.connected_count -= usize::from(std::mem::take(&mut link.is_connected));
         link.unanswered_reservation_count = 0;
         let slots = link.slots.drain().collect();
-        self.set_excluded(worker, true);
-        self.forget_if_unused(worker, commands);
+        self.set_state(worker, LinkState::Disconnected);
+        self.remove_if_unused(worker, commands);
         slots
     }
 
@@ -168,7 +195,7 @@ impl WorkerLinks {
     /// its connection was reset.
     #[inline]
     pub fn record_message(&mut self, now: Timestamp, peer: NodeId) -> bool {
-        let link = self.links.get_mut(&peer).filter(|link| link.is_connected);
+        let link = self.links.get_mut(&peer).filter(|link| link.is_connected());
         link.map(|link| link.last_received_at = now).is_some()
     }
 
@@ -182,7 +209,7 @@ impl WorkerLinks {
         }
         link.slots.insert(slot);
         if link.unanswered_reservation_count == 0 {
-            link.reply_owed_since = now;
+            link.reply_pending_since = now;
         }
         link.unanswered_reservation_count += 1;
         self.unanswered_since.get_or_insert(now);
@@ -193,7 +220,7 @@ impl WorkerLinks {
         if let Some(link) = self.links.get_mut(&worker) {
             link.slots.remove(&slot);
             if link.is_delisted {
-                self.forget_if_unused(worker, commands);
+                self.remove_if_unused(worker, commands);
             }
         }
     }
@@ -202,9 +229,9 @@ impl WorkerLinks {
     pub fn record_reservation_reply(&mut self, now: Timestamp, worker: NodeId) {
         if let Some(link) = self.links.get_mut(&worker) {
             link.unanswered_reservation_count = link.unanswered_reservation_count.saturating_sub(1);
-            link.reply_owed_since = now;
-            (self.unanswered_since, self.is_cut_off) = (None, false);
-            self.set_excluded(worker, false);
+            link.reply_pending_since = now;
+            (self.unanswered_since, self.is_partitioned) = (None, false);
+            self.set_state(worker, LinkState::Responsive);
         }
     }
 
@@ -216,24 +243,24 @@ impl WorkerLinks {
         commands: &mut CommandQueue,
     ) {
         if let Some(link) = self.links.get_mut(&worker)
-            && link.is_connected
+            && link.is_connected()
         {
             link.last_sent_at = now;
             commands.push_back(NetworkCommand::Send(worker, message));
         }
     }
 
-    fn count_quiet_workers(&self, quiet_since: Timestamp) -> SilenceCounts {
-        let mut counts = SilenceCounts {
-            fleet_size: self.connected_count,
-            ..SilenceCounts::default()
-        };
+    /// Uses two thirds of the timeout, so that a common silence is noticed before any worker times out.
+    fn count_silent_workers(&self, now: Timestamp, timeout: Duration) -> SilenceCounts {
+        let since = now - timeout * 2 / 3;
+        let mut counts = SilenceCounts::default();
         for link in self.links.values() {
-            let is_heard = link.last_received_at >= quiet_since;
-            let is_quiet = !is_heard && !link.slots.is_empty() && link.watched_since < quiet_since;
-            counts.watched_count += usize::from(is_heard || is_quiet);
-            counts.quiet_count += usize::from(is_quiet);
+            let is_heard = link.last_received_at >= since;
+            let is_expected = !link.slots.is_empty() && link.watched_since < since;
+            counts.heard_count += usize::from(is_heard);
+            counts.silent_count += usize::from(is_expected && !is_heard);
         }
+        counts.fleet_size = self.connected_count;
         counts
     }
 
@@ -242,47 +269,42 @@ impl WorkerLinks {
     pub fn check_liveness(
         &mut self,
         now: Timestamp,
-        suspicion: &mut Suspicion,
-        is_streaming: impl Fn(usize) -> bool,
+        timeout: Duration,
+        can_replan: bool,
         commands: &mut CommandQueue,
     ) -> Vec<NodeId> {
         let mut silent_workers = Vec::new();
         if self.next_check_at.take_if(|at| *at <= now).is_none() {
             return silent_workers;
         }
-        suspicion.record_silence(
-            now,
-            self.count_quiet_workers(now - suspicion.get_quiet_time()),
-        );
-        let excused_until = suspicion.get_excused_until();
-        let silent_before = now - suspicion.get_worker_timeout();
-        let stalled_before = now - suspicion.get_streaming_timeout();
+        let counts = self.count_silent_workers(now, timeout);
+        self.grace_period.record_silence(now, counts, can_replan);
+        let is_expired = |since: Timestamp| now - since.max(self.grace_period.ends_at) > timeout;
         // A heartbeat that would be due before the next check goes out with this one.
         let heartbeat_due_before = now + CHECK_INTERVAL - GATEWAY_HEARTBEAT_INTERVAL;
-        let mut is_any_reply_owed = false;
+        let mut is_any_reply_pending = false;
         for (&worker, link) in &mut self.links {
             let has_attempts = !link.slots.is_empty();
-            let is_reply_owed = link.unanswered_reservation_count > 0;
-            if !has_attempts && !is_reply_owed {
+            let is_reply_pending = link.unanswered_reservation_count > 0;
+            if !has_attempts && !is_reply_pending {
                 continue;
             }
-            is_any_reply_owed |= is_reply_owed;
+            is_any_reply_pending |= is_reply_pending;
             self.next_check_at = Some(now + CHECK_INTERVAL);
-            let silent_since = (link.last_received_at.max(link.watched_since)).max(excused_until);
-            let is_silent = has_attempts && silent_since < silent_before
-                || silent_since < stalled_before && link.slots.iter().copied().any(&is_streaming)
-                || is_reply_owed && link.reply_owed_since.max(excused_until) < silent_before;
-            if is_silent {
+            if has_attempts && is_expired(link.last_received_at.max(link.watched_since))
+                || is_reply_pending && is_expired(link.reply_pending_since)
+            {
                 silent_workers.push(worker);
             } else if has_attempts && link.last_sent_at < heartbeat_due_before {
                 link.last_sent_at = now;
                 commands.push_back(NetworkCommand::Send(worker, Message::Heartbeat));
             }
         }
-        self.unanswered_since = self.unanswered_since.filter(|_| is_any_reply_owed);
-        self.is_cut_off = (self.unanswered_since).is_some_and(|at| now - at > CUT_OFF_TIMEOUT);
+        self.unanswered_since = self.unanswered_since.filter(|_| is_any_reply_pending);
+        self.is_partitioned =
+            (self.unanswered_since).is_some_and(|at| now - at > PARTITION_TIMEOUT);
         for &worker in &silent_workers {
-            self.set_excluded(worker, true);
+            self.set_state(worker, LinkState::Disconnected);
             commands.push_back(NetworkCommand::Reset(worker));
         }
         silent_workers

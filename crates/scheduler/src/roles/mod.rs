@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, RoleControllerName};
 use kvfleet_protocol::{
-    NodeId, RefusalReason, RequestStage, Role, RoleProposal, RoleStatus, Timestamp,
+    NodeId, PlanRequest, RefusalReason, Role, RoleProposal, RoleStatus, Timestamp,
 };
 use rustc_hash::FxHashMap;
 
@@ -157,8 +157,8 @@ impl RoleManager {
     }
 
     /// A stalled request asks again until it is placed, and is no lasting demand.
-    pub fn record_decision(&mut self, stage: RequestStage, refusal: Option<RefusalReason>) {
-        if stage == RequestStage::Stalled {
+    pub fn record_decision(&mut self, request: &PlanRequest, refusal: Option<RefusalReason>) {
+        if request.is_resumed() {
             return;
         }
         self.request_count += 1.0;

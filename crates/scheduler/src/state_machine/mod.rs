@@ -258,7 +258,7 @@ impl Scheduler {
         tracing::debug!(request_id = %request.attempt.request, attempt = request.attempt.number, ?plan, ?explanation, "decided");
         self.decisions
             .record_decision(now, request, plan, explanation);
-        self.roles.record_decision(request.get_stage(), plan.err());
+        self.roles.record_decision(request, plan.err());
         if plan.is_ok() {
             self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
         }

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use kvfleet_config::Config;
 use parking_lot::Mutex;
-use prometheus_client::metrics::gauge::Gauge;
 
 use crate::error::ApiError;
 
@@ -15,7 +14,7 @@ use crate::error::ApiError;
 pub(super) const LARGE_BODY_BYTES: usize = 1 << 20;
 
 pub(super) struct BodyMemory {
-    total_bytes: Gauge,
+    total_bytes: Arc<AtomicI64>,
     /// API keys bound the number of entries.
     tenant_bytes: Mutex<HashMap<String, Arc<AtomicI64>>>,
     limit_bytes: i64,
@@ -26,7 +25,7 @@ pub(super) struct BodyMemory {
 }
 
 impl BodyMemory {
-    pub fn new(config: &Config, total_bytes: Gauge) -> Self {
+    pub fn new(config: &Config, total_bytes: Arc<AtomicI64>) -> Self {
         let keys = &config.security.api_keys;
         let has_several_tenants = keys.iter().any(|key| key.tenant != keys[0].tenant);
         Self {
@@ -80,7 +79,7 @@ impl BodyMemory {
 
 /// Bytes counted against the limit until this is dropped.
 pub(super) struct MemoryCharge {
-    total_bytes: Gauge,
+    total_bytes: Arc<AtomicI64>,
     tenant_bytes: Arc<AtomicI64>,
     byte_count: usize,
 }
@@ -90,7 +89,10 @@ impl MemoryCharge {
     pub fn resize(&mut self, byte_count: usize) -> (i64, i64) {
         let change = byte_count as i64 - std::mem::replace(&mut self.byte_count, byte_count) as i64;
         let tenant_bytes = self.tenant_bytes.fetch_add(change, Ordering::Relaxed) + change;
-        (self.total_bytes.inc_by(change) + change, tenant_bytes)
+        (
+            self.total_bytes.fetch_add(change, Ordering::Relaxed) + change,
+            tenant_bytes,
+        )
     }
 }
 
@@ -114,7 +116,7 @@ mod tests {
             tenant: name.into(),
         });
         config.security.api_keys = keys.into();
-        let memory = BodyMemory::new(&config, Gauge::default());
+        let memory = BodyMemory::new(&config, Arc::default());
         let charge_bytes = |tenant, byte_count| {
             let mut charge = memory.create_charge(tenant);
             memory.grow_charge(&mut charge, byte_count).map(|()| charge)
@@ -127,6 +129,6 @@ mod tests {
         );
         assert!(charge_bytes("light", config.gateway.max_body_size.as_u64() as usize).is_ok());
         drop(charges);
-        assert_eq!(memory.total_bytes.get(), 0);
+        assert_eq!(memory.total_bytes.load(Ordering::Relaxed), 0);
     }
 }

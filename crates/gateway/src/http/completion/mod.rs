@@ -34,7 +34,7 @@ use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::parsing::{Api, RequestOptions};
 use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
-use crate::requests::{ADMISSION_TIMEOUT, Submission};
+use crate::requests::{REFUSAL_CUTOFF, Submission};
 use crate::tokenizer::Tokenizer;
 
 /// A request that waited this long for its HTTP thread shows that the gateway is busy.
@@ -75,7 +75,7 @@ impl CompletionHandler {
         metrics: Arc<Metrics>,
     ) -> Arc<Self> {
         Arc::new(Self {
-            body_memory: BodyMemory::new(&config, metrics.body_bytes.clone()),
+            body_memory: BodyMemory::new(&config, submitter.status.body_bytes.clone()),
             config,
             tokenizer,
             cpu_pool,
@@ -140,16 +140,13 @@ impl CompletionHandler {
                 limits,
                 scope: options.get_scope(&tenant_name),
                 priority: options.priority,
+                is_streaming: options.is_streaming,
                 timeout: timeout.unwrap_or(config.requests.get_default_timeout(limits.max_tokens)),
             };
             let stop_text = (options.text.has_stop_condition())
                 .then(|| AnswerText::new(self.tokenizer.clone(), options.text.clone()));
-            self.submitter.submit(
-                submission,
-                estimated_tokens,
-                options.is_streaming,
-                stop_text,
-            )
+            self.submitter
+                .submit(submission, estimated_tokens, stop_text)
         };
         let submit_prepared = |(prepared, charge): (PreparedRequest, _)| {
             let request = submit(
@@ -181,8 +178,8 @@ impl CompletionHandler {
             result_sender,
         };
         self.cpu_pool.submit(tenant, Box::new(job));
-        let mut cutoff = arrived_at + ADMISSION_TIMEOUT;
-        if self.metrics.has_credit.get() == 1 {
+        let mut cutoff = arrived_at + REFUSAL_CUTOFF;
+        if self.submitter.status.get_manager_status().has_credit {
             // Credit can admit a request that a stall has made late, once it has an estimate.
             cutoff = cutoff.max(now + ESTIMATE_AFTER);
         }
@@ -215,7 +212,12 @@ impl CompletionHandler {
 
     /// Returns the most tokens of a prompt and its answer that both the model and the workers allow.
     pub(super) fn get_context_limit(&self) -> u32 {
-        match self.metrics.max_context_tokens.get() {
+        match self
+            .submitter
+            .status
+            .get_manager_status()
+            .max_context_tokens
+        {
             0 => self.config.model.context_limit,
             max_tokens => self.config.model.context_limit.min(max_tokens as u32),
         }

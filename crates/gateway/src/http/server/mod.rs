@@ -29,7 +29,6 @@ pub(crate) use self::threads::HttpThreads;
 use super::connection_state::ConnectionState;
 use super::routes::Router;
 use crate::credentials::CurrentCredentials;
-use crate::metrics::{GaugeGuard, Metrics};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,7 +41,6 @@ pub(crate) async fn serve_connections(
     credentials: CurrentCredentials,
     router: Arc<Router>,
     config: Arc<Config>,
-    metrics: Arc<Metrics>,
     shutdown: CancellationToken,
     threads: Vec<Handle>,
 ) -> io::Result<()> {
@@ -56,7 +54,7 @@ pub(crate) async fn serve_connections(
     let mut spawn_connection = |tasks: &mut JoinSet<()>,
                                 excess: &mut ExcessConnections,
                                 stream: TcpStream| {
-        let counted = GaugeGuard::new(&metrics.connections);
+        let counted = router.status.connections.create_guard();
         let state = Arc::new(ConnectionState::new(permits.clone(), closing.child_token()));
         let eviction = (!state.acquire_permit()).then(|| excess.insert(&state));
         let connection = Connection {
@@ -76,9 +74,10 @@ pub(crate) async fn serve_connections(
         };
         tasks.spawn_on(serve, threads.next().expect("there is an HTTP thread"));
     };
+    let count_open_requests = || router.status.get_manager_status().state.open_request_count;
     let mut drain_delay = pin!(async {
         shutdown.cancelled().await;
-        tracing::info!(open_requests = metrics.open_requests.get(), "draining");
+        tracing::info!(open_requests = count_open_requests(), "draining");
         sleep(config.gateway.drain_delay).await;
     });
     let mut is_accept_failing = false;
@@ -113,7 +112,7 @@ pub(crate) async fn serve_connections(
     let mut last_busy_at = Instant::now();
     while !tasks.is_empty() && last_busy_at.elapsed() < config.gateway.client_timeout {
         let _ = timeout(DRAIN_CHECK_INTERVAL, tasks.join_next()).await;
-        if metrics.open_requests.get() > 0 {
+        if count_open_requests() > 0 {
             last_busy_at = Instant::now();
         }
     }

@@ -22,7 +22,7 @@ use crate::driver::Driver;
 use crate::http::connection_state::ConnectionState;
 use crate::http::{CompletionHandler, Router};
 use crate::metrics::Metrics;
-use crate::monitoring::{Health, Reporter, RequestLog};
+use crate::monitoring::{GatewayStatus, Reporter, RequestLog};
 use crate::tokenizer::Tokenizer;
 
 /// Returns the client's end of the connection.
@@ -37,15 +37,15 @@ async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
         schedulers: Vec::new(),
     };
     let endpoint = Endpoint::bind(&config, &options, Role::Gateway).await;
-    let metrics = Arc::new(Metrics::new(&mut Registry::default()));
-    let health = Arc::new(Health::new(metrics.ready.clone(), Default::default()));
+    let status = GatewayStatus::new(Default::default());
+    let metrics = Arc::new(Metrics::new(&mut Registry::default(), status.clone()));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
-    let reporter = Reporter::new(health.clone(), log.clone(), metrics.clone());
+    let reporter = Reporter::new(status.clone(), log.clone());
     let tokenizer = Arc::new(Tokenizer::load(&config).unwrap());
     let (driver, submitter) = Driver::new(
         &config,
         endpoint.unwrap(),
-        metrics.clone(),
+        status.clone(),
         reporter,
         tokenizer.clone(),
     );
@@ -61,7 +61,7 @@ async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
     let router = Arc::new(Router::new(
         config.clone(),
         credentials,
-        health,
+        status,
         completions,
         log,
         metrics,

@@ -118,7 +118,7 @@ fn refuses_in_time_when_every_scheduler_is_silent() {
 }
 
 #[test]
-fn refuses_at_once_while_every_scheduler_owes_an_old_reply() {
+fn refuses_at_once_while_every_scheduler_has_an_overdue_reply() {
     let mut harness = Harness::new();
     for request in (1..=4).map(RequestId) {
         harness.submit(request);
@@ -265,12 +265,12 @@ fn create_fast_network() -> Harness {
 }
 
 #[test]
-fn a_fast_network_stops_waiting_before_the_window_ends() {
+fn a_fast_network_stops_waiting_at_the_cutoff() {
     let mut harness = create_fast_network();
     harness.submit(REQUEST);
     harness.advance_milliseconds(100);
     assert_eq!(harness.events, [Observed::Refused(Refusal::Unavailable)]);
-    assert_eq!(harness.last_event_at, Timestamp(25_000_000));
+    assert_eq!(harness.last_event_at, Timestamp(30_000_000));
 }
 
 #[test]

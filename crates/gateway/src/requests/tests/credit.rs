@@ -61,11 +61,11 @@ fn a_new_grant_does_not_forgive_requests_that_have_no_plan() {
         harness.receive_refusal(rank, get_attempt(9), RefusalReason::Unavailable);
     }
     grant_credit(&mut harness, 0, 1, &[]);
-    assert!(!harness.manager.has_credit(harness.now));
+    assert!(!harness.manager.get_status(harness.now).has_credit);
     harness.accept_attempt(get_attempt(1), 0);
-    assert!(!harness.manager.has_credit(harness.now));
+    assert!(!harness.manager.get_status(harness.now).has_credit);
     grant_credit(&mut harness, 0, 1, &[]);
-    assert!(harness.manager.has_credit(harness.now));
+    assert!(harness.manager.get_status(harness.now).has_credit);
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn migrates_off_a_paused_worker_and_drops_its_late_tokens() {
     harness
         .live_workers
         .retain(|&worker| worker != get_decode(0));
-    harness.advance_milliseconds(200);
+    harness.advance_milliseconds(340);
     assert_eq!(get_attempt_number(&harness), 1);
     harness.advance_milliseconds(40);
     let request = harness.get_last_plan_request().1;
@@ -50,20 +50,15 @@ fn migrates_off_a_paused_worker_and_drops_its_late_tokens() {
 }
 
 #[test]
-fn waits_the_whole_worker_timeout_after_a_long_gap_or_before_the_first_token() {
-    let mut after_gap = start_streaming();
-    after_gap.advance_milliseconds(120);
-    after_gap.receive_tokens(0, get_attempt(1), 6, &[7], false);
-    let mut prefilling = Harness::new();
-    prefilling.submit(REQUEST);
-    prefilling.accept_attempt(get_attempt(1), 0);
-    for mut harness in [after_gap, prefilling] {
-        harness.live_workers.clear();
-        harness.advance_milliseconds(340);
-        assert_eq!(get_attempt_number(&harness), 1);
-        harness.advance_milliseconds(40);
-        assert_eq!(get_attempt_number(&harness), 2);
-    }
+fn leaves_a_silent_prefill_worker_after_the_worker_timeout() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.accept_attempt(get_attempt(1), 0);
+    harness.live_workers = vec![get_decode(0)];
+    harness.advance_milliseconds(340);
+    assert_eq!(get_attempt_number(&harness), 1);
+    harness.advance_milliseconds(40);
+    assert_eq!(get_attempt_number(&harness), 2);
 }
 
 #[test]

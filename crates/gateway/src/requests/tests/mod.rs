@@ -5,7 +5,7 @@ mod credit;
 mod engine_failures;
 mod migration;
 mod playout;
-mod suspicion;
+mod silence;
 
 use std::net::SocketAddr;
 
@@ -258,6 +258,7 @@ impl Harness {
             },
             scope: Default::default(),
             priority: 0,
+            is_streaming: true,
             timeout: Duration::from_secs(20),
         }
     }

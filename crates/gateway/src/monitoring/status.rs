@@ -1,27 +1,54 @@
-//! The answer of `/health`.
+//! The state that a gateway's threads share. Admission, `/health` and the gauges all read it.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 use http::StatusCode;
-use prometheus_client::metrics::gauge::Gauge;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::ApiError;
-use crate::requests::Refusal;
+use crate::requests::{ManagerStatus, Refusal};
 
-pub(crate) struct Health {
-    ready: Gauge,
+/// The number of live [`CountGuard`]s.
+#[derive(Debug, Default)]
+pub(crate) struct GuardCount(CountGuard);
+
+pub(crate) type CountGuard = Arc<()>;
+
+impl GuardCount {
+    pub fn create_guard(&self) -> CountGuard {
+        self.0.clone()
+    }
+
+    pub fn get_count(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct GatewayStatus {
+    /// Written by the driver after each of its turns.
+    pub manager: Mutex<ManagerStatus>,
+    pub connections: GuardCount,
+    /// Completion requests between their headers and the end of their response.
+    pub active_requests: GuardCount,
+    /// What is charged to `gateway.body_memory_limit`.
+    pub body_bytes: Arc<AtomicI64>,
     shutdown: CancellationToken,
     is_withdrawn: AtomicBool,
 }
 
-impl Health {
-    pub fn new(ready: Gauge, shutdown: CancellationToken) -> Self {
-        Self {
-            ready,
+impl GatewayStatus {
+    pub fn new(shutdown: CancellationToken) -> Arc<Self> {
+        Arc::new(Self {
             shutdown,
-            is_withdrawn: AtomicBool::new(false),
-        }
+            ..Self::default()
+        })
+    }
+
+    pub fn get_manager_status(&self) -> ManagerStatus {
+        *self.manager.lock()
     }
 
     pub fn is_draining(&self) -> bool {
@@ -47,7 +74,7 @@ impl Health {
     pub fn check_health(&self) -> Result<(), ApiError> {
         let (refusal, message) = if self.is_draining() {
             (Refusal::Draining, "this gateway is shutting down")
-        } else if self.ready.get() == 0 {
+        } else if !self.get_manager_status().is_ready {
             (
                 Refusal::Unavailable,
                 "this gateway reaches no ready scheduler, or too few workers",

@@ -36,12 +36,26 @@ fn a_silence_of_most_workers_moves_nothing_until_it_has_lasted() {
 }
 
 #[test]
+fn requests_stay_on_a_silent_fleet_while_no_scheduler_has_other_workers() {
+    let mut harness = load_every_worker();
+    harness.live_workers.clear();
+    for rank in 0..3 {
+        let unready = Message::SchedulerHeartbeat(SchedulerHeartbeat::default());
+        harness.receive(get_scheduler(rank), unready);
+    }
+    harness.advance_milliseconds(10_000);
+    assert_eq!(harness.manager.get_counters().migration_count, 0);
+    harness.advance_milliseconds(700);
+    assert_eq!(harness.manager.get_counters().migration_count, 4);
+}
+
+#[test]
 fn a_worker_that_stays_silent_when_the_others_return_is_left() {
     let mut harness = load_every_worker();
     harness.live_workers.clear();
     harness.advance_milliseconds(400);
     harness.live_workers = vec![get_prefill(0), get_prefill(1), get_decode(1)];
-    harness.advance_milliseconds(150);
+    harness.advance_milliseconds(290);
     assert_eq!(harness.manager.get_counters().worker_failure_count, 0);
     harness.advance_milliseconds(100);
     assert_eq!(harness.manager.get_counters().worker_failure_count, 1);
