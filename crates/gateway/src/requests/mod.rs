@@ -54,8 +54,9 @@ use table::{QueuedEvent, RequestTable};
 use workers::WorkerLinks;
 
 /// The gap between tokens, beyond the stream interval, after which a request leaves a worker that
-/// still sends heartbeats.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// still sends heartbeats, as a multiple of `requests.token_interval_target`.
+const PROGRESS_TIMEOUT_TOKENS: u32 = 20;
+const MIN_PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 type CommandQueue = VecDeque<NetworkCommand>;
 
@@ -87,7 +88,9 @@ impl<C> RequestManager<C> {
         Self {
             config: config.requests.clone(),
             block_tokens: config.model.block_tokens,
-            progress_timeout: config.worker.stream_interval + PROGRESS_TIMEOUT,
+            progress_timeout: config.worker.stream_interval
+                + MIN_PROGRESS_TIMEOUT
+                    .max(config.requests.token_interval_target * PROGRESS_TIMEOUT_TOKENS),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             requests: RequestTable::new(),
             schedulers: SchedulerSet::default(),
