@@ -212,7 +212,8 @@ impl<E: PayloadMode> Simulation<E> {
                     || active_count as usize != worker_count
             }
             Some(Process::Gateway(gateway)) => {
-                !gateway.is_ready() || gateway.get_connected_worker_count() != worker_count
+                !gateway.is_ready()
+                    || gateway.get_state().connected_worker_count != worker_count as u64
             }
             Some(Process::Worker(process)) => !process.worker.is_ready(),
             None => true,
