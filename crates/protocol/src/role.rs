@@ -48,8 +48,8 @@ pub struct RoleSwitch {
 }
 
 /// A worker accepts a proposal only from its highest-ranked reachable scheduler, for its current
-/// epoch and after the minimum time in its role. While it still empties itself for a switch, a proposal
-/// replaces that switch, and one of its present role cancels it. Its reports are the only reply.
+/// epoch and after the minimum time in its role. While it still empties itself for a switch, a proposal of
+/// its present role cancels the switch, and one with `is_pool_empty` shortens it. Its reports are the only reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RoleProposal {
     /// As last reported.

@@ -131,7 +131,10 @@ impl RoleState {
             && self.get_engine_target().is_none()
             && (now >= self.accepts_at || proposal.is_pool_empty)
             && matches!(proposal.role, Role::Prefill | Role::Decode)
-            && (proposal.role != self.role || self.is_emptying());
+            && match self.switch {
+                None => proposal.role != self.role,
+                Some(_) => proposal.role == self.role || proposal.is_pool_empty,
+            };
         if !is_acceptable {
             return ProposalOutcome::Ignored;
         }

@@ -13,7 +13,7 @@ use clap::value_parser;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 use kvfleet_bench::{FleetSize, Report, ReportOptions, WorkloadOptions};
-use kvfleet_config::{Config, ConfigArgs, PolicyName};
+use kvfleet_config::{ConfigArgs, PolicyName};
 use kvfleet_sim::{
     FaultTarget, Objective, Scenario, ScriptedFault, Search, Topology, add_random_faults,
     check_fault_run, choose_thread_count, estimate_busy_workers, generate_scenario, parse_share,

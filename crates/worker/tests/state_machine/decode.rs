@@ -52,7 +52,9 @@ fn large_blocks_use_parallel_streams_and_short_generation_jobs() {
 
 #[test]
 fn step_time_grows_with_the_batch_context() {
-    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let mut config = Config::default();
+    config.worker.stream_interval = milliseconds(0);
+    let mut cluster = Cluster::new(config, 1, 1);
     let record = cluster
         .complete_request(Request::new(create_tokens(1, 250_000), 0, &[], 1).with_max_tokens(101));
     assert_eq!(record.run_times.len(), 101);

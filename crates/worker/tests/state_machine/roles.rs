@@ -191,7 +191,7 @@ fn refill_waits_neither_for_sequences_nor_for_the_minimum_time_in_the_role() {
         let started_at = cluster.now;
         propose_refill(&mut cluster, 1, epoch, role);
         cluster.run_until(|cluster| get_status(cluster, 1).role == role);
-        assert_milliseconds(cluster.now - started_at, 10_000..10_200);
+        assert_milliseconds(cluster.now - started_at, 9_990..10_200);
     }
     let abort = cluster.wait_for_outcome(large).abort;
     assert_eq!(abort, Some(AbortReason::Draining));

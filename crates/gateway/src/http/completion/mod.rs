@@ -219,7 +219,7 @@ impl CompletionHandler {
             .max_context_tokens
         {
             0 => self.config.model.context_limit,
-            max_tokens => self.config.model.context_limit.min(max_tokens as u32),
+            max_tokens => self.config.model.context_limit.min(max_tokens),
         }
     }
 
