@@ -131,7 +131,7 @@ pub enum RefusalReason {
     OverFairShare,
     /// The answer cannot end before the deadline.
     DeadlineTooShort,
-    /// Plan requests arrive faster than the scheduler decides them. Only for new requests.
+    /// Plan requests arrive faster than the scheduler decides them, or this one has expired.
     SchedulerOverload,
     #[serde(other)]
     PrefillOverload,

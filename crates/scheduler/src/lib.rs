@@ -12,6 +12,7 @@ mod state_machine;
 pub mod status;
 mod table;
 pub mod telemetry;
+mod workers;
 
 pub use driver::run_scheduler;
 pub use state_machine::Scheduler;

@@ -193,6 +193,51 @@ fn a_sequence_gap_suspends_the_worker_until_its_resync() {
 }
 
 #[test]
+fn a_worker_that_every_request_excludes_is_suspended_and_takes_no_part_in_probes() {
+    let mut harness = Harness::new();
+    for port in 1..=8 {
+        harness.start_worker(port, [Role::Prefill, Role::Decode][usize::from(port % 2)]);
+    }
+    let exclude_worker = |harness: &mut Harness, request_count| {
+        for _ in 0..request_count {
+            let mut request = harness.create_request(&[]);
+            std::sync::Arc::make_mut(&mut request).excluded_workers = vec![get_node_id(2)];
+            harness.receive_message(GATEWAY, Message::PlanRequest(request));
+            harness.advance_time(Duration::from_millis(100));
+        }
+    };
+    exclude_worker(&mut harness, 25);
+    assert_eq!(
+        harness.scheduler.get_overview().prefill_workers.suspended,
+        1
+    );
+    harness.outputs.clear();
+    (9..15).for_each(|port| harness.start_worker(port, Role::Decode));
+    exclude_worker(&mut harness, 25);
+    let is_probe = |message: &Message| matches!(message, Message::Probe { .. });
+    assert!(harness.get_messages_to(1).any(is_probe));
+    assert!(!harness.get_messages_to(2).any(is_probe));
+    assert_eq!(harness.scheduler.get_overview().totals.suspension_count, 1);
+
+    harness.plan(&[]).unwrap();
+    harness.advance_time(Duration::from_millis(100));
+    assert_eq!(harness.scheduler.get_overview().prefill_workers.active, 4);
+}
+
+#[test]
+fn a_worker_without_a_role_is_in_neither_pool() {
+    let mut harness = Harness::new();
+    harness.start_worker(1, Role::Prefill);
+    harness.start_worker(2, Role::Auto);
+    harness.advance_time(Duration::from_millis(500));
+    let overview = harness.scheduler.get_overview();
+    assert_eq!(
+        (overview.is_ready, overview.decode_workers.active),
+        (false, 0)
+    );
+}
+
+#[test]
 fn its_own_pause_is_not_the_death_of_every_worker() {
     let mut harness = start_fleet();
     harness.now += Duration::from_secs(120);

@@ -20,11 +20,11 @@ const GATEWAY_SLICE: Duration = Duration::from_millis(3);
 /// at this interval, so that several wake the gateways' thread once.
 const SHORT_GATEWAY_SLICE: Duration = Duration::from_micros(150);
 /// The time that one iteration gives to reports, and again to timeouts.
-const BACKGROUND_SLICE: Duration = Duration::from_micros(75);
+const BACKGROUND_SLICE: Duration = Duration::from_micros(150);
 /// While reports wait this long, their senders' silence is this process's fault.
 const BACKLOGGED_REPORT_WAIT: Duration = Duration::from_millis(50);
 /// Reports lag from this wait on. Bookings keep the load view accurate until then.
-const MAX_REPORT_WAIT: Duration = Duration::from_millis(250);
+const MAX_REPORT_WAIT: Duration = Duration::from_millis(100);
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An admin request, which runs between decisions.
@@ -72,7 +72,7 @@ impl DecisionLoop {
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut cancellation = std::pin::pin!(shutdown.cancelled());
         loop {
-            self.handle_gateway_events();
+            let has_requests = self.serve_gateways();
             let started_at = self.clock.now();
             let has_events = self.handle_queued_worker_events();
             self.send_outputs();
@@ -85,7 +85,7 @@ impl DecisionLoop {
             self.workers.send_batch();
             self.metrics
                 .record_background_duration(self.clock.now() - started_at);
-            let is_busy = timeout.is_none() || has_events;
+            let is_busy = timeout.is_none() || has_events || has_requests;
             if let Some(deadline) = timeout.map(|at| self.clock.to_instant(at).into())
                 && deadline != timer.deadline()
             {
@@ -108,36 +108,54 @@ impl DecisionLoop {
         }
     }
 
-    fn handle_gateway_events(&mut self) {
-        let slice_start = self.clock.now();
-        let mut replied_at = slice_start;
-        while let Some(event) = self.gateways.try_receive() {
-            let started_at = self.handle_gateway_event(event);
-            if started_at >= replied_at + SHORT_GATEWAY_SLICE {
-                if self.report_wait > MAX_REPORT_WAIT || started_at >= slice_start + GATEWAY_SLICE {
-                    break;
-                }
-                self.send_outputs();
-                replied_at = started_at;
+    /// Returns whether plan requests may still be waiting.
+    fn serve_gateways(&mut self) -> bool {
+        let slice_end = self.clock.now() + GATEWAY_SLICE;
+        loop {
+            self.receive_gateway_events();
+            let has_requests = self.answer_requests();
+            self.send_outputs();
+            if !has_requests || self.report_wait > MAX_REPORT_WAIT || self.clock.now() >= slice_end
+            {
+                return has_requests;
             }
         }
-        self.send_outputs();
+    }
+
+    /// Reads ahead of the decisions, so that a backlog forms in the state machine, which measures it.
+    fn receive_gateway_events(&mut self) {
+        let slice_end = self.clock.now() + GATEWAY_SLICE;
+        while let Some(event) = self.gateways.try_receive()
+            && self.handle_gateway_event(event) < slice_end
+        {}
     }
 
     /// Returns the time at which the handling of `event` started.
     fn handle_gateway_event(&mut self, event: NetworkEvent) -> Timestamp {
-        let is_decision = matches!(event, NetworkEvent::Received(_, Message::PlanRequest(_)));
         if let NetworkEvent::Connected { peer, .. } = &event {
             // A worker that had this address is gone.
             let commands = &mut self.workers.next_batch.commands;
             commands.push(NetworkCommand::Reset(peer.id));
         }
-        let started_at = self.clock.now();
-        self.scheduler.handle_network_event(started_at, event);
-        if is_decision {
-            self.metrics.record_duration(self.clock.now() - started_at);
+        let now = self.clock.now();
+        self.scheduler.handle_network_events(now, &mut [event]);
+        now
+    }
+
+    /// Returns whether plan requests may still be waiting.
+    fn answer_requests(&mut self) -> bool {
+        let mut now = self.clock.now();
+        let slice_end = now + SHORT_GATEWAY_SLICE;
+        while let Some(is_decided) = self.scheduler.answer_next_request(now) {
+            let started_at = std::mem::replace(&mut now, self.clock.now());
+            if is_decided {
+                self.metrics.record_duration(now - started_at);
+            }
+            if now >= slice_end {
+                return true;
+            }
         }
-        started_at
+        false
     }
 
     /// Returns whether events may still be waiting.
@@ -158,7 +176,7 @@ impl DecisionLoop {
         events.retain(|event| match event {
             NetworkEvent::Connected { peer, .. } if self.gateways.is_connected(peer.id) => {
                 self.gateways.execute(NetworkCommand::Reset(peer.id));
-                self.handle_gateway_events();
+                self.receive_gateway_events();
                 true
             }
             NetworkEvent::Disconnected(peer) => !self.gateways.is_connected(*peer),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use kvfleet_protocol::RequestId;
+use kvfleet_protocol::{LookupBody, RequestId};
 
 use super::inspector::{ErrorResponse, Inspector};
 use crate::telemetry::LookupReply;
@@ -38,8 +38,9 @@ pub(super) async fn look_up_request(
     State(inspector): State<Inspector>,
     Path(id): Path<String>,
 ) -> Result<String, ErrorResponse> {
-    let question = id.clone();
-    let number = inspector.access_scheduler(|scheduler, _| scheduler.ask_gateways(question));
+    let question = LookupBody::FindRequests { id: id.clone() };
+    let number =
+        inspector.access_scheduler(move |scheduler, now| scheduler.start_lookup(now, &question));
     let mut replies = wait_for_replies(&inspector, number.await?).await?;
     let gateway_count = replies.len();
     // Schedulers may remember a request whose gateway is gone.
@@ -57,7 +58,7 @@ pub(super) async fn look_up_request(
         .access_scheduler(|scheduler, now| {
             (
                 scheduler.describe_decisions(&question),
-                scheduler.ask_schedulers(now, question),
+                scheduler.start_lookup(now, &LookupBody::FindDecisions { requests: question }),
             )
         })
         .await?;

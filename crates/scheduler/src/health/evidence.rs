@@ -50,16 +50,17 @@ struct Totals {
     byte_counts: [u64; 2],
 }
 
-struct BadFetch {
-    slot: Slot,
-    peer: WorkerIndex,
-    end: FetchEnd,
-    is_failed: bool,
+pub(super) struct BadFetch {
+    pub slot: Slot,
+    pub peer: WorkerIndex,
+    pub end: FetchEnd,
+    pub is_failed: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Evidence {
     totals: Totals,
+    last_slot: Option<Slot>,
     /// `totals` at the start of each slot that has a fetch, oldest first.
     slot_starts: VecDeque<(Slot, Totals)>,
     /// Oldest first.
@@ -106,26 +107,24 @@ impl Evidence {
     pub fn record_fetch(
         &mut self,
         slot: Slot,
-        peer: WorkerIndex,
         end: FetchEnd,
         outcome: FetchOutcome,
         byte_count: u64,
     ) {
-        if (self.slot_starts.back()).is_none_or(|(last, _)| *last < slot) {
+        if self.last_slot.replace(slot) != Some(slot) {
             self.remove_expired(slot);
             self.slot_starts.push_back((slot, self.totals));
         }
         self.totals.fetch_counts[end as usize] += 1;
         self.totals.byte_counts[end as usize] += byte_count;
         self.totals.marginal_count += u64::from(outcome == FetchOutcome::Marginal);
-        if outcome.is_bad() {
-            self.bad_fetches.push_back(BadFetch {
-                slot,
-                peer,
-                end,
-                is_failed: outcome == FetchOutcome::Failed,
-            });
-        }
+    }
+
+    /// Adds the details of a recorded fetch. Returns whether it is the first bad one in its slot.
+    pub fn record_bad_fetch(&mut self, bad: BadFetch) -> bool {
+        let is_first = (self.bad_fetches.back()).is_none_or(|last| last.slot != bad.slot);
+        self.bad_fetches.push_back(bad);
+        is_first
     }
 
     fn remove_expired(&mut self, slot: Slot) {

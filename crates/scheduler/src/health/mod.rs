@@ -11,18 +11,18 @@ mod rates;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{FetchSample, Role, Timestamp, WorkerCounters, WorkerProfile};
-use rand::SeedableRng;
-use rand::seq::IndexedRandom;
+use kvfleet_protocol::{FetchSample, Timestamp, WorkerCounters, WorkerProfile, WorkerReport};
+use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::WorkerIndex;
 use crate::planner::control::MeasuredRates;
-use evidence::{Evidence, FetchEnd, FetchOutcome, SLOT_DURATION, Slot, Summary, to_slot};
-use outliers::{Baseline, SHORT_WINDOW_SLOTS, Severity, Suspect, find_suspects};
+use crate::workers::{Severity, WorkerMap, WorkerTable};
+use evidence::{BadFetch, Evidence, FetchEnd, FetchOutcome, SLOT_DURATION, Slot, Summary, to_slot};
+use outliers::{Baseline, FleetEvidence, SHORT_WINDOW_SLOTS, Suspect, assess_worker};
 use rates::DeviceRates;
 
 /// A fetch is slow from this network delay plus a multiple of the median delay. It is below TCP's
@@ -41,8 +41,6 @@ const MEDIAN_STEP_SECONDS: f64 = 1e-4;
 const MAX_DEGRADED_SHARE: f64 = 0.5;
 /// The same share for intermittent faults, which cost less than the capacity would.
 const MAX_INTERMITTENT_SHARE: f64 = 0.25;
-/// The planner's weight for an intermittent fault: a source, but almost never a candidate.
-const INTERMITTENT_WEIGHT: f64 = 1e-3;
 /// A worker whose slow fetches carry this multiple of the mean throughput is busy, not degraded.
 const MIN_BUSY_THROUGHPUT_FACTOR: u64 = 2;
 /// Probes raise the fetches of a suspect or degraded worker to this many a second at each end.
@@ -60,187 +58,156 @@ const MIN_ESCALATION_BAD_FETCHES: u64 = 8;
 const MAX_JOIN_PROBES: u32 = 20;
 /// An SSD below this share of its nominal rate is shown as degraded.
 const MAX_DEGRADED_SSD_SHARE: f64 = 0.5;
+/// The random draws for a probe's healthy partner. If all miss, the next slot tries again.
+const MAX_PARTNER_DRAWS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum HealthAction {
-    SetUsability(WorkerIndex, f64),
-    SetRates(WorkerIndex, MeasuredRates),
+    LogDegradation(WorkerIndex),
+    LogRecovery(WorkerIndex),
     Probe {
         reader: WorkerIndex,
         source: WorkerIndex,
     },
 }
 
-struct Degradation {
-    severity: Severity,
-    /// The evidence, in words.
-    description: String,
-}
-
-struct WorkerHealth {
-    role: Role,
-    /// It reports. The fetches of a worker that does not say nothing about its peers.
-    is_active: bool,
-    evidence: Evidence,
-    rates: DeviceRates,
-    degradation: Option<Degradation>,
-    /// Zero once a peer has fetched from it.
-    remaining_join_probes: u32,
-}
-
-impl WorkerHealth {
-    fn is_in_use(&self) -> bool {
-        self.is_active && self.degradation.is_none()
-    }
-
-    fn get_weight(&self) -> f64 {
-        match self.degradation.as_ref().map(|state| state.severity) {
-            None => 1.0,
-            Some(Severity::Intermittent) => INTERMITTENT_WEIGHT,
-            Some(Severity::Unusable) => 0.0,
-        }
-    }
-}
-
 pub(crate) struct HealthMonitor {
-    workers: BTreeMap<WorkerIndex, WorkerHealth>,
+    evidence: WorkerMap<Evidence>,
+    /// With the time of the worker's last report.
+    rates: WorkerMap<(DeviceRates, Timestamp)>,
+    fleet: FleetEvidence,
+    /// The suspects of the last evaluation, and the workers with a bad fetch since. Only these can
+    /// be outliers.
+    suspects: BTreeSet<WorkerIndex>,
+    /// The workers that no peer has fetched from, with the probes that remain for each.
+    joining_workers: BTreeMap<WorkerIndex, u32>,
     median_delay_seconds: f64,
-    last_bad_slot: Option<Slot>,
-    evaluated_slot: Slot,
+    /// That of the current or last evaluation.
+    slot: Slot,
     random: Xoshiro256PlusPlus,
-    actions: VecDeque<HealthAction>,
+    actions: Vec<HealthAction>,
 }
 
 impl HealthMonitor {
     pub fn new(seed: u64) -> Self {
         Self {
-            workers: BTreeMap::new(),
+            evidence: WorkerMap::default(),
+            rates: WorkerMap::default(),
+            fleet: FleetEvidence::default(),
+            suspects: BTreeSet::new(),
+            joining_workers: BTreeMap::new(),
             median_delay_seconds: 0.0,
-            last_bad_slot: None,
-            evaluated_slot: 0,
+            slot: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
-            actions: VecDeque::new(),
+            actions: Vec::new(),
         }
     }
 
-    /// Call it whenever the planner adds `worker`. A known worker keeps its health, which the next
-    /// actions restore in the planner.
+    /// Call it at the start of each stream of reports. A known worker keeps its evidence.
     pub fn add_worker(
         &mut self,
+        now: Timestamp,
         worker: WorkerIndex,
-        role: Role,
         profile: &WorkerProfile,
         counters: &WorkerCounters,
     ) {
-        if let Some(health) = self.workers.get(&worker) {
-            let weight = Some(health.get_weight()).filter(|weight| *weight < 1.0);
-            (self.actions).extend(weight.map(|weight| HealthAction::SetUsability(worker, weight)));
-            (self.actions).push_back(HealthAction::SetRates(worker, health.rates.get_rates()));
-            return;
+        self.rates
+            .insert(worker, (DeviceRates::new(profile, counters), now));
+        if self.evidence.get(worker).is_none() {
+            self.evidence.insert(worker, Evidence::default());
+            self.joining_workers.insert(worker, MAX_JOIN_PROBES);
         }
-        let health = WorkerHealth {
-            role,
-            is_active: false,
-            evidence: Evidence::default(),
-            rates: DeviceRates::new(profile, counters),
-            degradation: None,
-            remaining_join_probes: MAX_JOIN_PROBES,
-        };
-        self.workers.insert(worker, health);
     }
 
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
-        self.workers.remove(&worker);
+        self.evidence.remove(worker);
+        self.joining_workers.remove(&worker);
+        self.suspects.remove(&worker);
     }
 
-    pub fn suspend_worker(&mut self, worker: WorkerIndex) {
-        (self.workers.entry(worker)).and_modify(|health| health.is_active = false);
-    }
-
-    /// Each report makes its worker active.
-    pub fn record_report(&mut self, worker: WorkerIndex, role: Role, counters: &WorkerCounters) {
-        if let Some(health) = self.workers.get_mut(&worker) {
-            (health.role, health.is_active) = (role, true);
-            health.rates.record_counters(counters);
-        }
-    }
-
-    pub fn record_fetch(
+    /// Returns the rates of the report's sender, if they have changed.
+    pub fn handle_report(
         &mut self,
         now: Timestamp,
         reader: WorkerIndex,
+        report: &WorkerReport,
+        workers: &mut WorkerTable,
+    ) -> Option<MeasuredRates> {
+        for sample in &report.fetches {
+            if let Some(source) = workers.find_index(sample.source) {
+                self.record_fetch(to_slot(now), reader, source, sample, workers);
+            }
+        }
+        let (rates, reported_at) = &mut self.rates[reader];
+        let elapsed = now - std::mem::replace(reported_at, now);
+        if workers[reader].can_serve_fetches() {
+            rates.relax_rates(elapsed);
+        }
+        rates.record_counters(&report.counters);
+        let ssd_share = rates
+            .get_ssd_share()
+            .filter(|share| *share < MAX_DEGRADED_SSD_SHARE);
+        let percent = ssd_share.map(|share| (100.0 * share).round() as u8);
+        workers.update_state(reader, |state| state.slow_ssd_percent = percent);
+        rates.take_changed_rates()
+    }
+
+    /// A fetch says nothing about one of its ends while the other is degraded or suspended.
+    fn record_fetch(
+        &mut self,
+        slot: Slot,
+        reader: WorkerIndex,
         source: WorkerIndex,
         sample: &FetchSample,
+        workers: &WorkerTable,
     ) {
-        let (slot, outcome) = (to_slot(now), self.classify_fetch(sample));
-        if outcome.is_bad() {
-            self.last_bad_slot = Some(slot);
-        }
-        let byte_count = u64::from(sample.byte_count);
+        let (outcome, byte_count) = (self.classify_fetch(sample), u64::from(sample.byte_count));
         let rate = byte_count as f64 / sample.get_duration().as_secs_f64().max(1e-6);
         for (worker, peer, end) in [
             (source, reader, FetchEnd::Source),
             (reader, source, FetchEnd::Reader),
         ] {
-            if self.is_in_use(peer)
-                && let Some(health) = self.workers.get_mut(&worker)
-                && health.is_active
-            {
-                (health.evidence).record_fetch(slot, peer, end, outcome, byte_count);
-                health.rates.record_fetch_rate(end, rate);
-                if end == FetchEnd::Source && !sample.is_failed {
-                    health.remaining_join_probes = 0;
-                }
+            if !workers[peer].is_healthy() || !workers[worker].is_active() {
+                continue;
+            }
+            self.evidence[worker].record_fetch(slot, end, outcome, byte_count);
+            self.rates[worker].0.record_fetch_rate(end, rate);
+            let (is_healthy, is_failed) = (workers[worker].is_healthy(), sample.is_failed);
+            if is_healthy {
+                (self.fleet.totals).record_fetch(slot, end, outcome, byte_count);
+            }
+            if outcome.is_bad() {
+                let is_first = self.evidence[worker].record_bad_fetch(BadFetch {
+                    slot,
+                    peer,
+                    end,
+                    is_failed,
+                });
+                (self.fleet.bad_fetches).extend(is_healthy.then_some((
+                    slot,
+                    [worker, peer],
+                    is_first,
+                )));
+                self.suspects.insert(worker);
+            }
+            if end == FetchEnd::Source && !is_failed {
+                self.joining_workers.remove(&worker);
             }
         }
     }
 
     /// Call it more often than [`SLOT_DURATION`].
-    pub fn handle_tick(&mut self, now: Timestamp) {
-        let slot = to_slot(now);
-        if std::mem::replace(&mut self.evaluated_slot, slot) == slot {
-            return;
+    pub fn handle_tick(&mut self, now: Timestamp, workers: &mut WorkerTable) -> Vec<HealthAction> {
+        if std::mem::replace(&mut self.slot, to_slot(now)) == self.slot {
+            return Vec::new();
         }
-        let mut suspects = Vec::new();
-        let mut baseline = Baseline::default();
-        for severity in [Severity::Unusable, Severity::Intermittent] {
-            if (self.last_bad_slot).is_some_and(|bad| bad + severity.get_window_slots() > slot) {
-                baseline = self.degrade_outliers(slot, severity, &mut suspects);
-            }
-        }
-        self.review_degraded_workers(slot, baseline.get_bad_ratio(), &mut suspects);
-        self.probe_workers(slot, suspects);
-        self.probe_joining_workers();
-        for (&worker, health) in &mut self.workers {
-            if health.get_weight() > 0.0 {
-                health.rates.relax_rates(SLOT_DURATION);
-            }
-            let rates = health.rates.take_changed_rates();
-            (self.actions).extend(rates.map(|rates| HealthAction::SetRates(worker, rates)));
-        }
-    }
-
-    pub fn poll_action(&mut self) -> Option<HealthAction> {
-        self.actions.pop_front()
-    }
-
-    /// Returns the evidence against a degraded worker, in words.
-    pub fn describe_degradation(&self, worker: WorkerIndex) -> Option<String> {
-        let health = self.workers.get(&worker)?;
-        let describe_ssd = || {
-            let share = health.rates.get_ssd_share();
-            let percent = 100.0 * share.filter(|share| *share < MAX_DEGRADED_SSD_SHARE)?;
-            Some(format!(
-                "its SSD reads at {percent:.0}% of the nominal rate"
-            ))
-        };
-        (health.degradation.as_ref())
-            .map(|state| state.description.clone())
-            .or_else(describe_ssd)
-    }
-
-    fn is_in_use(&self, worker: WorkerIndex) -> bool {
-        (self.workers.get(&worker)).is_some_and(WorkerHealth::is_in_use)
+        let candidates = std::mem::take(&mut self.suspects);
+        self.degrade_outliers(Severity::Unusable, &candidates, workers);
+        let baseline = self.degrade_outliers(Severity::Intermittent, &candidates, workers);
+        let mut probed = self.review_degraded_workers(now, &baseline, workers);
+        probed.extend(&self.suspects);
+        self.probe_workers(&probed, workers);
+        std::mem::take(&mut self.actions)
     }
 
     fn classify_fetch(&mut self, sample: &FetchSample) -> FetchOutcome {
@@ -259,186 +226,168 @@ impl HealthMonitor {
         }
     }
 
-    fn summarize_worker(&self, health: &WorkerHealth, slot: Slot, slot_count: u64) -> Summary {
-        (health.evidence).summarize(slot, slot_count, |peer| !self.is_in_use(peer))
+    fn summarize_worker(
+        &self,
+        worker: WorkerIndex,
+        slot_count: u64,
+        workers: &WorkerTable,
+    ) -> Summary {
+        self.evidence[worker].summarize(self.slot, slot_count, |peer| !workers.is_healthy(peer))
     }
 
-    /// Degrades the outliers of one window, and adds the other suspects to `suspects`.
+    /// Degrades the outliers of one window, and keeps the other suspects for the next evaluation.
     fn degrade_outliers(
         &mut self,
-        slot: Slot,
         severity: Severity,
-        suspects: &mut Vec<WorkerIndex>,
+        candidates: &BTreeSet<WorkerIndex>,
+        workers: &mut WorkerTable,
     ) -> Baseline {
-        let slot_count = severity.get_window_slots();
-        let summaries: Vec<_> = (self.workers.iter())
-            .filter(|(_, health)| health.is_in_use())
-            .map(|(&worker, health)| (worker, self.summarize_worker(health, slot, slot_count)))
-            .collect();
-        let baseline = Baseline::compute(severity, &summaries);
-        for Suspect { worker, .. } in find_suspects(severity, &summaries, &baseline) {
+        let baseline = self.fleet.compute_baseline(self.slot, severity, workers);
+        let assess = |monitor: &Self, worker, workers: &WorkerTable| {
+            let summary = monitor.summarize_worker(worker, severity.get_window_slots(), workers);
+            assess_worker(severity, worker, summary, &baseline)
+        };
+        let healthy = candidates
+            .iter()
+            .filter(|&&worker| workers.is_healthy(worker));
+        let mut suspects =
+            Vec::from_iter(healthy.filter_map(|&worker| assess(self, worker, workers)));
+        suspects.sort_by(|left, right| right.score.total_cmp(&left.score));
+        for Suspect { worker, .. } in suspects {
             // The outliers before it may explain its bad fetches.
-            let summary = self.summarize_worker(&self.workers[&worker], slot, slot_count);
-            match find_suspects(severity, &[(worker, summary)], &baseline).pop() {
-                Some(suspect) if suspect.is_outlier => {
-                    self.handle_outlier(severity, &suspect, &baseline)
+            if let Some(suspect) = assess(self, worker, workers) {
+                if suspect.is_outlier {
+                    self.handle_outlier(severity, &suspect, &baseline, workers);
+                } else {
+                    self.suspects.insert(worker);
                 }
-                Some(_) => suspects.push(worker),
-                None => {}
             }
         }
         baseline
     }
 
-    fn handle_outlier(&mut self, severity: Severity, suspect: &Suspect, baseline: &Baseline) {
-        let Suspect {
-            worker, summary, ..
-        } = *suspect;
-        let may_degrade = self.can_degrade(self.workers[&worker].role, severity);
-        let health = (self.workers.get_mut(&worker)).expect("a suspect is a known worker");
+    fn handle_outlier(
+        &mut self,
+        severity: Severity,
+        suspect: &Suspect,
+        baseline: &Baseline,
+        workers: &mut WorkerTable,
+    ) {
+        let (worker, summary) = (suspect.worker, &suspect.summary);
         if severity == Severity::Unusable && 2 * summary.failed_count < summary.get_bad_count() {
             let end = summary.get_worse_end();
             let byte_count = summary.byte_counts[end as usize];
             let window = SLOT_DURATION * SHORT_WINDOW_SLOTS as u32;
-            (health.rates).record_saturated_link(end, byte_count as f64 / window.as_secs_f64());
+            (self.rates[worker].0)
+                .record_saturated_link(end, byte_count as f64 / window.as_secs_f64());
             if byte_count > MIN_BUSY_THROUGHPUT_FACTOR * baseline.get_mean_byte_count() {
-                health.evidence = Evidence::default();
+                self.evidence[worker] = Evidence::default();
                 return;
             }
         }
-        if may_degrade {
-            self.degrade_worker(worker, severity, &summary, baseline.get_bad_ratio());
-        }
-    }
-
-    fn can_degrade(&self, role: Role, severity: Severity) -> bool {
-        let (mut count, mut degraded_count) = (0, 1);
-        for health in self.workers.values() {
-            if health.is_active && health.role == role {
-                count += 1;
-                degraded_count += u32::from(health.degradation.is_some());
-            }
-        }
+        let counts = workers.get_role_counts(workers[worker].role);
         let max_share = match severity {
             Severity::Intermittent => MAX_INTERMITTENT_SHARE,
             Severity::Unusable => MAX_DEGRADED_SHARE,
         };
-        f64::from(degraded_count) <= max_share * f64::from(count)
-    }
-
-    fn degrade_worker(
-        &mut self,
-        worker: WorkerIndex,
-        severity: Severity,
-        summary: &Summary,
-        fleet_bad_ratio: f64,
-    ) {
-        let ([sent, received], [bad_sent, bad_received]) =
-            (summary.fetch_counts, summary.bad_counts);
-        let description = format!(
-            "{bad_sent} of {sent} fetches from it and {bad_received} of {received} by it were slow \
-             or failed ({} failed) in {:?}, against {:.1}% in the fleet",
-            summary.failed_count,
-            SLOT_DURATION * severity.get_window_slots() as u32,
-            100.0 * fleet_bad_ratio
-        );
-        let degradation = Degradation {
-            severity,
-            description,
-        };
-        self.set_degradation(worker, Some(degradation));
-    }
-
-    fn set_degradation(&mut self, worker: WorkerIndex, degradation: Option<Degradation>) {
-        let health = (self.workers.get_mut(&worker)).expect("the worker is known");
-        if degradation.is_none() {
-            health.evidence = Evidence::default();
+        if f64::from(counts.active - counts.healthy + 1) <= max_share * f64::from(counts.active) {
+            workers.degrade_worker(
+                worker,
+                severity,
+                describe_evidence(severity, summary, baseline),
+            );
+            self.actions.push(HealthAction::LogDegradation(worker));
         }
-        health.degradation = degradation;
-        (self.actions).push_back(HealthAction::SetUsability(worker, health.get_weight()));
     }
 
-    /// Restores the workers that have recovered, and adds those that are due a probe to `probed`.
+    /// Restores the workers that have recovered, and returns those that are due a probe.
     fn review_degraded_workers(
         &mut self,
-        slot: Slot,
-        fleet_bad_ratio: f64,
-        probed: &mut Vec<WorkerIndex>,
-    ) {
-        let degraded: Vec<_> = (self.workers.iter())
-            .filter(|(_, health)| health.is_active)
-            .filter_map(|(&worker, health)| Some((worker, health.degradation.as_ref()?.severity)))
-            .collect();
-        for (worker, severity) in degraded {
-            let health = &self.workers[&worker];
-            let summarize = |slot_count| self.summarize_worker(health, slot, slot_count);
+        now: Timestamp,
+        baseline: &Baseline,
+        workers: &mut WorkerTable,
+    ) -> BTreeSet<WorkerIndex> {
+        let mut probed = BTreeSet::new();
+        let degraded = workers
+            .iter_degraded()
+            .filter(|&(worker, _)| workers[worker].is_active());
+        for (worker, severity) in Vec::from_iter(degraded) {
+            let summarize = |slot_count| self.summarize_worker(worker, slot_count, workers);
             let (recovery, recent) = (summarize(RECOVERY_SLOTS), summarize(SHORT_WINDOW_SLOTS));
             let fetch_count = recovery.get_fetch_count() as f64;
             let has_recovered = recovery.get_bad_count() as f64
-                <= 2.0 * fleet_bad_ratio * fetch_count
+                <= 2.0 * baseline.get_bad_ratio() * fetch_count
                 && recovery.marginal_count as f64 <= MAX_RECOVERY_MARGINAL_SHARE * fetch_count
                 && (recovery.fetch_counts.iter()).all(|count| *count >= MIN_RECOVERY_FETCHES);
-            // With no peer of its role left in use, it is better than nothing.
-            let is_needed = !(self.workers.values())
-                .any(|other| other.role == health.role && other.is_in_use());
-            if has_recovered || is_needed {
-                self.set_degradation(worker, None);
+            // With no healthy worker of its role left, it is better than nothing.
+            if has_recovered || workers.get_role_counts(workers[worker].role).healthy == 0 {
+                self.evidence[worker] = Evidence::default();
+                workers.restore_worker(now, worker);
+                self.actions.push(HealthAction::LogRecovery(worker));
             } else if severity == Severity::Intermittent
                 && recent.get_bad_count()
                     >= MIN_ESCALATION_BAD_FETCHES.max(recent.get_fetch_count() / 2)
             {
-                self.degrade_worker(worker, Severity::Unusable, &recent, fleet_bad_ratio);
+                let evidence = describe_evidence(Severity::Unusable, &recent, baseline);
+                workers.degrade_worker(worker, Severity::Unusable, evidence);
+                self.actions.push(HealthAction::LogDegradation(worker));
             } else if summarize(PROBE_PAUSE_SLOTS).get_bad_count() == 0 {
-                probed.push(worker);
+                probed.insert(worker);
             }
         }
-    }
-
-    /// Finds a wrong advertised address before the worker holds any block that a request needs.
-    fn probe_joining_workers(&mut self) {
-        let is_joining =
-            |health: &WorkerHealth| health.is_active && health.remaining_join_probes > 0;
-        if !self.workers.values().any(is_joining) {
-            return;
-        }
-        let readers: Vec<_> = (self.workers.iter())
-            .filter_map(|(&worker, health)| health.is_in_use().then_some(worker))
-            .collect();
-        for (&source, health) in self.workers.iter_mut().filter(|entry| is_joining(entry.1)) {
-            if let Some(&reader) = readers
-                .choose(&mut self.random)
-                .filter(|reader| **reader != source)
-            {
-                health.remaining_join_probes -= 1;
-                (self.actions).push_back(HealthAction::Probe { reader, source });
-            }
-        }
+        probed
     }
 
     /// Other schedulers' probes are reported here too, so together they send no more than needed.
-    fn probe_workers(&mut self, slot: Slot, mut workers: Vec<WorkerIndex>) {
-        if workers.is_empty() {
-            return;
-        }
-        workers.sort_unstable();
-        workers.dedup();
-        let partners: Vec<_> = (self.workers.iter())
-            .filter(|(worker, health)| health.is_in_use() && workers.binary_search(worker).is_err())
-            .map(|(&worker, _)| worker)
-            .collect();
-        for &worker in &workers {
-            let recent = self.summarize_worker(&self.workers[&worker], slot, SHORT_WINDOW_SLOTS);
+    fn probe_workers(&mut self, probed: &BTreeSet<WorkerIndex>, workers: &WorkerTable) {
+        for &worker in probed {
+            let recent = self.summarize_worker(worker, SHORT_WINDOW_SLOTS, workers);
             for end in [FetchEnd::Source, FetchEnd::Reader] {
-                if recent.fetch_counts[end as usize] < PROBED_FETCHES_PER_SECOND
-                    && let Some(&partner) = partners.choose(&mut self.random)
-                {
-                    let (source, reader) = match end {
-                        FetchEnd::Source => (worker, partner),
-                        FetchEnd::Reader => (partner, worker),
-                    };
-                    (self.actions).push_back(HealthAction::Probe { reader, source });
+                if recent.fetch_counts[end as usize] < PROBED_FETCHES_PER_SECOND {
+                    let is_partner = |other| workers.is_healthy(other) && !probed.contains(&other);
+                    self.send_probe(worker, end, is_partner);
                 }
             }
         }
+        // This finds a wrong advertised address before the worker holds a block that a request needs.
+        let mut joining_workers = std::mem::take(&mut self.joining_workers);
+        joining_workers.retain(|&worker, remaining_count| {
+            let is_partner = |other| workers.is_healthy(other) && other != worker;
+            if workers[worker].is_active() && self.send_probe(worker, FetchEnd::Source, is_partner)
+            {
+                *remaining_count -= 1;
+            }
+            *remaining_count > 0
+        });
+        self.joining_workers = joining_workers;
     }
+
+    /// Orders a fetch with `worker` at `end`. Returns whether it found a worker for the other end.
+    fn send_probe(
+        &mut self,
+        worker: WorkerIndex,
+        end: FetchEnd,
+        is_partner: impl Fn(WorkerIndex) -> bool,
+    ) -> bool {
+        let limit = self.evidence.get_index_limit();
+        let mut draws = (0..MAX_PARTNER_DRAWS).map(|_| self.random.random_range(0..limit));
+        let (source, reader) = match (draws.find(|&other| is_partner(other)), end) {
+            (Some(partner), FetchEnd::Source) => (worker, partner),
+            (Some(partner), FetchEnd::Reader) => (partner, worker),
+            (None, _) => return false,
+        };
+        self.actions.push(HealthAction::Probe { reader, source });
+        true
+    }
+}
+
+fn describe_evidence(severity: Severity, summary: &Summary, baseline: &Baseline) -> String {
+    let ([sent, received], [bad_sent, bad_received]) = (summary.fetch_counts, summary.bad_counts);
+    format!(
+        "{bad_sent} of {sent} fetches from it and {bad_received} of {received} by it were slow \
+         or failed ({} failed) in {:?}, against {:.1}% in the fleet",
+        summary.failed_count,
+        SLOT_DURATION * severity.get_window_slots() as u32,
+        100.0 * baseline.get_bad_ratio()
+    )
 }

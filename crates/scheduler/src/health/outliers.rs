@@ -1,7 +1,10 @@
 //! Finds the worker whose fetches are worst, relative to the other workers'.
 
-use super::evidence::{MAX_SLOT_COUNT, Summary, compute_outlier_score};
+use std::collections::VecDeque;
+
+use super::evidence::{Evidence, MAX_SLOT_COUNT, Slot, Summary, compute_outlier_score};
 use crate::WorkerIndex;
+use crate::workers::{Severity, WorkerTable};
 
 /// The slots in which a worker that fails most fetches stands out.
 pub(super) const SHORT_WINDOW_SLOTS: u64 = 10;
@@ -19,15 +22,8 @@ const MIN_BAD_SPAN_SLOTS: u64 = 5;
 /// Bad fetches in fewer slots than this can come from a few lost packets.
 const MIN_BAD_SLOT_COUNT: u64 = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Severity {
-    /// Some fetches are bad, as with packet loss. Its blocks are still worth fetching.
-    Intermittent,
-    Unusable,
-}
-
 impl Severity {
-    pub fn get_window_slots(self) -> u64 {
+    pub(super) fn get_window_slots(self) -> u64 {
         match self {
             Self::Intermittent => MAX_SLOT_COUNT,
             Self::Unusable => SHORT_WINDOW_SLOTS,
@@ -43,7 +39,42 @@ impl Severity {
     }
 }
 
-/// Sums over the workers that are in use.
+/// The fetches of all healthy workers, each once for each end.
+#[derive(Default)]
+pub(super) struct FleetEvidence {
+    /// Holds no bad fetches.
+    pub totals: Evidence,
+    /// Oldest first: the slot, the two workers, and whether the first had none before in that slot.
+    pub bad_fetches: VecDeque<(Slot, [WorkerIndex; 2], bool)>,
+}
+
+impl FleetEvidence {
+    /// Leaves out the bad fetches that a degraded or suspended worker explains.
+    pub fn compute_baseline(
+        &mut self,
+        slot: Slot,
+        severity: Severity,
+        workers: &WorkerTable,
+    ) -> Baseline {
+        let expired_count =
+            (self.bad_fetches).partition_point(|bad| bad.0 + MAX_SLOT_COUNT <= slot);
+        self.bad_fetches.drain(..expired_count);
+        let slot_count = severity.get_window_slots();
+        let summary = self.totals.summarize(slot, slot_count, |_| false);
+        let bad_events = (self.bad_fetches.iter().rev())
+            .take_while(|bad| bad.0 + slot_count > slot)
+            .filter(|bad| bad.2 || severity == Severity::Unusable)
+            .filter(|bad| bad.1.iter().all(|&worker| workers.is_healthy(worker)));
+        Baseline {
+            worker_count: workers.sum_counts(|counts| counts.healthy).into(),
+            fetch_count: summary.get_fetch_count(),
+            bad_count: bad_events.count() as u64,
+            byte_count: summary.byte_counts.iter().sum(),
+        }
+    }
+}
+
+/// Sums over the healthy workers.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Baseline {
     worker_count: u64,
@@ -53,17 +84,6 @@ pub(super) struct Baseline {
 }
 
 impl Baseline {
-    pub fn compute(severity: Severity, summaries: &[(WorkerIndex, Summary)]) -> Self {
-        let mut baseline = Self::default();
-        for (_, summary) in summaries {
-            baseline.worker_count += 1;
-            baseline.fetch_count += summary.get_fetch_count();
-            baseline.bad_count += severity.count_bad_events(summary);
-            baseline.byte_count += summary.byte_counts.iter().sum::<u64>();
-        }
-        baseline
-    }
-
     pub fn get_bad_ratio(&self) -> f64 {
         self.bad_count as f64 / self.fetch_count.max(1) as f64
     }
@@ -91,32 +111,28 @@ pub(super) struct Suspect {
     pub summary: Summary,
 }
 
-/// Returns the suspects among `summaries`, the worst first.
-pub(super) fn find_suspects(
+/// Returns `None` if chance explains the worker's bad fetches.
+pub(super) fn assess_worker(
     severity: Severity,
-    summaries: &[(WorkerIndex, Summary)],
+    worker: WorkerIndex,
+    summary: Summary,
     baseline: &Baseline,
-) -> Vec<Suspect> {
-    let assess_worker = |&(worker, summary): &(WorkerIndex, Summary)| {
-        let (bad_count, count) = (
-            severity.count_bad_events(&summary),
-            summary.get_fetch_count(),
-        );
-        let expected_ratio = baseline.get_expected_ratio(bad_count, count);
-        let score = compute_outlier_score(bad_count, count, expected_ratio);
-        let is_frequent = bad_count as f64 >= MIN_UNUSABLE_BAD_RATIO * count as f64;
-        (score >= MIN_SUSPECT_SCORE).then_some(Suspect {
-            worker,
-            score,
-            is_outlier: score >= MIN_OUTLIER_SCORE + (baseline.worker_count as f64).ln()
-                && summary.has_several_bad_peers
-                && summary.bad_span_slots >= MIN_BAD_SPAN_SLOTS
-                && summary.bad_slot_count >= MIN_BAD_SLOT_COUNT
-                && (is_frequent || severity == Severity::Intermittent),
-            summary,
-        })
-    };
-    let mut suspects: Vec<_> = summaries.iter().filter_map(assess_worker).collect();
-    suspects.sort_by(|left, right| right.score.total_cmp(&left.score));
-    suspects
+) -> Option<Suspect> {
+    let (bad_count, count) = (
+        severity.count_bad_events(&summary),
+        summary.get_fetch_count(),
+    );
+    let expected_ratio = baseline.get_expected_ratio(bad_count, count);
+    let score = compute_outlier_score(bad_count, count, expected_ratio);
+    let is_frequent = bad_count as f64 >= MIN_UNUSABLE_BAD_RATIO * count as f64;
+    (score >= MIN_SUSPECT_SCORE).then_some(Suspect {
+        worker,
+        score,
+        is_outlier: score >= MIN_OUTLIER_SCORE + (baseline.worker_count as f64).ln()
+            && summary.has_several_bad_peers
+            && summary.bad_span_slots >= MIN_BAD_SPAN_SLOTS
+            && summary.bad_slot_count >= MIN_BAD_SLOT_COUNT
+            && (is_frequent || severity == Severity::Intermittent),
+        summary,
+    })
 }

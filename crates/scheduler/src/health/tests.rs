@@ -1,6 +1,6 @@
 use kvfleet_model::{HardwareProfile, ModelConfig};
-use kvfleet_protocol::NodeId;
-use rand::Rng;
+use kvfleet_protocol::{NodeId, Role};
+use rand::seq::IndexedRandom;
 
 use super::*;
 
@@ -13,7 +13,9 @@ struct Fleet {
     monitor: HealthMonitor,
     now: Timestamp,
     random: Xoshiro256PlusPlus,
-    weights: Vec<f64>,
+    workers: WorkerTable,
+    /// Only the workers below this index take part in the fleet's own fetches.
+    serving_count: u32,
     rates: Vec<MeasuredRates>,
     /// How often any worker was degraded.
     degradation_count: u32,
@@ -27,64 +29,83 @@ fn get_profile() -> WorkerProfile {
     HardwareProfile::default().scale_to(&ModelConfig::default())
 }
 
+fn get_id(worker: WorkerIndex) -> NodeId {
+    NodeId::from((0, 0, worker as u16))
+}
+
 impl Fleet {
     fn new(worker_count: u32) -> Self {
-        let mut monitor = HealthMonitor::new(1);
-        for worker in 0..worker_count {
-            let counters = WorkerCounters::default();
-            monitor.add_worker(worker, get_role(worker), &get_profile(), &counters);
-            monitor.record_report(worker, get_role(worker), &counters);
-        }
         let mut fleet = Self {
-            monitor,
+            monitor: HealthMonitor::new(1),
             now: Timestamp::ZERO,
             random: Xoshiro256PlusPlus::seed_from_u64(2),
-            weights: vec![1.0; worker_count as usize],
-            rates: vec![MeasuredRates::default(); worker_count as usize],
+            workers: WorkerTable::default(),
+            serving_count: worker_count,
+            rates: Vec::new(),
             degradation_count: 0,
         };
+        (0..worker_count).for_each(|worker| fleet.add_worker(worker));
         fleet.run_for(10.0, |_, _, _| Some(NORMAL_DELAY));
         fleet
+    }
+
+    fn add_worker(&mut self, worker: WorkerIndex) {
+        self.workers.insert(get_id(worker), get_role(worker));
+        (self.workers).update_state(worker, |state| state.suspension = None);
+        (self.monitor).add_worker(self.now, worker, &get_profile(), &WorkerCounters::default());
+        self.rates.push(MeasuredRates::default());
+    }
+
+    fn send_report(&mut self, worker: WorkerIndex, report: &WorkerReport) {
+        if let Some(rates) =
+            (self.monitor).handle_report(self.now, worker, report, &mut self.workers)
+        {
+            self.rates[worker as usize] = rates;
+        }
+    }
+
+    /// Returns the weight that `worker` has after any slow start.
+    fn get_weight(&self, worker: WorkerIndex) -> f64 {
+        self.workers[worker].get_weight(f64::INFINITY)
     }
 
     /// `get_delay` takes the reader, the source and a random number below 1. `None` is a failure.
     fn run_for(&mut self, seconds: f64, get_delay: impl Fn(u32, u32, f64) -> Option<Duration>) {
         for _ in 0..(seconds * SLOTS_PER_SECOND as f64) as u64 {
             self.now += SLOT_DURATION;
-            self.monitor.handle_tick(self.now);
             let mut fetches = Vec::new();
-            while let Some(action) = self.monitor.poll_action() {
+            for action in self.monitor.handle_tick(self.now, &mut self.workers) {
                 match action {
-                    HealthAction::SetUsability(worker, weight) => {
-                        self.weights[worker as usize] = weight;
-                        self.degradation_count += u32::from(weight < 1.0);
-                    }
-                    HealthAction::SetRates(worker, rates) => self.rates[worker as usize] = rates,
+                    HealthAction::LogDegradation(_) => self.degradation_count += 1,
+                    HealthAction::LogRecovery(_) => {}
                     HealthAction::Probe { reader, source } => fetches.push((reader, source)),
                 }
             }
-            let select_workers = |min_weight: f64| -> Vec<u32> {
-                let workers = 0..self.weights.len() as u32;
-                (workers.filter(|worker| self.weights[*worker as usize] >= min_weight)).collect()
-            };
-            let sources = select_workers(INTERMITTENT_WEIGHT);
-            for reader in select_workers(1.0) {
+            let serving = 0..self.serving_count;
+            let sources = Vec::from_iter(
+                serving
+                    .clone()
+                    .filter(|&worker| self.get_weight(worker) > 0.0),
+            );
+            for reader in serving.filter(|&worker| self.workers.is_healthy(worker)) {
                 let sources = sources.choose_multiple(&mut self.random, 2);
                 fetches.extend(sources.map(|&source| (reader, source)));
             }
+            let mut reports = vec![WorkerReport::default(); self.workers.get_count()];
             for (reader, source) in fetches.into_iter().filter(|pair| pair.0 != pair.1) {
                 let delay = get_delay(reader, source, self.random.random());
-                let id = NodeId::from((0, 0, 0));
-                let (elapsed, byte_count) = (delay.unwrap_or_default(), 40_000);
-                let sample = FetchSample::new(id, byte_count, elapsed, elapsed, delay.is_none());
-                self.monitor.record_fetch(self.now, reader, source, &sample);
+                let (id, elapsed) = (get_id(source), delay.unwrap_or_default());
+                let sample = FetchSample::new(id, 40_000, elapsed, elapsed, delay.is_none());
+                reports[reader as usize].fetches.push(sample);
+            }
+            for (worker, report) in (0..).zip(&reports) {
+                self.send_report(worker, report);
             }
         }
     }
 
     fn list_degraded_workers(&self) -> Vec<u32> {
-        let workers = 0..self.weights.len() as u32;
-        (workers.filter(|worker| self.weights[*worker as usize] < 1.0)).collect()
+        self.workers.iter_degraded().map(|entry| entry.0).collect()
     }
 }
 
@@ -94,8 +115,8 @@ fn a_partitioned_machine_is_degraded_alone_and_returns_after_healing() {
     let partition = |reader, source, _| ((reader < 25) == (source < 25)).then_some(NORMAL_DELAY);
     fleet.run_for(1.2, partition);
     assert_eq!(fleet.list_degraded_workers(), Vec::from_iter(0..25));
-    assert_eq!(fleet.weights[0], 0.0);
-    let evidence = fleet.monitor.describe_degradation(0).unwrap();
+    assert_eq!(fleet.get_weight(0), 0.0);
+    let evidence = fleet.workers.describe_degradation(0).unwrap();
     assert!(evidence.contains("fetches from it"), "{evidence}");
     fleet.run_for(60.0, partition);
     fleet.run_for(6.0, |_, _, _| Some(NORMAL_DELAY));
@@ -116,22 +137,15 @@ fn a_slow_link_that_only_delays_its_probes_stays_degraded() {
         assert_eq!(fleet.list_degraded_workers(), [3]);
     }
     fleet.run_for(6.0, |_, _, _| Some(NORMAL_DELAY));
-    assert_eq!((fleet.weights[3], fleet.degradation_count), (1.0, 1));
+    assert_eq!((fleet.get_weight(3), fleet.degradation_count), (1.0, 1));
 }
 
 #[test]
 fn a_joining_worker_that_no_peer_can_reach_is_degraded_before_it_is_a_source() {
     let mut fleet = Fleet::new(10);
-    let counters = WorkerCounters::default();
-    fleet
-        .monitor
-        .add_worker(10, get_role(10), &get_profile(), &counters);
-    fleet.monitor.record_report(10, get_role(10), &counters);
-    // The fleet's own fetches leave out a worker of weight 0.
-    fleet.weights.push(0.0);
-    fleet.rates.push(MeasuredRates::default());
+    fleet.add_worker(10);
     fleet.run_for(2.0, |_, source, _| (source != 10).then_some(NORMAL_DELAY));
-    assert!(fleet.monitor.describe_degradation(10).is_some());
+    assert!(fleet.workers.describe_degradation(10).is_some());
     assert_eq!(fleet.degradation_count, 1);
 }
 
@@ -163,7 +177,7 @@ fn packet_loss_on_one_machine_keeps_its_workers_as_sources_only() {
         degraded.len() >= 22 && degraded.iter().all(|worker| *worker < 25),
         "{degraded:?}"
     );
-    assert!(fleet.weights.iter().all(|weight| *weight > 0.0));
+    assert!((0..200).all(|worker| fleet.get_weight(worker) > 0.0));
 }
 
 #[test]
@@ -193,18 +207,24 @@ fn a_slow_ssd_is_learned_and_then_tried_again() {
         ssd_read_bytes: (nominal_rate / 20.0) as u64,
         ..WorkerCounters::default()
     };
-    fleet.monitor.record_report(1, get_role(1), &counters);
+    fleet.send_report(
+        1,
+        &WorkerReport {
+            counters,
+            ..WorkerReport::default()
+        },
+    );
     fleet.run_for(0.1, |_, _, _| Some(NORMAL_DELAY));
     let share = fleet.rates[1].ssd_read.unwrap() / nominal_rate;
     assert!((0.05..0.06).contains(&share), "{share}");
     assert!(
         fleet
-            .monitor
+            .workers
             .describe_degradation(1)
             .unwrap()
             .contains("SSD reads at 5%")
     );
     fleet.run_for(10.0, |_, _, _| Some(NORMAL_DELAY));
     assert_eq!(fleet.rates[1].ssd_read, Some(nominal_rate));
-    assert_eq!(fleet.monitor.describe_degradation(1), None);
+    assert_eq!(fleet.workers.describe_degradation(1), None);
 }

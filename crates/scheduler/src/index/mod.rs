@@ -67,6 +67,8 @@ pub struct BlockIndex {
     vacant_owners: Vec<OwnerId>,
     owner_states: Vec<OwnerState>,
     worker_owners: Vec<Option<OwnerId>>,
+    /// The sum over the workers' digests.
+    block_count: u64,
     garbage_count: u64,
     sweep_cursor: RunId,
     stream_count: u64,
@@ -117,6 +119,8 @@ impl BlockIndex {
         let Some(owner) = self.get_owner(worker) else {
             return;
         };
+        let digest = self.owners[owner as usize].digest;
+        self.block_count -= digest.dram.block_count + digest.ssd.block_count;
         self.worker_owners[worker as usize] = None;
         self.owner_states[owner as usize] = OwnerState::Retired;
         match self.owners[owner as usize].holder_count {
@@ -187,13 +191,9 @@ impl BlockIndex {
             .unwrap_or_default()
     }
 
-    /// Takes time in proportion to the number of workers.
     pub fn get_size(&self) -> IndexSize {
-        let digests = (0..self.worker_owners.len()).map(|worker| self.get_digest(worker as u32));
         IndexSize {
-            block_count: digests
-                .map(|digest| digest.dram.block_count + digest.ssd.block_count)
-                .sum(),
+            block_count: self.block_count,
             run_count: self.table.runs.get_occupied_count() as u64,
             root_count: self.table.count_roots() as u64,
             garbage_count: self.garbage_count,

@@ -158,6 +158,7 @@ impl BlockIndex {
             let dropped = &run.get_fingerprints()[kept_count..holder.get_block_count()];
             let is_shortened = !dropped.is_empty();
             let digest = self.owners[owner as usize].get_digest_mut(tier);
+            self.block_count -= dropped.len() as u64;
             digest.block_count -= dropped.len() as u64;
             digest.fingerprint_sum -= sum_fingerprints(dropped);
 
@@ -255,6 +256,7 @@ impl BlockIndex {
         }
         let added = &fingerprints[..fingerprints.len() - remaining.len()];
         let digest = self.owners[owner as usize].get_digest_mut(class.get_tier());
+        self.block_count += added.len() as u64;
         digest.block_count += added.len() as u64;
         digest.fingerprint_sum += sum_fingerprints(added);
     }

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 
 use kvfleet_protocol::{AttemptId, BlockKey, Chain};
+use rustc_hash::FxHashMap;
+use slotmap::{DefaultKey, SlotMap};
 use smallvec::SmallVec;
 
 use super::accuracy::Prediction;
 use crate::WorkerIndex;
 use crate::chain::count_common_blocks;
-use crate::table::{ShardedTable, hash_identifier};
 
 /// The time between checks of a booking. One that is not admitted at its first check expires.
 const CHECK_INTERVAL_SECONDS: f64 = 1.0;
@@ -39,41 +40,28 @@ pub struct Booking {
     pub prediction: Option<Prediction>,
 }
 
-/// Identifies a booking in `Bookings::entries`. `serial_number` distinguishes reuses of one `position`.
-#[derive(Clone, Copy, Debug, Default)]
-struct Handle {
-    position: u32,
-    serial_number: u32,
-}
-
 /// The newest bookings whose chains contain a key with this hash, newest first.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(align(64))]
-struct Bucket([(u32, Handle); BOOKINGS_PER_BUCKET]);
+struct Bucket([(u32, DefaultKey); BOOKINGS_PER_BUCKET]);
 
 #[derive(Debug)]
 pub struct Bookings {
-    /// Each with its serial number. Unlike in a slab, an entry's address needs no load.
-    entries: Vec<Option<(u32, Booking)>>,
-    vacant_positions: Vec<u32>,
-    /// By the hash of the attempt.
-    positions: ShardedTable<u32, 5>,
+    entries: SlotMap<DefaultKey, Booking>,
+    keys: FxHashMap<AttemptId, DefaultKey>,
     /// A lossy table of the keys of `iter_checkpoints`. Entries are overwritten, never removed:
     /// a lost one costs a computation that could have been shared.
     buckets: Vec<Bucket>,
-    checks: VecDeque<(f64, Handle)>,
-    last_serial_number: u32,
+    checks: VecDeque<(f64, DefaultKey)>,
 }
 
 impl Default for Bookings {
     fn default() -> Self {
         Self {
-            entries: Vec::new(),
-            vacant_positions: Vec::new(),
-            positions: ShardedTable::default(),
+            entries: SlotMap::new(),
+            keys: FxHashMap::default(),
             buckets: vec![Bucket::default(); BUCKET_COUNT],
             checks: VecDeque::new(),
-            last_serial_number: 0,
         }
     }
 }
@@ -93,56 +81,27 @@ fn iter_checkpoints(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = (usiz
 
 impl Bookings {
     pub fn get_count(&self) -> usize {
-        self.entries.len() - self.vacant_positions.len()
-    }
-
-    fn find_position(&self, attempt: AttemptId) -> Option<u32> {
-        let is_match = |&position: &u32| {
-            let entry = self.entries[position as usize].as_ref();
-            entry.is_some_and(|(_, booking)| booking.attempt == attempt)
-        };
-        (self.positions.find(hash_identifier(attempt), is_match)).copied()
+        self.entries.len()
     }
 
     pub fn get_mut(&mut self, attempt: AttemptId) -> Option<&mut Booking> {
-        let position = self.find_position(attempt)?;
-        Some(&mut self.entries[position as usize].as_mut()?.1)
-    }
-
-    fn get_booking(&self, handle: Handle) -> Option<&Booking> {
-        let (serial_number, booking) = self.entries.get(handle.position as usize)?.as_ref()?;
-        (*serial_number == handle.serial_number).then_some(booking)
+        self.entries.get_mut(*self.keys.get(&attempt)?)
     }
 
     /// The booking's attempt must not have another.
     pub fn insert(&mut self, now: f64, booking: Booking) {
-        self.last_serial_number = self.last_serial_number.wrapping_add(1);
-        let position = self.vacant_positions.pop().unwrap_or_else(|| {
-            self.entries.push(None);
-            self.entries.len() as u32 - 1
-        });
-        let handle = Handle {
-            position,
-            serial_number: self.last_serial_number,
-        };
-        for (bucket, fingerprint) in iter_checkpoints(&booking.chain) {
+        let key = self.entries.insert(booking);
+        for (bucket, fingerprint) in iter_checkpoints(&self.entries[key].chain) {
             let entries = &mut self.buckets[bucket].0;
             entries.copy_within(..BOOKINGS_PER_BUCKET - 1, 1);
-            entries[0] = (fingerprint, handle);
+            entries[0] = (fingerprint, key);
         }
-        self.positions
-            .insert(hash_identifier(booking.attempt), position);
-        self.checks
-            .push_back((now + CHECK_INTERVAL_SECONDS, handle));
-        self.entries[position as usize] = Some((handle.serial_number, booking));
+        self.keys.insert(self.entries[key].attempt, key);
+        self.checks.push_back((now + CHECK_INTERVAL_SECONDS, key));
     }
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Booking> {
-        let position = self.find_position(attempt)?;
-        self.positions
-            .remove(hash_identifier(attempt), |&other| other == position);
-        self.vacant_positions.push(position);
-        Some(self.entries[position as usize].take()?.1)
+        self.entries.remove(self.keys.remove(&attempt)?)
     }
 
     /// Records that `worker` reported the end of its part. The last such report ends the booking.
@@ -170,7 +129,7 @@ impl Bookings {
                 .iter()
                 .filter(|entry| entry.0 == fingerprint);
             let mut is_found = false;
-            for booking in entries.filter_map(|entry| self.get_booking(entry.1)) {
+            for booking in entries.filter_map(|entry| self.entries.get(entry.1)) {
                 is_found = true;
                 visit(booking, count_common_blocks(chain, &booking.chain) as u32);
             }
@@ -180,20 +139,14 @@ impl Bookings {
         }
     }
 
-    pub fn get_next_check_time(&self) -> Option<f64> {
-        self.checks.front().map(|&(time, _)| time)
-    }
-
     /// Leaves the workers' booked jobs and sequences, which `reconcile_report` removes.
     pub fn remove_expired(&mut self, now: f64) {
-        while let Some((_, handle)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
-            match self.get_booking(handle) {
+        while let Some((_, key)) = self.checks.pop_front_if(|(time, _)| *time <= now) {
+            match self.entries.get(key) {
                 Some(booking) if !booking.is_admitted || booking.expiry_time <= now => {
                     drop(self.remove(booking.attempt))
                 }
-                Some(_) => self
-                    .checks
-                    .push_back((now + CHECK_INTERVAL_SECONDS, handle)),
+                Some(_) => self.checks.push_back((now + CHECK_INTERVAL_SECONDS, key)),
                 None => {}
             }
         }

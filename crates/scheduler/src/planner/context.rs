@@ -7,6 +7,7 @@ use super::bookings::Bookings;
 use super::load::{Fleet, get_certain_tokens};
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup, SAMPLED_HOLDERS_PER_CLASS};
+use crate::workers::WorkerTable;
 
 /// A decision compares this many workers of each role that hold the most of the prompt, this many
 /// random ones, and this many of the decode workers with the most and with the least room.
@@ -114,15 +115,12 @@ impl ChainSources {
         &mut self,
         request: &PlanRequest,
         fleet: &Fleet,
+        workers: &WorkerTable,
         index: &BlockIndex,
         bookings: Option<&Bookings>,
         seed: u64,
     ) {
         index.find_holdings(&request.chain, seed, &mut self.lookup);
-        let get_usable = |worker| {
-            let view = fleet.get_worker(worker)?;
-            (view.is_reachable() && !request.excluded_workers.contains(&view.id)).then_some(view)
-        };
         let holdings = self.lookup.get_holdings();
         self.is_sampled = holdings.windows(SAMPLED_HOLDERS_PER_CLASS).any(|window| {
             window[0].blocks.start == window[SAMPLED_HOLDERS_PER_CLASS - 1].blocks.start
@@ -131,7 +129,7 @@ impl ChainSources {
         self.sources.extend(
             holdings
                 .iter()
-                .filter(|holding| get_usable(holding.worker).is_some())
+                .filter(|holding| workers.is_source(holding.worker))
                 .map(|holding| Source {
                     worker: holding.worker,
                     blocks: holding.blocks.clone(),
@@ -151,8 +149,9 @@ impl ChainSources {
             }
             // The last segment and the decode worker get the whole chain.
             for participant in booking.participants.iter().rev().take(2) {
-                if get_usable(participant.worker)
-                    .is_some_and(|view| view.generation == participant.generation)
+                if workers.is_source(participant.worker)
+                    && (fleet.get_worker(participant.worker))
+                        .is_some_and(|view| view.generation == participant.generation)
                 {
                     self.sources.push(Source {
                         worker: participant.worker,
@@ -219,8 +218,9 @@ pub struct PlanContext<'a> {
     pub index: &'a BlockIndex,
     pub sources: &'a ChainSources,
     pub sampled_workers: &'a [WorkerIndex],
-    /// A worker is a candidate only if its usability exceeds this.
-    pub min_usability: f64,
+    pub workers: &'a WorkerTable,
+    /// A worker is a candidate only if its weight exceeds this.
+    pub min_weight: f64,
 }
 
 impl PlanContext<'_> {
@@ -299,12 +299,12 @@ impl PlanContext<'_> {
 
     /// Returns whether `worker` may take part in this attempt in `role`.
     pub fn is_candidate(&self, worker: WorkerIndex, role: Role) -> bool {
-        let view = &self.fleet[worker];
-        view.role == role
-            && view.is_available()
-            && view.usability.get_weight() > self.min_usability
-            && !self.request.excluded_workers.contains(&view.id)
-            && !self.request.busy_workers.contains(&view.id)
+        let state = &self.workers[worker];
+        state.role == role
+            && state.can_take_attempts()
+            && state.get_weight(self.now) > self.min_weight
+            && self.workers.is_source(worker)
+            && !self.request.busy_workers.contains(&state.id)
     }
 
     /// Returns the candidates of `role`, the least loaded first.

@@ -1,6 +1,6 @@
 //! What admission credit, health measurement and role changes read from and set in the planner.
 
-use kvfleet_protocol::{Role, TenantId, Timestamp};
+use kvfleet_protocol::{TenantId, Timestamp};
 
 use super::Planner;
 use crate::WorkerIndex;
@@ -38,19 +38,12 @@ pub struct MeasuredRates {
 }
 
 impl Planner {
-    /// Visits every available worker.
     pub fn get_headroom(&self, now: Timestamp) -> Headroom {
         let (now, fleet) = (now.as_secs_f64(), &self.fleet);
-        let end_time = now + self.first_token_target * HEADROOM_TARGET_SHARE;
-        let prefill_tokens = fleet.prefill_ranking.iter().map(|worker| {
-            let queue = &fleet[worker].prefill;
-            (end_time - queue.get_free_time(now)).max(0.0) / queue.speed.get_seconds_per_token(0.0)
-        });
-        let decode_tokens =
-            (fleet.decode_ranking.iter()).map(|worker| fleet[worker].available_tokens.max(0.0));
+        let seconds = self.first_token_target * HEADROOM_TARGET_SHARE;
         Headroom {
-            prefill_tokens: prefill_tokens.sum::<f64>() as u64,
-            decode_tokens: decode_tokens.sum::<f64>() as u64,
+            prefill_tokens: fleet.predict_idle_prefill_tokens(now, seconds) as u64,
+            decode_tokens: fleet.totals.decode_headroom_tokens as u64,
             shed_tenants: self.policy.list_shed_tenants(now, fleet),
         }
     }
@@ -63,9 +56,7 @@ impl Planner {
     /// Later plans predict and price the worker's transfers at these rates.
     pub fn set_measured_rates(&mut self, worker: WorkerIndex, rates: MeasuredRates) {
         let block_bytes = self.fleet.block_bytes as f64;
-        let Some(view) = self.fleet.get_worker_mut(worker) else {
-            return;
-        };
+        let view = &mut self.fleet[worker];
         for (device, rate) in [
             (&mut view.egress, rates.egress),
             (&mut view.ingress, rates.ingress),
@@ -75,28 +66,5 @@ impl Planner {
                 device.seconds_per_block = block_bytes / rate.max(1.0);
             }
         }
-    }
-
-    /// `weight`, from 0 to 1, is the share of decisions in which the worker is a candidate, and
-    /// scales its share of new homes. At 0 it is no source either. A lower weight applies at once,
-    /// and a higher one through a slow start. `add_worker` resets it to 1.
-    pub fn set_usability(&mut self, now: Timestamp, worker: WorkerIndex, weight: f64) {
-        let now = now.as_secs_f64();
-        (self.fleet).update_worker(now, worker, |view, _| {
-            view.usability.set_target(now, weight)
-        });
-    }
-
-    /// A switching worker gets no new attempts, and stays a source and a home.
-    pub fn set_switching(&mut self, now: Timestamp, worker: WorkerIndex, is_switching: bool) {
-        self.fleet
-            .update_worker(now.as_secs_f64(), worker, |view, _| {
-                view.is_switching = is_switching
-            });
-    }
-
-    /// Moves a worker that has no attempts to the pool of `role`. Its blocks stay indexed.
-    pub fn set_role(&mut self, now: Timestamp, worker: WorkerIndex, role: Role) {
-        self.fleet.set_role(now.as_secs_f64(), worker, role);
     }
 }

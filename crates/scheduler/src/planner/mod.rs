@@ -18,8 +18,8 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, BlockKey, NodeId, Plan, PlanRequest, PoolOrder, RefusalReason, Role,
-    TenantId, Timestamp, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, NodeId, Plan, PlanRequest, RefusalReason, Role, TenantId, Timestamp,
+    WorkerProfile, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -28,6 +28,7 @@ use smallvec::SmallVec;
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
 use crate::replication::Pool;
+use crate::workers::{WorkerState, WorkerTable};
 pub use accuracy::PredictionErrors;
 use accuracy::{Accuracy, Prediction};
 use bookings::Bookings;
@@ -38,9 +39,6 @@ use load::Fleet;
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
 
 type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
-
-/// Expired bookings are collected in batches, at most this much later than they expire.
-const EXPIRY_BATCH_SECONDS: f64 = 0.02;
 
 trait Policy: Send {
     fn plan(
@@ -104,7 +102,6 @@ pub struct Decision {
 
 pub struct Planner {
     policy: Box<dyn Policy>,
-    pool: Pool,
     /// Only under the `kvfleet` policy do plans use the pool. It places puts under all.
     is_pool_managed: bool,
     block_tokens: u32,
@@ -115,7 +112,6 @@ pub struct Planner {
     fleet: Fleet,
     bookings: Bookings,
     sources: ChainSources,
-    last_report_time: Timestamp,
     rng: PlannerRng,
 }
 
@@ -147,7 +143,6 @@ impl Planner {
         };
         Self {
             policy,
-            pool: Pool::new(config, rng.random()),
             is_pool_managed: config.policy.name == PolicyName::Kvfleet,
             block_tokens: config.model.block_tokens,
             first_token_target: config.requests.first_token_target.as_secs_f64(),
@@ -156,12 +151,11 @@ impl Planner {
             fleet: Fleet::new(config, rng.random()),
             bookings: Bookings::default(),
             sources: ChainSources::default(),
-            last_report_time: Timestamp::ZERO,
             rng,
         }
     }
 
-    /// Starts a worker's report stream, and replaces all that was known under its index.
+    /// Replaces all that was known under the worker's index. Plans use it after `apply_state`.
     pub fn add_worker(
         &mut self,
         now: Timestamp,
@@ -172,20 +166,16 @@ impl Planner {
     ) {
         self.fleet
             .add_worker(now.as_secs_f64(), worker, id, role, profile);
-        self.pool.add_worker(now, worker, id, profile);
     }
 
     /// Call it after the index has removed the worker.
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
         self.fleet.remove_worker(worker);
-        self.pool.remove_worker(self.last_report_time, worker);
     }
 
-    /// A suspended worker is neither a participant nor a source.
-    pub fn set_suspended(&mut self, now: Timestamp, worker: WorkerIndex, is_suspended: bool) {
-        self.fleet
-            .set_suspended(now.as_secs_f64(), worker, is_suspended);
-        self.pool.set_suspended(now, worker, is_suspended);
+    /// Ranks the worker in the pool of its role, if it can take attempts.
+    pub fn apply_state(&mut self, now: Timestamp, worker: WorkerIndex, state: &WorkerState) {
+        self.fleet.apply_state(now.as_secs_f64(), worker, state);
     }
 
     /// Applies the load, counters and updates of a report that was written `age` ago.
@@ -196,14 +186,8 @@ impl Planner {
         age: Duration,
         report: &WorkerReport,
     ) {
-        self.last_report_time = now;
         self.fleet
             .reconcile_report(now.as_secs_f64(), worker, (now - age).as_secs_f64(), report);
-        let usability = self
-            .fleet
-            .get_worker(worker)
-            .map_or(0.0, |view| view.usability.get_weight());
-        self.pool.handle_load(worker, &report.load, usability);
         for update in &report.updates {
             if let AttemptUpdate::DecodeStarted { attempt, at_step } = *update
                 && let Some(view) = self.fleet.get_worker(worker)
@@ -219,18 +203,25 @@ impl Planner {
         }
     }
 
-    /// Decides on `request` and books the plan, in place of any earlier one for its attempt.
-    pub fn plan(&mut self, now: Timestamp, request: &PlanRequest, index: &BlockIndex) -> Decision {
+    /// Decides on `request` and books the plan, in place of any earlier one for its attempt. `pool`
+    /// decides which of the plan's blocks stay on which worker.
+    pub fn plan(
+        &mut self,
+        now: Timestamp,
+        request: &PlanRequest,
+        index: &BlockIndex,
+        workers: &mut WorkerTable,
+        pool: &mut Pool,
+    ) -> Decision {
         let mut explanation = Explanation::default();
-        if !self.fleet.has_both_roles(&request.excluded_workers) {
+        let sampled_workers = self.sample_workers();
+        self.prepare_attempt(now, request, index, workers);
+        let Some(min_weight) = self.select_min_weight(now, workers) else {
             return Decision {
                 result: Err(RefusalReason::Unavailable),
                 explanation,
             };
-        }
-        let sampled_workers = self.sample_workers();
-        let min_usability = self.fleet.select_min_usability(self.rng.random());
-        self.prepare_attempt(now, request, index);
+        };
         let delays = Delays::new(request, self.forwarding_seconds);
         let context = PlanContext {
             now: now.as_secs_f64(),
@@ -244,15 +235,15 @@ impl Planner {
             index,
             sources: &self.sources,
             sampled_workers: &sampled_workers,
-            min_usability,
+            workers,
+            min_weight,
         };
         let result = self
             .policy
             .plan(&context, &mut self.rng, &mut explanation)
             .map(|mut plan| {
                 if self.is_pool_managed {
-                    self.pool
-                        .prepare_plan(now, request, &self.sources.lookup, &mut plan);
+                    pool.prepare_plan(now, request, &self.sources.lookup, &mut plan);
                 }
                 self.book_plan(now.as_secs_f64(), request, &plan, index, false);
                 if let Some(booking) = self.bookings.get_mut(request.attempt) {
@@ -271,8 +262,7 @@ impl Planner {
         }
     }
 
-    pub fn handle_admitted(&mut self, now: Timestamp, attempt: AttemptId) {
-        self.pool.handle_admitted(now, attempt);
+    pub fn handle_admitted(&mut self, attempt: AttemptId) {
         if let Some(booking) = self.bookings.get_mut(attempt) {
             booking.is_admitted = true;
         }
@@ -285,20 +275,17 @@ impl Planner {
         request: &PlanRequest,
         plan: &Plan,
         index: &BlockIndex,
+        workers: &mut WorkerTable,
+        pool: &mut Pool,
     ) {
-        self.prepare_attempt(now, request, index);
+        self.prepare_attempt(now, request, index, workers);
         self.book_plan(now.as_secs_f64(), request, plan, index, true);
         if self.is_pool_managed {
-            self.pool.handle_shared(now, request, &self.sources.lookup);
+            pool.handle_shared(now, request, &self.sources.lookup);
         }
     }
 
-    pub fn handle_cancelled(&mut self, now: Timestamp, attempt: AttemptId) {
-        self.release_booking(now, attempt);
-        self.pool.handle_cancelled(attempt);
-    }
-
-    fn release_booking(&mut self, now: Timestamp, attempt: AttemptId) {
+    pub fn release_booking(&mut self, now: Timestamp, attempt: AttemptId) {
         let now = now.as_secs_f64();
         for participant in self
             .bookings
@@ -314,35 +301,9 @@ impl Planner {
         }
     }
 
-    pub fn handle_timeout(&mut self, now: Timestamp, index: &BlockIndex) {
-        self.pool.handle_timeout(now, index);
+    /// Call it on every tick.
+    pub fn remove_expired_bookings(&mut self, now: Timestamp) {
         self.bookings.remove_expired(now.as_secs_f64());
-    }
-
-    pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let check_time = self.bookings.get_next_check_time();
-        let check_time = check_time
-            .map(|time| Timestamp::ZERO + convert_to_duration(time + EXPIRY_BATCH_SECONDS));
-        check_time.into_iter().chain(self.pool.poll_timeout()).min()
-    }
-
-    pub fn poll_order(&mut self) -> Option<(NodeId, PoolOrder)> {
-        loop {
-            let (worker, order) = self.pool.poll_order()?;
-            if let Some(id) = self.pool.get_active_id(worker) {
-                return Some((id, order));
-            }
-        }
-    }
-
-    /// Returns the DRAM copies that the pool aims for, if the prefix that ends at `key` is hot.
-    pub fn get_target_copy_count(&self, now: Timestamp, key: BlockKey) -> Option<u32> {
-        self.pool.get_target_copy_count(now, key)
-    }
-
-    /// Returns the home for a pool client's stripe that starts at `first_key`.
-    pub fn select_home(&self, first_key: BlockKey) -> Option<NodeId> {
-        self.pool.select_home(first_key)
     }
 
     pub fn get_prediction_errors(&self) -> PredictionErrors {
@@ -365,11 +326,37 @@ impl Planner {
         workers
     }
 
-    fn prepare_attempt(&mut self, now: Timestamp, request: &PlanRequest, index: &BlockIndex) {
+    /// Returns a random weight that candidates must exceed, or 0 if that would leave a role without
+    /// a worker. Returns `None` if a role has no worker at all.
+    fn select_min_weight(&mut self, now: Timestamp, workers: &WorkerTable) -> Option<f64> {
+        [self.rng.random(), 0.0].into_iter().find(|&min_weight| {
+            let is_usable = |worker| {
+                workers.is_source(worker)
+                    && workers[worker].get_weight(now.as_secs_f64()) > min_weight
+            };
+            self.fleet.prefill_ranking.iter().any(is_usable)
+                && self.fleet.decode_ranking.iter().any(is_usable)
+        })
+    }
+
+    fn prepare_attempt(
+        &mut self,
+        now: Timestamp,
+        request: &PlanRequest,
+        index: &BlockIndex,
+        workers: &mut WorkerTable,
+    ) {
+        workers.set_exclusions(now, &request.excluded_workers);
         self.release_booking(now, request.attempt);
         // The baselines do not know of blocks in flight.
         let bookings = self.is_pool_managed.then_some(&self.bookings);
-        self.sources
-            .find_sources(request, &self.fleet, index, bookings, self.rng.random());
+        self.sources.find_sources(
+            request,
+            &self.fleet,
+            workers,
+            index,
+            bookings,
+            self.rng.random(),
+        );
     }
 }

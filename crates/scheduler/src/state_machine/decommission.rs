@@ -37,9 +37,11 @@ impl Scheduler {
     pub(super) fn relay_handover(&mut self, sender: NodeId, message: &HandoverMessage) {
         let receiver = match message {
             HandoverMessage::Offer(offer) => {
-                let workers = self.workers.iter().map(|(_, worker)| worker);
+                let workers = self.fleet.workers.iter().map(|(_, worker)| worker);
                 let receivers: Vec<_> = workers
-                    .filter(|worker| worker.is_active && !worker.is_draining && worker.id != sender)
+                    .filter(|worker| {
+                        worker.is_active() && !worker.is_draining && worker.id != sender
+                    })
                     .map(|worker| worker.id)
                     .collect();
                 if receivers.is_empty() {

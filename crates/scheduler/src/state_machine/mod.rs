@@ -3,151 +3,214 @@
 mod backlog;
 mod decommission;
 mod gateways;
-mod health;
 mod index_feed;
 mod inspection;
 mod log_relay;
-mod membership;
 mod monitoring;
+mod plan_queue;
 mod pool_queries;
-mod reachability;
 mod readiness;
 mod report_stream;
-mod reports;
 mod roles;
+mod session;
 mod silence;
+mod tracker;
 mod validation;
-mod workers;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Message, NetworkCommand, NetworkEvent, NodeId, PlanReply, PlanRequest, PoolOrder,
-    RefusalReason, Timestamp,
+    MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, PlanReply,
+    PoolAnswer, PoolOrder, PoolQuery, RefusalReason, Role, Timestamp, WorkerReport,
 };
 
-use crate::health::HealthMonitor;
+use crate::WorkerIndex;
 use crate::index::{ChainLookup, LiveEvents, SharedIndex};
-use crate::planner::{Headroom, Planner};
-use crate::roles::{DemandMeter, RoleManager, SwitchLog};
-use crate::status::Totals;
-use crate::telemetry::{
-    DecisionLog, Departures, GatewayMonitor, Lookups, PlanState, PrefixSampler, TrafficHistory,
-};
+use crate::planner::Headroom;
 use gateways::GatewayTable;
-use index_feed::IndexFeed;
 use log_relay::LogRelay;
-use reachability::Reachability;
+use monitoring::Telemetry;
+use plan_queue::{PlanQueue, QueuedRequest};
 use readiness::Readiness;
-use silence::SilenceClock;
-use workers::WorkerTable;
+use report_stream::{StreamSettings, select_report_interval};
+use roles::RoleObserver;
+use silence::SilenceLimit;
+use tracker::FleetTracker;
 
 /// The time between checks of workers' silence and of readiness.
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// The longest time between two heartbeats to a gateway.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The most workers that a joining worker connects to ahead of use. It dials others on demand.
+const MAX_PRECONNECTED_WORKERS: usize = 1024;
+
+type Outputs = VecDeque<NetworkCommand>;
 
 pub struct Scheduler {
-    config: Config,
-    workers: WorkerTable,
+    fleet: FleetTracker,
     gateways: GatewayTable,
-    index_feed: IndexFeed,
-    planner: Planner,
+    plan_queue: PlanQueue,
     log_relay: LogRelay,
-    health: HealthMonitor,
-    roles: RoleManager,
-    demand_meter: DemandMeter,
-    switch_log: SwitchLog,
+    roles: RoleObserver,
     readiness: Readiness,
-    reachability: Reachability,
-    silence_clock: SilenceClock,
+    stream_settings: StreamSettings,
+    telemetry: Telemetry,
     /// A buffer for pool queries.
     lookup: ChainLookup,
-    outputs: VecDeque<NetworkCommand>,
+    outputs: Outputs,
     last_tick_at: Timestamp,
     last_planned_at: Timestamp,
     next_heartbeat_at: Timestamp,
-    started_at: Timestamp,
-    totals: Totals,
-    decisions: DecisionLog,
-    prefix_sampler: PrefixSampler,
-    traffic: TrafficHistory,
-    gateway_monitor: GatewayMonitor,
-    departures: Departures,
-    lookups: Lookups,
 }
 
 impl Scheduler {
     /// `seed` must differ from that of every other process.
     pub fn new(config: &Config, seed: u64, now: Timestamp) -> Self {
         Self {
-            config: config.clone(),
-            workers: WorkerTable::default(),
+            fleet: FleetTracker::new(config, seed, now),
             gateways: GatewayTable::default(),
-            index_feed: IndexFeed::new(config.pool.stripe_blocks, now),
-            planner: Planner::new(config, seed),
-            health: HealthMonitor::new(seed),
+            plan_queue: PlanQueue::default(),
             log_relay: LogRelay::new(seed),
-            roles: RoleManager::new(config, now),
-            demand_meter: DemandMeter::default(),
-            switch_log: SwitchLog::default(),
+            roles: RoleObserver::new(config, now),
             readiness: Readiness::default(),
-            reachability: Reachability::default(),
-            silence_clock: SilenceClock::default(),
+            stream_settings: StreamSettings::default(),
+            telemetry: Telemetry::new(config, now),
             lookup: ChainLookup::default(),
             outputs: VecDeque::new(),
             last_tick_at: now,
             last_planned_at: now,
             next_heartbeat_at: now,
-            started_at: now,
-            totals: Totals::default(),
-            decisions: DecisionLog::new(config.scheduler.decision_history, now),
-            prefix_sampler: PrefixSampler::default(),
-            traffic: TrafficHistory::new(now),
-            gateway_monitor: GatewayMonitor::default(),
-            departures: Departures::default(),
-            lookups: Lookups::default(),
         }
     }
 
     pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
         self.handle_network_events(now, &mut [event]);
-        self.index_feed.apply_live_events();
+        self.fleet.index_feed.apply_live_events();
+        self.answer_next_request(now);
     }
 
-    /// Handles `events` in order. They stay allocated, so that a driver
-    /// can free them on another thread. The driver must also apply `take_live_events`.
+    /// Handles `events` in order. They stay allocated, so that a driver can free them on another
+    /// thread. The driver must also apply `take_live_events` and call `answer_next_request`.
     pub(crate) fn handle_network_events(&mut self, now: Timestamp, events: &mut [NetworkEvent]) {
-        events
-            .iter_mut()
-            .for_each(|event| self.dispatch_event(now, event));
+        for event in events {
+            self.dispatch_event(now, event);
+        }
+    }
+
+    /// Answers the oldest queued plan request. Returns `None` if there was none, and otherwise
+    /// whether the planner decided on it.
+    pub(crate) fn answer_next_request(&mut self, now: Timestamp) -> Option<bool> {
+        let (
+            QueuedRequest {
+                gateway, request, ..
+            },
+            is_late,
+        ) = self.plan_queue.pop(now)?;
+        self.last_planned_at = now;
+        let (result, explanation) = if is_late {
+            (Err(RefusalReason::SchedulerOverload), None)
+        } else if !self.readiness.heartbeat.is_ready {
+            (Err(RefusalReason::Unavailable), None)
+        } else {
+            let FleetTracker {
+                planner,
+                workers,
+                pool,
+                index_feed,
+                ..
+            } = &mut self.fleet;
+            let decision =
+                planner.plan(now, &request, &index_feed.get_index().read(), workers, pool);
+            (decision.result, Some(decision.explanation))
+        };
+        let plan = result.as_deref().map_err(|&reason| reason);
+        self.telemetry
+            .record_decision(now, &request, plan, explanation);
+        self.roles.manager.record_decision(&request, plan.err());
+        let attempt = request.attempt;
+        self.send(gateway, Message::PlanReply(PlanReply { attempt, result }));
+        self.outputs.extend(self.gateways.grant_credit(gateway));
+        Some(explanation.is_some())
+    }
+
+    pub fn handle_pool_query(&mut self, query: &PoolQuery) -> PoolAnswer {
+        if !self.readiness.heartbeat.is_ready {
+            return None;
+        }
+        self.telemetry.totals.pool_query_count += 1;
+        let seed = self.telemetry.totals.pool_query_count;
+        pool_queries::answer_pool_query(&self.fleet, query, seed, &mut self.lookup)
+    }
+
+    /// Does a bounded amount of work. While index events are queued, the next timeout has passed.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        if now >= self.last_tick_at + TICK_INTERVAL {
+            self.handle_tick(now);
+        }
+        self.fleet.handle_timeout(now);
+    }
+
+    /// A driver sets this while it cannot keep up with reports. Suspending their senders would
+    /// turn its own overload into refusals and repair work.
+    pub fn set_input_backlogged(&mut self, is_backlogged: bool) {
+        self.fleet.silence.is_input_backlogged = is_backlogged;
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        let tick_at = self.last_tick_at + TICK_INTERVAL;
+        self.fleet.poll_timeout().into_iter().chain([tick_at]).min()
+    }
+
+    pub fn poll_output(&mut self) -> Option<NetworkCommand> {
+        self.outputs.pop_front().or_else(|| {
+            let (worker, order) = self.poll_order()?;
+            Some(NetworkCommand::Send(
+                worker,
+                Message::PoolOrder(order.into()),
+            ))
+        })
+    }
+
+    /// Returns the outputs that are orders, for a driver that boxes them on another thread.
+    pub(crate) fn poll_order(&mut self) -> Option<(NodeId, PoolOrder)> {
+        loop {
+            let (worker, order) = self.fleet.pool.poll_order()?;
+            if let Some(state) = self
+                .fleet
+                .workers
+                .get(worker)
+                .filter(|state| state.is_active())
+            {
+                self.telemetry.totals.pool_order_count += 1;
+                return Some((state.id, order));
+            }
+        }
     }
 
     pub(crate) fn get_index(&self) -> &SharedIndex {
-        self.index_feed.get_index()
+        self.fleet.index_feed.get_index()
     }
 
     pub(crate) fn take_live_events(&mut self, destination: &mut Vec<LiveEvents>) {
-        self.index_feed.take_live_events(destination);
+        self.fleet.index_feed.take_live_events(destination);
     }
 
     fn dispatch_event(&mut self, now: Timestamp, event: &mut NetworkEvent) {
         if let NetworkEvent::Received(peer, message) = event
-            && let Err(error) = validation::validate_message(message, &self.config.model)
+            && let Err(error) = validation::validate_message(message, &self.fleet.config.model)
         {
             tracing::warn!(%peer, error, "closing the connection of a peer with an invalid message");
             return self.outputs.push_back(NetworkCommand::Reset(*peer));
         }
+        self.telemetry.observe_connection(now, event);
         match event {
-            NetworkEvent::Connected { peer, .. } => self.handle_connection(peer),
+            NetworkEvent::Connected { peer, .. } => self.handle_connection(now, peer),
             NetworkEvent::SchedulerRankChanged { .. } => {}
             NetworkEvent::Disconnected(peer) => self.handle_disconnection(now, *peer),
             NetworkEvent::Received(peer, Message::Report(report)) => {
-                if let Some(worker) = self.workers.find_index(*peer) {
-                    self.handle_report(now, worker, report);
-                }
+                self.handle_report(now, *peer, report)
             }
             NetworkEvent::Received(peer, Message::Deletion(message)) => {
                 (self.log_relay).handle_message(now, *peer, message, &mut self.outputs);
@@ -161,126 +224,150 @@ impl Scheduler {
                 }
             }
         }
-        self.observe_event(now, event);
     }
 
-    /// Does a bounded amount of work. While index events are queued, the next timeout has passed.
-    pub fn handle_timeout(&mut self, now: Timestamp) {
-        if now >= self.last_tick_at + TICK_INTERVAL {
-            self.handle_tick(now);
+    fn handle_connection(&mut self, now: Timestamp, peer: &NodeInfo) {
+        self.log_relay.add_peer(peer);
+        // An address can return as another process, even with another role.
+        match self.fleet.workers.find_index(peer.id) {
+            Some(worker) if !peer.role.is_worker() => self.remove_worker(now, worker),
+            Some(worker) if self.fleet.sessions[worker].incarnation == peer.incarnation => {
+                return self.fleet.handle_reconnection(now, worker);
+            }
+            Some(worker) => self.fleet.remove_worker(now, worker, &mut self.telemetry),
+            None => {}
         }
-        if self.planner.poll_timeout().is_some_and(|due| due <= now) {
-            self.planner
-                .handle_timeout(now, &self.index_feed.get_index().read());
+        match peer.role {
+            Role::Gateway => self.add_gateway(peer),
+            Role::Prefill | Role::Decode | Role::Auto => self.add_worker(now, peer),
+            Role::Scheduler => {}
         }
-        self.index_feed.handle_timeout(now);
     }
 
-    /// A driver sets this while it cannot keep up with reports. Suspending their senders would
-    /// turn its own overload into refusals and repair work.
-    pub fn set_input_backlogged(&mut self, is_backlogged: bool) {
-        self.silence_clock.set_input_backlogged(is_backlogged);
+    fn handle_disconnection(&mut self, now: Timestamp, peer: NodeId) {
+        self.gateways.remove(peer);
+        self.log_relay.remove_peer(peer);
+        if let Some(worker) = self.fleet.workers.find_index(peer) {
+            self.fleet.handle_disconnection(now, worker);
+        }
     }
 
-    pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let deadlines = [
-            Some(self.last_tick_at + TICK_INTERVAL),
-            self.planner.poll_timeout(),
-            self.index_feed.poll_timeout(),
-        ];
-        deadlines.into_iter().flatten().min()
+    fn add_gateway(&mut self, peer: &NodeInfo) {
+        self.gateways.insert(peer);
+        let update = MembershipUpdate {
+            added: self.fleet.workers.iter().map(|entry| entry.1.id).collect(),
+            removed: Vec::new(),
+        };
+        self.send(peer.id, Message::Membership(update));
+        let heartbeat = self.readiness.heartbeat;
+        self.send(peer.id, Message::SchedulerHeartbeat(heartbeat));
     }
 
-    pub fn poll_output(&mut self) -> Option<NetworkCommand> {
-        self.outputs.pop_front().or_else(|| {
-            let (worker, order) = self.poll_order()?;
-            Some(NetworkCommand::Send(
-                worker,
-                Message::PoolOrder(Box::new(order)),
-            ))
-        })
+    fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo) {
+        // Without TLS, a handshake shares its round trip with the first fetch.
+        if self.fleet.config.security.certificate_directory.is_some() {
+            let known = &self.fleet.workers;
+            let skipped_count = known.get_count().saturating_sub(MAX_PRECONNECTED_WORKERS);
+            let workers = Vec::from_iter(known.iter().skip(skipped_count).map(|entry| entry.1.id));
+            self.send(peer.id, Message::Preconnect { workers });
+        }
+        self.fleet.add_worker(now, peer);
+        self.send_to_gateways(Message::Membership(MembershipUpdate {
+            added: vec![peer.id],
+            removed: Vec::new(),
+        }));
     }
 
-    /// Returns the outputs that are orders, for a driver that boxes them on another thread.
-    pub(crate) fn poll_order(&mut self) -> Option<(NodeId, PoolOrder)> {
-        let order = self.planner.poll_order()?;
-        self.totals.pool_order_count += 1;
-        Some(order)
+    fn remove_worker(&mut self, now: Timestamp, worker: WorkerIndex) {
+        self.send_to_gateways(Message::Membership(MembershipUpdate {
+            added: Vec::new(),
+            removed: vec![self.fleet.workers[worker].id],
+        }));
+        self.fleet.remove_worker(now, worker, &mut self.telemetry);
+    }
+
+    fn handle_report(&mut self, now: Timestamp, peer: NodeId, report: &mut WorkerReport) {
+        let Self {
+            fleet,
+            telemetry,
+            outputs,
+            ..
+        } = self;
+        if let Some(worker) = fleet.workers.find_index(peer)
+            && fleet.workers[worker].is_connected()
+        {
+            if report.profile.is_some() && fleet.sessions[worker].meter.is_none() {
+                self.readiness.record_join(now);
+            }
+            (self.readiness).record_peer_worker_count(report.peer_worker_count);
+            let settings = self.stream_settings;
+            fleet.handle_report(now, worker, report, settings, telemetry, outputs);
+        }
     }
 
     fn handle_gateway_message(&mut self, now: Timestamp, gateway: NodeId, message: &Message) {
-        if let Message::PlanRequest(request) | Message::PlanShared(request, _) = message {
-            (self.reachability).record_request(
-                now,
-                &request.excluded_workers,
-                self.workers.get_count(),
-            );
-        }
+        let fleet = &mut self.fleet;
         match *message {
-            Message::PlanRequest(ref request) => self.handle_plan_request(now, gateway, request),
+            Message::PlanRequest(ref request) => self.plan_queue.push(QueuedRequest {
+                gateway,
+                request: request.clone(),
+                received_at: now,
+            }),
             Message::PlanAdmitted(attempt) => {
-                self.planner.handle_admitted(now, attempt);
-                self.decisions
-                    .record_plan_state(attempt, PlanState::Admitted);
+                fleet.planner.handle_admitted(attempt);
+                fleet.pool.handle_admitted(now, attempt);
             }
             Message::PlanShared(ref request, ref plan) => {
-                self.roles.record_shared_plan();
-                self.planner
-                    .handle_shared(now, request, plan, &self.index_feed.get_index().read());
-                self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
-                self.prefix_sampler.record_chain(now, &request.chain);
+                self.roles.manager.record_shared_plan();
+                let (index, pool) = (fleet.index_feed.get_index().read(), &mut fleet.pool);
+                (fleet.planner).handle_shared(now, request, plan, &index, &mut fleet.workers, pool);
             }
             Message::PlanCancelled(attempt) => {
-                self.planner.handle_cancelled(now, attempt);
-                self.decisions
-                    .record_plan_state(attempt, PlanState::Cancelled);
-            }
-            Message::TrafficSummary(ref summary) => {
-                let good_count = &mut self.totals.good_request_count;
-                *good_count = good_count.wrapping_add(summary.good_count);
-                self.traffic.current.summary.add_summary(summary);
+                self.plan_queue.cancel_attempt(attempt);
+                fleet.planner.release_booking(now, attempt);
+                fleet.pool.handle_cancelled(attempt);
             }
             _ => {}
         }
-    }
-
-    fn handle_plan_request(&mut self, now: Timestamp, gateway: NodeId, request: &PlanRequest) {
-        self.last_planned_at = now;
-        let (result, explanation) = if self.readiness.heartbeat.is_ready {
-            let decision = self
-                .planner
-                .plan(now, request, &self.index_feed.get_index().read());
-            (decision.result, Some(decision.explanation))
-        } else {
-            (Err(RefusalReason::Unavailable), None)
-        };
-        let plan = result.as_deref().map_err(|&reason| reason);
-        tracing::debug!(request_id = %request.attempt.request, attempt = request.attempt.number, ?plan, ?explanation, "decided");
-        self.decisions
-            .record_decision(now, request, plan, explanation);
-        self.roles.record_decision(request, plan.err());
-        if plan.is_ok() {
-            self.traffic.current.planned_tokens += u64::from(request.prompt_tokens);
-        }
-        self.prefix_sampler.record_chain(now, &request.chain);
-        let attempt = request.attempt;
-        self.send(gateway, Message::PlanReply(PlanReply { attempt, result }));
-        self.outputs.extend(self.gateways.grant_credit(gateway));
+        (self.telemetry).handle_gateway_message(now, gateway, message, fleet, &mut self.outputs);
     }
 
     fn handle_tick(&mut self, now: Timestamp) {
-        self.silence_clock.advance(now - self.last_tick_at);
-        self.last_tick_at = now;
-        self.traffic.handle_tick(now);
+        let tick_gap = now - std::mem::replace(&mut self.last_tick_at, now);
+        self.telemetry.traffic.handle_tick(now);
         self.log_relay.handle_tick(now, &mut self.outputs);
-        let counts = self.check_workers(now);
-        self.check_health(now);
-        self.check_roles(now);
-        let has_readiness_changed = self.readiness.update(now, counts);
-        let is_load_known =
-            self.readiness.heartbeat.is_ready && !self.silence_clock.is_majority_quiet();
-        self.gateways.set_headroom(match is_load_known {
-            true => self.planner.get_headroom(now),
+        let quiet_count = self.fleet.handle_tick(now, tick_gap, &mut self.outputs);
+        while let Some(worker) = self.fleet.silence.poll_exceeded(SilenceLimit::Removal) {
+            let status = inspection::get_worker_status(now, &self.fleet, worker);
+            tracing::info!(worker = ?status.name, "removing a worker");
+            // If the worker still runs, it reconnects and starts a new stream.
+            (self.outputs).push_back(NetworkCommand::Reset(self.fleet.workers[worker].id));
+            self.telemetry.departures.record_removal(now, status);
+            self.remove_worker(now, worker);
+        }
+        let (fleet, readiness) = (&self.fleet, &mut self.readiness);
+        (self.roles).handle_tick(
+            now,
+            self.last_planned_at,
+            fleet,
+            &self.gateways,
+            &mut self.outputs,
+        );
+        let has_readiness_changed = readiness.update_heartbeat(now, &fleet.workers, quiet_count);
+        self.stream_settings = StreamSettings {
+            report_interval: select_report_interval(
+                fleet.workers.get_count(),
+                fleet.config.scheduler.worker_timeout,
+                now - self.last_planned_at,
+            ),
+            active_worker_count: readiness.heartbeat.active_worker_count,
+        };
+        // A saturated scheduler could not place the requests that its credit admits.
+        let can_grant_credit = readiness.heartbeat.is_ready
+            && !fleet.silence.is_majority_quiet
+            && !self.plan_queue.is_shedding(now);
+        self.gateways.set_headroom(match can_grant_credit {
+            true => fleet.planner.get_headroom(now),
             false => Headroom::default(),
         });
         if has_readiness_changed || now >= self.next_heartbeat_at {

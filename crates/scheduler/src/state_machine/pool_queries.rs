@@ -3,9 +3,9 @@
 use kvfleet_protocol::{BlockKey, BlockRange, FetchStep, NodeId, PoolAnswer, PoolQuery};
 use smallvec::{SmallVec, smallvec};
 
-use super::Scheduler;
+use super::tracker::FleetTracker;
 use crate::chain::append_fetch_step;
-use crate::index::Holding;
+use crate::index::{ChainLookup, Holding};
 
 type Sources = SmallVec<[NodeId; 2]>;
 
@@ -32,77 +32,75 @@ fn visit_subranges(
     }
 }
 
-impl Scheduler {
-    pub fn handle_pool_query(&mut self, query: &PoolQuery) -> PoolAnswer {
-        if !self.readiness.heartbeat.is_ready {
-            return None;
-        }
-        let (PoolQuery::Locate { chain } | PoolQuery::Place { chain, .. }) = query;
-        self.totals.pool_query_count += 1;
-        let seed = self.totals.pool_query_count;
-        self.index_feed
-            .get_index()
-            .read()
-            .find_holdings(chain, seed, &mut self.lookup);
-        match query {
-            PoolQuery::Locate { .. } => Some(self.locate_blocks(chain.len() as u32, seed)),
-            PoolQuery::Place { blocks, .. } => self.place_blocks(chain, blocks.clone()),
-        }
+/// `seed` must differ between queries.
+pub(super) fn answer_pool_query(
+    fleet: &FleetTracker,
+    query: &PoolQuery,
+    seed: u64,
+    lookup: &mut ChainLookup,
+) -> PoolAnswer {
+    let (PoolQuery::Locate { chain } | PoolQuery::Place { chain, .. }) = query;
+    (fleet.index_feed.get_index().read()).find_holdings(chain, seed, lookup);
+    match query {
+        PoolQuery::Locate { .. } => Some(locate_blocks(fleet, lookup, chain.len() as u32, seed)),
+        PoolQuery::Place { blocks, .. } => place_blocks(fleet, lookup, chain, blocks.clone()),
     }
+}
 
-    fn locate_blocks(&self, block_count: u32, seed: u64) -> Vec<FetchStep> {
-        let mut steps = Vec::new();
-        visit_subranges(
-            self.lookup.get_holdings(),
-            0..block_count,
-            |blocks, holdings| {
-                if holdings.is_empty() {
-                    return;
-                }
-                // Successive queries start at different replicas.
-                holdings.sort_by_key(|holding| holding.worker);
-                holdings.rotate_left(seed as usize % holdings.len());
-                holdings.sort_by_key(|holding| holding.tier);
-                let mut sources = Sources::new();
-                for holding in holdings {
-                    let id = self.workers[holding.worker].id;
-                    if sources.len() < sources.inline_size() && !sources.contains(&id) {
-                        sources.push(id);
-                    }
-                }
-                append_fetch_step(&mut steps, FetchStep { blocks, sources });
-            },
-        );
-        steps
-    }
+fn locate_blocks(
+    fleet: &FleetTracker,
+    lookup: &ChainLookup,
+    block_count: u32,
+    seed: u64,
+) -> Vec<FetchStep> {
+    let mut steps = Vec::new();
+    visit_subranges(lookup.get_holdings(), 0..block_count, |blocks, holdings| {
+        if holdings.is_empty() {
+            return;
+        }
+        // Successive queries start at different replicas.
+        holdings.sort_by_key(|holding| holding.worker);
+        holdings.rotate_left(seed as usize % holdings.len());
+        holdings.sort_by_key(|holding| holding.tier);
+        let mut sources = Sources::new();
+        for holding in holdings {
+            let id = fleet.workers[holding.worker].id;
+            if sources.len() < sources.inline_size() && !sources.contains(&id) {
+                sources.push(id);
+            }
+        }
+        append_fetch_step(&mut steps, FetchStep { blocks, sources });
+    });
+    steps
+}
 
-    fn place_blocks(&self, chain: &[BlockKey], blocks: BlockRange) -> PoolAnswer {
-        let blocks = blocks.start..blocks.end.min(chain.len() as u32);
-        let stripe_blocks = self.config.pool.stripe_blocks;
-        let mut steps = Vec::new();
-        let mut is_complete = true;
-        visit_subranges(
-            self.lookup.get_holdings(),
-            blocks,
-            |mut subrange, holdings| {
-                let home = holdings.iter().find_map(|holding| {
-                    let worker = &self.workers[holding.worker];
-                    (holding.is_home && !worker.is_draining).then_some(worker.id)
-                });
-                while !subrange.is_empty() {
-                    let stripe_start = subrange.start - subrange.start % stripe_blocks;
-                    let end = subrange.end.min(stripe_start.saturating_add(stripe_blocks));
-                    match home.or_else(|| self.planner.select_home(chain[stripe_start as usize])) {
-                        Some(id) => {
-                            let (blocks, sources) = (subrange.start..end, smallvec![id]);
-                            append_fetch_step(&mut steps, FetchStep { blocks, sources });
-                        }
-                        None => is_complete = false,
-                    }
-                    subrange.start = end;
+fn place_blocks(
+    fleet: &FleetTracker,
+    lookup: &ChainLookup,
+    chain: &[BlockKey],
+    blocks: BlockRange,
+) -> PoolAnswer {
+    let blocks = blocks.start..blocks.end.min(chain.len() as u32);
+    let stripe_blocks = fleet.config.pool.stripe_blocks;
+    let mut steps = Vec::new();
+    let mut is_complete = true;
+    visit_subranges(lookup.get_holdings(), blocks, |mut subrange, holdings| {
+        let home = holdings.iter().find_map(|holding| {
+            let worker = &fleet.workers[holding.worker];
+            (holding.is_home && !worker.is_draining).then_some(worker.id)
+        });
+        while !subrange.is_empty() {
+            let stripe_start = subrange.start - subrange.start % stripe_blocks;
+            let end = subrange.end.min(stripe_start.saturating_add(stripe_blocks));
+            match home.or_else(|| fleet.pool.select_home(chain[stripe_start as usize])) {
+                Some(id) => {
+                    let (blocks, sources) = (subrange.start..end, smallvec![id]);
+                    append_fetch_step(&mut steps, FetchStep { blocks, sources });
                 }
-            },
-        );
-        is_complete.then_some(steps)
-    }
+                None => is_complete = false,
+            }
+            subrange.start = end;
+        }
+    });
+    is_complete.then_some(steps)
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{SchedulerHeartbeat, Timestamp};
+use kvfleet_protocol::{Role, SchedulerHeartbeat, Timestamp};
+
+use crate::workers::WorkerTable;
 
 /// A starting scheduler takes the fleet as known once no worker has joined for this time...
 const JOIN_QUIET_PERIOD: Duration = Duration::from_millis(150);
@@ -14,20 +16,6 @@ const PEER_COUNT_WINDOW: Duration = Duration::from_secs(1);
 /// How long a complete index may lack a tenth of that count. After workers fail, the count is
 /// outdated for less than this.
 const MAX_SHORTFALL_TIME: Duration = Duration::from_secs(6);
-
-/// Counts of active workers.
-#[derive(Clone, Copy, Default)]
-pub(super) struct FleetCounts {
-    pub prefill_count: u32,
-    pub decode_count: u32,
-    /// Those whose extents are all in the index.
-    pub indexed_count: u32,
-    /// Those that are spared suspension because most are silent. Gateways then prefer a scheduler
-    /// that hears them.
-    pub quiet_count: u32,
-    /// The largest of a prefill worker and of a decode worker, those that are suspended included.
-    pub max_context_tokens: [u32; 2],
-}
 
 #[derive(Default)]
 pub(super) struct Readiness {
@@ -74,27 +62,37 @@ impl Readiness {
         }
     }
 
-    /// Returns whether the heartbeat changed.
-    pub fn update(&mut self, now: Timestamp, counts: FleetCounts) -> bool {
+    /// Returns whether the heartbeat changed. `quiet_count` workers are spared suspension because
+    /// most are silent. They are left out, so that gateways prefer a scheduler that hears them.
+    pub fn update_heartbeat(
+        &mut self,
+        now: Timestamp,
+        workers: &WorkerTable,
+        quiet_count: u32,
+    ) -> bool {
         self.is_fleet_known |= self.first_join_at.is_some_and(|first_join_at| {
             now - self.last_join_at >= JOIN_QUIET_PERIOD || now - first_join_at >= MAX_JOIN_PERIOD
         });
-        let active_worker_count = counts.prefill_count + counts.decode_count;
+        let [prefill, decode] =
+            [Role::Prefill, Role::Decode].map(|role| workers.get_role_counts(role));
+        let active_worker_count = prefill.active + decode.active;
         // Some worker of a large fleet is always resyncing. The two thresholds keep gateways from
         // alternating between replicas, which would each know half of the bookings late.
         let required_percent = match self.heartbeat.is_index_complete {
             true => 60,
             false => 98,
         };
-        let is_ready = self.is_fleet_known && counts.prefill_count > 0 && counts.decode_count > 0;
+        let is_ready = self.is_fleet_known && prefill.active > 0 && decode.active > 0;
         let is_fleet_covered = self.check_coverage(now, active_worker_count);
         let heartbeat = SchedulerHeartbeat {
             is_ready,
             is_index_complete: is_ready
                 && is_fleet_covered
-                && counts.indexed_count * 100 >= active_worker_count * required_percent,
-            active_worker_count: active_worker_count - counts.quiet_count,
-            max_context_tokens: counts.max_context_tokens[0].min(counts.max_context_tokens[1]),
+                && (prefill.indexed + decode.indexed) * 100
+                    >= active_worker_count * required_percent,
+            active_worker_count: active_worker_count.saturating_sub(quiet_count),
+            max_context_tokens: (workers.get_max_context_tokens(Role::Prefill))
+                .min(workers.get_max_context_tokens(Role::Decode)),
         };
         std::mem::replace(&mut self.heartbeat, heartbeat) != heartbeat
     }

@@ -11,6 +11,36 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const SLOW_PING_INTERVAL: Duration = Duration::from_millis(200);
 /// The time after which a `Resync` that started no stream is sent again.
 const RESYNC_TIMEOUT: Duration = Duration::from_secs(2);
+/// From this many workers, reports cost more CPU than decisions, so they are requested less often.
+const MIN_LARGE_FLEET_WORKERS: usize = 128;
+/// The longest report interval that a scheduler asks for while it plans.
+const MAX_ACTIVE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica that has planned nothing for this long counts as a standby.
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a scheduler tells each worker with its pings.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StreamSettings {
+    pub report_interval: Duration,
+    pub active_worker_count: u32,
+}
+
+/// Returns the shortest useful time between one worker's reports. A standby needs them only often
+/// enough not to suspend the worker (journal/thousand-processes.md).
+pub(super) fn select_report_interval(
+    worker_count: usize,
+    worker_timeout: Duration,
+    time_since_decision: Duration,
+) -> Duration {
+    let active_interval = (worker_timeout / 4).min(MAX_ACTIVE_REPORT_INTERVAL);
+    if worker_count < MIN_LARGE_FLEET_WORKERS {
+        Duration::ZERO
+    } else if time_since_decision < STANDBY_TIMEOUT {
+        active_interval
+    } else {
+        2 * active_interval
+    }
+}
 
 #[derive(Default)]
 pub(super) struct ReportStream {
@@ -71,11 +101,11 @@ impl ReportStream {
         }
     }
 
-    /// Passes a due ping to `send`, after `report_interval` if the worker does not have it yet.
+    /// Passes a due ping to `send`, after `settings`.
     pub fn send_due_ping(
         &mut self,
         now: Timestamp,
-        report_interval: Duration,
+        settings: StreamSettings,
         mut send: impl FnMut(Message),
     ) {
         let interval = match self.report_age > SLOW_PING_INTERVAL {
@@ -84,9 +114,14 @@ impl ReportStream {
         };
         if (self.ping_sent_at).is_none_or(|sent_at| now - sent_at >= interval) {
             self.ping_sent_at = Some(now);
+            let StreamSettings {
+                report_interval,
+                active_worker_count: worker_count,
+            } = settings;
             if std::mem::replace(&mut self.requested_interval, report_interval) != report_interval {
                 send(Message::ReportInterval(report_interval));
             }
+            send(Message::FleetSize { worker_count });
             send(Message::Ping(now.0));
         }
     }

@@ -1,54 +1,78 @@
-//! Connects the role manager to the workers' table, the planner and the network.
+//! Gives the role manager its observations of the fleet, and sends its proposals.
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Message, Role, Timestamp};
+use kvfleet_config::Config;
+use kvfleet_protocol::{Message, NetworkCommand, Role, Timestamp};
 
-use super::Scheduler;
-use crate::roles::{Observation, PoolMember};
+use super::Outputs;
+use super::gateways::GatewayTable;
+use super::tracker::FleetTracker;
+use crate::roles::{DemandMeter, Observation, PoolMember, RoleManager};
 
 /// A scheduler that has planned nothing for this long is a standby, or its fleet is idle.
 const PLANNING_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Scheduler {
-    pub(super) fn check_roles(&mut self, now: Timestamp) {
-        let Some(elapsed) = self.roles.poll_observation(now) else {
+pub(super) struct RoleObserver {
+    pub manager: RoleManager,
+    demand_meter: DemandMeter,
+    /// What a prefill worker computes within the first-token target.
+    target_tokens: f64,
+}
+
+impl RoleObserver {
+    pub fn new(config: &Config, now: Timestamp) -> Self {
+        Self {
+            manager: RoleManager::new(config, now),
+            demand_meter: DemandMeter::default(),
+            target_tokens: config.hardware.prefill_tokens_per_second
+                * config.requests.first_token_target.as_secs_f64(),
+        }
+    }
+
+    /// Visits every worker when an observation is due, which is once a second.
+    pub fn handle_tick(
+        &mut self,
+        now: Timestamp,
+        last_planned_at: Timestamp,
+        fleet: &FleetTracker,
+        gateways: &GatewayTable,
+        outputs: &mut Outputs,
+    ) {
+        let Some(elapsed) = self.manager.poll_observation(now) else {
             return;
         };
         let mut observation = Observation::default();
-        let target_tokens = self.config.hardware.prefill_tokens_per_second
-            * self.config.requests.first_token_target.as_secs_f64();
-        let mut members = Vec::new();
-        for (_, worker) in self.workers.iter() {
-            let Some(meter) =
-                (worker.meter.as_ref()).filter(|_| worker.is_active && !worker.is_draining)
-            else {
+        let mut members = Vec::with_capacity(fleet.workers.get_count());
+        for (worker, state) in fleet.workers.iter() {
+            let session = &fleet.sessions[worker];
+            let is_member = state.is_active() && !state.is_draining;
+            let Some(meter) = session.meter.as_ref().filter(|_| is_member) else {
                 continue;
             };
-            let queued_workers = meter.usage.queued_prefill_tokens as f64 / target_tokens;
+            let queued_workers = meter.usage.queued_prefill_tokens as f64 / self.target_tokens;
             let utilization = meter.estimate_utilization();
-            observation.busy_workers[usize::from(worker.role == Role::Decode)] += utilization;
+            observation.busy_workers[usize::from(state.role == Role::Decode)] += utilization;
             observation.queued_workers += queued_workers;
             members.push(PoolMember {
-                id: worker.id,
-                status: &worker.role_status,
+                id: state.id,
+                status: &session.role_status,
                 load: utilization + queued_workers,
             });
         }
-        let (totals, seconds) = (self.planner.get_demand_totals(), elapsed.as_secs_f64());
+        let (totals, seconds) = (fleet.planner.get_demand_totals(), elapsed.as_secs_f64());
         observation.offered_workers =
-            self.demand_meter
-                .measure_demand(totals, seconds, members.len());
-        let is_planning = now - self.last_planned_at < PLANNING_TIMEOUT;
-        for (worker, proposal) in self
-            .roles
-            .propose_roles(now, observation, is_planning, &members)
+            (self.demand_meter).measure_demand(totals, seconds, members.len());
+        let is_planning = now - last_planned_at < PLANNING_TIMEOUT;
+        for (worker, proposal) in
+            (self.manager).propose_roles(now, observation, is_planning, &members)
         {
             tracing::debug!(%worker, role = proposal.role.as_str(), reason = proposal.reason, "proposing a role");
-            self.send(worker, Message::ProposeRole(Box::new(proposal)));
+            let message = Message::ProposeRole(Box::new(proposal));
+            outputs.push_back(NetworkCommand::Send(worker, message));
         }
-        if self.roles.is_refilling_pool() {
-            self.send_to_gateways(Message::PoolRefilling);
+        if self.manager.is_refilling_pool() {
+            outputs.extend(gateways.broadcast_message(Message::PoolRefilling));
         }
     }
 }

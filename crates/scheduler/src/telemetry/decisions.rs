@@ -47,7 +47,7 @@ pub struct DecisionRecord {
     pub is_resumed: bool,
     #[serde(flatten)]
     pub result: DecisionResult,
-    /// Absent if the scheduler was not ready.
+    /// Absent if the request was refused without a plan being tried.
     pub explanation: Option<Explanation>,
 }
 

@@ -83,7 +83,7 @@ impl Sequence {
     }
 
     /// Returns whether the sequence has outlasted the forecast's horizon, or is certain to.
-    fn is_lasting(&self, step_count: u64) -> bool {
+    fn exceeds_horizon(&self, step_count: u64) -> bool {
         let output_tokens = self.count_output_tokens(step_count).unwrap_or(0);
         f64::from(output_tokens.max(get_certain_tokens(self.booking.limits))) > HORIZON_STEPS
     }
@@ -243,7 +243,7 @@ impl DecodeLoad {
                 let tokens = f64::from(booking.prompt_tokens) + f64::from(output_tokens);
                 let sum = sums.entry(booking.tenant).or_default();
                 sum.0 += tokens;
-                if sequence.is_lasting(self.reported_steps) {
+                if sequence.exceeds_horizon(self.reported_steps) {
                     sum.1 += tokens;
                 }
             }
@@ -304,10 +304,10 @@ impl DecodeLoad {
                 !is_expired
             });
         // No decision depends on the details of a batch that fills under half of the memory.
-        let is_roomy =
+        let is_underutilized =
             self.get_free_tokens() > self.memory_tokens / 2.0 && report.updates.is_empty();
         let max_interval = self.targets.first_token_seconds / 4.0;
-        let interval = match is_roomy {
+        let interval = match is_underutilized {
             true => max_interval,
             false => {
                 (self.get_sequence_count() as f64 * REBUILD_SECONDS_PER_SEQUENCE).min(max_interval)
@@ -405,7 +405,7 @@ impl DecodeLoad {
         }
         self.forecast = forecast;
         self.has_lasting_sequence =
-            (self.sequences.values()).any(|sequence| sequence.is_lasting(self.reported_steps));
+            (self.sequences.values()).any(|sequence| sequence.exceeds_horizon(self.reported_steps));
     }
 
     fn record_running_tokens(&mut self, lengths: &mut OutputLengths) {

@@ -11,7 +11,6 @@ mod pins;
 mod prefill;
 mod ranking;
 mod speed;
-mod usability;
 
 use std::ops::{Index, IndexMut};
 
@@ -29,9 +28,9 @@ pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};
 use ranking::Ranking;
 use speed::PrefillSpeed;
-use usability::Usability;
 
 use crate::WorkerIndex;
+use crate::workers::{WorkerMap, WorkerState};
 
 /// A booking ends if a report written this long after it does not list its attempt.
 const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
@@ -54,7 +53,7 @@ pub struct Targets {
     pub token_interval_seconds: f64,
 }
 
-/// Sums over the available workers.
+/// Sums over the workers that can take attempts.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FleetTotals {
     pub prefill_tokens_per_second: f64,
@@ -62,6 +61,8 @@ pub struct FleetTotals {
     pub decode_committed_tokens: f64,
     /// The sum of the workers' `available_tokens`.
     pub decode_available_tokens: f64,
+    /// The same, over the workers that are not overcommitted.
+    pub decode_headroom_tokens: f64,
     /// Context tokens times steps per second, with every worker full.
     pub decode_token_steps_per_second: f64,
 }
@@ -72,6 +73,7 @@ impl FleetTotals {
         self.decode_capacity_tokens += factor * other.decode_capacity_tokens;
         self.decode_committed_tokens += factor * other.decode_committed_tokens;
         self.decode_available_tokens += factor * other.decode_available_tokens;
+        self.decode_headroom_tokens += factor * other.decode_headroom_tokens;
         self.decode_token_steps_per_second += factor * other.decode_token_steps_per_second;
     }
 }
@@ -89,11 +91,10 @@ struct WorkCounters {
 #[derive(Clone, Debug)]
 pub struct WorkerView {
     pub id: NodeId,
+    /// The role whose load its reports describe.
     pub role: Role,
-    is_suspended: bool,
-    is_draining: bool,
-    pub is_switching: bool,
-    pub usability: Usability,
+    /// It is in the ranking of `role` and in the totals.
+    is_ranked: bool,
     /// Distinguishes the workers and report streams that have had one index.
     pub generation: u64,
     pub egress: Calendar,
@@ -109,24 +110,12 @@ pub struct WorkerView {
     counters: WorkCounters,
 }
 
-impl WorkerView {
-    /// Returns whether the worker can serve fetches.
-    pub fn is_reachable(&self) -> bool {
-        !self.is_suspended && self.usability.get_weight() > 0.0
-    }
-
-    /// Returns whether the worker can take new attempts.
-    pub fn is_available(&self) -> bool {
-        self.is_reachable() && !self.is_draining && !self.is_switching
-    }
-}
-
 pub struct Fleet {
     pub block_bytes: u64,
     pub targets: Targets,
     /// Whether the decode ranking is by forecast memory. The baselines use committed memory.
     is_ranked_by_forecast: bool,
-    workers: Vec<Option<WorkerView>>,
+    workers: WorkerMap<WorkerView>,
     indices: FxHashMap<NodeId, WorkerIndex>,
     next_generation: u64,
     rng: Xoshiro256PlusPlus,
@@ -144,16 +133,14 @@ impl Index<WorkerIndex> for Fleet {
     type Output = WorkerView;
 
     fn index(&self, worker: WorkerIndex) -> &WorkerView {
-        self.get_worker(worker)
-            .expect("candidates and sources are known workers")
+        &self.workers[worker]
     }
 }
 
 /// For changes to the calendars and pins, which do not affect the rankings.
 impl IndexMut<WorkerIndex> for Fleet {
     fn index_mut(&mut self, worker: WorkerIndex) -> &mut WorkerView {
-        self.get_worker_mut(worker)
-            .expect("participants and sources are known workers")
+        &mut self.workers[worker]
     }
 }
 
@@ -168,7 +155,7 @@ impl Fleet {
             targets,
             is_ranked_by_forecast: config.policy.name == PolicyName::Kvfleet,
             prefill_usage: DecayingRate::new(targets.first_token_seconds),
-            workers: Vec::new(),
+            workers: WorkerMap::default(),
             indices: FxHashMap::default(),
             next_generation: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -180,18 +167,14 @@ impl Fleet {
     }
 
     pub fn get_worker(&self, worker: WorkerIndex) -> Option<&WorkerView> {
-        self.workers.get(worker as usize)?.as_ref()
-    }
-
-    pub fn get_worker_mut(&mut self, worker: WorkerIndex) -> Option<&mut WorkerView> {
-        self.workers.get_mut(worker as usize)?.as_mut()
+        self.workers.get(worker)
     }
 
     pub fn get_ranking(&self, role: Role) -> &Ranking {
-        if role == Role::Prefill {
-            &self.prefill_ranking
-        } else {
-            &self.decode_ranking
+        match role {
+            Role::Prefill => &self.prefill_ranking,
+            Role::Decode => &self.decode_ranking,
+            Role::Auto | Role::Gateway | Role::Scheduler => unreachable!("{role:?} has no pool"),
         }
     }
 
@@ -203,26 +186,15 @@ impl Fleet {
         self.get_ranking(role).get_worker_count() as f64
     }
 
-    /// Returns whether each role has an available worker that is not in `excluded_workers`.
-    pub fn has_both_roles(&self, excluded_workers: &[NodeId]) -> bool {
-        [&self.prefill_ranking, &self.decode_ranking]
-            .into_iter()
-            .all(|ranking| {
-                ranking.get_worker_count() > excluded_workers.len()
-                    || ranking
-                        .iter()
-                        .any(|worker| !excluded_workers.contains(&self[worker].id))
-            })
-    }
-
-    /// Returns `draw`, or 0 if that would leave a role without a worker whose usability exceeds it.
-    pub fn select_min_usability(&self, draw: f64) -> f64 {
-        let is_usable = |worker| self[worker].usability.get_weight() > draw;
-        let mut rankings = [&self.prefill_ranking, &self.decode_ranking].into_iter();
-        match rankings.all(|ranking| ranking.iter().any(is_usable)) {
-            true => draw,
-            false => 0.0,
-        }
+    /// Returns the tokens that the prefill pool could compute in the next `seconds`, besides its queues.
+    pub fn predict_idle_prefill_tokens(&self, now: f64, seconds: f64) -> f64 {
+        let queues = self
+            .prefill_ranking
+            .iter_rates_from(convert_to_prefill_key(now) + 1);
+        let queued_tokens = queues.map(|(key, tokens_per_second)| {
+            (key as f64 * PREFILL_KEY_SECONDS - now).min(seconds) * tokens_per_second
+        });
+        self.totals.prefill_tokens_per_second * seconds - queued_tokens.sum::<f64>()
     }
 
     /// Returns the decode workers with at least `tokens` free, the fullest first.
@@ -240,9 +212,6 @@ impl Fleet {
         profile: &WorkerProfile,
     ) {
         self.remove_worker(worker);
-        if self.workers.len() <= worker as usize {
-            self.workers.resize(worker as usize + 1, None);
-        }
         let window_seconds = self.targets.first_token_seconds;
         let create_calendar = |rate: Option<f64>, unlimited_rate| {
             let seconds_per_block = self.block_bytes as f64 / rate.unwrap_or(unlimited_rate);
@@ -257,14 +226,11 @@ impl Fleet {
         );
         self.next_generation += 1;
         self.indices.insert(id, worker);
-        self.workers[worker as usize] = Some(WorkerView {
+        let view = WorkerView {
             id,
             role,
             generation: self.next_generation,
-            is_suspended: false,
-            is_draining: false,
-            is_switching: false,
-            usability: Usability::default(),
+            is_ranked: false,
             counters: WorkCounters::default(),
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(speed),
@@ -274,28 +240,30 @@ impl Fleet {
             pins: PinnedBlocks::new(profile.dram_bytes / self.block_bytes),
             available_tokens: 0.0,
             ssd,
-        });
-        self.update_worker(now, worker, |_, _| {});
+        };
+        self.workers.insert(worker, view);
     }
 
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
-        self.set_suspended(0.0, worker, true);
-        if let Some(view) = self.workers.get_mut(worker as usize).and_then(Option::take)
+        self.update_worker(0.0, worker, |view, _| view.is_ranked = false);
+        if let Some(view) = self.workers.remove(worker)
             && self.indices.get(&view.id) == Some(&worker)
         {
             self.indices.remove(&view.id);
         }
     }
 
-    pub fn set_suspended(&mut self, now: f64, worker: WorkerIndex, is_suspended: bool) {
-        self.update_worker(now, worker, |view, _| view.is_suspended = is_suspended);
-    }
-
-    /// The worker has no attempt left in its old role.
-    pub fn set_role(&mut self, now: f64, worker: WorkerIndex, role: Role) {
-        self.prefill_ranking.remove_worker(worker);
-        self.decode_ranking.remove_worker(worker);
-        self.update_worker(now, worker, |view, _| view.role = role);
+    /// A worker whose role has changed has no attempt left in the old one.
+    pub fn apply_state(&mut self, now: f64, worker: WorkerIndex, state: &WorkerState) {
+        if self
+            .get_worker(worker)
+            .is_some_and(|view| view.role != state.role)
+        {
+            self.update_worker(now, worker, |view, _| view.is_ranked = false);
+        }
+        self.update_worker(now, worker, |view, _| {
+            (view.role, view.is_ranked) = (state.role, state.can_take_attempts());
+        });
     }
 
     pub fn reconcile_report(
@@ -321,8 +289,6 @@ impl Fleet {
             // The first report's totals measure the speed since the worker started.
             let previous = std::mem::replace(&mut view.counters, counters);
             let busy_seconds = (counters.busy_seconds - previous.busy_seconds).max(0.0);
-            view.is_draining = load.is_draining;
-            view.usability.advance_slow_start(now);
             for (calendar, backlog_bytes) in [
                 (&mut view.ingress, load.ingress_backlog_bytes),
                 (&mut view.egress, load.egress_backlog_bytes),
@@ -341,7 +307,7 @@ impl Fleet {
                     .speed
                     .record_work(busy_seconds, tokens, products);
                 view.prefill.reconcile_report(report_time, report);
-            } else {
+            } else if view.role == Role::Decode {
                 view.decode.record_work(
                     busy_seconds,
                     counters.decode_steps.saturating_sub(previous.decode_steps),
@@ -361,13 +327,13 @@ impl Fleet {
         worker: WorkerIndex,
         change: impl FnOnce(&mut WorkerView, &mut OutputLengths),
     ) {
-        let Some(Some(view)) = self.workers.get_mut(worker as usize) else {
+        let Some(view) = self.workers.get_mut(worker) else {
             return;
         };
         change(view, &mut self.output_lengths);
         self.totals.add_scaled(&view.totals, -1.0);
         view.totals = FleetTotals::default();
-        if !view.is_available() {
+        if !view.is_ranked {
             self.prefill_ranking.remove_worker(worker);
             self.decode_ranking.remove_worker(worker);
         } else if view.role == Role::Prefill {
@@ -377,9 +343,10 @@ impl Fleet {
             let old_key = self.prefill_ranking.get_key(worker);
             // A worker that stays idle keeps its position, so the longest idle is first.
             if old_key.is_none_or(|old_key| old_key.max(key) > convert_to_prefill_key(now)) {
-                self.prefill_ranking.set_key(worker, key, &mut self.rng);
+                let rate = view.totals.prefill_tokens_per_second;
+                (self.prefill_ranking).set_key(worker, key, rate, &mut self.rng);
             }
-        } else {
+        } else if view.role == Role::Decode {
             let capacity_tokens = view.decode.get_capacity_tokens();
             view.totals.decode_capacity_tokens = capacity_tokens;
             view.totals.decode_committed_tokens = view.decode.get_committed_tokens();
@@ -390,8 +357,9 @@ impl Fleet {
                 false => view.decode.get_free_tokens(),
             };
             view.totals.decode_available_tokens = view.available_tokens;
+            view.totals.decode_headroom_tokens = view.available_tokens.max(0.0);
             let key = convert_to_decode_key(view.available_tokens);
-            self.decode_ranking.set_key(worker, key, &mut self.rng);
+            self.decode_ranking.set_key(worker, key, 0.0, &mut self.rng);
         }
         self.totals.add_scaled(&view.totals, 1.0);
     }

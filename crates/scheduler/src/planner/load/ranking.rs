@@ -12,6 +12,7 @@ const NO_WORKER: WorkerIndex = WorkerIndex::MAX;
 #[repr(align(32))]
 struct Node {
     key: i64,
+    rate: f64,
     /// The previous and the next worker with this key, or `NO_WORKER`.
     neighbors: [WorkerIndex; 2],
     /// In `members`. `None` for a worker that is not ranked.
@@ -24,8 +25,8 @@ struct Node {
 /// key only writes to the neighbors, which does not wait for memory.
 #[derive(Debug, Default)]
 pub struct Ranking {
-    /// The first and the last worker of each key.
-    list_ends: BTreeMap<i64, [WorkerIndex; 2]>,
+    /// For each key, its first and last worker, and the sum of its workers' rates.
+    lists: BTreeMap<i64, ([WorkerIndex; 2], f64)>,
     members: Vec<WorkerIndex>,
     /// Keyed by [`WorkerIndex`].
     nodes: Vec<Node>,
@@ -41,8 +42,8 @@ impl Ranking {
         node.position.map(|_| node.key)
     }
 
-    /// Adds `worker` or changes its key.
-    pub fn set_key(&mut self, worker: WorkerIndex, key: i64, rng: &mut impl Rng) {
+    /// Adds `worker` or changes its key. Its `rate` changes only with the key.
+    pub fn set_key(&mut self, worker: WorkerIndex, key: i64, rate: f64, rng: &mut impl Rng) {
         // Workers that join an idle fleet have equal keys, so each takes a random position.
         // Later changes of key go to a random end of the list, which needs no load.
         let sample = match self.get_key(worker) {
@@ -56,7 +57,8 @@ impl Ranking {
                 self.sample_worker(rng)
             }
         };
-        let ends = self.list_ends.entry(key).or_insert([NO_WORKER; 2]);
+        let (ends, rate_sum) = self.lists.entry(key).or_insert(([NO_WORKER; 2], 0.0));
+        *rate_sum += rate;
         let neighbors = match sample {
             Some(other) if other != worker && self.nodes[other as usize].key == key => {
                 [other, self.nodes[other as usize].neighbors[1]]
@@ -71,7 +73,7 @@ impl Ranking {
             }
         }
         let node = &mut self.nodes[worker as usize];
-        (node.key, node.neighbors) = (key, neighbors);
+        (node.key, node.rate, node.neighbors) = (key, rate, neighbors);
     }
 
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
@@ -88,12 +90,17 @@ impl Ranking {
 
     /// Returns every worker, lowest key first.
     pub fn iter(&self) -> impl Iterator<Item = WorkerIndex> {
-        (self.list_ends.values()).flat_map(|ends| self.iter_list(ends[0]))
+        (self.lists.values()).flat_map(|(ends, _)| self.iter_list(ends[0]))
     }
 
     /// Returns the workers with a key of at most `key`, highest key first.
     pub fn iter_down_from(&self, key: i64) -> impl Iterator<Item = WorkerIndex> {
-        (self.list_ends.range(..=key).rev()).flat_map(|(_, ends)| self.iter_list(ends[0]))
+        (self.lists.range(..=key).rev()).flat_map(|(_, (ends, _))| self.iter_list(ends[0]))
+    }
+
+    /// Returns each key from `key` on, with the sum of its workers' rates.
+    pub fn iter_rates_from(&self, key: i64) -> impl Iterator<Item = (i64, f64)> {
+        self.lists.range(key..).map(|(&key, list)| (key, list.1))
     }
 
     pub fn sample_worker(&self, rng: &mut impl Rng) -> Option<WorkerIndex> {
@@ -109,6 +116,7 @@ impl Ranking {
     fn add_member(&mut self, worker: WorkerIndex) {
         let vacant = Node {
             key: 0,
+            rate: 0.0,
             neighbors: [NO_WORKER; 2],
             position: None,
         };
@@ -121,14 +129,16 @@ impl Ranking {
     fn unlink_worker(&mut self, worker: WorkerIndex) {
         let Node { key, neighbors, .. } = self.nodes[worker as usize];
         if neighbors == [NO_WORKER; 2] {
-            self.list_ends.remove(&key);
+            self.lists.remove(&key);
             return;
         }
+        let (ends, rate_sum) = self.lists.get_mut(&key).expect("a ranked key has a list");
+        *rate_sum -= self.nodes[worker as usize].rate;
         for side in 0..2 {
             let opposite = neighbors[1 - side];
             if neighbors[side] != NO_WORKER {
                 self.nodes[neighbors[side] as usize].neighbors[1 - side] = opposite;
-            } else if let Some(ends) = self.list_ends.get_mut(&key) {
+            } else {
                 ends[side] = opposite;
             }
         }
@@ -151,7 +161,7 @@ mod tests {
                 ranking.remove_worker(worker);
                 expected.remove(&worker);
             } else {
-                ranking.set_key(worker, key, &mut random);
+                ranking.set_key(worker, key, 1.0, &mut random);
                 expected.insert(worker, key);
             }
             assert!(ranking.iter().is_sorted_by_key(|worker| expected[&worker]));
@@ -160,6 +170,8 @@ mod tests {
             assert!(workers.iter().eq(expected.keys()));
             let lower_count = expected.values().filter(|&&other| other <= key).count();
             assert_eq!(ranking.iter_down_from(key).count(), lower_count);
+            let higher_rate: f64 = ranking.iter_rates_from(key + 1).map(|entry| entry.1).sum();
+            assert_eq!(higher_rate as usize, expected.len() - lower_count);
             let sample = ranking.sample_worker(&mut random);
             assert_eq!(
                 sample.is_some_and(|worker| expected.contains_key(&worker)),

@@ -174,8 +174,7 @@ fn create_decode_harness(engine: EngineCapabilities, report: &WorkerReport) -> H
     let (mut harness, config) = (Harness::new(PolicyName::Kvfleet, 1, 0), Config::default());
     let mut profile = config.hardware.scale_to(&config.model);
     profile.engine = engine;
-    harness.index.add_worker(1);
-    (harness.planner).add_worker(harness.now, 1, get_id(1), Role::Decode, &profile);
+    harness.add_worker(Role::Decode, &profile);
     harness.send_report(1, Duration::ZERO, report);
     harness
 }

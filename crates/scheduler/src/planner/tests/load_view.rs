@@ -47,7 +47,7 @@ fn cancellation_releases_prefill_time_and_decode_memory() {
     assert_close(harness.get_summary(1).decode_memory_share, 0.04, 0.001);
     harness
         .planner
-        .handle_cancelled(harness.now, request.attempt);
+        .release_booking(harness.now, request.attempt);
     assert_eq!(harness.get_summary(0).prefill_backlog_seconds, 0.0);
     assert_eq!(harness.get_summary(1).decode_memory_share, 0.0);
     assert_eq!(harness.planner.get_booking_count(), 0);
@@ -61,13 +61,9 @@ fn report_clears_the_ssd_backlog_of_cancelled_attempts() {
         harness.store_blocks(1, &stored, 0..390, Tier::Ssd);
         let first_plan = harness.plan(&stored).unwrap();
         for _ in 0..50 {
-            harness
-                .planner
-                .handle_shared(harness.now, &stored, &first_plan, &harness.index);
+            harness.share_plan(&stored, &first_plan);
         }
-        harness
-            .planner
-            .handle_cancelled(harness.now, stored.attempt);
+        harness.planner.release_booking(harness.now, stored.attempt);
         harness.advance_time(Duration::from_secs(3));
         for worker in 0..3 {
             harness.send_report(worker, Duration::from_millis(300), &WorkerReport::default());
@@ -87,13 +83,8 @@ fn report_clears_the_ssd_backlog_of_cancelled_attempts() {
 fn unclaimed_bookings_expire() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
     let request = harness.create_request(1, 16_000);
-    harness
-        .planner
-        .plan(harness.now, &request, &harness.index)
-        .result
-        .unwrap();
+    harness.propose_plan(&request).unwrap();
     harness.plan_document(2, 16_000).unwrap();
-    assert!(harness.planner.poll_timeout().is_some());
     harness.advance_time(Duration::from_millis(1100));
     assert_eq!(
         harness.planner.get_booking_count(),
@@ -140,9 +131,7 @@ fn standby_books_a_shared_plan_like_its_author_and_only_once() {
     let request = author.create_request(1, 200_000);
     let plan = author.plan(&request).unwrap();
     for _ in 0..2 {
-        standby
-            .planner
-            .handle_shared(standby.now, &request, &plan, &standby.index);
+        standby.share_plan(&request, &plan);
     }
     for worker in 0..6 {
         let (actual, expected) = (standby.get_summary(worker), author.get_summary(worker));
@@ -238,8 +227,8 @@ fn missed_budgets_are_counted_and_widen_the_margin() {
 #[test]
 fn unusable_and_switching_workers_get_no_work_until_they_return() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 3, 1);
-    harness.planner.set_usability(harness.now, 0, 0.0);
-    harness.planner.set_switching(harness.now, 1, true);
+    (harness.workers).degrade_worker(0, Severity::Unusable, String::new());
+    harness.update_state(1, |state| state.is_switching = true);
     let mut request = harness.create_request(1, 52_000);
     harness.store_blocks(0, &request, 0..100, Tier::Dram);
     harness.store_blocks(1, &request, 0..50, Tier::Dram);
@@ -247,10 +236,10 @@ fn unusable_and_switching_workers_get_no_work_until_they_return() {
     assert_eq!((plan.prefill.len(), plan.prefill[0].worker), (1, get_id(2)));
     assert_eq!(list_first_sources(&plan.prefill[0]), [(0..50, 1)]);
 
-    harness.planner.set_usability(harness.now, 0, 1.0);
-    harness.planner.set_role(harness.now, 1, Role::Decode);
-    harness.planner.set_switching(harness.now, 1, false);
-    assert!(harness.planner.fleet[0].usability.get_weight() < 0.1);
+    harness.workers.restore_worker(harness.now, 0);
+    harness.update_state(1, |state| state.role = Role::Decode);
+    harness.update_state(1, |state| state.is_switching = false);
+    assert!(harness.workers[0].get_weight(harness.now.as_secs_f64()) < 0.1);
     harness.advance_time(Duration::from_secs(10));
     harness.send_report(0, Duration::ZERO, &WorkerReport::default());
     request.excluded_workers = vec![get_id(2), get_id(3)];
@@ -292,20 +281,9 @@ fn calendar_delays_a_transfer_only_within_its_slack() {
 #[test]
 fn suspended_draining_and_removed_workers_get_no_work() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 4, 1);
-    harness.planner.set_suspended(harness.now, 0, true);
+    harness.update_state(0, |state| state.suspension = Some(Suspension::Silent));
     harness.planner.remove_worker(1);
-    let load = WorkerLoad {
-        is_draining: true,
-        ..WorkerLoad::default()
-    };
-    harness.send_report(
-        2,
-        Duration::ZERO,
-        &WorkerReport {
-            load,
-            ..WorkerReport::default()
-        },
-    );
+    harness.update_state(2, |state| state.is_draining = true);
     for document in 0..5 {
         assert_eq!(
             harness.plan_document(document, 20_000).unwrap().prefill[0].worker,
@@ -317,7 +295,7 @@ fn suspended_draining_and_removed_workers_get_no_work() {
         ..harness.create_request(8, 20_000)
     };
     assert_eq!(harness.plan(&request), Err(RefusalReason::Unavailable));
-    harness.planner.set_suspended(harness.now, 3, true);
+    harness.update_state(3, |state| state.suspension = Some(Suspension::Silent));
     assert_eq!(
         harness.plan_document(9, 20_000),
         Err(RefusalReason::Unavailable)

@@ -20,6 +20,8 @@ use kvfleet_protocol::{
 use super::Planner;
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
+use crate::replication::Pool;
+use crate::workers::{Severity, Suspension, WorkerState, WorkerTable};
 
 const LIMITS: OutputLimits = OutputLimits {
     max_tokens: 2048,
@@ -43,6 +45,8 @@ struct WorkerSummary {
 struct Harness {
     planner: Planner,
     index: BlockIndex,
+    workers: WorkerTable,
+    pool: Pool,
     now: Timestamp,
     request_count: u64,
     prefill_tokens_per_second: f64,
@@ -71,6 +75,8 @@ impl Harness {
         let mut harness = Self {
             planner: Planner::new(config, 1),
             index: BlockIndex::default(),
+            workers: WorkerTable::default(),
+            pool: Pool::new(config, 2),
             now: Timestamp::ZERO + Duration::from_secs(100),
             request_count: 0,
             prefill_tokens_per_second: config
@@ -90,9 +96,23 @@ impl Harness {
             } else {
                 Role::Decode
             };
-            self.index.add_worker(worker);
-            self.planner
-                .add_worker(self.now, worker, get_id(worker), role, &profile);
+            self.add_worker(role, &profile);
+        }
+    }
+
+    fn add_worker(&mut self, role: Role, profile: &kvfleet_protocol::WorkerProfile) {
+        let id = get_id(self.workers.get_count() as WorkerIndex);
+        let worker = self.workers.insert(id, role);
+        self.index.add_worker(worker);
+        self.planner.add_worker(self.now, worker, id, role, profile);
+        self.pool.add_worker(self.now, worker, id, profile);
+        self.update_state(worker, |state| state.suspension = None);
+    }
+
+    fn update_state(&mut self, worker: WorkerIndex, change: impl FnOnce(&mut WorkerState)) {
+        self.workers.update_state(worker, change);
+        while let Some(worker) = self.workers.poll_change() {
+            (self.planner).apply_state(self.now, worker, &self.workers[worker]);
         }
     }
 
@@ -145,9 +165,24 @@ impl Harness {
         self.index.apply_event(worker, &event);
     }
 
+    /// Returns a plan that no gateway has admitted.
+    fn propose_plan(&mut self, request: &PlanRequest) -> Result<Arc<Plan>, RefusalReason> {
+        let (workers, pool) = (&mut self.workers, &mut self.pool);
+        (self
+            .planner
+            .plan(self.now, request, &self.index, workers, pool))
+        .result
+    }
+
+    fn share_plan(&mut self, request: &PlanRequest, plan: &Plan) {
+        let (workers, pool) = (&mut self.workers, &mut self.pool);
+        (self.planner).handle_shared(self.now, request, plan, &self.index, workers, pool);
+    }
+
     fn plan(&mut self, request: &PlanRequest) -> Result<Arc<Plan>, RefusalReason> {
-        let plan = self.planner.plan(self.now, request, &self.index).result?;
-        self.planner.handle_admitted(self.now, request.attempt);
+        let plan = self.propose_plan(request)?;
+        self.planner.handle_admitted(request.attempt);
+        self.pool.handle_admitted(self.now, request.attempt);
         assert_valid_plan(request, &plan);
         Ok(plan)
     }
@@ -163,7 +198,7 @@ impl Harness {
 
     fn advance_time(&mut self, duration: Duration) {
         self.now += duration;
-        self.planner.handle_timeout(self.now, &self.index);
+        self.planner.remove_expired_bookings(self.now);
     }
 
     fn send_report(&mut self, worker: WorkerIndex, age: Duration, report: &WorkerReport) {

@@ -1,0 +1,75 @@
+//! What a scheduler keeps of one worker's process and reports, besides its state in the table.
+
+use std::sync::Arc;
+
+use kvfleet_model::ModelConfig;
+use kvfleet_protocol::{NodeInfo, Role, RoleStatus, Timestamp, WorkerProfile, WorkerReport};
+
+use super::report_stream::ReportStream;
+use crate::telemetry::{USAGE_WINDOW, UsageMeter};
+
+pub(super) struct Session {
+    pub name: Arc<str>,
+    pub incarnation: u64,
+    /// As last reported.
+    pub role_status: RoleStatus,
+    pub stream: ReportStream,
+    /// Present from the first report on.
+    pub meter: Option<UsageMeter>,
+    /// The start of the current window of `meter`, or the time of the connection.
+    pub metered_at: Timestamp,
+    /// The most tokens of one request that its DRAM and its decode memory can hold.
+    dram_tokens: u64,
+    decode_memory_tokens: u64,
+}
+
+impl Session {
+    pub fn new(now: Timestamp, peer: &NodeInfo) -> Self {
+        Self {
+            name: peer.name.as_str().into(),
+            incarnation: peer.incarnation,
+            role_status: RoleStatus::from_fixed_role(peer.role),
+            stream: ReportStream::default(),
+            meter: None,
+            metered_at: now,
+            dram_tokens: 0,
+            decode_memory_tokens: 0,
+        }
+    }
+
+    /// `report` is the first of a stream.
+    pub fn set_profile(
+        &mut self,
+        now: Timestamp,
+        model: &ModelConfig,
+        profile: &WorkerProfile,
+        report: &WorkerReport,
+    ) {
+        let block_count = profile.dram_bytes / model.get_block_bytes();
+        // The tokens after the last full block take no DRAM.
+        self.dram_tokens = (block_count + 1).saturating_mul(model.block_tokens.into()) - 1;
+        self.decode_memory_tokens = profile.decode_memory_tokens;
+        let role = report.role.as_deref().unwrap_or(&self.role_status).role;
+        self.meter = Some(UsageMeter::new(role, profile, report));
+        self.metered_at = now;
+    }
+
+    pub fn get_max_context_tokens(&self) -> u32 {
+        let token_count = match self.role_status.role {
+            Role::Prefill => self.dram_tokens,
+            Role::Decode => self.dram_tokens.min(self.decode_memory_tokens),
+            Role::Auto | Role::Gateway | Role::Scheduler => 0,
+        };
+        token_count.try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Returns the blocks that prefill read from SSDs, if `report` ends a window of the meter.
+    pub fn record_usage(&mut self, now: Timestamp, report: &WorkerReport) -> u32 {
+        let elapsed = now - self.metered_at;
+        let Some(meter) = self.meter.as_mut().filter(|_| elapsed >= USAGE_WINDOW) else {
+            return 0;
+        };
+        (self.metered_at, meter.role) = (now, self.role_status.role);
+        meter.end_window(elapsed, report) * u32::from(meter.role == Role::Prefill)
+    }
+}

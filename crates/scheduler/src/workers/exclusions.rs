@@ -1,0 +1,55 @@
+//! The workers that gateways do not reach, as plan requests list them.
+//!
+//! No plan uses the blocks of a worker that no gateway reaches, as with a wrong `--advertise`. No
+//! fetch fails, so health measurement sees nothing, and only these lists keep new homes off it.
+
+use std::time::Duration;
+
+use kvfleet_protocol::{NodeId, Timestamp};
+use rustc_hash::FxHashMap;
+
+/// A worker is unreachable once every plan request has excluded it for this long. Without plan
+/// requests, that evidence expires after the same time.
+const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A gateway that excludes this share of the fleet or more is itself at fault.
+const MAX_EXCLUDED_SHARE: f64 = 0.25;
+
+#[derive(Default)]
+pub(super) struct Exclusions {
+    /// That of the last request. Most requests repeat it.
+    list: Vec<NodeId>,
+    /// The gateway of the last request is not at fault.
+    is_trusted: bool,
+    /// For each worker in `list`, since when every request has excluded it. It is `Timestamp::MAX`
+    /// if only faulty gateways have.
+    excluded_since: FxHashMap<NodeId, Timestamp>,
+    /// The last request of a gateway that is not at fault.
+    last_request_at: Timestamp,
+}
+
+impl Exclusions {
+    pub fn record_request(&mut self, now: Timestamp, excluded: &[NodeId], worker_count: usize) {
+        let is_trusted = (excluded.len() as f64) < MAX_EXCLUDED_SHARE * worker_count as f64;
+        let mut start = Timestamp::MAX;
+        if is_trusted {
+            (start, self.last_request_at) = (now, now);
+        }
+        if std::mem::replace(&mut self.is_trusted, is_trusted) != is_trusted
+            || self.list != excluded
+        {
+            excluded.clone_into(&mut self.list);
+            let get_start = |id| (self.excluded_since.get(id)).map_or(start, |&old| start.min(old));
+            self.excluded_since = excluded.iter().map(|id| (*id, get_start(id))).collect();
+        }
+    }
+
+    pub fn contains(&self, worker: NodeId) -> bool {
+        self.excluded_since.contains_key(&worker)
+    }
+
+    pub fn is_unreachable(&self, now: Timestamp, worker: NodeId) -> bool {
+        now - self.last_request_at < EXCLUSION_TIMEOUT
+            && (self.excluded_since.get(&worker))
+                .is_some_and(|&since| self.last_request_at - since >= EXCLUSION_TIMEOUT)
+    }
+}
