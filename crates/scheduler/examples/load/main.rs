@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use gateway::{FakeGateway, Samples};
+use gateway::{FakeGateway, PLAN_TIMEOUT, Samples};
 use kvfleet_admin::AdminClient;
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{NodeInfo, Role};
@@ -29,6 +29,8 @@ use rustc_hash::FxHashMap;
 use worker::{FakeWorker, Inbox};
 
 const GATEWAY_COUNT: usize = 4;
+/// The rated requests per second of one default worker.
+const RATED_WORKER_RATE: f64 = 3.0;
 const LOST_WORKER_COUNT: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -40,7 +42,7 @@ struct Args {
     kvfleet: PathBuf,
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u16).range(200..=20_000))]
     workers: u16,
-    /// Plan requests per second
+    /// New requests per second. Above 3 for each worker, the workers become faster to match
     #[arg(long, default_value_t = 3000.0)]
     rate: f64,
     /// Stored or removed chains of 117 blocks per second
@@ -198,6 +200,8 @@ impl Target {
         let Samples {
             mut latencies,
             refusal_count,
+            admission_count,
+            late_count,
         } = std::mem::take(&mut *self.samples.lock().unwrap());
         let (after, cpu_after) = (self.read_metrics().await?, self.read_cpu_seconds()?);
         ensure!(!latencies.is_empty(), "the scheduler answered no request");
@@ -224,11 +228,12 @@ impl Target {
         };
         println!(
             "{name} ({seconds:.1} s)\n  \
-             per second: {:.0} admitted, {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
+             per second: {:.0} admitted ({:.0} after {PLAN_TIMEOUT:?}), {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
              round trip: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
              {}\n  {}\n  {}\n  \
              cores: {:.2} for decisions, {:.2} for gateways, {:.2} for the relay and index updates, {:.2} for workers; {} suspensions",
-            (latencies.len() - refusal_count) as f64 / seconds,
+            admission_count as f64 / seconds,
+            late_count as f64 / seconds,
             refusal_count as f64 / seconds,
             get_increase("reports_total") / seconds,
             get_increase("events_total") / seconds,
@@ -278,7 +283,7 @@ fn spawn_gateway(gateway: FakeGateway, seed: u64, mut connection: Connection) ->
     Ok(())
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main(worker_threads = 8)]
 async fn main() -> Result<()> {
     let args = Args::parse();
     let target = Target::start(&args)?;
@@ -292,6 +297,7 @@ async fn main() -> Result<()> {
     target.wait_until("the scheduler listens", |_| true).await?;
 
     let started_at = Instant::now();
+    let speedup = (args.rate / (RATED_WORKER_RATE * f64::from(args.workers))).max(1.0);
     let (mut inboxes, mut tasks) = (FxHashMap::default(), Vec::new());
     for (port, extents) in (1..).zip(extents) {
         let role = if port % 5 < 2 {
@@ -304,6 +310,7 @@ async fn main() -> Result<()> {
         inboxes.insert(node.id, inbox.clone());
         let worker = FakeWorker::new(
             role,
+            worker::create_profile(speedup),
             extents,
             Duration::from_millis(args.report_interval_ms),
             args.event_rate / f64::from(args.workers),

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use kvfleet_model::{HardwareProfile, ModelConfig};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, INITIAL_SNAPSHOT_BLOCKS, MAX_FRAME_BYTES, Message, OutputLimits,
-    PingEcho, QueuedPrefill, Role, Tier, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, FetchSample, FetchStep, INITIAL_SNAPSHOT_BLOCKS, MAX_FRAME_BYTES,
+    Message, NodeId, OutputLimits, PingEcho, PoolOrder, QueuedPrefill, Role, Tier, WorkerCounters,
+    WorkerLoad, WorkerProfile, WorkerReport,
 };
 use kvfleet_transport::Connection;
 use tokio::time::{Interval, MissedTickBehavior};
@@ -17,6 +18,8 @@ use crate::documents::Extent;
 
 const CHURN_CHAIN_BLOCKS: u32 = 117;
 const CHURN_CHAIN_COUNT: usize = 8;
+/// The share of fetches that a retransmission delays.
+const SLOW_FETCH_SHARE: f64 = 0.001;
 pub const LIMITS: OutputLimits = OutputLimits {
     max_tokens: 2048,
     min_tokens: 0,
@@ -39,8 +42,30 @@ pub struct Job {
 #[derive(Default)]
 pub struct Inbox {
     pub jobs: Vec<Job>,
+    pub fetches: Vec<FetchSample>,
     /// Makes the worker skip a sequence number, to which the scheduler answers with `Resync`.
     pub should_lose_report: bool,
+}
+
+impl Inbox {
+    pub fn add_fetches(&mut self, steps: &[FetchStep]) {
+        for step in steps {
+            if let Some(&source) = step.sources.first() {
+                self.add_fetch(source, step.blocks.len() as u64);
+            }
+        }
+    }
+
+    fn add_fetch(&mut self, source: NodeId, block_count: u64) {
+        let delay = Duration::from_millis(if rand::random_bool(SLOW_FETCH_SHARE) {
+            210
+        } else {
+            1
+        });
+        let byte_count = block_count * ModelConfig::default().get_block_bytes();
+        let duration = delay + Duration::from_millis(20);
+        (self.fetches).push(FetchSample::new(source, byte_count, duration, delay, false));
+    }
 }
 
 pub struct FakeWorker {
@@ -64,22 +89,20 @@ pub struct FakeWorker {
     advanced_to: Instant,
 }
 
-fn create_profile() -> WorkerProfile {
-    let (hardware, model) = (HardwareProfile::default(), ModelConfig::default());
-    let scale = f64::from(model.bytes_per_token) / f64::from(hardware.full_bytes_per_token);
-    WorkerProfile {
-        dram_bytes: (hardware.dram_capacity.0 as f64 * scale) as u64,
-        ssd_bytes: (hardware.ssd_capacity.0 as f64 * scale) as u64,
-        decode_memory_tokens: hardware.decode_memory_tokens,
-        prefill_tokens_per_second: hardware.prefill_tokens_per_second,
-        prefill_context_tokens: 0,
-        decode_step_base: hardware.decode_step_base,
-        decode_step_seconds_per_token: hardware.decode_step_nanoseconds_per_token * 1e-9,
-        link_bytes_per_second: Some(hardware.link_rate.0 as f64 * scale),
-        ssd_read_bytes_per_second: Some(hardware.ssd_read_rate.0 as f64 * scale),
-        ssd_write_bytes_per_second: Some(hardware.ssd_write_rate.0 as f64 * scale),
-        engine: kvfleet_protocol::EngineCapabilities::SIMULATED,
+/// Returns the profile of a worker that is `speedup` times as fast as the default one.
+pub fn create_profile(speedup: f64) -> WorkerProfile {
+    let mut hardware = HardwareProfile::default();
+    hardware.prefill_tokens_per_second *= speedup;
+    hardware.decode_step_base = hardware.decode_step_base.div_f64(speedup);
+    hardware.decode_step_nanoseconds_per_token /= speedup;
+    for rate in [
+        &mut hardware.link_rate,
+        &mut hardware.ssd_read_rate,
+        &mut hardware.ssd_write_rate,
+    ] {
+        rate.0 = (rate.0 as f64 * speedup) as u64;
     }
+    hardware.scale_to(&ModelConfig::default())
 }
 
 fn create_interval(period: Duration) -> Interval {
@@ -103,6 +126,7 @@ impl Job {
 impl FakeWorker {
     pub fn new(
         role: Role,
+        profile: WorkerProfile,
         extents: Vec<Extent>,
         report_interval: Duration,
         events_per_second: f64,
@@ -110,7 +134,7 @@ impl FakeWorker {
     ) -> Self {
         Self {
             role,
-            profile: create_profile(),
+            profile,
             inbox,
             extents,
             snapshot_position: 0,
@@ -151,6 +175,12 @@ impl FakeWorker {
                     Message::ReportInterval(interval) => requested_interval = interval,
                     Message::Resync => self.sequence_number = 0,
                     Message::SnapshotCredit(block_count) => self.snapshot_credit = block_count,
+                    Message::Probe { source } => self.inbox.lock().unwrap().add_fetch(source, 24),
+                    Message::PoolOrder(order) => {
+                        if let PoolOrder::Copy { step, .. } = *order {
+                            self.inbox.lock().unwrap().add_fetches(&[step]);
+                        }
+                    }
                     _ => {}
                 },
             }
@@ -161,6 +191,7 @@ impl FakeWorker {
         let now = Instant::now();
         let mut report = WorkerReport::default();
         let inbox = std::mem::take(&mut *self.inbox.lock().unwrap());
+        report.fetches = inbox.fetches;
         for job in inbox.jobs {
             report.updates.push(job.create_reserved_update());
             let position = self.waiting.partition_point(|other| other.time <= job.time);
