@@ -215,21 +215,6 @@ fn sequence_is_admitted_only_if_a_slot_of_the_batch_frees_in_time() {
 }
 
 #[test]
-fn resumed_request_is_over_its_share_only_while_another_tenant_has_demand() {
-    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-    let report = create_batch_report(7, 5, 20, 995_000, 790_000);
-    harness.send_report(1, Duration::ZERO, &report);
-    let resumed = PlanRequest {
-        tenant: TenantId(7),
-        is_admitted: true,
-        ..harness.create_request(1, 200_000)
-    };
-    assert_eq!(harness.plan(&resumed), Err(RefusalReason::DecodeOverload));
-    harness.plan_document(2, 1000).unwrap();
-    assert_eq!(harness.plan(&resumed), Err(RefusalReason::OverFairShare));
-}
-
-#[test]
 fn sequence_is_refused_if_the_batch_would_outgrow_the_memory_during_its_answer() {
     let is_admitted = |max_tokens| {
         let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);

@@ -124,10 +124,6 @@ impl Admission {
         self.excess[resource as usize].get_overload(now, self.target) > 0.0
     }
 
-    pub fn is_sole_tenant(&self, tenant: TenantId) -> bool {
-        self.demand.is_sole_tenant(tenant)
-    }
-
     pub fn list_shed_tenants(&self, now: f64, fleet: &Fleet) -> Vec<TenantId> {
         let overloaded =
             (Resource::ALL.into_iter()).filter(|&resource| self.is_overloaded(now, resource));

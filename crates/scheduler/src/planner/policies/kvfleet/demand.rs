@@ -163,11 +163,6 @@ impl DemandTable {
         self.sum_capped_rates(resource, f64::MAX) * (-idle_windows.max(0.0)).exp()
     }
 
-    /// Returns whether no other tenant has recent demand.
-    pub fn is_sole_tenant(&self, tenant: TenantId) -> bool {
-        self.tenants.keys().all(|&other| other == tenant)
-    }
-
     /// Returns the tenants whose demand does not fit their fair share of `capacity`.
     pub fn iter_tenants_over_share(
         &self,

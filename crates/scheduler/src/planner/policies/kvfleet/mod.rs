@@ -197,11 +197,9 @@ impl KvfleetPolicy {
             return Err(RefusalReason::PrefillOverload);
         }
         if decode.safe_start_time > latest_start_time.max(decode.block_time) {
-            // `OverFairShare` ends a resumed request, which only another tenant could gain from.
-            let should_wait = request.is_resumed() && self.admission.is_sole_tenant(request.tenant);
             return Err(match decode.dominant_tenant {
-                Some(_) if !should_wait => RefusalReason::OverFairShare,
-                _ => RefusalReason::DecodeOverload,
+                Some(_) => RefusalReason::OverFairShare,
+                None => RefusalReason::DecodeOverload,
             });
         }
         if context.is_stalled() {
