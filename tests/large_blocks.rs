@@ -357,7 +357,7 @@ fn measure_small_fetches_beside_bulk_gets() {
         let cluster = &start_cluster(
             bytes_per_token,
             "--dram-capacity 2GB --ssd-capacity 0 --policy mooncake \
-             --set hardware.prefill_tokens_per_second=1e9 --set transport.prefault_tokens=1000000",
+             --set hardware.prefill_tokens_per_second=1e9",
         );
         let (is_finished, all_stored) = (
             &AtomicBool::new(false),

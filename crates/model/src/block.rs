@@ -24,6 +24,17 @@ pub fn fill_block(seed: u64, buffer: &mut [u8]) {
     }
 }
 
+/// Like [`fill_block`], for the part of a block from `offset`, which is a multiple of 8.
+pub fn fill_block_part(seed: u64, offset: usize, buffer: &mut [u8]) {
+    fill_block(
+        seed.wrapping_add(GAMMA.wrapping_mul(offset as u64 / 8)),
+        buffer,
+    );
+}
+
+/// Computes [`compute_digest`] in parts.
+pub type DigestHasher = XxHash3_64;
+
 /// Returns what the model state folds in for a block with these bytes.
 pub fn compute_digest(bytes: &[u8]) -> u64 {
     XxHash3_64::oneshot(bytes)

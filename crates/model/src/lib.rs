@@ -8,7 +8,7 @@ mod hardware;
 mod prompt;
 mod sequence;
 
-pub use block::{compute_digest, derive_digest, fill_block, mix};
+pub use block::{DigestHasher, compute_digest, derive_digest, fill_block, fill_block_part, mix};
 pub use config::{EngineKind, MAX_CONTEXT_TOKENS, ModelConfig};
 pub use hardware::{HardwareProfile, SPLIT_OVERHEAD, serialize_exact_size};
 pub use prompt::{PrefixHasher, build_prompt, derive_namespace, extend_prompt, split_blocks};

@@ -1,8 +1,11 @@
 //! Block payloads and their checksums.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
+use zeroize::Zeroizing;
 
 use crate::BlockKey;
 
@@ -17,20 +20,56 @@ pub trait Payload: Clone + Send + 'static {
     fn get_byte_count(&self, block_bytes: u64) -> u64;
 }
 
-/// Immutable bytes with the checksum that their producer computed.
+/// Immutable bytes, with the checksum or the authentication tags that their producer computed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
+    /// Ciphertext, if the block has an `encryption`.
     #[serde(rename = "b")]
     pub bytes: Bytes,
+    /// Zero for ciphertext, which therefore never passes for plaintext.
     #[serde(rename = "c")]
     pub checksum: u64,
+    #[serde(skip)]
+    pub encryption: Option<Arc<BlockEncryption>>,
+}
+
+/// What decrypts and authenticates one encrypted copy of a block.
+#[derive(PartialEq, Eq)]
+pub struct BlockEncryption {
+    pub storage_key: BlockKey,
+    /// A key of 16 bytes and a nonce base of 12, which are erased with the block.
+    pub secret: Zeroizing<[u8; 28]>,
+    /// One for each chunk.
+    pub tags: Box<[[u8; 16]]>,
+}
+
+impl std::fmt::Debug for BlockEncryption {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("BlockEncryption")
+            .finish_non_exhaustive()
+    }
 }
 
 impl Block {
     pub fn seal(key: BlockKey, bytes: Bytes) -> Self {
+        let checksum = compute_checksum(key, &bytes);
+        Self::from_plaintext(bytes, checksum)
+    }
+
+    pub fn from_plaintext(bytes: Bytes, checksum: u64) -> Self {
         Self {
-            checksum: compute_checksum(key, &bytes),
             bytes,
+            checksum,
+            encryption: None,
+        }
+    }
+
+    pub fn from_ciphertext(bytes: Bytes, encryption: Arc<BlockEncryption>) -> Self {
+        Self {
+            bytes,
+            checksum: 0,
+            encryption: Some(encryption),
         }
     }
 

@@ -21,6 +21,10 @@ pub struct SsdRead {
 }
 
 impl SsdRead {
+    pub fn get_keys(&self) -> &[BlockKey] {
+        &self.keys
+    }
+
     pub fn get_blocks(&self) -> BlockRange {
         self.extent_range.blocks.clone()
     }
@@ -47,6 +51,11 @@ pub struct SsdWrite<P> {
 }
 
 impl<P> SsdWrite<P> {
+    /// Lets a driver convert the payloads to the form that its disk holds.
+    pub fn get_payloads_mut(&mut self) -> &mut [P] {
+        &mut self.payloads
+    }
+
     pub fn get_blocks(&self) -> BlockRange {
         self.extent_range.blocks.clone()
     }

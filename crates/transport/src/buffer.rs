@@ -4,15 +4,15 @@
 //! Large buffers therefore are slots of huge-page slabs that return to the pool when dropped.
 
 use std::collections::BTreeSet;
-use std::ptr::NonNull;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock, mpsc};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use crate::region::{HUGE_PAGE_BYTES, Region, VacantRegions};
+use crate::region::{Arena, HUGE_PAGE_BYTES, Region, discard_pages, get_bytes};
 
 /// Smaller buffers come from the heap.
 pub const MIN_SLOT_BYTES: usize = 64 << 10;
@@ -29,19 +29,16 @@ struct PoolState {
     /// By slot size, the slabs with a free slot. The lowest index is used first, so that the
     /// others drain.
     available: FxHashMap<usize, BTreeSet<usize>>,
-    empty: BTreeSet<usize>,
-    mapped_bytes: usize,
-    retained_bytes: usize,
-    /// Used without the pool's lock, because its system calls are slow.
-    vacant_regions: Arc<VacantRegions>,
+    arena: Arena,
+    faulted_bytes: u64,
 }
 
 struct MappedSlab {
-    memory: Region,
+    region: Region,
     slot_bytes: usize,
-    free_offsets: Vec<usize>,
+    free_addresses: Vec<usize>,
     /// Slots in use whose pages must not be written again.
-    retired_offsets: BTreeSet<usize>,
+    retired_addresses: BTreeSet<usize>,
 }
 
 /// Private, writable bytes with unspecified contents. From 64 KiB, they are page-aligned.
@@ -52,28 +49,54 @@ enum Storage {
     Slot(Slot),
 }
 
+/// Has exclusive access to the bytes at `addresses`, like a `Box<[u8]>`.
 struct Slot {
     pool: BufferPool,
     slab_index: usize,
-    offset: usize,
-    bytes: NonNull<[u8]>,
+    addresses: Range<usize>,
 }
 
-// SAFETY: a slot has exclusive access to its bytes, like a `Box<[u8]>`.
-unsafe impl Send for Slot {}
+/// A thread that gives retired slots new pages, so that their next owners take no fault.
+static PAGE_REPLACER: LazyLock<mpsc::Sender<Buffer>> = LazyLock::new(|| {
+    let (sender, retired_buffers) = mpsc::channel::<Buffer>();
+    std::thread::spawn(move || {
+        for mut buffer in retired_buffers {
+            match discard_pages(buffer.as_mut()) {
+                Ok(()) => touch_pages(buffer.as_mut(), get_page_bytes()),
+                // The slot stays out of use.
+                Err(_) => std::mem::forget(buffer),
+            }
+        }
+    });
+    sender
+});
 
 impl BufferPool {
     /// Returns a pool that keeps unused memory for as long as its total is within `retained_bytes`.
     pub fn new(retained_bytes: usize) -> Self {
         Self(Arc::new(Mutex::new(PoolState {
-            retained_bytes,
+            arena: Arena::new(retained_bytes),
             ..Default::default()
         })))
     }
 
-    /// Returns the bytes of all slabs, in use or not.
+    /// Returns the bytes that the pool holds, in use or not.
     pub fn get_mapped_bytes(&self) -> usize {
-        self.0.lock().mapped_bytes
+        self.0.lock().arena.committed_bytes
+    }
+
+    /// Returns the total size of the slabs for which no resident memory was free.
+    pub fn get_faulted_bytes(&self) -> u64 {
+        self.0.lock().faulted_bytes
+    }
+
+    /// Adds at least `byte_count` bytes of resident memory, for buffers of any size.
+    pub fn prefault_memory(&self, byte_count: usize) {
+        let length = byte_count.next_multiple_of(HUGE_PAGE_BYTES);
+        let region = self.0.lock().arena.take_vacant_region(length);
+        // SAFETY: the region is mapped, and nothing else refers to it until it is returned.
+        touch_pages(unsafe { &mut *get_bytes(&region) }, get_page_bytes());
+        self.0.lock().arena.return_resident_region(region);
     }
 
     pub fn allocate(&self, length: usize) -> Buffer {
@@ -83,25 +106,12 @@ impl BufferPool {
         let granularity = ((1 << length.ilog2()) / WASTE_DIVISOR).max(get_page_bytes());
         let slot_bytes = length.next_multiple_of(granularity);
         let mut state = self.0.lock();
-        let (slab_index, offset) = loop {
-            if let Some(slot) = state.take_slot(slot_bytes) {
-                break slot;
-            }
-            let regions = state.vacant_regions.clone();
-            let slab = MutexGuard::unlocked(&mut state, || MappedSlab::new(slot_bytes, &regions));
-            state.add_slab(slab);
-        };
-        let start = state.slabs[slab_index]
-            .memory
-            .get_start()
-            .wrapping_add(offset);
-        let start = NonNull::new(start).expect("a mapping is not null");
+        let (slab_index, address) = state.take_slot(slot_bytes);
         Self::release_excess(state);
         Buffer(Storage::Slot(Slot {
             pool: self.clone(),
             slab_index,
-            offset,
-            bytes: NonNull::slice_from_raw_parts(start, length),
+            addresses: address..address + length,
         }))
     }
 
@@ -136,40 +146,23 @@ impl BufferPool {
     /// instead of reusing them. After an aborted zero-copy send they may still be queued in the
     /// reader's socket, which must never see the bytes of their next owner.
     pub fn retire_pages(&self, bytes: &[u8]) {
+        let address = bytes.as_ptr().addr();
         for (_, slab) in &mut self.0.lock().slabs {
-            let offset = bytes
-                .as_ptr()
-                .addr()
-                .wrapping_sub(slab.memory.get_start().addr());
-            if offset < slab.memory.length {
-                slab.retired_offsets
-                    .insert(offset - offset % slab.slot_bytes);
+            if slab.region.contains(&address) {
+                let offset = (address - slab.region.start) % slab.slot_bytes;
+                slab.retired_addresses.insert(address - offset);
                 return;
             }
         }
     }
 
     fn release_excess(mut state: MutexGuard<'_, PoolState>) {
-        let mut excess = Vec::new();
-        while state.mapped_bytes > state.retained_bytes
-            && let Some(slab_index) = state.empty.pop_last()
-        {
-            let slab = state.slabs.remove(slab_index);
-            state
-                .available
-                .entry(slab.slot_bytes)
-                .or_default()
-                .remove(&slab_index);
-            state.mapped_bytes -= slab.memory.length;
-            excess.push(slab);
-        }
-        if !excess.is_empty() {
-            let regions = state.vacant_regions.clone();
-            drop(state);
-            for slab in excess {
-                // SAFETY: the slab is empty, so no slot refers to it.
-                unsafe { regions.return_region(slab.memory) };
-            }
+        while let Some(region) = state.arena.take_excess_region() {
+            // SAFETY: the region is mapped, and nothing else refers to it until it is returned.
+            let bytes = unsafe { &mut *get_bytes(&region) };
+            // Pages that stay resident are merely reused later.
+            let _ = MutexGuard::unlocked(&mut state, || discard_pages(bytes));
+            state.arena.return_vacant_region(region);
         }
     }
 }
@@ -198,74 +191,73 @@ fn get_page_bytes() -> usize {
 }
 
 impl PoolState {
-    fn add_slab(&mut self, slab: MappedSlab) {
-        self.mapped_bytes += slab.memory.length;
-        let available = self.available.entry(slab.slot_bytes).or_default();
-        let slab_index = self.slabs.insert(slab);
-        available.insert(slab_index);
-        self.empty.insert(slab_index);
-    }
-
-    /// Returns a slab's index and an offset in it.
-    fn take_slot(&mut self, slot_bytes: usize) -> Option<(usize, usize)> {
-        let available = self.available.get_mut(&slot_bytes)?;
-        let slab_index = *available.first()?;
-        let free_offsets = &mut self.slabs[slab_index].free_offsets;
-        let offset = free_offsets
-            .pop()
-            .expect("an available slab has a free slot");
-        if free_offsets.is_empty() {
+    /// Returns a slab's index and the address of a slot in it.
+    fn take_slot(&mut self, slot_bytes: usize) -> (usize, usize) {
+        let available = self.available.entry(slot_bytes).or_default();
+        let slab_index = available.first().copied().unwrap_or_else(|| {
+            let length = select_slab_length(slot_bytes);
+            let region = self.arena.take_resident_region(length).unwrap_or_else(|| {
+                self.faulted_bytes += length as u64;
+                self.arena.take_vacant_region(length)
+            });
+            let slab_index = self.slabs.insert(MappedSlab::new(region, slot_bytes));
+            available.insert(slab_index);
+            slab_index
+        });
+        let free_addresses = &mut self.slabs[slab_index].free_addresses;
+        let address = (free_addresses.pop()).expect("an available slab has a free slot");
+        if free_addresses.is_empty() {
             available.remove(&slab_index);
         }
-        self.empty.remove(&slab_index);
-        Some((slab_index, offset))
+        (slab_index, address)
     }
 }
 
+fn select_slab_length(slot_bytes: usize) -> usize {
+    (1..)
+        .map(|slot_count| (slot_count * slot_bytes).next_multiple_of(HUGE_PAGE_BYTES))
+        .find(|length| length % slot_bytes <= length / WASTE_DIVISOR)
+        .expect("the waste is below one slot, so a long enough slab exists")
+}
+
 impl MappedSlab {
-    fn new(slot_bytes: usize, regions: &VacantRegions) -> Self {
-        let length = (1..)
-            .map(|slot_count| (slot_count * slot_bytes).next_multiple_of(HUGE_PAGE_BYTES))
-            .find(|length| length % slot_bytes <= length / WASTE_DIVISOR)
-            .expect("the waste is below one slot, so a long enough slab exists");
+    fn new(region: Region, slot_bytes: usize) -> Self {
+        let indexes = (0..region.len() / slot_bytes).rev();
         Self {
-            memory: regions.take_region(length),
-            retired_offsets: BTreeSet::new(),
+            free_addresses: (indexes.map(|index| region.start + index * slot_bytes)).collect(),
+            region,
             slot_bytes,
-            free_offsets: (0..length / slot_bytes)
-                .rev()
-                .map(|index| index * slot_bytes)
-                .collect(),
+            retired_addresses: BTreeSet::new(),
         }
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        let mut state = self.pool.0.lock();
+        let address = self.addresses.start;
+        let mut guard = self.pool.0.lock();
+        let state = &mut *guard;
         let slab = &mut state.slabs[self.slab_index];
-        if slab.retired_offsets.remove(&self.offset) {
-            // SAFETY: the range is this slot, to which no reference remains.
-            let result = unsafe {
-                slab.memory
-                    .discard_pages(self.offset..self.offset + slab.slot_bytes)
+        if slab.retired_addresses.remove(&address) {
+            let whole_slot = Slot {
+                pool: self.pool.clone(),
+                slab_index: self.slab_index,
+                addresses: address..address + slab.slot_bytes,
             };
-            if result.is_err() {
-                // The slot stays out of use.
-                return;
-            }
+            drop(guard);
+            (PAGE_REPLACER.send(Buffer(Storage::Slot(whole_slot)))).expect("the thread never ends");
+            return;
         }
-        slab.free_offsets.push(self.offset);
-        let slot_bytes = slab.slot_bytes;
-        if slab.free_offsets.len() == slab.memory.length / slot_bytes {
-            state.empty.insert(self.slab_index);
+        slab.free_addresses.push(address);
+        let available = state.available.entry(slab.slot_bytes).or_default();
+        if slab.free_addresses.len() < slab.region.len() / slab.slot_bytes {
+            available.insert(self.slab_index);
+        } else {
+            available.remove(&self.slab_index);
+            let region = state.slabs.remove(self.slab_index).region;
+            state.arena.return_resident_region(region);
+            BufferPool::release_excess(guard);
         }
-        state
-            .available
-            .entry(slot_bytes)
-            .or_default()
-            .insert(self.slab_index);
-        BufferPool::release_excess(state);
     }
 }
 
@@ -284,7 +276,7 @@ impl AsRef<[u8]> for Buffer {
             Storage::Heap(bytes) => bytes,
             // SAFETY: the slab stays mapped while a slot is out, its pages are initialized, and
             // no other slot overlaps this one.
-            Storage::Slot(slot) => unsafe { slot.bytes.as_ref() },
+            Storage::Slot(slot) => unsafe { &*get_bytes(&slot.addresses) },
         }
     }
 }
@@ -294,7 +286,7 @@ impl AsMut<[u8]> for Buffer {
         match &mut self.0 {
             Storage::Heap(bytes) => bytes,
             // SAFETY: as in `as_ref`, and `self` is borrowed exclusively.
-            Storage::Slot(slot) => unsafe { slot.bytes.as_mut() },
+            Storage::Slot(slot) => unsafe { &mut *get_bytes(&slot.addresses) },
         }
     }
 }
@@ -319,11 +311,21 @@ mod tests {
     }
 
     #[test]
-    fn a_new_size_displaces_unused_slabs() {
-        let pool = BufferPool::new(4 << 20);
-        drop(pool.allocate(4 << 20));
-        let _buffer = pool.allocate(1 << 20);
-        assert_eq!(pool.get_mapped_bytes(), 2 << 20);
+    fn prefaulted_memory_serves_every_size_in_turn() {
+        const POOL_BYTES: usize = 24 << 20;
+        let pool = BufferPool::new(POOL_BYTES);
+        (0..3).for_each(|_| pool.prefault_memory(POOL_BYTES / 3));
+        let fill_pool = |length| -> Vec<_> {
+            let buffers = (0..POOL_BYTES / length).map(|_| pool.allocate(length));
+            buffers.collect()
+        };
+        for length in [64 << 10, 12 << 20, 1 << 20, POOL_BYTES] {
+            fill_pool(length);
+        }
+        assert_eq!(pool.get_faulted_bytes(), 0);
+        drop((fill_pool(1 << 20), pool.allocate(4 << 20)));
+        assert_eq!(pool.get_faulted_bytes(), 4 << 20);
+        assert_eq!(pool.get_mapped_bytes(), POOL_BYTES);
     }
 
     #[test]

@@ -14,15 +14,14 @@ use kvfleet_protocol::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
-use tokio_util::either::Either;
 use tokio_util::io::poll_read_buf;
 
-use crate::buffer::MIN_SLOT_BYTES;
 use crate::credentials::PoolGrant;
+use crate::payload::SendLimit;
 use crate::priority::yield_cpu_if_due;
+use crate::stream::Stream;
 
 /// The unit of hashing and of socket calls for large blocks: it stays in the L2 cache.
 pub(crate) const CHUNK_BYTES: usize = 512 << 10;
@@ -42,15 +41,14 @@ thread_local! {
     static SPARE_READ_BUFFER: Cell<BytesMut> = Cell::default();
 }
 
-pub(crate) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
-
 pub struct Connection {
-    stream: Stream,
+    pub(crate) stream: Stream,
     read_buffer: BytesMut,
     write_buffer: Vec<u8>,
     /// The bytes of `write_buffer` that the stream has accepted.
     write_offset: usize,
-    is_zero_copy: bool,
+    pub(crate) is_zero_copy: bool,
+    pub(crate) send_limit: Option<SendLimit>,
     pub(crate) pool_grant: Option<Box<PoolGrant>>,
 }
 
@@ -72,23 +70,18 @@ impl Connection {
             write_buffer,
             write_offset: 0,
             is_zero_copy: false,
+            send_limit: None,
             pool_grant: None,
         }
     }
 
     pub(crate) fn get_socket(&self) -> &TcpStream {
-        match &self.stream {
-            Either::Left(socket) => socket,
-            Either::Right(tls) => tls.get_ref().0,
-        }
+        self.stream.get_socket()
     }
 
     /// Makes the current runtime poll the socket, instead of the one that accepted it.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
-        let socket = match &mut self.stream {
-            Either::Left(socket) => socket,
-            Either::Right(tls) => tls.get_mut().0,
-        };
+        let socket = self.stream.get_socket_mut();
         *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
         Ok(())
     }
@@ -114,7 +107,7 @@ impl Connection {
     /// Reads what a plain socket already holds, without waiting for the event loop to report it.
     pub(crate) fn read_available(&mut self) -> io::Result<()> {
         self.reserve_read_buffer();
-        if let Either::Left(socket) = &self.stream {
+        if let Stream::Plain(socket) = &self.stream {
             match SockRef::from(socket).recv(self.read_buffer.spare_capacity_mut()) {
                 // SAFETY: `recv` has initialized this many bytes of the spare capacity.
                 Ok(byte_count) => unsafe { self.read_buffer.advance_mut(byte_count) },
@@ -143,20 +136,18 @@ impl Connection {
         }
     }
 
-    /// Fills `destination`. Large reads go from the socket straight into it.
-    pub(crate) async fn read_exact(&mut self, mut destination: &mut [u8]) -> io::Result<()> {
-        yield_cpu_if_due();
-        loop {
-            let buffered_bytes = self.read_buffer.len().min(destination.len());
-            let (head, rest) = destination.split_at_mut(buffered_bytes);
-            self.read_buffer.copy_to_slice(head);
-            destination = rest;
-            match destination.len() {
-                0 => return Ok(()),
-                1..MIN_DIRECT_BYTES => poll_fn(|context| self.poll_fill(context)).await?,
-                _ => return self.stream.read_exact(destination).await.map(drop),
+    /// Like `read`. A large read goes from the stream straight into `destination`.
+    pub(crate) async fn read_bytes(&mut self, destination: &mut [u8]) -> io::Result<usize> {
+        if self.read_buffer.is_empty() {
+            if destination.len() >= MIN_DIRECT_BYTES {
+                return self.stream.read(destination).await;
             }
+            poll_fn(|context| self.poll_fill(context)).await?;
         }
+        let byte_count = self.read_buffer.len().min(destination.len());
+        self.read_buffer
+            .copy_to_slice(&mut destination[..byte_count]);
+        Ok(byte_count)
     }
 
     /// Reads and drops `byte_count` bytes.
@@ -271,39 +262,25 @@ impl Connection {
         self.write_buffer.extend_from_slice(bytes);
     }
 
-    /// Allows sends that reference the sender's memory, unless the stream uses TLS.
-    pub fn set_zero_copy(&mut self, is_enabled: bool) {
-        self.is_zero_copy = is_enabled && matches!(self.stream, Either::Left(_));
-    }
-
-    /// Only pooled buffers qualify, because only their pages can be retired after an abort.
-    pub(crate) fn can_splice<'a>(&self, mut slices: impl Iterator<Item = &'a [u8]>) -> bool {
-        self.is_zero_copy && slices.all(|slice| slice.len() >= MIN_SLOT_BYTES)
-    }
-
-    /// Writes what is queued and then `slices`, which more bytes must follow. If
-    /// [`Self::can_splice`], the kernel reads `slices` until the peer has.
-    pub(crate) async fn write_payload(&mut self, slices: &[&[u8]]) -> io::Result<()> {
-        if self.can_splice(slices.iter().copied()) {
-            while self.get_queued_byte_count() > 0 {
-                let (socket, bytes) = (self.get_socket(), &self.write_buffer[self.write_offset..]);
-                let send = || {
-                    SockRef::from(socket)
-                        .send_with_flags(bytes, libc::MSG_MORE | libc::MSG_NOSIGNAL)
-                };
-                self.write_offset += socket.async_io(tokio::io::Interest::WRITABLE, send).await?;
-            }
-            let mut parts: Vec<_> = slices.iter().map(|slice| IoSlice::new(slice)).collect();
-            let mut remaining = &mut parts[..];
-            crate::splice::splice_slices(self.get_socket(), &mut remaining).await?;
-            let refused: Vec<&[u8]> = remaining.iter().map(|slice| &**slice).collect();
-            return self.write_slices(&refused).await;
+    /// Like [`Self::flush`], but the kernel holds the last packet for the bytes that must follow.
+    pub(crate) async fn flush_corked(&mut self) -> io::Result<()> {
+        let Stream::Plain(socket) = &self.stream else {
+            self.stream.set_corked(true);
+            let result = self.flush().await;
+            self.stream.set_corked(false);
+            return result;
+        };
+        while self.get_queued_byte_count() > 0 {
+            let bytes = &self.write_buffer[self.write_offset..];
+            let flags = libc::MSG_MORE | libc::MSG_NOSIGNAL;
+            let send = || SockRef::from(socket).send_with_flags(bytes, flags);
+            self.write_offset += socket.async_io(tokio::io::Interest::WRITABLE, send).await?;
         }
-        self.write_slices(slices).await
+        Ok(())
     }
 
     /// Writes what is queued and then `slices`. Small slices are only queued.
-    async fn write_slices(&mut self, slices: &[&[u8]]) -> io::Result<()> {
+    pub(crate) async fn write_slices(&mut self, slices: &[IoSlice<'_>]) -> io::Result<()> {
         if slices.iter().all(|slice| slice.len() < MIN_DIRECT_BYTES) {
             self.write_buffer
                 .reserve(slices.iter().map(|slice| slice.len() + 8).sum());
@@ -313,16 +290,12 @@ impl Connection {
             }
             return Ok(());
         }
-        let queued = &self.write_buffer[self.write_offset..];
-        let parts = [&queued].into_iter().chain(slices);
-        let mut parts: Vec<_> = parts.map(|slice| IoSlice::new(slice)).collect();
+        let queued = IoSlice::new(&self.write_buffer[self.write_offset..]);
+        let mut parts = [&[queued], slices].concat();
         let mut remaining = &mut parts[..];
         while !remaining.is_empty() {
             yield_cpu_if_due();
-            let byte_count = match &mut self.stream {
-                Either::Left(socket) => socket.write_vectored(remaining).await?,
-                Either::Right(tls) => tls.write_vectored(remaining).await?,
-            };
+            let byte_count = self.stream.as_writer().write_vectored(remaining).await?;
             IoSlice::advance_slices(&mut remaining, byte_count);
         }
         self.write_buffer.clear();
@@ -343,7 +316,7 @@ impl Connection {
         while self.get_queued_byte_count() > 0 {
             let bytes = &self.write_buffer[self.write_offset..];
             // A new socket is writable before the event loop has reported it.
-            if let Either::Left(socket) = &self.stream {
+            if let Stream::Plain(socket) = &self.stream {
                 match SockRef::from(socket).send_with_flags(bytes, libc::MSG_NOSIGNAL) {
                     Ok(byte_count) => {
                         self.write_offset += byte_count;
@@ -353,12 +326,13 @@ impl Connection {
                     Err(error) => return Poll::Ready(Err(error)),
                 }
             }
-            self.write_offset += ready!(Pin::new(&mut self.stream).poll_write(context, bytes))?;
+            self.write_offset +=
+                ready!(Pin::new(self.stream.as_writer()).poll_write(context, bytes))?;
         }
         self.write_buffer.clear();
         self.write_buffer.shrink_to(RETAINED_WRITE_BYTES);
         self.write_offset = 0;
-        Pin::new(&mut self.stream).poll_flush(context)
+        Pin::new(self.stream.as_writer()).poll_flush(context)
     }
 
     /// Cancel safe.
@@ -370,7 +344,7 @@ impl Connection {
     /// would reset the connection, which discards output that is still in flight.
     pub(crate) async fn close(&mut self) -> io::Result<()> {
         self.flush().await?;
-        self.stream.shutdown().await?;
+        self.stream.as_writer().shutdown().await?;
         while poll_fn(|context| self.poll_fill(context)).await.is_ok() {
             self.read_buffer.clear();
         }

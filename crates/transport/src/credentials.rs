@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use kvfleet_config::{ApiKey, SecurityConfig};
+use kvfleet_config::{ApiKey, Encryption, SecurityConfig};
 use subtle::ConstantTimeEq;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -17,19 +17,23 @@ pub(crate) struct Credentials {
     pub acceptor: Option<TlsAcceptor>,
     pub connector: Option<TlsConnector>,
     pub api_keys: Vec<ApiKey>,
+    pub encryption: Encryption,
 }
 
 pub(crate) type CurrentCredentials = watch::Receiver<Credentials>;
 
 impl Credentials {
-    pub fn load(security: &SecurityConfig) -> Result<Self> {
+    pub fn load(security: &SecurityConfig, encryption: Encryption) -> Result<Self> {
         let directory = security.certificate_directory.as_deref();
-        let server_config = directory.map(tls::load_node_server_config).transpose()?;
+        let server_config = directory
+            .map(|directory| tls::load_node_server_config(directory, encryption))
+            .transpose()?;
         let client_config = directory.map(tls::load_node_client_config).transpose()?;
         Ok(Self {
             acceptor: server_config.map(|config| Arc::new(config).into()),
             connector: client_config.map(|config| Arc::new(config).into()),
             api_keys: security.api_keys.clone(),
+            encryption,
         })
     }
 }

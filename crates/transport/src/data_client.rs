@@ -10,8 +10,12 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::buffer::BufferPool;
 use crate::connection::{Connection, FETCH_REQUEST_TIMEOUT, POOL_REQUEST_TIMEOUT};
 use crate::handshake::{Connector, HandshakeRequest};
+
+/// The memory that stays allocated for the ciphertext of puts, if they have needed that much.
+const RETAINED_CIPHERTEXT_BYTES: usize = 64 << 20;
 
 struct IdleConnection {
     peer: NodeId,
@@ -26,6 +30,7 @@ pub struct DataClient {
     handshake: HandshakeRequest,
     max_idle_connections: usize,
     is_zero_copy: bool,
+    ciphertext_pool: BufferPool,
     /// Oldest first.
     idle: Mutex<VecDeque<IdleConnection>>,
 }
@@ -41,6 +46,7 @@ impl DataClient {
             handshake,
             max_idle_connections,
             is_zero_copy: false,
+            ciphertext_pool: BufferPool::new(RETAINED_CIPHERTEXT_BYTES),
             idle: Mutex::default(),
         }
     }
@@ -85,7 +91,9 @@ impl DataClient {
             connection.set_zero_copy(self.is_zero_copy);
             let exchange = async {
                 connection.queue_frame(request)?;
-                connection.write_values(keys, values).await?;
+                let _ciphertext = connection
+                    .write_values(keys, values, &self.ciphertext_pool)
+                    .await?;
                 connection.flush().await?;
                 if is_new {
                     connection.read_handshake_response().await?;
@@ -102,6 +110,9 @@ impl DataClient {
 
     /// Keeps a connection whose request was answered in full.
     pub fn release(&self, peer: NodeId, mut connection: Connection) {
+        if connection.stream.is_near_key_limit() {
+            return;
+        }
         connection.release_read_buffer();
         let mut idle = self.idle.lock();
         let evicted = (idle.len() >= self.max_idle_connections).then(|| idle.pop_front());

@@ -85,7 +85,10 @@ impl Endpoint {
             _ => select_scheduler_addresses(config, &flag_addresses),
         };
         let (address_sender, scheduler_addresses) = watch::channel(select_schedulers(config)?);
-        let (credential_sender, credentials) = watch::channel(Credentials::load(&config.security)?);
+        // A reload cannot change it, because it decides how blocks are stored.
+        let encryption = config.transport.encryption;
+        let (credential_sender, credentials) =
+            watch::channel(Credentials::load(&config.security, encryption)?);
         let connector = Connector::for_node(credentials.clone(), address.ip());
         let listener =
             bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -130,7 +133,7 @@ impl Endpoint {
         options.reloader.add_hook(move |config| {
             let (addresses, credentials) = (
                 select_schedulers(config)?,
-                Credentials::load(&config.security)?,
+                Credentials::load(&config.security, encryption)?,
             );
             let (address_sender, credential_sender) =
                 (address_sender.clone(), credential_sender.clone());

@@ -14,11 +14,12 @@ use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, watch};
-use tokio_util::either::Either;
 
 use crate::connection::Connection;
 use crate::credentials::{Credentials, CurrentCredentials, PoolGrant, find_tenant};
+use crate::record_socket::RecordSocket;
 use crate::socket::connect_socket;
+use crate::stream::{Stream, list_protocols};
 use crate::tls;
 
 /// The frame limit before the peer is authenticated.
@@ -136,19 +137,27 @@ impl Connector {
             socket.set_zero_linger()?;
         }
         let mut connection = Connection::new(match tls {
-            None => Either::Left(socket),
+            None => Stream::Plain(socket),
             Some(tls) => {
                 let name = tls::get_node_server_name();
                 socket.writable().await?;
                 socket.take_error()?.map_or(Ok(()), Err)?;
-                let stream = Box::pin(tls.connect(name, socket)).await.map_err(|error| {
+                let socket = RecordSocket::new(socket);
+                let stream = Box::pin(match handshake {
+                    HandshakeRequest::Fetch { .. } | HandshakeRequest::Pool { .. } => {
+                        let protocols = list_protocols(self.credentials.borrow().encryption);
+                        tls.with_alpn(protocols).connect(name, socket)
+                    }
+                    _ => tls.connect(name, socket),
+                });
+                let stream = stream.await.map_err(|error| {
                     let message = format!(
                         "TLS handshake failed (the peer must use certificates of the same \
                          authority): {error}"
                     );
                     io::Error::new(error.kind(), message)
                 })?;
-                Either::Right(Box::new(stream.into()))
+                Stream::from_tls(stream.into())?
             }
         });
         connection.queue_frame(handshake)?;
@@ -235,12 +244,12 @@ impl Acceptor {
         let mut credentials = self.credentials.clone();
         let tls = credentials.borrow_and_update().acceptor.clone();
         let (stream, is_member) = match tls {
-            None => (Either::Left(socket), true),
+            None => (Stream::Plain(socket), true),
             Some(tls) => {
-                let stream = Box::pin(tls.accept(socket)).await?;
+                let stream = Box::pin(tls.accept(RecordSocket::new(socket))).await?;
                 let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
                 let is_member = certificates.first().is_some_and(tls::has_node_name);
-                (Either::Right(Box::new(stream.into())), is_member)
+                (Stream::from_tls(stream.into())?, is_member)
             }
         };
         let mut connection = Connection::new(stream);

@@ -3,31 +3,41 @@
 //! A node has one [`Endpoint`] and one listen port. The handshake of each connection states its
 //! kind: control messages, fetch streams between workers, or a pool client's requests.
 
+mod block_memory;
 mod buffer;
 mod certificates;
+mod cipher;
 mod connection;
 mod control;
 mod credentials;
 mod data_client;
 mod dialer;
+mod direct_tls;
+mod encrypted_run;
 mod endpoint;
 mod fetch;
 mod handshake;
 mod listener;
 mod mesh;
 mod metrics;
+mod payload;
 mod pool_query;
 mod priority;
+mod record_socket;
 mod region;
 mod run;
 mod scheduler_list;
+mod scratch;
 mod socket;
 mod splice;
+mod stream;
 mod timestamp;
 mod tls;
 
+pub use block_memory::BlockMemory;
 pub use buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};
 pub use certificates::write_certificates;
+pub use cipher::PlaintextReader;
 pub use connection::Connection;
 pub use credentials::find_tenant;
 pub use data_client::DataClient;
@@ -38,7 +48,7 @@ pub use listener::DataConnection;
 pub use mesh::{FetchMesh, IncomingFetch, OutgoingFetch};
 pub use pool_query::{PendingPoolQuery, derive_requested_chain};
 pub use priority::{MAX_INTERACTIVE_BYTES, deprioritize_current_thread};
-pub use run::{ReceivedChecksum, count_leading};
+pub use run::count_leading;
 pub use socket::bind_listener;
 pub use timestamp::{ReceiveClock, enable_receive_timestamps};
 pub use tls::{create_provider, load_https_config};

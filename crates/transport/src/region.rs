@@ -1,87 +1,140 @@
 //! Address space for slabs, reserved in large mappings that last as long as their pool.
 //!
 //! `mmap` and `munmap` lock the whole address space, and then wait for the page faults of each
-//! mapping that they change. With a call for each slab, a worker that is filling its DRAM would
-//! stall its own control thread (journal/first-touch.md).
+//! mapping that they change. With a call for each slab, a worker would stall its own control
+//! thread (journal/first-touch.md).
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
-use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use memmap2::{Advice, MmapOptions, MmapRaw};
 
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
-const MAPPING_BYTES: usize = 1 << 30;
+const MIN_MAPPING_BYTES: usize = 1 << 30;
 
-/// A part of a mapping that overlaps no other region.
-pub(crate) struct Region {
-    mapping: Arc<MmapRaw>,
-    offset: usize,
-    pub length: usize,
-}
+/// The addresses of whole huge pages in one mapping. Regions never overlap.
+pub(crate) type Region = Range<usize>;
 
-impl Region {
-    pub fn get_start(&self) -> *mut u8 {
-        self.mapping.as_mut_ptr().wrapping_add(self.offset)
-    }
-
-    /// Returns the pages of `range` to the kernel. The next access gets new ones.
-    ///
-    /// # Safety
-    ///
-    /// No reference to those bytes may exist.
-    pub unsafe fn discard_pages(&self, range: Range<usize>) -> std::io::Result<()> {
-        // SAFETY: the caller guarantees that nothing observes the change.
-        unsafe {
-            self.mapping.unchecked_advise_range(
-                UncheckedAdvice::DontNeed,
-                self.offset + range.start,
-                range.len(),
-            )
-        }
-    }
-}
-
-/// Regions without pages, by length.
+/// Unused regions. Adjacent ones are merged, so that memory can pass between slab sizes.
 #[derive(Default)]
-pub(crate) struct VacantRegions(Mutex<FxHashMap<usize, Vec<Region>>>);
+struct FreeRegions {
+    ends_by_start: BTreeMap<usize, usize>,
+    lengths_and_starts: BTreeSet<(usize, usize)>,
+}
 
-impl VacantRegions {
-    /// `length` is a multiple of the huge page size, so Linux aligns the mapping to huge pages.
-    pub fn take_region(&self, length: usize) -> Region {
-        let mut regions_by_length = self.0.lock();
-        let regions = regions_by_length.entry(length).or_default();
-        if regions.is_empty() {
-            let region_count = MAPPING_BYTES.div_ceil(length);
-            // The unadvised tail keeps the kernel from merging this mapping with the previous one,
-            // which would wait for the page faults of that.
-            let mapping = MmapOptions::new()
-                .len(region_count * length + HUGE_PAGE_BYTES)
-                .no_reserve_swap()
-                .map_anon();
-            let mapping = mapping.unwrap_or_else(|error| {
-                panic!("cannot map {region_count} x {length} bytes for blocks: {error}")
-            });
-            // Fails only on kernels without transparent huge pages.
-            let _ = mapping.advise_range(Advice::HugePage, 0, region_count * length);
-            let mapping = Arc::new(MmapRaw::from(mapping));
-            let create_region = |index| Region {
-                mapping: mapping.clone(),
-                offset: index * length,
-                length,
-            };
-            regions.extend((0..region_count).rev().map(create_region));
+impl FreeRegions {
+    fn insert_region(&mut self, mut region: Region) {
+        if let Some((&start, &end)) = self.ends_by_start.range(..region.start).next_back()
+            && end == region.start
+        {
+            region.start = self.remove_region(start).start;
         }
-        regions.pop().expect("a mapping has at least one region")
+        if self.ends_by_start.contains_key(&region.end) {
+            region.end = self.remove_region(region.end).end;
+        }
+        self.ends_by_start.insert(region.start, region.end);
+        self.lengths_and_starts.insert((region.len(), region.start));
     }
 
-    /// # Safety
-    ///
-    /// No reference to the region's bytes may exist.
-    pub unsafe fn return_region(&self, region: Region) {
-        // SAFETY: the caller guarantees it. Pages that stay resident are merely reused later.
-        let _ = unsafe { region.discard_pages(0..region.length) };
-        self.0.lock().entry(region.length).or_default().push(region);
+    fn remove_region(&mut self, start: usize) -> Region {
+        let end = (self.ends_by_start.remove(&start)).expect("a free region begins at `start`");
+        self.lengths_and_starts.remove(&(end - start, start));
+        start..end
     }
+
+    /// Takes at most `max_length` bytes from the smallest region that has `min_length`.
+    fn take_region(&mut self, min_length: usize, max_length: usize) -> Option<Region> {
+        let &(length, start) = self.lengths_and_starts.range((min_length, 0)..).next()?;
+        let end = self.remove_region(start).end;
+        if length > max_length {
+            self.insert_region(start + max_length..end);
+        }
+        Some(start..start + length.min(max_length))
+    }
+}
+
+/// Hands out regions, and prefers those whose pages are resident.
+#[derive(Default)]
+pub(crate) struct Arena {
+    mappings: Vec<MmapRaw>,
+    resident: FreeRegions,
+    vacant: FreeRegions,
+    /// The bytes of the regions that are in use or in `resident`.
+    pub committed_bytes: usize,
+    /// Free regions stay resident while `committed_bytes` is within this.
+    retained_bytes: usize,
+}
+
+impl Arena {
+    pub fn new(retained_bytes: usize) -> Self {
+        Self {
+            retained_bytes: retained_bytes.next_multiple_of(HUGE_PAGE_BYTES),
+            ..Self::default()
+        }
+    }
+
+    pub fn take_resident_region(&mut self, length: usize) -> Option<Region> {
+        self.resident.take_region(length, length)
+    }
+
+    /// `length` is a multiple of the huge page size, so Linux aligns the mappings to huge pages.
+    pub fn take_vacant_region(&mut self, length: usize) -> Region {
+        self.committed_bytes += length;
+        loop {
+            if let Some(region) = self.vacant.take_region(length, length) {
+                return region;
+            }
+            let missing_bytes = self.retained_bytes.saturating_sub(self.committed_bytes);
+            self.add_mapping((length + missing_bytes).max(MIN_MAPPING_BYTES));
+        }
+    }
+
+    fn add_mapping(&mut self, length: usize) {
+        // The unadvised tail keeps the kernel from merging this mapping with the previous one,
+        // which would wait for the page faults of that. It also keeps their regions apart.
+        let mapping = MmapOptions::new()
+            .len(length + HUGE_PAGE_BYTES)
+            .no_reserve_swap()
+            .map_anon()
+            .unwrap_or_else(|error| panic!("cannot map {length} bytes for blocks: {error}"));
+        // Fails only on kernels without transparent huge pages.
+        let _ = mapping.advise_range(Advice::HugePage, 0, length);
+        let mapping = MmapRaw::from(mapping);
+        let start = mapping.as_mut_ptr().expose_provenance();
+        self.vacant.insert_region(start..start + length);
+        self.mappings.push(mapping);
+    }
+
+    pub fn return_resident_region(&mut self, region: Region) {
+        self.resident.insert_region(region);
+    }
+
+    /// Takes free memory beyond the retained amount, smallest fragment first. The caller discards
+    /// its pages and passes it to [`Self::return_vacant_region`].
+    pub fn take_excess_region(&mut self) -> Option<Region> {
+        let excess_bytes = self.committed_bytes.saturating_sub(self.retained_bytes);
+        if excess_bytes == 0 {
+            return None;
+        }
+        let region = self.resident.take_region(0, excess_bytes)?;
+        self.committed_bytes -= region.len();
+        Some(region)
+    }
+
+    pub fn return_vacant_region(&mut self, region: Region) {
+        self.vacant.insert_region(region);
+    }
+}
+
+/// Returns the bytes at `addresses`, which lie in a region.
+pub(crate) fn get_bytes(addresses: &Range<usize>) -> *mut [u8] {
+    let start = std::ptr::with_exposed_provenance_mut(addresses.start);
+    std::ptr::slice_from_raw_parts_mut(start, addresses.len())
+}
+
+/// Returns the whole pages of `bytes` to the kernel. The next access gets new ones.
+pub(crate) fn discard_pages(bytes: &mut [u8]) -> std::io::Result<()> {
+    let advice = rustix::mm::Advice::LinuxDontNeed;
+    // SAFETY: for anonymous memory this equals writing zeros, which the reference allows.
+    Ok(unsafe { rustix::mm::madvise(bytes.as_mut_ptr().cast(), bytes.len(), advice) }?)
 }

@@ -1,25 +1,29 @@
 //! Runs of blocks on a connection: the bytes of all blocks, then a checksum for each.
 //!
 //! The checksums come last so that both sides can hash each chunk while it is in the CPU's cache.
+//! With per-block encryption, the large blocks of a run follow as [`crate::encrypted_run`] describes.
 
 use std::io;
 
 use kvfleet_protocol::{Block, BlockKey, ChecksumHasher, FetchReply, ReplyFrame, compute_checksum};
 use serde::de::IgnoredAny;
 
+use crate::block_memory::BlockMemory;
 use crate::buffer::{BufferPool, touch_huge_pages};
+use crate::cipher::{PlaintextReader, encrypt_segments};
 use crate::connection::{CHUNK_BYTES, Connection};
+use crate::payload::PayloadKind;
 
 /// A confirmation has no fields. A later version may add some.
 const MAX_CONFIRMATION_BYTES: usize = 1024;
 
 /// The checksum of a received block.
 #[derive(Clone, Copy)]
-pub struct ReceivedChecksum {
+struct ReceivedChecksum {
     /// What the sender stated.
-    pub value: u64,
+    value: u64,
     /// Whether the received bytes and the expected key have that checksum.
-    pub is_valid: bool,
+    is_valid: bool,
 }
 
 /// Computes a value's checksum from its chunks. A value of one chunk avoids the setup of a
@@ -59,7 +63,12 @@ impl Connection {
     /// Returns whether the kernel would send `reply` from the blocks' own memory. They must then
     /// stay unchanged until [`Self::read_confirmation`], or else be retired from their pool.
     pub fn needs_confirmation(&self, reply: &FetchReply<Block>) -> bool {
-        matches!(reply, FetchReply::Blocks { blocks, .. } if self.can_splice(blocks.iter().map(|block| &block.bytes[..])))
+        let FetchReply::Blocks { blocks, .. } = reply else {
+            return false;
+        };
+        let mut lengths = blocks.iter().map(|block| block.bytes.len());
+        self.can_splice_plaintext(lengths.clone())
+            || (self.is_zero_copy && lengths.any(|length| self.is_encrypted_length(length)))
     }
 
     /// Waits until the reader has read the oldest run that needs confirmation. Cancel safe.
@@ -98,25 +107,72 @@ impl Connection {
             needs_confirmation,
             elapsed,
         })?;
-        let slices: Vec<&[u8]> = blocks.iter().map(|block| &block.bytes[..]).collect();
-        self.write_payload(&slices).await?;
-        blocks
-            .iter()
-            .for_each(|block| self.queue_bytes(&block.checksum.to_le_bytes()));
+        let (encrypted, plaintext): (Vec<_>, Vec<_>) =
+            (blocks.iter()).partition(|block| self.is_encrypted_length(block.bytes.len()));
+        match plaintext.iter().any(|block| block.encryption.is_some()) {
+            true => self.write_decrypted_blocks(&plaintext).await?,
+            false => self.write_plaintext_blocks(&plaintext).await?,
+        }
+        self.write_encrypted_blocks(&encrypted).await
+    }
+
+    async fn write_plaintext_blocks(&mut self, blocks: &[&Block]) -> io::Result<()> {
+        let slices: Vec<_> = blocks.iter().map(|block| &block.bytes[..]).collect();
+        self.write_payload(&slices, PayloadKind::Plaintext).await?;
+        (blocks.iter()).for_each(|block| self.queue_bytes(&block.checksum.to_le_bytes()));
         Ok(())
     }
 
-    /// Writes a run of `values`, each a list of segments, and seals each for its key. The checksums
-    /// stay queued until the next flush. A value that changes before the peer has read it fails
-    /// its checksum.
-    pub async fn write_values(&mut self, keys: &[BlockKey], values: &[&[&[u8]]]) -> io::Result<()> {
+    /// Writes stored blocks for a reader that did not negotiate per-block encryption.
+    async fn write_decrypted_blocks(&mut self, blocks: &[&Block]) -> io::Result<()> {
+        let mut checksums = Vec::with_capacity(blocks.len());
+        for block in blocks {
+            let mut reader = PlaintextReader::new(block, 0..block.bytes.len());
+            let mut hasher = ChecksumHasher::default();
+            while let Some(chunk) = reader.read_chunk() {
+                hasher.update(chunk);
+                self.write_payload(&[chunk], PayloadKind::Plaintext).await?;
+            }
+            let checksum = (block.encryption.as_ref()).map_or(block.checksum, |encryption| {
+                hasher.finish(encryption.storage_key)
+            });
+            checksums.push(checksum.to_le_bytes());
+        }
+        self.queue_bytes(checksums.as_flattened());
+        Ok(())
+    }
+
+    /// Writes a run of `values`, each a list of segments, and seals each for its key. Its last bytes
+    /// may stay queued until the next flush. The values, and the returned ciphertext from
+    /// `ciphertext_pool`, must stay unchanged until the peer has read the run, or it rejects them.
+    pub(crate) async fn write_values(
+        &mut self,
+        keys: &[BlockKey],
+        values: &[&[&[u8]]],
+        ciphertext_pool: &BufferPool,
+    ) -> io::Result<Vec<Block>> {
+        let (mut plaintext, mut encrypted) = (Vec::new(), Vec::new());
+        for (&key, &segments) in keys.iter().zip(values) {
+            match self.is_encrypted_length(segments.iter().map(|segment| segment.len()).sum()) {
+                true => encrypted.push(encrypt_segments(key, segments, ciphertext_pool)),
+                false => plaintext.push((key, segments)),
+            }
+        }
+        self.write_plaintext_values(&plaintext).await?;
+        self.write_encrypted_blocks(&Vec::from_iter(&encrypted))
+            .await?;
+        Ok(encrypted)
+    }
+
+    async fn write_plaintext_values(&mut self, values: &[(BlockKey, &[&[u8]])]) -> io::Result<()> {
         let mut checksums = Vec::with_capacity(values.len());
         let (mut hashed_chunks, mut hashed_bytes) = (Vec::new(), 0);
-        for (&key, &segments) in keys.iter().zip(values) {
+        for &(key, segments) in values {
             let mut hasher = ValueHasher::new(key, segments.iter().map(|segment| segment.len()));
             for chunk in (segments.iter()).flat_map(|segment| segment.chunks(CHUNK_BYTES)) {
                 if hashed_bytes + chunk.len() > CHUNK_BYTES {
-                    self.write_payload(&hashed_chunks).await?;
+                    self.write_payload(&hashed_chunks, PayloadKind::Plaintext)
+                        .await?;
                     hashed_chunks.clear();
                     hashed_bytes = 0;
                 }
@@ -126,64 +182,110 @@ impl Connection {
             }
             checksums.push(hasher.finish().to_le_bytes());
         }
-        if !hashed_chunks.is_empty() {
-            self.write_payload(&hashed_chunks).await?;
-        }
+        self.write_payload(&hashed_chunks, PayloadKind::Plaintext)
+            .await?;
         self.queue_bytes(checksums.as_flattened());
         Ok(())
     }
 
-    /// Reads a run into private buffers. Returns its blocks, and the offset of the first that fails
-    /// its checksum.
+    /// Reads a run into private buffers. Returns its blocks in the stored form, and the offset of the
+    /// first that fails its checksum or its tags. `on_progress` gets the size of each read of payload.
     pub async fn read_blocks(
         &mut self,
         keys: &[BlockKey],
         lengths: &[u32],
-        pool: &BufferPool,
-        on_progress: impl FnMut(),
+        memory: &BlockMemory,
+        mut on_progress: impl FnMut(usize),
     ) -> io::Result<(Vec<Block>, Option<usize>)> {
-        let mut buffers = pool.allocate_run(lengths);
-        let destinations = buffers.as_chunks_mut::<1>().0;
-        let checksums = self.read_run(keys, destinations, on_progress).await?;
-        let invalid_offset = checksums.iter().position(|checksum| !checksum.is_valid);
-        let blocks = (buffers.into_iter().zip(checksums)).map(|(buffer, checksum)| Block {
-            bytes: buffer.freeze(),
-            checksum: checksum.value,
-        });
+        let (offsets, plaintext_lengths): (Vec<_>, Vec<u32>) = (lengths.iter().enumerate())
+            .filter(|&(_, &length)| !self.is_encrypted_length(length as usize))
+            .unzip();
+        let mut buffers = memory.plaintext.allocate_run(&plaintext_lengths);
+        let destinations = offsets
+            .iter()
+            .map(|&offset| keys[offset])
+            .zip(buffers.chunks_mut(1));
+        let checksums = self
+            .read_plaintext_run(destinations.collect(), &mut on_progress)
+            .await?;
+        let mut received = Vec::with_capacity(lengths.len());
+        for ((offset, buffer), checksum) in offsets.into_iter().zip(buffers).zip(checksums) {
+            let block = Block::from_plaintext(buffer.freeze(), checksum.value);
+            received.push((
+                offset,
+                memory.encrypt_block(keys[offset], block),
+                checksum.is_valid,
+            ));
+        }
+        for announced in self.read_announcements(keys, lengths).await? {
+            let pool = memory
+                .ciphertext
+                .as_ref()
+                .ok_or(io::ErrorKind::Unsupported)?;
+            let offset = announced.offset;
+            let (block, is_valid) = self
+                .read_encrypted_block(announced, pool, &mut on_progress)
+                .await?;
+            received.push((offset, block, is_valid));
+        }
+        received.sort_by_key(|&(offset, ..)| offset);
+        let invalid_offset = received.iter().position(|(.., is_valid)| !is_valid);
+        let blocks = received.into_iter().map(|(_, block, _)| block);
         Ok((blocks.collect(), invalid_offset))
     }
 
-    pub async fn discard_run(&mut self, lengths: &[u32]) -> io::Result<()> {
-        self.discard(
-            lengths
-                .iter()
-                .map(|&length| length as usize + size_of::<u64>())
-                .sum(),
-        )
-        .await
-    }
-
-    /// Reads a run into `destinations`, each a list of segments with its block's exact length, and
-    /// checks each whole block against its key. Calls `on_progress` after each chunk of a large block.
-    pub async fn read_run<S: AsMut<[u8]>>(
+    /// Reads a run into `destinations`, each a list of segments with its value's exact length.
+    /// Returns whether each is the whole, unchanged value of its key.
+    pub async fn read_values<S: AsMut<[u8]>>(
         &mut self,
         keys: &[BlockKey],
+        lengths: &[u32],
         destinations: &mut [impl AsMut<[S]>],
-        mut on_progress: impl FnMut(),
+    ) -> io::Result<Vec<bool>> {
+        let (offsets, plaintext): (Vec<_>, Vec<_>) = (destinations.iter_mut().enumerate())
+            .filter(|&(offset, _)| !self.is_encrypted_length(lengths[offset] as usize))
+            .map(|(offset, destination)| (offset, (keys[offset], destination.as_mut())))
+            .unzip();
+        let checksums = self.read_plaintext_run(plaintext, &mut |_| {}).await?;
+        let mut is_valid = vec![false; lengths.len()];
+        for (offset, checksum) in offsets.into_iter().zip(checksums) {
+            is_valid[offset] = checksum.is_valid;
+        }
+        for block in self.read_announcements(keys, lengths).await? {
+            let segments = destinations[block.offset].as_mut();
+            is_valid[block.offset] = self.read_decrypted_value(&block, segments).await?;
+        }
+        Ok(is_valid)
+    }
+
+    pub async fn discard_run(&mut self, lengths: &[u32]) -> io::Result<()> {
+        let plaintext_bytes = (lengths.iter().map(|&length| length as usize))
+            .filter(|&length| !self.is_encrypted_length(length))
+            .map(|length| length + size_of::<u64>())
+            .sum();
+        self.discard(plaintext_bytes).await?;
+        let keys = vec![BlockKey([0; 16]); lengths.len()];
+        for block in self.read_announcements(&keys, lengths).await? {
+            self.read_decrypted_value(&block, &mut [[]]).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_plaintext_run<S: AsMut<[u8]>>(
+        &mut self,
+        destinations: Vec<(BlockKey, &mut [S])>,
+        on_progress: &mut impl FnMut(usize),
     ) -> io::Result<Vec<ReceivedChecksum>> {
         let mut computed = Vec::with_capacity(destinations.len());
-        for (&key, destination) in keys.iter().zip(destinations) {
-            let segments = destination.as_mut();
+        for (key, segments) in destinations {
             let lengths = segments.iter_mut().map(|segment| segment.as_mut().len());
             let mut hasher = ValueHasher::new(key, lengths);
             for segment in segments {
                 for chunk in segment.as_mut().chunks_mut(CHUNK_BYTES) {
                     touch_huge_pages(chunk);
-                    self.read_exact(chunk).await?;
+                    self.read_payload(chunk, PayloadKind::Plaintext, on_progress)
+                        .await?;
                     hasher.update(chunk);
-                    if hasher.streaming.is_some() {
-                        on_progress();
-                    }
                 }
             }
             computed.push(hasher.finish());

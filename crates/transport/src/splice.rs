@@ -29,20 +29,23 @@ fn take_pipe() -> io::Result<(PipeReader, PipeWriter)> {
     Ok(pipe)
 }
 
-/// Sends `slices` and advances them. More bytes must follow, because the last segment is held
-/// back. What the kernel refuses to splice, for lack of pipes or permission, stays in `slices`.
+/// Sends `slices` and advances them. If `is_corked`, the last packet waits for more bytes. What the
+/// kernel refuses to splice, for lack of pipes or permission, stays in `slices`.
 pub(crate) async fn splice_slices(
     socket: &TcpStream,
     slices: &mut &mut [IoSlice<'_>],
+    is_corked: bool,
 ) -> io::Result<()> {
     let Ok((reader, writer)) = take_pipe() else {
         return Ok(());
     };
-    let flags = SpliceFFlags::SPLICE_F_NONBLOCK | SpliceFFlags::SPLICE_F_MORE;
     while !slices.is_empty()
-        && let Ok(mut piped_bytes @ 1..) = vmsplice(&writer, slices, flags)
+        && let Ok(mut piped_bytes @ 1..) =
+            vmsplice(&writer, slices, SpliceFFlags::SPLICE_F_NONBLOCK)
     {
         IoSlice::advance_slices(slices, piped_bytes);
+        let mut flags = SpliceFFlags::SPLICE_F_NONBLOCK;
+        flags.set(SpliceFFlags::SPLICE_F_MORE, is_corked || !slices.is_empty());
         while piped_bytes > 0 {
             yield_cpu_if_due();
             let send = || Ok(splice(&reader, None, socket, None, piped_bytes, flags)?);

@@ -4,12 +4,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use kvfleet_config::Encryption;
 use rustls::client::{WantsClientCert, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{CipherSuite, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+
+use crate::stream::list_protocols;
 
 /// The name in the certificate that all nodes present. Membership is the identity, so nodes can
 /// change addresses.
@@ -91,19 +94,31 @@ pub fn load_https_config(certificate_directory: &Path) -> Result<ServerConfig> {
 
 /// A client may omit its certificate, because pool clients have API keys instead. The handshake
 /// then refuses every other purpose.
-pub(crate) fn load_node_server_config(directory: &Path) -> Result<ServerConfig> {
+pub(crate) fn load_node_server_config(
+    directory: &Path,
+    encryption: Encryption,
+) -> Result<ServerConfig> {
     let roots = Arc::new(load_roots(directory)?);
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, create_provider())
         .allow_unauthenticated()
         .build()?;
-    ServerConfig::builder_with_provider(create_provider())
+    let mut config = ServerConfig::builder_with_provider(create_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(
             load_certificates(directory, NODE_FILE_STEM)?,
             load_private_key(directory, NODE_FILE_STEM)?,
         )
-        .with_context(|| describe_invalid_pair(directory, NODE_FILE_STEM))
+        .with_context(|| describe_invalid_pair(directory, NODE_FILE_STEM))?;
+    config.alpn_protocols = list_protocols(encryption);
+    config.enable_secret_extraction = true;
+    Ok(config)
+}
+
+/// Lets [`crate::direct_tls`] take over a connection.
+fn enable_secret_extraction(mut config: ClientConfig) -> ClientConfig {
+    config.enable_secret_extraction = true;
+    config
 }
 
 fn create_client_builder(directory: &Path) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
@@ -118,10 +133,13 @@ pub(crate) fn load_node_client_config(directory: &Path) -> Result<ClientConfig> 
             load_certificates(directory, NODE_FILE_STEM)?,
             load_private_key(directory, NODE_FILE_STEM)?,
         )
+        .map(enable_secret_extraction)
         .with_context(|| describe_invalid_pair(directory, NODE_FILE_STEM))
 }
 
 /// Reads only `ca.pem`.
 pub(crate) fn load_pool_client_config(directory: &Path) -> Result<ClientConfig> {
-    Ok(create_client_builder(directory)?.with_no_client_auth())
+    Ok(enable_secret_extraction(
+        create_client_builder(directory)?.with_no_client_auth(),
+    ))
 }

@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use common::*;
-use kvfleet_config::Config;
+use kvfleet_config::{Config, Encryption};
 use kvfleet_protocol::{Block, BlockKey, FetchReply, MAX_FRAME_BYTES, ReplyFrame, Role, Tier};
 use kvfleet_transport::{
-    BufferPool, DataClient, DataConnection, Endpoint, FetchStream, HandshakeRequest,
+    BlockMemory, DataClient, DataConnection, Endpoint, FetchStream, HandshakeRequest,
 };
 
 const KEYS: [BlockKey; 6] = [
@@ -26,6 +26,7 @@ const KEYS: [BlockKey; 6] = [
 struct Fixture {
     holder: Endpoint,
     client: DataClient,
+    memory: BlockMemory,
     connection_count: Arc<AtomicUsize>,
 }
 
@@ -62,6 +63,7 @@ impl Fixture {
         Self {
             holder,
             client,
+            memory: create_block_memory(config),
             connection_count,
         }
     }
@@ -86,12 +88,14 @@ impl Fixture {
                 let keys = &KEYS[first_index as usize..];
                 let run = stream
                     .get_connection()
-                    .read_blocks(keys, &lengths, &BufferPool::default(), || {})
+                    .read_blocks(keys, &lengths, &self.memory, |_| {})
                     .await?;
                 let valid_blocks = run.0.into_iter().take(run.1.unwrap_or(usize::MAX));
                 (first_index as usize..)
                     .zip(valid_blocks)
-                    .for_each(|(index, block)| received[index] = Some(block));
+                    .for_each(|(index, block)| {
+                        received[index] = Some(self.memory.decrypt_block(&block))
+                    });
             }
         }
         stream.finish().await;
@@ -125,16 +129,22 @@ async fn blocks_of_every_size_arrive_on_a_reused_connection() {
         .enumerate()
         .map(|(index, &length)| build_block(index, length))
         .collect();
-    let replies = vec![
-        FetchReply::Pending { hop_count: 0 },
-        build_reply(2, &blocks[2..]),
-        FetchReply::Missing(5..6),
-        build_reply(0, &blocks[..2]),
-    ];
-    let expected: Vec<_> = blocks.into_iter().map(Some).chain([None]).collect();
+    let expected: Vec<_> = blocks.iter().cloned().map(Some).chain([None]).collect();
     let (tls_config, _directory) = create_tls_config();
-    for config in [Config::default(), tls_config] {
-        let fixture = Fixture::start(&config, replies.clone(), 2).await;
+    let mut direct_tls_config = tls_config.clone();
+    direct_tls_config.transport.encryption = Encryption::Tls;
+    for config in [Config::default(), tls_config, direct_tls_config] {
+        let memory = create_block_memory(&config);
+        let blocks: Vec<_> = (KEYS.into_iter().zip(blocks.clone()))
+            .map(|(key, block)| memory.encrypt_block(key, block))
+            .collect();
+        let replies = vec![
+            FetchReply::Pending { hop_count: 0 },
+            build_reply(2, &blocks[2..]),
+            FetchReply::Missing(5..6),
+            build_reply(0, &blocks[..2]),
+        ];
+        let fixture = Fixture::start(&config, replies, 2).await;
         // The third and the fifth fetch find that the holder has closed the idle connection.
         for _ in 0..5 {
             assert!(fixture.fetch_blocks().await.unwrap() == expected);
@@ -153,11 +163,11 @@ async fn a_changed_shortened_or_misplaced_block_fails_its_checksum() {
             blocks[0].clone(),
             Block {
                 bytes: flipped_bytes.into(),
-                ..blocks[1]
+                ..blocks[1].clone()
             },
             Block {
                 bytes: blocks[2].bytes.slice(1..),
-                ..blocks[2]
+                ..blocks[2].clone()
             },
             blocks[4].clone(),
             blocks[3].clone(),

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::future::try_join_all;
-use kvfleet_config::Config;
+use kvfleet_config::{Config, Encryption};
 use kvfleet_protocol::{MAX_POOL_KEYS, MAX_POOL_VALUE_BYTES, Role};
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
@@ -47,6 +47,9 @@ pub struct Args {
     /// Use TLS, with temporary certificates
     #[arg(long)]
     tls: bool,
+    /// The value of transport.encryption
+    #[arg(long, value_enum, default_value_t, requires = "tls")]
+    encryption: Encryption,
     /// Also measure plain TCP on the same working set, over stream counts and congestion controls
     #[arg(long)]
     plain_tcp: bool,
@@ -113,6 +116,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut workload = build_workload(&args)?;
     let mut config = Config::default();
     config.transport.zero_copy = workload.zero_copy;
+    config.transport.encryption = args.encryption;
     let certificates = tempfile::tempdir()?;
     if args.tls {
         kvfleet_transport::write_certificates(

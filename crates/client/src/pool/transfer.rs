@@ -257,22 +257,22 @@ async fn get_batch(
             })
             .collect();
         let storage_keys = &keys.chain[first_index as usize..];
-        let checksums = stream
+        let validity = stream
             .get_connection()
-            .read_run(storage_keys, &mut slices, || {})
+            .read_values(storage_keys, &lengths, &mut slices)
             .await?;
         drop(slices);
-        let values = destinations.iter_mut().zip(lengths).zip(checksums);
-        for (index, ((destination, length), checksum)) in (first_index as usize..).zip(values) {
+        let values = destinations.iter_mut().zip(lengths).zip(validity);
+        for (index, ((destination, length), is_valid)) in (first_index as usize..).zip(values) {
             let (value_bytes, buffer_bytes) = (length as usize, count_bytes(destination.segments));
-            if checksum.is_valid && value_bytes > buffer_bytes {
+            if is_valid && value_bytes > buffer_bytes {
                 return Ok(Err(PoolError::BufferTooSmall {
                     index,
                     value_bytes,
                     buffer_bytes,
                 }));
             }
-            destination.length = checksum.is_valid.then_some(value_bytes);
+            destination.length = is_valid.then_some(value_bytes);
         }
     }
     stream.finish().await;
@@ -308,10 +308,7 @@ mod tests {
             let reply = FetchReply::Blocks {
                 elapsed: Duration::ZERO,
                 first_index: 0,
-                blocks: vec![Block {
-                    bytes: vec![1; 9].into(),
-                    checksum: 0,
-                }],
+                blocks: vec![Block::from_plaintext(vec![1; 9].into(), 0)],
                 tier: Tier::Dram,
             };
             tokio::spawn(async move {

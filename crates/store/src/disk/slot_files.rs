@@ -148,7 +148,8 @@ impl SlotFiles {
                     &key,
                 )| {
                     bytes.truncate(length as usize);
-                    Some(Block { bytes, checksum }).filter(|block| block.verify_checksum(key))
+                    Some(Block::from_plaintext(bytes, checksum))
+                        .filter(|block| block.verify_checksum(key))
                 },
             )
             .collect()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, NodeOptions};
 use kvfleet_protocol::{NetworkEvent, NodeId, NodeInfo, Role};
-use kvfleet_transport::{Endpoint, write_certificates};
+use kvfleet_transport::{BlockMemory, BufferPool, Endpoint, write_certificates};
 use tempfile::TempDir;
 
 /// Ends a test that hangs. No test expects to come near it.
@@ -40,6 +40,11 @@ pub fn create_tls_config() -> (Config, TempDir) {
     let mut config = Config::default();
     config.security.certificate_directory = Some(directory.path().to_owned());
     (config, directory)
+}
+
+pub fn create_block_memory(config: &Config) -> BlockMemory {
+    let ciphertext = config.encrypts_blocks().then(BufferPool::default);
+    BlockMemory::new(BufferPool::default(), ciphertext)
 }
 
 pub async fn receive_event(endpoint: &mut Endpoint) -> NetworkEvent {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::Block;
-use kvfleet_transport::BufferPool;
+use kvfleet_transport::BlockMemory;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::executors::Executors;
@@ -32,7 +32,7 @@ pub struct EngineResources<R> {
     /// Takes job results at any time and from any thread. The engine gets them in order.
     pub results: UnboundedSender<R>,
     /// The memory for the blocks that the engine produces.
-    pub buffers: BufferPool,
+    pub memory: BlockMemory,
     /// Random for each process start.
     pub seed: u64,
     pub(super) executors: Arc<Executors>,
@@ -45,11 +45,11 @@ pub(super) fn create_simulated_engine(
 ) -> (SimulatedEngine<Block>, JobRunner<SimulatedEngine<Block>>) {
     let EngineResources {
         results,
-        buffers,
+        memory,
         seed,
         executors,
     } = resources;
-    let model = Arc::new(RealBlocks::with_buffers(&config.model, buffers));
+    let model = Arc::new(RealBlocks::with_memory(&config.model, memory));
     let run_job: JobRunner<SimulatedEngine<Block>> = Box::new(move |job| {
         if !executors.has_large_blocks || job.get_byte_count() <= MAX_INLINE_JOB_BYTES {
             return Some(job.run(&*model));

@@ -96,7 +96,7 @@ async fn read_dedicated_stream(
     };
     let mut last_progress_time = Instant::now();
     let mut stream = FetchStream::open(client, source, &request, blocks).await?;
-    let mut report_progress = || {
+    let mut report_progress = |_| {
         if last_progress_time.elapsed() >= PROGRESS_INTERVAL {
             last_progress_time = Instant::now();
             node.apply_input(|worker, now| worker.handle_fetch_progress(now, fetch));
@@ -128,7 +128,7 @@ async fn read_dedicated_stream(
                 let run = stream.get_connection().read_blocks(
                     keys,
                     &lengths,
-                    &node.buffers,
+                    &node.memory,
                     &mut report_progress,
                 );
                 let (blocks, invalid_offset) = run.await?;

@@ -1,88 +1,91 @@
-//! The worker's block memory, of which a part is touched before it joins the cluster.
+//! The worker's block memory, which is resident before the worker joins the cluster.
 //!
-//! In a virtual machine whose host backs memory on demand, the first touch is about 20 times
-//! slower than a transfer, so a new worker would miss the deadlines that it accepts
-//! (journal/first-touch.md).
+//! In a virtual machine whose host backs memory on demand, the first touch of a page is about 20
+//! times slower than a transfer into it. A worker that took those faults under load would miss the
+//! deadlines that it accepts (journal/first-touch.md).
 
 use std::num::NonZeroUsize;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
+use bytesize::ByteSize;
 use kvfleet_config::Config;
-use kvfleet_transport::{BufferPool, MIN_SLOT_BYTES};
+use kvfleet_transport::{BlockMemory, BufferPool, MIN_SLOT_BYTES};
 use procfs::{Current, Meminfo};
 
-/// Unused buffers are kept while all buffers stay within the DRAM capacity plus these.
-const SPARE_BUFFER_FRACTION: f64 = 0.04;
-const SPARE_BUFFER_BYTES: usize = 32 << 20;
-/// Bounds the delay of a start.
-const PREFAULT_TIMEOUT: Duration = Duration::from_secs(20);
-/// A thread's share is at least this, and it checks the machine's memory after each such amount.
-const STEP_BYTES: usize = 64 << 20;
+/// Slabs round sizes up, so blocks need up to one part in this many beyond their capacity.
+const ROUNDING_DIVISOR: u64 = 16;
+/// The plaintext blocks on their way between encrypted DRAM and the engine or the SSD.
+const TRANSIT_BLOCK_COUNT: u64 = 12;
+/// Smaller blocks move in batches of about this size.
+const MIN_TRANSIT_BLOCK_BYTES: u64 = 16 << 20;
+/// Memory in transit is at most one part in this many of the capacity.
+const TRANSIT_DIVISOR: u64 = 8;
+/// A thread checks the machine's memory after each such amount.
+const STEP_BYTES: u64 = 64 << 20;
+/// A worker takes this much even on a machine that is short of memory.
+const MIN_RESIDENT_BYTES: u64 = 1 << 30;
 /// Prefaulting stops when less than one part in this many of the machine's memory is available.
-const AVAILABLE_MEMORY_DIVISOR: u64 = 4;
+const AVAILABLE_MEMORY_DIVISOR: u64 = 10;
 
-/// Blocks until the memory for `transport.prefault_tokens` is resident.
-pub(super) fn create_buffer_pool(config: &Config) -> BufferPool {
+/// Blocks until the memory for large blocks is resident. If the machine runs short of memory first,
+/// lowers `hardware.dram_capacity` to the resident part.
+pub(super) fn create_block_memory(config: &mut Config) -> BlockMemory {
     let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes;
-    let pool = BufferPool::new(
-        (dram_bytes as f64 * (1.0 + SPARE_BUFFER_FRACTION)) as usize + SPARE_BUFFER_BYTES,
-    );
     let block_bytes = config.model.get_block_bytes();
-    let block_count = (config.transport.prefault_tokens / u64::from(config.model.block_tokens))
-        .min(dram_bytes / block_bytes);
-    prefault_blocks(
-        &pool,
-        block_bytes as usize,
-        block_count as usize,
-        has_available_memory,
-    );
-    pool
-}
-
-/// Leaves up to `block_count` resident, unused buffers of `block_bytes` in `pool`.
-fn prefault_blocks(
-    pool: &BufferPool,
-    block_bytes: usize,
-    block_count: usize,
-    has_available_memory: fn() -> bool,
-) {
-    if block_bytes < MIN_SLOT_BYTES || block_count == 0 {
-        return;
-    }
-    let start_time = Instant::now();
-    let step_blocks = STEP_BYTES.div_ceil(block_bytes);
-    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let thread_count = core_count.min(block_count.div_ceil(step_blocks));
-    let allocate_share = |thread_index| {
-        let share = (thread_index..block_count)
-            .step_by(thread_count)
-            .enumerate();
-        let buffers = share.map_while(|(index, _)| {
-            let is_allowed = index % step_blocks != 0
-                || (start_time.elapsed() < PREFAULT_TIMEOUT && has_available_memory());
-            is_allowed.then(|| pool.allocate_resident(block_bytes))
+    let transit_bytes = TRANSIT_BLOCK_COUNT * block_bytes.max(MIN_TRANSIT_BLOCK_BYTES);
+    let transit_bytes = transit_bytes.min(dram_bytes / TRANSIT_DIVISOR);
+    let stored_bytes = dram_bytes + dram_bytes / ROUNDING_DIVISOR + 2 * MIN_TRANSIT_BLOCK_BYTES;
+    let stored = BufferPool::new(stored_bytes as usize);
+    let transit = config
+        .encrypts_blocks()
+        .then(|| BufferPool::new(transit_bytes as usize));
+    // A model at a reduced scale keeps its small blocks on the heap, and fills it slowly.
+    let is_full_scale = config.model.bytes_per_token >= config.hardware.full_bytes_per_token;
+    if is_full_scale || block_bytes >= MIN_SLOT_BYTES as u64 {
+        let start_time = Instant::now();
+        if let Some(pool) = &transit {
+            prefault_pool(pool, transit_bytes, |_| true);
+        }
+        let resident_bytes = prefault_pool(&stored, stored_bytes, |offset| {
+            offset < MIN_RESIDENT_BYTES || has_available_memory()
         });
-        buffers.collect::<Vec<_>>()
-    };
-    // All buffers are held until the end, or the threads would reuse each other's.
-    let buffers: Vec<_> = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..thread_count)
-            .map(|index| scope.spawn(move || allocate_share(index)))
-            .collect();
-        let shares = threads.into_iter().map(|thread| thread.join());
-        shares
-            .flat_map(|share| share.expect("a prefault thread panicked"))
-            .collect()
-    });
-    tracing::info!(
-        requested_bytes = block_count * block_bytes,
-        resident_bytes = buffers.len() * block_bytes,
-        elapsed = ?start_time.elapsed(),
-        "prefaulted block memory"
-    );
+        tracing::info!(resident_bytes, elapsed = ?start_time.elapsed(), "block memory is resident");
+        if resident_bytes < stored_bytes {
+            let capacity = &mut config.hardware.dram_capacity;
+            let share = resident_bytes as f64 / stored_bytes as f64;
+            *capacity = ByteSize((capacity.as_u64() as f64 * share) as u64);
+            tracing::warn!(
+                "the machine is short of memory, so hardware.dram_capacity is lowered to {capacity}"
+            );
+        }
+    }
+    match transit {
+        Some(transit) => BlockMemory::new(transit, Some(stored)),
+        None => BlockMemory::new(stored, None),
+    }
 }
 
-/// Workers that share a machine may have more capacity in total than it has memory.
+/// Makes up to `byte_count` bytes of `pool` resident on all cores, and returns how many.
+/// `is_allowed` gets the offset of each step.
+fn prefault_pool(pool: &BufferPool, byte_count: u64, is_allowed: fn(u64) -> bool) -> u64 {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let (next_offset, resident_bytes) = (AtomicU64::new(0), AtomicU64::new(0));
+    let run_steps = || {
+        while let offset = next_offset.fetch_add(STEP_BYTES, Ordering::Relaxed)
+            && offset < byte_count
+            && is_allowed(offset)
+        {
+            let step_bytes = STEP_BYTES.min(byte_count - offset);
+            pool.prefault_memory(step_bytes as usize);
+            resident_bytes.fetch_add(step_bytes, Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| (0..core_count).for_each(|_| _ = scope.spawn(run_steps)));
+    resident_bytes.into_inner()
+}
+
+/// Other programs, and other workers, may share the machine.
 fn has_available_memory() -> bool {
     Meminfo::current().is_ok_and(|memory| {
         memory.mem_available.unwrap_or(memory.mem_free)
@@ -92,18 +95,34 @@ fn has_available_memory() -> bool {
 
 #[cfg(test)]
 mod tests {
+    use kvfleet_protocol::BlockKey;
+
     use super::*;
 
     #[test]
-    fn prefaults_reusable_buffers_unless_they_are_small_or_memory_is_short() {
-        const BLOCK_BYTES: usize = 2 << 20;
-        let pool = BufferPool::new(usize::MAX);
-        prefault_blocks(&pool, MIN_SLOT_BYTES - 1, 40, || true);
-        prefault_blocks(&pool, BLOCK_BYTES, 40, || false);
-        assert_eq!(pool.get_mapped_bytes(), 0);
-        prefault_blocks(&pool, BLOCK_BYTES, 40, || true);
-        assert_eq!(pool.get_mapped_bytes(), 40 * BLOCK_BYTES);
-        let _buffers: Vec<_> = (0..40).map(|_| pool.allocate(BLOCK_BYTES)).collect();
-        assert_eq!(pool.get_mapped_bytes(), 40 * BLOCK_BYTES);
+    fn prefaulting_stops_when_memory_is_short() {
+        let pool = BufferPool::new(4 * STEP_BYTES as usize);
+        let resident_bytes = prefault_pool(&pool, 4 * STEP_BYTES, |offset| offset == 0);
+        assert_eq!(resident_bytes, STEP_BYTES);
+        assert_eq!(pool.get_mapped_bytes() as u64, STEP_BYTES);
+    }
+
+    #[test]
+    fn a_full_tier_needs_only_resident_memory() {
+        for certificate_directory in [None, Some("certificates".into())] {
+            let mut config = Config::default();
+            config.model.bytes_per_token = config.hardware.full_bytes_per_token;
+            let block_bytes = config.model.get_block_bytes();
+            config.hardware.dram_capacity = ByteSize(4 * block_bytes);
+            let has_certificates = certificate_directory.is_some();
+            config.security.certificate_directory = certificate_directory;
+            let memory = create_block_memory(&mut config);
+            let create_block =
+                |()| memory.create_block(BlockKey([0; 16]), block_bytes as usize, |_, _| {});
+            for block in [(); 4].map(create_block) {
+                assert_eq!(block.encryption.is_some(), has_certificates);
+            }
+            assert_eq!(memory.get_faulted_bytes(), 0);
+        }
     }
 }

@@ -90,6 +90,7 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
             ("evicted_blocks", "Blocks evicted from DRAM", counters.evicted_dram_blocks),
             ("ssd_evicted_blocks", "Blocks evicted from the SSD", counters.evicted_ssd_blocks),
             ("checksum_failures", "Blocks that failed their checksums", counters.checksum_failures),
+            ("buffer_pool_faulted_bytes", "Memory for large blocks that was not resident when it was needed", self.node.memory.get_faulted_bytes()),
             ("failed_fetches", "Fetches that ended early or timed out", counters.failed_fetches),
         ];
         for (name, help, value) in totals {
@@ -114,7 +115,7 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
             ("dram_pinned_bytes", "Pinned bytes in DRAM", load.dram_pinned_bytes),
             ("ssd_used_bytes", "Block bytes on the SSD", load.ssd_used_bytes),
             ("ssd_usable_bytes", "Bytes that the SSD tier can hold", load.ssd_usable_bytes),
-            ("buffer_pool_bytes", "Memory mapped for large blocks", self.node.buffers.get_mapped_bytes() as u64),
+            ("buffer_pool_bytes", "Memory mapped for large blocks", self.node.memory.get_mapped_bytes() as u64),
             ("reservations", "Attempts that hold capacity", state.reservation_count),
             ("transfers", "Fetch streams, in both directions, in progress", state.transfer_count),
             ("draining", "1 while the worker drains", load.is_draining.into()),

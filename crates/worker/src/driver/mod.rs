@@ -79,6 +79,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         file.with_context(|| format!("cannot open --audit-log {}", path.display()))
     });
     let audit_log = audit_log.transpose()?;
+    let memory = memory::create_block_memory(&mut config);
     let tiers = open_store(&config, &options)?;
     let admin = AdminServer::bind(
         node_options.admin_listen,
@@ -86,7 +87,6 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         &node_options.reloader,
     )
     .await?;
-    let buffers = memory::create_buffer_pool(&config);
     let endpoint = Endpoint::bind(&config, &node_options, options.role).await?;
     let info = endpoint.info();
     tracing::info!(name = info.name, address = %info.id, admin = %admin.get_address()?, "worker started");
@@ -98,7 +98,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         &options,
         endpoint,
         tiers,
-        buffers,
+        memory,
         audit_log,
         create_engine,
     )?;

@@ -15,7 +15,7 @@ use kvfleet_protocol::{
     Block, Clock, FetchReply, Message, NetworkEvent, RequestId, Role, Timestamp,
 };
 use kvfleet_store::{FileDisk, Store};
-use kvfleet_transport::{BufferPool, DataClient, Endpoint, FetchMesh};
+use kvfleet_transport::{BlockMemory, DataClient, Endpoint, FetchMesh};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use slotmap::SecondaryMap;
@@ -40,7 +40,7 @@ pub(super) struct Node<E: ProcessEngine> {
     has_data_directory: bool,
     audit_log: Option<File>,
     pub executors: Arc<Executors>,
-    pub buffers: BufferPool,
+    pub memory: BlockMemory,
     /// Bulk fetches have their own connections, which stay on the holders' bulk threads.
     pub bulk_fetch_client: DataClient,
     pub fetch_client: DataClient,
@@ -84,7 +84,7 @@ impl<E: ProcessEngine> Node<E> {
         options: &DriverOptions,
         endpoint: Endpoint,
         (store, disk): (Store<Block>, Option<FileDisk>),
-        buffers: BufferPool,
+        memory: BlockMemory,
         audit_log: Option<File>,
         create_engine: impl FnOnce(EngineResources<E::JobResult>) -> (E, JobRunner<E>),
     ) -> std::io::Result<Arc<Self>> {
@@ -111,7 +111,7 @@ impl<E: ProcessEngine> Node<E> {
         let (results, job_results) = mpsc::unbounded_channel();
         let (engine, run_job) = create_engine(EngineResources {
             results,
-            buffers: buffers.clone(),
+            memory: memory.clone(),
             seed,
             executors: executors.clone(),
         });
@@ -146,7 +146,7 @@ impl<E: ProcessEngine> Node<E> {
                 has_data_directory: options.data_dir.is_some(),
                 audit_log,
                 executors,
-                buffers,
+                memory,
                 bulk_fetch_client,
                 fetch_client,
                 mesh,
@@ -309,7 +309,11 @@ impl<E: ProcessEngine> Node<E> {
                 }
             }
             BlockCommand::ReadSsd(job) => self.run_ssd_read(core, job),
-            BlockCommand::WriteSsd(job) => self.spawn_ssd_job(move |node, disk| {
+            BlockCommand::WriteSsd(mut job) => self.spawn_ssd_job(move |node, disk| {
+                // The SSD tier holds plaintext, so that no key is ever saved.
+                for block in job.get_payloads_mut() {
+                    *block = node.memory.decrypt_block(block);
+                }
                 let result = disk.write(&job);
                 if let Err(error) = &result {
                     tracing::warn!(%error, "cannot write to the SSD tier");
@@ -340,7 +344,10 @@ impl<E: ProcessEngine> Node<E> {
             return core.worker.handle_ssd_read(self.clock.now(), job, blocks);
         }
         self.spawn_ssd_job(move |node, disk| {
-            let blocks = disk.read(&job.read, |length| node.buffers.allocate_resident(length));
+            let blocks = disk.read(&job.read, |length| node.memory.allocate_plaintext(length));
+            let blocks = (job.read.get_keys().iter().zip(blocks))
+                .map(|(&key, block)| node.memory.encrypt_block(key, block))
+                .collect();
             node.complete_ssd_job(move |worker, now| worker.handle_ssd_read(now, job, blocks));
         });
     }

@@ -91,7 +91,7 @@ pub(super) fn spawn_connection_task(
         {
             connection.abort();
             for block in unconfirmed.into_iter().flatten() {
-                task_node.buffers.retire_pages(&block.bytes);
+                task_node.memory.retire_block(&block);
             }
             task_node.apply_input(|worker, now| worker.handle_outbound_closed(now, outbound));
         }
@@ -245,7 +245,7 @@ async fn receive_put(
         }
     };
     let first_index = chain.len() - lengths.len();
-    let run = connection.read_blocks(&chain[first_index..], &lengths, &node.buffers, || {});
+    let run = connection.read_blocks(&chain[first_index..], &lengths, &node.memory, |_| {});
     let mut result = tokio::time::timeout(timeout, run)
         .await
         .unwrap_or_else(|elapsed| Err(elapsed.into()));

@@ -46,7 +46,9 @@ impl SavedBlocks {
     /// Returns the next block, if it has arrived and `prompt` has its key.
     fn seal_next_block(&mut self, prompt: &Prompt) -> Option<Block> {
         let key = *prompt.chain.get(self.next_index as usize)?;
-        let block = Block::seal(key, self.received.remove(&self.next_index)?);
+        let block = self
+            .grant
+            .seal_block(key, self.received.remove(&self.next_index)?);
         self.next_index += 1;
         Some(block)
     }

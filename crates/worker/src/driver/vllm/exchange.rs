@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvfleet_protocol::{Block, BlockRange};
-use kvfleet_transport::{Buffer, BufferPool};
+use kvfleet_protocol::{Block, BlockKey, BlockRange};
+use kvfleet_transport::{BlockMemory, Buffer, PlaintextReader};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
@@ -47,7 +47,7 @@ pub(super) struct BlockExchange {
     socket_name: String,
     rank_count: usize,
     rank_block_bytes: usize,
-    buffers: BufferPool,
+    block_memory: BlockMemory,
     completions: Mutex<FxHashMap<u128, Arc<SharedBlocks>>>,
 }
 
@@ -78,12 +78,16 @@ pub(super) fn bind_socket() -> io::Result<Socket> {
 
 impl BlockExchange {
     /// Serves on the current runtime, with a blocking thread for each connection.
-    pub fn start(socket: Socket, engine: &EngineDescription, buffers: BufferPool) -> Arc<Self> {
+    pub fn start(
+        socket: Socket,
+        engine: &EngineDescription,
+        block_memory: BlockMemory,
+    ) -> Arc<Self> {
         let exchange = Arc::new(Self {
             socket_name: socket.name,
             rank_count: engine.rank_count as usize,
             rank_block_bytes: engine.rank_block_bytes as usize,
-            buffers,
+            block_memory,
             completions: Mutex::default(),
         });
         tokio::spawn(exchange.clone().accept_connections(socket.listener));
@@ -168,10 +172,13 @@ impl BlockExchange {
         else {
             return Ok(false);
         };
-        memory.write_all_at(
-            &block.bytes[rank * self.rank_block_bytes..][..self.rank_block_bytes],
-            0,
-        )?;
+        let start = rank * self.rank_block_bytes;
+        let mut reader = PlaintextReader::new(&block, start..start + self.rank_block_bytes);
+        let mut offset = 0;
+        while let Some(chunk) = reader.read_chunk() {
+            memory.write_all_at(chunk, offset)?;
+            offset += chunk.len() as u64;
+        }
         Ok(true)
     }
 
@@ -188,8 +195,8 @@ impl BlockExchange {
         let mut partial = blocks.partial.lock();
         let mut block = partial.remove(&index).unwrap_or_else(|| PartialBlock {
             buffer: self
-                .buffers
-                .allocate(self.rank_count * self.rank_block_bytes),
+                .block_memory
+                .allocate_plaintext(self.rank_count * self.rank_block_bytes),
             has_rank: vec![false; self.rank_count],
         });
         let part =
@@ -238,6 +245,11 @@ impl Grant {
         self.blocks.stored.lock().clear();
     }
 
+    /// Returns received `bytes` as the block of `key`.
+    pub fn seal_block(&self, key: BlockKey, bytes: Bytes) -> Block {
+        self.exchange.block_memory.seal_block(key, bytes)
+    }
+
     /// Returns an index and its bytes. Blocks may come in any order, and repeat. Cancel safe.
     pub async fn receive_block(&mut self) -> (u32, Bytes) {
         self.saved
@@ -255,7 +267,6 @@ impl Drop for Grant {
 
 #[cfg(test)]
 mod tests {
-    use kvfleet_protocol::BlockKey;
     use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
     use super::*;
@@ -312,7 +323,7 @@ mod tests {
             "vocab_size": 1, "context_limit": 1});
         let description = serde_json::from_value(description).unwrap();
         let exchange =
-            BlockExchange::start(bind_socket().unwrap(), &description, BufferPool::default());
+            BlockExchange::start(bind_socket().unwrap(), &description, BlockMemory::default());
         let block = Block::seal(BlockKey([0; 16]), Bytes::from_static(b"abcd"));
         let mut grant = exchange.grant_access(vec![block], 1);
         let (secret, mut connector) = (grant.secret, Connector::connect(&exchange));

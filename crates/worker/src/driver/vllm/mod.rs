@@ -57,7 +57,7 @@ pub async fn run_vllm_worker(
         let _context = runtime.enter();
         let runner = Arc::new(CompletionRunner {
             server,
-            exchange: BlockExchange::start(socket, &description, resources.buffers),
+            exchange: BlockExchange::start(socket, &description, resources.memory),
             block_tokens: description.block_tokens,
             results: resources.results,
             result_count: 0.into(),

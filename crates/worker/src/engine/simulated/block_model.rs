@@ -1,8 +1,10 @@
 //! The contents of the simulated model's blocks.
 
-use kvfleet_model::{ModelConfig, compute_digest, fill_block, mix};
+use std::hash::Hasher;
+
+use kvfleet_model::{DigestHasher, ModelConfig, compute_digest, fill_block, fill_block_part, mix};
 use kvfleet_protocol::{Block, BlockKey, Payload, PlaceholderBlock};
-use kvfleet_transport::{Buffer, BufferPool};
+use kvfleet_transport::{BlockMemory, PlaintextReader};
 
 /// Produces and consumes block payloads. Only jobs call it, after their compute time has passed.
 pub trait BlockModel: Send + Sync + 'static {
@@ -24,25 +26,19 @@ pub trait BlockModel: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct RealBlocks {
     model: ModelConfig,
-    buffers: BufferPool,
+    memory: BlockMemory,
 }
 
 impl RealBlocks {
     pub fn new(model: &ModelConfig) -> Self {
-        Self::with_buffers(model, BufferPool::default())
+        Self::with_memory(model, BlockMemory::default())
     }
 
-    pub fn with_buffers(model: &ModelConfig, buffers: BufferPool) -> Self {
+    pub fn with_memory(model: &ModelConfig, memory: BlockMemory) -> Self {
         Self {
             model: model.clone(),
-            buffers,
+            memory,
         }
-    }
-
-    fn derive_block(&self, seed: u64) -> Buffer {
-        let mut buffer = self.buffers.allocate(self.model.get_block_bytes() as usize);
-        fill_block(seed, buffer.as_mut());
-        buffer
     }
 }
 
@@ -54,15 +50,30 @@ impl BlockModel for RealBlocks {
     }
 
     fn compute_block(&self, key: BlockKey, seed: u64) -> Block {
-        Block::seal(key, self.derive_block(seed).freeze())
+        let length = self.model.get_block_bytes() as usize;
+        (self.memory).create_block(key, length, |offset, part| {
+            fill_block_part(seed, offset, part)
+        })
     }
 
     fn digest_block(&self, block: &Block, _seed: u64) -> u64 {
-        compute_digest(&block.bytes)
+        if block.encryption.is_none() {
+            return compute_digest(&block.bytes);
+        }
+        let mut reader = PlaintextReader::new(block, 0..block.bytes.len());
+        let mut hasher = DigestHasher::default();
+        while let Some(chunk) = reader.read_chunk() {
+            hasher.write(chunk);
+        }
+        hasher.finish()
     }
 
     fn digest_generated_block(&self, seed: u64) -> u64 {
-        compute_digest(self.derive_block(seed).as_mut())
+        let mut buffer = self
+            .memory
+            .allocate_plaintext(self.model.get_block_bytes() as usize);
+        fill_block(seed, buffer.as_mut());
+        compute_digest(buffer.as_ref())
     }
 }
 

@@ -60,10 +60,7 @@ fn create_reservation() -> Arc<Reservation> {
 
 /// Each block's checksum field holds its index.
 fn create_blocks(blocks: BlockRange) -> Vec<Block> {
-    let create_block = |index: u32| Block {
-        bytes: Default::default(),
-        checksum: index.into(),
-    };
+    let create_block = |index: u32| Block::from_plaintext(Default::default(), index.into());
     blocks.map(create_block).collect()
 }
 

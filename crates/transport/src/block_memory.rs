@@ -1,0 +1,129 @@
+//! Creates blocks in the form in which a worker stores them: encrypted, or with a checksum.
+
+use bytes::Bytes;
+use kvfleet_protocol::{Block, BlockKey, ChecksumHasher};
+
+use crate::buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};
+use crate::cipher::{BlockEncryptor, CIPHER_CHUNK_BYTES, PlaintextReader, encrypt_segments};
+use crate::scratch::ScratchBuffer;
+
+/// Shorter blocks are never encrypted by themselves, and travel in TLS records. This is a part of
+/// the wire format.
+pub(crate) const MIN_ENCRYPTED_BYTES: usize = 64 << 10;
+// Ciphertext is sent without a copy, so it must not share pages with the heap.
+const _: () = assert!(MIN_ENCRYPTED_BYTES >= MIN_SLOT_BYTES);
+
+/// Clones share the memory. The default encrypts nothing and retains nothing.
+#[derive(Clone, Default)]
+pub struct BlockMemory {
+    pub(crate) plaintext: BufferPool,
+    /// Never holds plaintext, even briefly. A socket can still refer to these pages after their
+    /// block is gone, and its reader then sees only ciphertext for which it has no key.
+    pub(crate) ciphertext: Option<BufferPool>,
+}
+
+impl BlockMemory {
+    /// With a `ciphertext` pool, large blocks are stored encrypted, and `plaintext` holds them
+    /// only on their way in and out. The caller must not allocate from `ciphertext`.
+    pub fn new(plaintext: BufferPool, ciphertext: Option<BufferPool>) -> Self {
+        Self {
+            plaintext,
+            ciphertext,
+        }
+    }
+
+    fn list_pools(&self) -> impl Iterator<Item = &BufferPool> {
+        [&self.plaintext].into_iter().chain(&self.ciphertext)
+    }
+
+    pub fn get_mapped_bytes(&self) -> usize {
+        self.list_pools().map(BufferPool::get_mapped_bytes).sum()
+    }
+
+    pub fn get_faulted_bytes(&self) -> u64 {
+        self.list_pools().map(BufferPool::get_faulted_bytes).sum()
+    }
+
+    fn select_ciphertext_pool(&self, length: usize) -> Option<&BufferPool> {
+        (self.ciphertext.as_ref()).filter(|_| length >= MIN_ENCRYPTED_BYTES)
+    }
+
+    /// Returns a resident buffer, for bytes that [`Self::seal_block`] or
+    /// [`Self::encrypt_block`] will get.
+    pub fn allocate_plaintext(&self, length: usize) -> Buffer {
+        self.plaintext.allocate_resident(length)
+    }
+
+    /// Returns the block that `fill_chunk` writes. It gets each chunk with its offset, and the
+    /// chunk is encrypted or hashed while it is in the CPU's cache.
+    pub fn create_block(
+        &self,
+        key: BlockKey,
+        length: usize,
+        mut fill_chunk: impl FnMut(usize, &mut [u8]),
+    ) -> Block {
+        if let Some(pool) = self.select_ciphertext_pool(length) {
+            let mut encryptor = BlockEncryptor::new(key, length, pool);
+            let mut scratch = ScratchBuffer::default();
+            while let Some(chunk) = encryptor.get_next_chunk() {
+                fill_chunk(chunk.start, &mut scratch[..chunk.len()]);
+                encryptor.append_chunk(&scratch[..chunk.len()]);
+            }
+            return encryptor.finish();
+        }
+        self.create_plaintext_block(key, length, fill_chunk)
+    }
+
+    fn create_plaintext_block(
+        &self,
+        key: BlockKey,
+        length: usize,
+        mut fill_chunk: impl FnMut(usize, &mut [u8]),
+    ) -> Block {
+        let mut buffer = self.plaintext.allocate(length);
+        if length <= CIPHER_CHUNK_BYTES {
+            fill_chunk(0, buffer.as_mut());
+            return Block::seal(key, buffer.freeze());
+        }
+        let mut hasher = ChecksumHasher::default();
+        for (index, chunk) in buffer.as_mut().chunks_mut(CIPHER_CHUNK_BYTES).enumerate() {
+            fill_chunk(index * CIPHER_CHUNK_BYTES, chunk);
+            hasher.update(chunk);
+        }
+        Block::from_plaintext(buffer.freeze(), hasher.finish(key))
+    }
+
+    /// Like [`Block::seal`], in the stored form.
+    pub fn seal_block(&self, key: BlockKey, plaintext: Bytes) -> Block {
+        match self.select_ciphertext_pool(plaintext.len()) {
+            Some(pool) => encrypt_segments(key, &[&plaintext], pool),
+            None => Block::seal(key, plaintext),
+        }
+    }
+
+    /// Returns the stored form of a plaintext block that has passed its checksum.
+    pub fn encrypt_block(&self, key: BlockKey, block: Block) -> Block {
+        match self.select_ciphertext_pool(block.bytes.len()) {
+            Some(pool) => encrypt_segments(key, &[&block.bytes], pool),
+            None => block,
+        }
+    }
+
+    /// Returns a stored block as plaintext with a checksum.
+    pub fn decrypt_block(&self, block: &Block) -> Block {
+        let Some(encryption) = &block.encryption else {
+            return block.clone();
+        };
+        let mut reader = PlaintextReader::new(block, 0..block.bytes.len());
+        self.create_plaintext_block(encryption.storage_key, block.bytes.len(), |_, chunk| {
+            chunk.copy_from_slice(reader.read_chunk().expect("both have the same chunks"));
+        })
+    }
+
+    /// Keeps a reader whose zero-copy send of `block` was aborted from seeing later plaintext.
+    pub fn retire_block(&self, block: &Block) {
+        if block.encryption.is_none() {
+            self.plaintext.retire_pages(&block.bytes);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Buffers that a thread reuses, so that they stay in its core's cache.
+
+use std::cell::RefCell;
+use std::ops::{Deref, DerefMut};
+
+pub(crate) const SCRATCH_BYTES: usize = 256 << 10;
+const MAX_SPARE_BUFFERS: usize = 4;
+
+thread_local! {
+    static SPARE_BUFFERS: RefCell<Vec<Box<[u8]>>> = RefCell::default();
+}
+
+/// [`SCRATCH_BYTES`] with unspecified contents.
+pub(crate) struct ScratchBuffer(Box<[u8]>);
+
+impl Default for ScratchBuffer {
+    fn default() -> Self {
+        let spare = SPARE_BUFFERS.with_borrow_mut(Vec::pop);
+        Self(spare.unwrap_or_else(|| vec![0; SCRATCH_BYTES].into()))
+    }
+}
+
+impl Drop for ScratchBuffer {
+    fn drop(&mut self) {
+        // Fails only while the thread exits.
+        let _ = SPARE_BUFFERS.try_with(|spares| {
+            let mut spares = spares.borrow_mut();
+            if spares.len() < MAX_SPARE_BUFFERS {
+                spares.push(std::mem::take(&mut self.0));
+            }
+        });
+    }
+}
+
+impl Deref for ScratchBuffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl DerefMut for ScratchBuffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.0
+    }
+}
