@@ -218,6 +218,7 @@ fn parse_counters(metrics: &str) -> anyhow::Result<WorkerCounters> {
         sent_bytes: get_value("transfer_sent_bytes")? as u64,
         received_bytes: get_value("transfer_received_bytes")? as u64,
         ssd_read_bytes: get_value("ssd_read_bytes")? as u64,
+        ssd_written_bytes: get_value("ssd_written_bytes")? as u64,
         evicted_dram_blocks: get_value("evicted_blocks")? as u64,
         evicted_ssd_blocks: get_value("ssd_evicted_blocks")? as u64,
         ..WorkerCounters::default()
@@ -303,6 +304,7 @@ mod tests {
             "transfer_sent_bytes",
             "transfer_received_bytes",
             "ssd_read_bytes",
+            "ssd_written_bytes",
             "evicted_blocks",
             "ssd_evicted_blocks",
         ];

@@ -24,7 +24,7 @@ fn compute_ceiling(workload: Workload) -> f64 {
     } = workload.get_plan().clone();
     workload
         .measure_demand()
-        .compute_ceiling(&hardware, fleet)
+        .compute_whole_prompt_ceiling(&hardware, fleet)
         .requests_per_second
 }
 

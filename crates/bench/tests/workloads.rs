@@ -320,10 +320,10 @@ fn slow_links_attention_and_slow_ssds_lower_the_ceiling() {
     let mut config = Config::default();
     config.hardware.link_rate = ByteSize::gb(5);
     let arrivals = create_arrivals_with("--duration 60s", config.clone()).unwrap();
-    // 60 links carry 8.4 million tokens/s, and a prompt has 61,000.
+    // 40 links carry 5.6 million tokens/s, and a prompt has 18,500 uncached ones.
     assert_near(
         compute_ceiling(&arrivals, &config).requests_per_second,
-        137.0,
+        301.0,
         0.03,
     );
 

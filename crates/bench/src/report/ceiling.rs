@@ -16,7 +16,8 @@ pub struct Ceiling {
     /// The prefill limit with one perfect LRU cache in each tier, at the SSDs' rates.
     pub storage_requests_per_second: f64,
     pub decode_requests_per_second: f64,
-    /// Each prompt crosses the link of one decode worker. Absent if the rate limiters are off.
+    /// Each uncached token crosses the links of one prefill and one decode worker. Absent if the
+    /// rate limiters are off.
     pub link_requests_per_second: Option<f64>,
     /// At `requests_per_second`.
     pub input_tokens_per_second: f64,
@@ -108,17 +109,42 @@ impl Demand {
     }
 
     pub fn compute_ceiling(&self, hardware: &HardwareProfile, fleet: FleetSize) -> Ceiling {
+        self.compute_limits(hardware, fleet, [self.missed_tokens.count; 2])
+    }
+
+    /// Returns the ceiling if every prompt crosses a decode worker's link whole, cached or not. It
+    /// defines the loads of `random`, and is no bound for a policy that reuses local blocks.
+    pub fn compute_whole_prompt_ceiling(
+        &self,
+        hardware: &HardwareProfile,
+        fleet: FleetSize,
+    ) -> Ceiling {
+        self.compute_limits(hardware, fleet, [0.0, self.input_tokens])
+    }
+
+    /// `link_tokens` are the tokens that cross the links of the prefill and of the decode workers.
+    fn compute_limits(
+        &self,
+        hardware: &HardwareProfile,
+        fleet: FleetSize,
+        link_tokens: [f64; 2],
+    ) -> Ceiling {
         if self.request_count == 0.0 {
             return Ceiling::default();
         }
         let worker_count = f64::from(fleet.get_worker_count());
         let decode_seconds =
             self.context_token_steps / self.request_count / compute_decode_capacity(hardware);
-        let link_seconds = (hardware.rate_limiters).then(|| {
-            self.input_tokens / self.request_count / get_token_rate(hardware, hardware.link_rate)
+        let [prefill_link_seconds, decode_link_seconds] = link_tokens.map(|tokens| {
+            f64::from(hardware.rate_limiters) * tokens
+                / self.request_count
+                / get_token_rate(hardware, hardware.link_rate)
         });
-        let count_prefill_workers = |rate| self.count_prefill_workers(rate, hardware, worker_count);
-        let decode_worker_seconds = decode_seconds.max(link_seconds.unwrap_or(0.0));
+        let count_computing_workers =
+            |rate| self.count_prefill_workers(rate, hardware, worker_count);
+        let count_prefill_workers =
+            |rate: f64| count_computing_workers(rate).max(rate * prefill_link_seconds);
+        let decode_worker_seconds = decode_seconds.max(decode_link_seconds);
         let fleet_limit = find_rate(worker_count, |rate| {
             count_prefill_workers(rate) + rate * decode_worker_seconds
         });
@@ -129,14 +155,17 @@ impl Demand {
         let decode_workers = worker_count - prefill_workers;
         let prefill_limit =
             prefill_workers * self.request_count / self.new_tokens.compute_seconds(hardware);
-        let storage_limit = find_rate(prefill_workers, count_prefill_workers);
-        let limit = (prefill_limit.min(storage_limit)).min(decode_workers / decode_worker_seconds);
+        let storage_limit = find_rate(prefill_workers, count_computing_workers);
+        let decode_limit = decode_workers / decode_seconds;
+        let link_limit =
+            (prefill_workers / prefill_link_seconds).min(decode_workers / decode_link_seconds);
+        let limit = (prefill_limit.min(storage_limit)).min(decode_limit.min(link_limit));
         Ceiling {
             requests_per_second: limit,
             prefill_requests_per_second: prefill_limit,
             storage_requests_per_second: storage_limit,
-            decode_requests_per_second: decode_workers / decode_seconds,
-            link_requests_per_second: link_seconds.map(|seconds| decode_workers / seconds),
+            decode_requests_per_second: decode_limit,
+            link_requests_per_second: Some(link_limit).filter(|limit| limit.is_finite()),
             input_tokens_per_second: limit * self.input_tokens / self.request_count,
             fleet_requests_per_second: fleet_limit,
             ideal_prefill_share: count_prefill_workers(fleet_limit) / worker_count,

@@ -30,7 +30,7 @@ pub use search::{SearchReport, SearchTrial};
 pub use statistics::{GroupReport, LatencySummary, RequestCounts};
 pub(crate) use statistics::{GroupStatistics, LatencyHistogram};
 pub use tables::format_share;
-pub use usage::{FleetUsage, LinkUsage, ProcessUsage, UsageMeter, UsageWindow};
+pub use usage::{DeviceUtilization, FleetUsage, LinkUsage, ProcessUsage, UsageMeter, UsageWindow};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NamedGroup {
@@ -68,6 +68,8 @@ pub struct Report {
     pub unlimited_hit_ratio: f64,
     /// Over the whole run: tokens computed for requests that did not complete, over all.
     pub wasted_prefill_share: Option<f64>,
+    /// The block bytes that workers sent, over the KV bytes of the completed requests' prompts.
+    pub network_bytes_per_prompt_byte: Option<f64>,
     pub missed_targets: BTreeMap<MissedTarget, u64>,
     /// Simulator only.
     pub prediction: Option<PredictionReport>,
@@ -145,11 +147,11 @@ impl Report {
         Ok(())
     }
 
-    /// Returns the good input tokens over the lesser of the offered ones and the ceiling's, each
-    /// summed over windows of 2 s. It is `None` if nothing was offered.
+    /// Returns the good input tokens over the offered ones, both capped at the ceiling in each window
+    /// of 2 s, so it is at most 1. It is `None` if nothing was offered.
     pub fn compute_attainable_share(&self) -> Option<f64> {
         let start = (self.plan.scored_time.start.as_secs() as usize).min(self.by_second.len());
-        let (mut good_tokens, mut attainable_tokens) = (0, 0.0);
+        let (mut good_tokens, mut attainable_tokens) = (0.0, 0.0);
         for window in self.by_second[start..].chunks(2) {
             let counts = window.iter().map(|second| second.counts);
             let offered_tokens: u64 = counts
@@ -158,9 +160,10 @@ impl Report {
                 .sum();
             let max_tokens = self.ceiling.input_tokens_per_second * window.len() as f64;
             attainable_tokens += max_tokens.min(offered_tokens as f64);
-            good_tokens += counts.map(|counts| counts.good_input_tokens).sum::<u64>();
+            good_tokens +=
+                max_tokens.min(counts.map(|counts| counts.good_input_tokens as f64).sum());
         }
-        (attainable_tokens > 0.0).then(|| good_tokens as f64 / attainable_tokens)
+        (attainable_tokens > 0.0).then(|| good_tokens / attainable_tokens)
     }
 
     /// Returns the scored second with the lowest good share, and that share.

@@ -157,6 +157,8 @@ impl Recorder {
             .demand
             .compute_ceiling(&self.plan.hardware, self.plan.fleet);
         let good_input_tokens_per_second = counts.good_input_tokens as f64 / seconds;
+        let prompt_bytes =
+            counts.completed_input_tokens * u64::from(self.plan.model.bytes_per_token);
         let class_names = self.by_class.keys().map(super::get_variant_name);
         let length_names = LENGTH_BUCKETS.iter().map(|(name, _)| (*name).to_owned());
         let tenant_names = self
@@ -186,6 +188,9 @@ impl Recorder {
                     .checked_sub(self.useful_prefill_tokens)?;
                 Some(compute_share(wasted_tokens, usage.prefill_tokens))
             }),
+            network_bytes_per_prompt_byte: (observations.usage.as_ref())
+                .filter(|_| prompt_bytes > 0)
+                .map(|usage| usage.sent_bytes as f64 / prompt_bytes as f64),
             missed_targets: self.missed_targets,
             prediction: self.prediction_errors.create_report(),
             refusal_latency: self.refusal_latency.create_summary(),

@@ -175,6 +175,9 @@ fn create_summary_table(report: &Report) -> Table {
         "wasted prefill",
         wasted_share.unwrap_or("not measured".to_owned()),
     );
+    if let Some(ratio) = report.network_bytes_per_prompt_byte {
+        add_row("network", format!("{ratio:.2} bytes for each prompt byte"));
+    }
     if let Some(usage) = &report.usage {
         add_row(
             "blocks",
@@ -184,6 +187,22 @@ fn create_summary_table(report: &Report) -> Table {
             ),
         );
         if let Some(link) = &usage.busiest_link {
+            for (name, devices) in [
+                ("prefill devices", usage.prefill_devices),
+                ("decode devices", usage.decode_devices),
+            ] {
+                let [ingress, egress, reads, writes] = [
+                    devices.ingress,
+                    devices.egress,
+                    devices.ssd_read,
+                    devices.ssd_write,
+                ]
+                .map(|share| format!("{:.0}%", share * 100.0));
+                add_row(
+                    name,
+                    format!("link in {ingress}, out {egress}; SSD reads {reads}, writes {writes}"),
+                );
+            }
             add_row(
                 "busiest link",
                 format!(

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use kvfleet_protocol::{Role, WorkerCounters};
+use kvfleet_protocol::{Role, WorkerCounters, WorkerProfile};
 use serde::{Deserialize, Serialize};
 
 use crate::{FleetSize, RunPlan};
@@ -33,13 +33,53 @@ pub struct UsageWindow {
     pub decode_workers: u32,
 }
 
+/// The mean utilization of the devices of one role's workers. A device without a rate counts as idle.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DeviceUtilization {
+    pub ingress: f64,
+    pub egress: f64,
+    pub ssd_read: f64,
+    pub ssd_write: f64,
+}
+
+/// The sums of the scored samples of one role's workers.
+#[derive(Clone, Copy, Default)]
+struct DeviceTotals {
+    worker_seconds: f64,
+    received_bytes: u64,
+    sent_bytes: u64,
+    ssd_read_bytes: u64,
+    ssd_written_bytes: u64,
+}
+
+impl DeviceTotals {
+    fn compute_utilization(&self, profile: &WorkerProfile) -> DeviceUtilization {
+        let compute_share = |byte_count: u64, rate: Option<f64>| {
+            rate.map_or(0.0, |rate| {
+                byte_count as f64 / (rate * self.worker_seconds).max(1.0)
+            })
+        };
+        DeviceUtilization {
+            ingress: compute_share(self.received_bytes, profile.link_bytes_per_second),
+            egress: compute_share(self.sent_bytes, profile.link_bytes_per_second),
+            ssd_read: compute_share(self.ssd_read_bytes, profile.ssd_read_bytes_per_second),
+            ssd_write: compute_share(self.ssd_written_bytes, profile.ssd_write_bytes_per_second),
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct FleetUsage {
     /// Over the whole run, warm-up included. The other totals cover the scored time.
     pub prefill_tokens: u64,
     pub evicted_dram_blocks: u64,
     pub evicted_ssd_blocks: u64,
     pub ssd_read_blocks: u64,
+    /// The block bytes that workers sent.
+    pub sent_bytes: u64,
+    pub prefill_devices: DeviceUtilization,
+    pub decode_devices: DeviceUtilization,
     /// Absent if the rate limiters are off.
     pub busiest_link: Option<LinkUsage>,
     pub windows: Vec<UsageWindow>,
@@ -61,7 +101,7 @@ pub struct ProcessUsage {
 pub struct UsageMeter {
     scored_time: Range<Duration>,
     block_bytes: u64,
-    link_bytes_per_second: Option<f64>,
+    profile: WorkerProfile,
     fleet: FleetSize,
     /// By worker index. An elastic worker has the role in which it last computed.
     roles: Vec<Role>,
@@ -71,7 +111,8 @@ pub struct UsageMeter {
     previous_samples: Vec<Option<(Duration, WorkerCounters)>>,
     window_start: Duration,
     window: UsageWindow,
-    ssd_read_bytes: u64,
+    /// Of the prefill and of the decode workers.
+    device_totals: [DeviceTotals; 2],
     usage: FleetUsage,
 }
 
@@ -80,14 +121,14 @@ impl UsageMeter {
         Self {
             scored_time: plan.scored_time.clone(),
             block_bytes: plan.model.get_block_bytes(),
-            link_bytes_per_second: plan.hardware.scale_to(&plan.model).link_bytes_per_second,
+            profile: plan.hardware.scale_to(&plan.model),
             fleet: plan.fleet,
             roles: vec![Role::Prefill; plan.fleet.prefill_workers as usize],
             decode_capacity: super::ceiling::compute_decode_capacity(&plan.hardware),
             previous_samples: Vec::new(),
             window_start: Duration::ZERO,
             window: UsageWindow::default(),
-            ssd_read_bytes: 0,
+            device_totals: Default::default(),
             usage: FleetUsage::default(),
         }
     }
@@ -139,9 +180,8 @@ impl UsageMeter {
         }
         let link_bytes = get_increase(|counters| counters.sent_bytes)
             .max(get_increase(|counters| counters.received_bytes));
-        let utilization = self
-            .link_bytes_per_second
-            .map(|rate| link_bytes as f64 / seconds / rate);
+        let utilization =
+            (self.profile.link_bytes_per_second).map(|rate| link_bytes as f64 / seconds / rate);
         self.window.max_link_utilization = self
             .window
             .max_link_utilization
@@ -151,7 +191,13 @@ impl UsageMeter {
         }
         self.usage.evicted_dram_blocks += get_increase(|counters| counters.evicted_dram_blocks);
         self.usage.evicted_ssd_blocks += get_increase(|counters| counters.evicted_ssd_blocks);
-        self.ssd_read_bytes += get_increase(|counters| counters.ssd_read_bytes);
+        let totals =
+            &mut self.device_totals[usize::from(self.roles[worker_index] != Role::Prefill)];
+        totals.worker_seconds += seconds;
+        totals.received_bytes += get_increase(|counters| counters.received_bytes);
+        totals.sent_bytes += get_increase(|counters| counters.sent_bytes);
+        totals.ssd_read_bytes += get_increase(|counters| counters.ssd_read_bytes);
+        totals.ssd_written_bytes += get_increase(|counters| counters.ssd_written_bytes);
         let busiest = self
             .usage
             .busiest_link
@@ -186,8 +232,12 @@ impl UsageMeter {
     }
 
     pub fn into_usage(self) -> FleetUsage {
+        let [prefill, decode] = self.device_totals;
         FleetUsage {
-            ssd_read_blocks: self.ssd_read_bytes / self.block_bytes,
+            ssd_read_blocks: (prefill.ssd_read_bytes + decode.ssd_read_bytes) / self.block_bytes,
+            sent_bytes: prefill.sent_bytes + decode.sent_bytes,
+            prefill_devices: prefill.compute_utilization(&self.profile),
+            decode_devices: decode.compute_utilization(&self.profile),
             ..self.usage
         }
     }

@@ -53,7 +53,7 @@ fn create_outage_report() -> Report {
 }
 
 #[test]
-fn the_attainable_input_is_capped_by_the_ceiling_in_each_window() {
+fn good_and_offered_input_are_capped_by_the_ceiling_in_each_window() {
     let mut report = create_outage_report();
     report.ceiling.input_tokens_per_second = 10.0;
     report.by_second.truncate(4);
@@ -61,14 +61,14 @@ fn the_attainable_input_is_capped_by_the_ceiling_in_each_window() {
         report
             .by_second
             .iter_mut()
-            .zip([(90, 12), (10, 6), (4, 4), (6, 5)])
+            .zip([(90, 32), (10, 6), (4, 4), (6, 5)])
     {
         (
             second.counts.offered_input_tokens,
             second.counts.good_input_tokens,
         ) = (offered, good);
     }
-    assert_eq!(report.compute_attainable_share(), Some(27.0 / 30.0));
+    assert_eq!(report.compute_attainable_share(), Some(29.0 / 30.0));
 }
 
 #[test]
@@ -203,6 +203,7 @@ fn usage_meter_finds_the_busiest_link_and_survives_a_restart() {
         let counters = WorkerCounters {
             prefill_tokens,
             received_bytes: (link_seconds * link_rate) as u64,
+            sent_bytes: 1000 * prefill_tokens,
             ..Default::default()
         };
         meter.add_sample(
@@ -215,10 +216,19 @@ fn usage_meter_finds_the_busiest_link_and_survives_a_restart() {
         meter.finish_round(Duration::from_secs(second));
     }
     let usage = meter.into_usage();
-    let link = usage.busiest_link.unwrap();
+    let link = usage.busiest_link.clone().unwrap();
     assert_eq!(
         (usage.prefill_tokens, usage.windows.len(), link.at),
         (130, 2, 1.0)
     );
     assert!((link.utilization - 0.5).abs() < 1e-6);
+    assert!((usage.prefill_devices.ingress - 0.375).abs() < 1e-6);
+
+    let record = modify_good_record(|record| record.prompt_tokens = 65_000);
+    let observations = FleetObservations {
+        usage: Some(usage),
+        ..Default::default()
+    };
+    let report = create_report([record].into_iter(), Vec::new(), observations);
+    assert_eq!(report.network_bytes_per_prompt_byte, Some(0.5));
 }

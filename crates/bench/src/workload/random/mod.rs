@@ -112,10 +112,10 @@ impl RandomWorkload {
         // The rate, the mix and the ideal split depend on each other, but weakly.
         for _ in 0..2 {
             let demand = workload.measure_demand(&config, workload.fleet);
-            let ceiling = demand.compute_ceiling(&config.hardware, workload.fleet);
+            let ceiling = demand.compute_whole_prompt_ceiling(&config.hardware, workload.fleet);
             let prefill_share = fixed_share.unwrap_or(ceiling.ideal_prefill_share.clamp(0.1, 0.9));
             workload.fleet = FleetSize::from_prefill_share(worker_count, prefill_share);
-            let ceiling = demand.compute_ceiling(&config.hardware, workload.fleet);
+            let ceiling = demand.compute_whole_prompt_ceiling(&config.hardware, workload.fleet);
             workload.nominal_rate = ceiling.requests_per_second;
             if workload.nominal_rate > MAX_CEILING {
                 return None;
@@ -166,7 +166,7 @@ impl RandomWorkload {
 
     /// `config` has been through [`Self::adjust_config`].
     pub fn compute_ceiling(&self, config: &Config, fleet: FleetSize) -> Ceiling {
-        (self.measure_demand(config, fleet)).compute_ceiling(&config.hardware, fleet)
+        (self.measure_demand(config, fleet)).compute_whole_prompt_ceiling(&config.hardware, fleet)
     }
 
     pub fn create_arrivals(
