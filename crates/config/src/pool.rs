@@ -6,10 +6,30 @@ use serde::{Deserialize, Serialize};
 
 use crate::require;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum HomePlacement {
+    Priced,
+    /// Every stripe goes to a worker chosen by hash. It gives the fastest SSD reads, and is off because
+    /// it moves twice the bytes. Use it to compare. See journal/priced-homes.md.
+    Striped,
+    /// New blocks stay whole on their prefill or their decode worker. It needs the fewest streams, and
+    /// is off because one SSD must then read a long document. Use it to compare.
+    Whole,
+    /// New blocks are divided between those two workers, with no second copy. It writes the least to
+    /// SSDs, and is off because it is slower on fast links and moves more on slow ones. Use it where
+    /// SSD wear matters most.
+    Divided,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PoolConfig {
-    /// The most consecutive blocks of a chain with one home. Smaller stripes spread a document
+    /// Where `kvfleet` keeps new blocks: `striped` over all workers, `whole` on their prefill or their
+    /// decode worker, `divided` between the two, or `priced`, the cheapest mix of those and of a copy
+    /// on both.
+    pub placement: HomePlacement,
+    /// The blocks in a stripe, which has one home. Smaller stripes spread a document
     /// over more SSDs, which shortens its read, and cost more fetch streams.
     pub stripe_blocks: u32,
     /// A worker removes a block that has not been used for this long, from DRAM and from its disk.
@@ -24,6 +44,7 @@ pub struct PoolConfig {
 impl Default for PoolConfig {
     fn default() -> Self {
         Self {
+            placement: HomePlacement::Priced,
             stripe_blocks: 24,
             max_idle_age: Duration::from_hours(24),
             share_protection: Duration::from_mins(30),

@@ -43,6 +43,9 @@ impl EngineCapabilities {
     };
 }
 
+/// A hit is marginal if its block was idle for over this share of the age at which its worker evicts.
+pub const MARGINAL_AGE_SHARE: f64 = 0.7;
+
 /// Totals since the worker started. Bytes count block payload only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -66,6 +69,10 @@ pub struct WorkerCounters {
     pub ssd_written_bytes: u64,
     pub evicted_dram_blocks: u64,
     pub evicted_ssd_blocks: u64,
+    /// Home copies that left DRAM before the SSD had written them.
+    pub unwritten_evicted_bytes: u64,
+    /// Hits that a somewhat smaller cache would have missed: see [`MARGINAL_AGE_SHARE`].
+    pub marginal_hit_bytes: u64,
     /// Prompt blocks of requests, by where this worker found them.
     pub dram_hit_blocks: u64,
     pub ssd_hit_blocks: u64,

@@ -6,6 +6,7 @@ mod health;
 pub mod index;
 mod planner;
 mod prefetch;
+mod prices;
 mod replication;
 mod roles;
 mod state_machine;

@@ -9,6 +9,9 @@ use crate::extent::{DramState, Span, SsdState};
 pub struct StoreCounters {
     pub evicted_dram_blocks: u64,
     pub evicted_ssd_blocks: u64,
+    /// These two are those of `WorkerCounters`.
+    pub unwritten_evicted_bytes: u64,
+    pub marginal_hit_bytes: u64,
     /// Blocks that left a tier while pinned, other than by a failed read. Must stay zero.
     pub pin_violation_count: u64,
 }

@@ -229,6 +229,6 @@ fn usage_meter_finds_the_busiest_link_and_survives_a_restart() {
         usage: Some(usage),
         ..Default::default()
     };
-    let report = create_report([record].into_iter(), Vec::new(), observations);
+    let report = create_report([record], Vec::new(), observations);
     assert_eq!(report.network_bytes_per_prompt_byte, Some(0.5));
 }

@@ -16,6 +16,12 @@ use crate::index::BlockIndex;
 /// An admitted booking that no report ends expires this long after twice its predicted time.
 const EXPIRY_SLACK_SECONDS: f64 = 2.0;
 
+struct SsdRead {
+    worker: WorkerIndex,
+    block_count: u32,
+    end_time: f64,
+}
+
 /// One plan while it is being booked.
 struct PlanBooking<'a> {
     now: f64,
@@ -32,12 +38,16 @@ struct PlanBooking<'a> {
     computed_blocks: u32,
     last_computed_blocks: u32,
     /// A participant's own read also serves the others.
-    ssd_sources: SmallVec<[WorkerIndex; 8]>,
+    ssd_reads: SmallVec<[SsdRead; 8]>,
 }
 
 impl PlanBooking<'_> {
     fn get_ready_time(&self, assignment: &Assignment) -> f64 {
         self.origin_time + assignment.ready_after.as_secs_f64()
+    }
+
+    fn iter_ssd_reads(&self, worker: WorkerIndex) -> impl Iterator<Item = &SsdRead> {
+        (self.ssd_reads.iter()).filter(move |read| read.worker == worker)
     }
 
     /// Returns the time up to which later plans may delay `assignment`.
@@ -85,7 +95,7 @@ impl Planner {
             participants: SmallVec::new(),
             computed_blocks: 0,
             last_computed_blocks: 0,
-            ssd_sources: SmallVec::new(),
+            ssd_reads: SmallVec::new(),
         };
         let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
         for (position, assignment) in plan.prefill.iter().chain([&plan.decode]).enumerate() {
@@ -204,13 +214,31 @@ impl Planner {
                 received.supply_time = received.supply_time.max(end_time);
             }
         }
-        let is_read_needed = !booking.ssd_sources.contains(&worker);
-        let read =
-            booking.create_transfer(assignment, u32::from(is_read_needed) * local_ssd_blocks);
-        let view = &mut self.fleet[worker];
-        view.ingress.book_transfer(booking.now, received);
-        view.ssd.book_transfer(booking.now, read);
+        let read_blocks = booking.iter_ssd_reads(worker).map(|read| read.block_count);
+        let unread_blocks = local_ssd_blocks.saturating_sub(read_blocks.sum());
+        self.book_ssd_read(booking, assignment, worker, unread_blocks);
+        (self.fleet[worker].ingress).book_transfer(booking.now, received);
         missing_blocks
+    }
+
+    /// Books `block_count` blocks for `reader` on the SSD of `worker`. Returns when they are read.
+    fn book_ssd_read(
+        &mut self,
+        booking: &mut PlanBooking,
+        reader: &Assignment,
+        worker: WorkerIndex,
+        block_count: u32,
+    ) -> f64 {
+        let transfer = booking.create_transfer(reader, block_count);
+        let end_time = self.fleet[worker].ssd.book_transfer(booking.now, transfer);
+        if block_count > 0 {
+            booking.ssd_reads.push(SsdRead {
+                worker,
+                block_count,
+                end_time,
+            });
+        }
+        end_time
     }
 
     /// Books `block_count` blocks of `step` on the link and the SSD of `source`. Returns when they
@@ -231,6 +259,8 @@ impl Planner {
             in_flight.find(|other| other.worker == source && other.blocks.end >= step.blocks.end);
         let held = self.sources.get_stored_blocks(booking.index, source);
         let held_blocks = held.count_blocks(&step.blocks, None);
+        let arrival_time = (in_flight.and_then(|in_flight| in_flight.ready_time))
+            .filter(|_| held_blocks < step.blocks.len() as u32);
         if let Some(participant) = booking
             .participants
             .iter()
@@ -245,7 +275,10 @@ impl Planner {
                 .end
                 .saturating_sub(first_computed)
                 .min(block_count);
-            let stored = booking.create_transfer(reader, block_count - computed_blocks);
+            let mut stored = booking.create_transfer(reader, block_count - computed_blocks);
+            let read_times = booking.iter_ssd_reads(source).map(|read| read.end_time);
+            stored.supply_time =
+                (read_times.chain(arrival_time)).fold(stored.supply_time, f64::max);
             let stored_end = view.egress.book_transfer(now, stored);
             let burst_seconds = view.egress.convert_to_seconds(booking.last_computed_blocks);
             transfer.block_count = computed_blocks;
@@ -253,19 +286,13 @@ impl Planner {
                 (participant.ready_time + burst_seconds).min(booking.get_ready_time(reader));
             return view.egress.book_transfer(now, transfer).max(stored_end);
         }
-        if let Some(ready_time) = in_flight.and_then(|in_flight| in_flight.ready_time)
-            && held_blocks < step.blocks.len() as u32
-        {
+        if let Some(ready_time) = arrival_time {
             let release_time = ready_time - view.egress.convert_to_seconds(block_count);
             transfer.release_time = transfer.release_time.max(release_time);
         }
         let ssd_blocks = held_blocks - held.count_blocks(&step.blocks, Some(Tier::Dram));
-        if ssd_blocks > 0 {
-            booking.ssd_sources.push(source);
-            transfer.supply_time =
-                (view.ssd).book_transfer(now, booking.create_transfer(reader, ssd_blocks));
-        }
-        view.egress.book_transfer(now, transfer)
+        transfer.supply_time = self.book_ssd_read(booking, reader, source, ssd_blocks);
+        self.fleet[source].egress.book_transfer(now, transfer)
     }
 
     /// Blocks that are in flight to the worker are pinned already.

@@ -279,24 +279,6 @@ impl PlanContext<'_> {
         ready_time.min(self.now + self.fleet[worker].ingress.get_backlog_seconds(self.now))
     }
 
-    /// Returns the candidates of `role` with the longest holdings in DRAM.
-    pub fn find_holders(&self, role: Role) -> SmallVec<[WorkerIndex; 16]> {
-        let count = CANDIDATES_PER_KIND;
-        let mut holders = SmallVec::<[(usize, WorkerIndex); 8]>::new();
-        for source in &self.sources.sources {
-            let position = holders.partition_point(|&(length, _)| length >= source.blocks.len());
-            if position < count
-                && source.tier == Tier::Dram
-                && self.is_candidate(source.worker, role)
-                && holders.iter().all(|&(_, worker)| worker != source.worker)
-            {
-                holders.truncate(count - 1);
-                holders.insert(position, (source.blocks.len(), source.worker));
-            }
-        }
-        holders.into_iter().map(|(_, worker)| worker).collect()
-    }
-
     /// Returns whether `worker` may take part in this attempt in `role`.
     pub fn is_candidate(&self, worker: WorkerIndex, role: Role) -> bool {
         let state = &self.workers[worker];

@@ -27,6 +27,7 @@ use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
+use crate::prices::PriceForecast;
 use crate::replication::Pool;
 use crate::workers::{WorkerState, WorkerTable};
 pub use accuracy::PredictionErrors;
@@ -36,6 +37,7 @@ use context::{CANDIDATES_PER_KIND, ChainSources, Delays, PlanContext};
 use control::DemandTotals;
 pub use control::Headroom;
 use load::Fleet;
+pub(crate) use load::{DecayingRate, RecentSamples};
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
 
 type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
@@ -47,6 +49,11 @@ trait Policy: Send {
         rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason>;
+
+    /// Returns `None` under a policy that has no prices, and so leaves homes to its plans.
+    fn forecast_prices(&self) -> Option<PriceForecast> {
+        None
+    }
 
     /// Returns nothing under a policy that does not track demand.
     fn get_demand_totals(&self) -> DemandTotals {
@@ -242,8 +249,21 @@ impl Planner {
             .policy
             .plan(&context, &mut self.rng, &mut explanation)
             .map(|mut plan| {
-                if self.is_pool_managed {
-                    pool.prepare_plan(now, request, &self.sources.lookup, &mut plan);
+                if let Some(prices) = self.policy.forecast_prices() {
+                    let participants =
+                        [&plan.prefill[plan.prefill.len() - 1], &plan.decode].map(|assignment| {
+                            workers
+                                .find_index(assignment.worker)
+                                .expect("a plan names known workers")
+                        });
+                    pool.prepare_plan(
+                        now,
+                        request,
+                        &self.sources.lookup,
+                        &prices,
+                        participants,
+                        &mut plan,
+                    );
                 }
                 self.book_plan(now.as_secs_f64(), request, &plan, index, false);
                 if let Some(booking) = self.bookings.get_mut(request.attempt) {

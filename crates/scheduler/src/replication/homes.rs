@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, BlockRange, PlanRequest, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockRange, PlanRequest, Tier, Timestamp};
 use smallvec::SmallVec;
 
+use super::layout::Layout;
 use super::placement::Placement;
 use crate::WorkerIndex;
 use crate::index::ChainLookup;
@@ -15,11 +16,13 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum StripeState {
-    /// The index lists the home copy.
-    Stored,
+    /// The index lists the home copy, in this tier.
+    Stored(Tier),
     /// An earlier request ordered it, and no report shows it yet.
     Ordered,
     New,
+    /// A second home for the last blocks of the new stripe before it.
+    Duplicate,
 }
 
 /// Consecutive blocks with one home.
@@ -83,6 +86,9 @@ impl HomeDirectory {
     /// New blocks join the home of the block before them up to the next multiple of
     /// `stripe_blocks`, so that a growing conversation stays in few extents. They do not if the
     /// request `is_branch`: a popular prefix would collect every continuation on one worker.
+    ///
+    /// `select_layout` lays out the other new blocks, given their number, and names the request's
+    /// prefill and decode worker.
     pub fn assign_stripes(
         &self,
         now: Timestamp,
@@ -90,6 +96,7 @@ impl HomeDirectory {
         lookup: &ChainLookup,
         is_branch: bool,
         placement: &Placement,
+        select_layout: impl Fn(u32) -> (Layout, [WorkerIndex; 2]),
     ) -> Stripes {
         let mut stripes = Stripes::new();
         // The sources of a resumed request's earlier orders may have failed.
@@ -106,26 +113,46 @@ impl HomeDirectory {
                 end
             }
             ChainRange::Unassigned(blocks) => {
-                let start = blocks.start;
-                let end = (start + 1)
-                    .next_multiple_of(self.stripe_blocks)
-                    .min(blocks.end);
-                let previous_home = stripes
-                    .last()
-                    .map(|stripe| stripe.worker)
-                    .filter(|&worker| {
-                        !is_branch
-                            && start % self.stripe_blocks != 0
-                            && placement.accepts_copies(worker)
-                    });
-                let key = chain[start as usize].to_head_fingerprint();
-                let worker = previous_home.or_else(|| placement.select_worker(key, |_| true));
-                stripes.extend(worker.map(|worker| Stripe {
-                    blocks: start..end,
-                    worker,
-                    state: StripeState::New,
-                }));
-                end
+                let mut start = blocks.start;
+                let get_stripe_end = |start: u32| (start + 1).next_multiple_of(self.stripe_blocks);
+                let previous_home = stripes.last().map(|stripe| stripe.worker);
+                let mut push_stripe = |blocks: BlockRange, worker, state| {
+                    stripes.extend((!blocks.is_empty()).then_some(Stripe {
+                        blocks,
+                        worker,
+                        state,
+                    }));
+                };
+                if let Some(worker) = previous_home
+                    && !is_branch
+                    && start % self.stripe_blocks != 0
+                    && placement.accepts_copies(worker)
+                {
+                    start = get_stripe_end(start).min(blocks.end);
+                    push_stripe(blocks.start..start, worker, StripeState::New);
+                }
+                if start == blocks.end {
+                    return start;
+                }
+                let (layout, [prefill, decode]) = select_layout(blocks.end - start);
+                let striped_end = start + layout.striped;
+                while start < striped_end {
+                    let key = chain[start as usize].to_head_fingerprint();
+                    let end = get_stripe_end(start).min(striped_end);
+                    if let Some(worker) = placement.select_worker(key, |_| true) {
+                        push_stripe(start..end, worker, StripeState::New);
+                    }
+                    start = end;
+                }
+                let prefill_start = start + layout.decode_only;
+                push_stripe(start..prefill_start, decode, StripeState::New);
+                push_stripe(prefill_start..blocks.end, prefill, StripeState::New);
+                push_stripe(
+                    blocks.end - layout.duplicated..blocks.end,
+                    decode,
+                    StripeState::Duplicate,
+                );
+                blocks.end
             }
         });
         stripes
@@ -149,11 +176,11 @@ impl HomeDirectory {
                 std::iter::from_fn(|| homes.next_if(|home| home.blocks.start <= position));
             let stored = started
                 .filter(|home| home.blocks.end > position)
-                .max_by_key(|home| home.blocks.end)
+                .max_by_key(|home| (home.blocks.end, home.tier == Tier::Dram))
                 .map(|home| Stripe {
                     blocks: position..home.blocks.end,
                     worker: home.worker,
-                    state: StripeState::Stored,
+                    state: StripeState::Stored(home.tier),
                 });
             let stored_end = stored.as_ref().map_or(position, |stripe| stripe.blocks.end);
             // An order for a stripe that the index shows whole adds nothing.

@@ -7,8 +7,10 @@
 mod copies;
 mod demand;
 mod homes;
+mod layout;
 mod placement;
 mod repair;
+mod storage;
 #[cfg(test)]
 mod tests;
 
@@ -18,16 +20,18 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     AttemptId, BlockKey, BlockOwner, BlockRange, Chain, FetchStep, NodeId, Plan, PlanRequest,
-    PoolOrder, Retention, Timestamp, WorkerLoad, WorkerProfile,
+    PoolOrder, Retention, Timestamp, WorkerProfile, WorkerReport,
 };
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup};
+use crate::prices::PriceForecast;
 use crate::table::{ShardedTable, hash_identifier};
 use copies::Replicator;
 use demand::DemandTracker;
 use homes::{HomeDirectory, Stripe, StripeState, Stripes};
+use layout::LayoutSelector;
 use placement::Placement;
 use repair::RepairScan;
 
@@ -119,6 +123,7 @@ impl OrderQueue {
 pub struct Pool {
     placement: Placement,
     homes: HomeDirectory,
+    layouts: LayoutSelector,
     demand: DemandTracker,
     replicator: Replicator,
     repair: RepairScan,
@@ -131,7 +136,8 @@ pub struct Pool {
 impl Pool {
     pub fn new(config: &Config, seed: u64) -> Self {
         Self {
-            placement: Placement::default(),
+            placement: Placement::new(config.model.get_block_bytes()),
+            layouts: LayoutSelector::new(&config.pool),
             homes: HomeDirectory::new(config.pool.stripe_blocks),
             demand: DemandTracker::new(config.model.get_block_bytes()),
             replicator: Replicator::new(seed),
@@ -178,16 +184,26 @@ impl Pool {
     }
 
     /// `usability`, from 0 to 1, scales the worker's share of new homes.
-    pub fn handle_load(&mut self, worker: WorkerIndex, load: &WorkerLoad, usability: f64) {
-        self.placement.update_load(worker, load, usability);
+    pub fn handle_report(
+        &mut self,
+        now: Timestamp,
+        worker: WorkerIndex,
+        report: &WorkerReport,
+        usability: f64,
+    ) {
+        self.placement
+            .handle_report(now.as_secs_f64(), worker, report, usability);
     }
 
-    /// Sets the retention of the plan's assignments. `lookup` is that of the request's chain.
+    /// Sets the retention of the plan's assignments. `lookup` is that of the request's chain, and
+    /// `participants` are the plan's last prefill worker and its decode worker.
     pub fn prepare_plan(
         &mut self,
         now: Timestamp,
         request: &PlanRequest,
         lookup: &ChainLookup,
+        prices: &PriceForecast,
+        participants: [WorkerIndex; 2],
         plan: &mut Plan,
     ) {
         let demand = self.demand.record_request(now, &request.chain, lookup);
@@ -202,8 +218,7 @@ impl Pool {
             assignment.home_ranges.clear();
         }
         let stripes =
-            self.homes
-                .assign_stripes(now, request, lookup, demand.is_branch, &self.placement);
+            self.assign_homes(now, request, lookup, demand.is_branch, participants, prices);
         let mut copies = SmallVec::new();
         for Stripe {
             blocks,
@@ -215,23 +230,22 @@ impl Pool {
                 continue;
             };
             match state {
-                StripeState::New if !keep_as_home(plan, home, blocks) => {
+                StripeState::New | StripeState::Duplicate if !keep_as_home(plan, home, blocks) => {
                     copies.push((*worker, blocks.clone(), CopyPurpose::NewHome));
                 }
                 // A home that is not read, because other copies are, would otherwise be evicted.
-                StripeState::Stored if demand.is_refresh_due && !is_read_by_plan(plan, home) => {
+                StripeState::Stored(_) if demand.is_refresh_due && !is_read_by_plan(plan, home) => {
                     copies.push((*worker, blocks.clone(), CopyPurpose::Refresh));
                 }
                 _ => {}
             }
             // A migration needs a copy that does not fail with the decode worker.
-            if home == plan.decode.worker
-                && !is_hot
-                && let Some(backup) = self
-                    .placement
-                    .select_worker(request.attempt.request.0, |id| id != home)
-            {
-                copies.push((backup, blocks.clone(), CopyPurpose::MigrationBackup));
+            if home == plan.decode.worker && !is_hot && *state != StripeState::Duplicate {
+                copies.push((
+                    participants[0],
+                    blocks.clone(),
+                    CopyPurpose::MigrationBackup,
+                ));
             }
         }
         let sources = [&plan.decode].into_iter().chain(plan.prefill.last());
@@ -254,6 +268,41 @@ impl Pool {
         );
     }
 
+    /// Returns the homes of the request's chain, with the cheapest layout for blocks that have none.
+    fn assign_homes(
+        &mut self,
+        now: Timestamp,
+        request: &PlanRequest,
+        lookup: &ChainLookup,
+        is_branch: bool,
+        participants: [WorkerIndex; 2],
+        prices: &PriceForecast,
+    ) -> Stripes {
+        let (placement, seconds) = (&self.placement, now.as_secs_f64());
+        let select_layout = |block_count| {
+            let quotes = participants.map(|worker| {
+                (placement.accepts_copies(worker))
+                    .then(|| placement.storage.quote_worker(seconds, worker))
+            });
+            let predict_losses =
+                |kept_blocks| quotes.map(|quote| Some(quote?.predict_loss(kept_blocks)));
+            let chain_blocks = request.chain.len() as u32;
+            let layout =
+                (self.layouts).select_layout(prices, block_count, chain_blocks, predict_losses);
+            (layout, participants)
+        };
+        let stripes =
+            (self.homes).assign_stripes(now, request, lookup, is_branch, placement, select_layout);
+        if let Some(worker) = placement.select_worker(request.attempt.request.0, |_| true) {
+            let loss = placement
+                .storage
+                .quote_worker(seconds, worker)
+                .predict_loss(0);
+            self.layouts.record_request(prices, &stripes, loss);
+        }
+        stripes
+    }
+
     fn take_prepared_plan(&mut self, attempt: AttemptId) -> Option<Box<PreparedPlan>> {
         self.prepared_plans
             .remove(hash_identifier(attempt), |other| {
@@ -266,8 +315,6 @@ impl Pool {
         let Some(prepared) = self.take_prepared_plan(attempt) else {
             return;
         };
-        let new_stripes =
-            (prepared.stripes.iter()).filter(|stripe| stripe.state == StripeState::New);
         for (worker, blocks, purpose) in &prepared.copies {
             let keep_for = prepared.backup_keep_for;
             let (source_count, retention) = match purpose {
@@ -287,9 +334,18 @@ impl Pool {
                 (prepared.owner, Duration::ZERO),
             );
         }
-        for stripe in new_stripes {
-            self.homes
-                .record_order(now, prepared.first_token_after, &prepared.chain, stripe);
+        for stripe in &prepared.stripes {
+            if stripe.state == StripeState::New {
+                (self.homes).record_order(now, prepared.first_token_after, &prepared.chain, stripe);
+            }
+            if matches!(stripe.state, StripeState::New | StripeState::Duplicate) {
+                let block_count = stripe.blocks.len() as u32;
+                (self.placement.storage).record_homes(
+                    now.as_secs_f64(),
+                    stripe.worker,
+                    block_count,
+                );
+            }
         }
         self.repair
             .record_chain(now, prepared.chain, prepared.owner, &prepared.stripes);

@@ -5,29 +5,35 @@
 //! share of the keys, so repeated decisions about one stripe agree.
 
 use kvfleet_model::mix;
-use kvfleet_protocol::{NodeId, WorkerLoad, WorkerProfile};
+use kvfleet_protocol::{NodeId, WorkerProfile, WorkerReport};
 
+use super::storage::StorageLoad;
 use crate::WorkerIndex;
 
-/// With this fraction of DRAM waiting for demotion, a worker's SSD is not keeping up.
-const BACKLOGGED_DIRTY_SHARE: f64 = 0.92;
 const MAX_DRAWS: u32 = 64;
 
 struct Member {
     id: NodeId,
     is_active: bool,
-    dram_bytes: u64,
     /// The bytes of home copies that the worker should hold.
     weight: u64,
 }
 
-#[derive(Default)]
 pub(super) struct Placement {
     members: Vec<Option<Member>>,
     max_weight: u64,
+    pub storage: StorageLoad,
 }
 
 impl Placement {
+    pub fn new(block_bytes: u64) -> Self {
+        Self {
+            members: Vec::new(),
+            max_weight: 0,
+            storage: StorageLoad::new(block_bytes),
+        }
+    }
+
     pub fn add_worker(&mut self, worker: WorkerIndex, id: NodeId, profile: &WorkerProfile) {
         if self.members.len() <= worker as usize {
             self.members.resize_with(worker as usize + 1, || None);
@@ -37,9 +43,9 @@ impl Placement {
         self.members[worker as usize] = Some(Member {
             id,
             is_active: true,
-            dram_bytes: profile.dram_bytes,
             weight,
         });
+        self.storage.add_worker(worker, profile);
     }
 
     pub fn set_active(&mut self, worker: WorkerIndex, is_active: bool) {
@@ -48,19 +54,18 @@ impl Placement {
         }
     }
 
-    pub fn update_load(&mut self, worker: WorkerIndex, load: &WorkerLoad, usability: f64) {
-        let Some(Some(member)) = self.members.get_mut(worker as usize) else {
-            return;
-        };
-        let capacity = member.dram_bytes.saturating_add(load.ssd_usable_bytes);
-        let capacity = (capacity as f64 * usability) as u64;
-        let is_backlogged = load.ssd_usable_bytes > 0
-            && load.dram_dirty_bytes as f64 > member.dram_bytes as f64 * BACKLOGGED_DIRTY_SHARE;
-        member.weight = match (load.is_draining, is_backlogged) {
-            (true, _) => 0,
-            (false, true) => capacity / 2,
-            (false, false) => capacity,
-        };
+    pub fn handle_report(
+        &mut self,
+        now: f64,
+        worker: WorkerIndex,
+        report: &WorkerReport,
+        usability: f64,
+    ) {
+        if let Some(Some(member)) = self.members.get_mut(worker as usize) {
+            let capacity_bytes = self.storage.handle_report(now, worker, report);
+            member.weight =
+                (capacity_bytes * usability * f64::from(!report.load.is_draining)) as u64;
+        }
     }
 
     pub fn get_active_id(&self, worker: WorkerIndex) -> Option<NodeId> {

@@ -136,7 +136,7 @@ impl FleetTracker {
         // A report that changes the role can end attempts of the old one, so its load applies first.
         (self.planner).handle_report(now, worker, session.stream.get_report_age(), report);
         let weight = self.workers[worker].get_weight(now.as_secs_f64());
-        self.pool.handle_load(worker, &report.load, weight);
+        self.pool.handle_report(now, worker, report, weight);
         self.update_state(now, worker, report);
     }
 

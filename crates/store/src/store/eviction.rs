@@ -1,10 +1,11 @@
 //! Frees DRAM and SSD space.
 
-use kvfleet_protocol::{Payload, Timestamp};
+use kvfleet_protocol::{MARGINAL_AGE_SHARE, Payload, Timestamp};
 
 use super::{Store, StoreFull};
 use crate::extent::{DramState, SsdState, count_blocks};
 use crate::queues::{Candidate, Queue};
+use crate::table::ExtentRange;
 
 /// Unexpired surplus copies beyond this share of DRAM are evicted before any home copy.
 const SURPLUS_PERCENT: u64 = 15;
@@ -12,6 +13,22 @@ const SURPLUS_PERCENT: u64 = 15;
 impl<P: Payload> Store<P> {
     pub(super) fn peek_queue(&mut self, queue: Queue) -> Option<Candidate> {
         self.queues.peek(&mut self.table, queue)
+    }
+
+    /// Counts the blocks of `extent_range`, which are about to be used, that were close to eviction.
+    pub(super) fn count_marginal_hits(&mut self, now: Timestamp, extent_range: &ExtentRange) {
+        let Some(evicted_last_use) = self.evicted_last_use else {
+            return;
+        };
+        let min_age_seconds = (now - evicted_last_use).as_secs_f64() * MARGINAL_AGE_SHARE;
+        for (blocks, span) in
+            (self.table.get(extent_range.id)).iter_spans_in(extent_range.blocks.clone())
+        {
+            if span.get_tier().is_some() && (now - span.last_use).as_secs_f64() > min_age_seconds {
+                self.accounting.counters.marginal_hit_bytes +=
+                    u64::from(count_blocks(&blocks)) * u64::from(span.block_bytes);
+            }
+        }
     }
 
     /// Returns the next span to evict, and how many of the `excess_bytes` it should provide.
@@ -51,10 +68,20 @@ impl<P: Payload> Store<P> {
         while self.accounting.dram_bytes + byte_count > limit {
             let excess_bytes = self.accounting.dram_bytes + byte_count - limit;
             let (victim, victim_bytes) = self.select_dram_victim(now, excess_bytes).ok_or(error)?;
-            let block_count = victim_bytes.div_ceil(victim.span.block_bytes.into());
-            let extent_range = victim.take_tail(block_count);
-            self.accounting.counters.evicted_dram_blocks +=
-                u64::from(count_blocks(&extent_range.blocks));
+            let span = victim.span;
+            let extent_range = victim.take_tail(victim_bytes.div_ceil(span.block_bytes.into()));
+            let block_count = u64::from(count_blocks(&extent_range.blocks));
+            let counters = &mut self.accounting.counters;
+            counters.evicted_dram_blocks += block_count;
+            if span.dram == DramState::Home && !span.is_on_ssd() {
+                match self.ssd_space.get_usable_bytes() {
+                    0 => self.evicted_last_use = Some(span.last_use),
+                    _ => {
+                        counters.unwritten_evicted_bytes +=
+                            block_count * u64::from(span.block_bytes)
+                    }
+                }
+            }
             self.update_spans(&extent_range, |span| span.dram = DramState::Absent);
         }
         Ok(())
@@ -74,6 +101,7 @@ impl<P: Payload> Store<P> {
         {
             let victim_bytes = byte_count - self.ssd_space.get_free_bytes() + overshoot_bytes;
             let slot_bytes = self.ssd_space.get_slot_bytes(victim.span.slot_class_index);
+            self.evicted_last_use = Some(victim.time);
             let extent_range = victim.take_tail(victim_bytes.div_ceil(slot_bytes.into()));
             self.accounting.counters.evicted_ssd_blocks +=
                 u64::from(count_blocks(&extent_range.blocks));

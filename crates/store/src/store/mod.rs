@@ -72,6 +72,8 @@ pub struct Store<P> {
     ssd_space: SsdSpace,
     purge: PurgeState,
     write_backoff: WriteBackoff,
+    /// The last use of the home copy that was last evicted for lack of space.
+    evicted_last_use: Option<Timestamp>,
     next_idle_scan_at: Timestamp,
     idle_scan_allowed_at: Timestamp,
 }
@@ -89,6 +91,7 @@ impl<P: Payload> Store<P> {
             ssd_space: SsdSpace::new(options.ssd_bytes),
             purge: PurgeState::new(recovered.log),
             write_backoff: WriteBackoff::default(),
+            evicted_last_use: None,
             next_idle_scan_at: Timestamp::ZERO,
             idle_scan_allowed_at: Timestamp::ZERO,
         };
@@ -291,6 +294,7 @@ impl<P: Payload> Store<P> {
     ) -> ExtentRanges {
         let extent_ranges = self.table.find_extent_ranges(chain, blocks.end);
         for extent_range in &extent_ranges {
+            self.count_marginal_hits(now, extent_range);
             let extent = self.table.get_mut(extent_range.id);
             extent.refresh_prefix(now, extent_range.blocks.end);
         }

@@ -111,6 +111,8 @@ impl<P: Payload> Storage<P> {
         let store_counters = self.store.get_counters();
         counters.evicted_dram_blocks = store_counters.evicted_dram_blocks;
         counters.evicted_ssd_blocks = store_counters.evicted_ssd_blocks;
+        counters.unwritten_evicted_bytes = store_counters.unwritten_evicted_bytes;
+        counters.marginal_hit_bytes = store_counters.marginal_hit_bytes;
         counters.ssd_read_bytes = self.read_bytes;
         counters.disk_read_time = self.disk_meter.busy_time;
         counters.ssd_written_bytes = self.written_bytes;

@@ -1,11 +1,12 @@
 //! The cost of a plan: its own latency, plus the latency that its use of each resource adds to
 //! other requests. All costs are in seconds. See journal/cost-model.md.
 
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{BlockRange, Role};
 
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
-use crate::planner::load::{Calendar, RecentSamples};
+use crate::planner::load::{Calendar, RecentSamples, WorkerView};
+use crate::prices::{BlockPrice, DevicePrices, PriceForecast, price_latency};
 
 /// The price of a second of an idle link, SSD or decode worker.
 const IDLE_PRICE: f64 = 0.2;
@@ -13,21 +14,48 @@ const IDLE_PRICE: f64 = 0.2;
 const UNIT_PRICE_UTILIZATION: f64 = 0.5;
 /// The prefill price treats a pool with less idle time than this share as having this much.
 const MIN_IDLE_SHARE: f64 = 0.02;
+/// A pool's mean link utilization counts this many times as much as a link's own. A plan can avoid
+/// one busy link, but every handoff suffers from a busy pool.
+const LINK_SCARCITY_WEIGHT: f64 = 2.0;
+const MAX_SAMPLED_UTILIZATION: f64 = 2.0;
+/// Queueing is forecast for at most this utilization, since plans avoid longer queues.
+const MAX_QUEUEING_UTILIZATION: f64 = 0.6;
 
 /// Returns the price of a second of a resource.
 pub fn price_utilization(utilization: f64) -> f64 {
     IDLE_PRICE + (utilization / UNIT_PRICE_UTILIZATION).powi(3)
 }
 
-/// Returns the cost of moving `block_count` blocks through `device`.
-pub fn price_transfer(device: &Calendar, now: f64, block_count: u32) -> f64 {
-    if block_count == 0 {
-        return 0.0;
-    }
-    // The price at the middle of the transfer stands for its mean.
-    let utilization = device.predict_utilization(now, block_count / 2);
-    device.convert_to_seconds(block_count) * price_utilization(utilization)
+/// The devices of a worker that move blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Device {
+    Ingress,
+    Egress,
+    Ssd,
 }
+
+impl Device {
+    const ALL: [Self; 3] = [Self::Ingress, Self::Egress, Self::Ssd];
+
+    fn get_calendar(self, view: &WorkerView) -> &Calendar {
+        match self {
+            Self::Ingress => &view.ingress,
+            Self::Egress => &view.egress,
+            Self::Ssd => &view.ssd,
+        }
+    }
+
+    /// Returns what the mean `utilization` of such devices in a pool adds to the price of each.
+    fn price_scarcity(self, utilization: f64) -> f64 {
+        match self {
+            Self::Ssd => 0.0,
+            _ => LINK_SCARCITY_WEIGHT * (price_utilization(utilization) - IDLE_PRICE),
+        }
+    }
+}
+
+/// One value for each of `Device::ALL`, of the prefill and of the decode workers.
+type PerDevice<T> = [[T; Device::ALL.len()]; 2];
 
 /// Returns the cost of pinning `block_count` more blocks on `worker`. It is negligible until the
 /// worker would reject the reservation.
@@ -36,17 +64,87 @@ pub fn price_pins(context: &PlanContext, worker: WorkerIndex, block_count: u32) 
     pinned_share.powi(8) * context.first_token_target
 }
 
+/// Samples of one kind of device in one pool.
+#[derive(Clone, Copy, Debug, Default)]
+struct DeviceSamples {
+    utilizations: RecentSamples,
+    block_times: RecentSamples,
+}
+
 /// What recent plans show of the traffic.
 #[derive(Debug, Default)]
 pub struct PlanHistory {
     latencies: RecentSamples,
     prefill_waits: RecentSamples,
+    devices: PerDevice<DeviceSamples>,
+    /// The cost of computing one block.
+    compute_costs: RecentSamples,
 }
 
 impl PlanHistory {
-    pub fn record_plan(&mut self, latency_seconds: f64, wait_seconds: f64) {
+    pub fn record_plan(
+        &mut self,
+        context: &PlanContext,
+        prices: &Prices,
+        latency_seconds: f64,
+        wait_seconds: f64,
+    ) {
+        let fleet = context.fleet;
         self.latencies.add_sample(latency_seconds);
         self.prefill_waits.add_sample(wait_seconds);
+        let block_seconds = f64::from(context.block_tokens) * fleet.count_workers(Role::Prefill)
+            / fleet.totals.prefill_tokens_per_second;
+        self.compute_costs
+            .add_sample(block_seconds * prices.compute);
+        for (role, samples) in [Role::Prefill, Role::Decode]
+            .into_iter()
+            .zip(&mut self.devices)
+        {
+            let Some(worker) = context.iter_sampled(role).next() else {
+                continue;
+            };
+            for (device, samples) in Device::ALL.into_iter().zip(samples) {
+                let calendar = device.get_calendar(&fleet[worker]);
+                // One long transfer is booked at once, and would stand for many full devices.
+                let utilization = calendar
+                    .predict_utilization(context.now, 0)
+                    .min(MAX_SAMPLED_UTILIZATION);
+                samples.utilizations.add_sample(utilization);
+                samples.block_times.add_sample(calendar.seconds_per_block);
+            }
+        }
+    }
+
+    /// Returns the latency of a typical slow request.
+    fn get_typical_seconds(&self) -> Option<f64> {
+        (self.latencies.get_mean()).map(|_| self.latencies.get_size_biased_mean())
+    }
+
+    /// Returns the prices that later requests can expect. `None` before the first plan.
+    pub fn forecast_prices(&self) -> Option<PriceForecast> {
+        let forecast_pool = |samples: &[DeviceSamples; 3]| {
+            let [ingress, egress, ssd] = Device::ALL.map(|device| {
+                let samples = &samples[device as usize];
+                let [utilization, seconds] = [samples.utilizations, samples.block_times]
+                    .map(|samples| samples.get_mean().unwrap_or(0.0));
+                BlockPrice {
+                    cost: seconds
+                        * (price_utilization(utilization) + device.price_scarcity(utilization)),
+                    seconds: seconds / (1.0 - utilization.min(MAX_QUEUEING_UTILIZATION)),
+                }
+            });
+            DevicePrices {
+                ingress,
+                egress,
+                ssd,
+            }
+        };
+        Some(PriceForecast {
+            prefill: forecast_pool(&self.devices[0]),
+            decode: forecast_pool(&self.devices[1]),
+            compute_cost: self.compute_costs.get_mean()?,
+            typical_seconds: self.get_typical_seconds()?,
+        })
     }
 }
 
@@ -60,6 +158,9 @@ pub struct Prices {
     pub latest_time: f64,
     /// The price of a second of prefill.
     pub compute: f64,
+    /// From the start of decode to the first token.
+    decode_seconds: f64,
+    scarcities: PerDevice<f64>,
 }
 
 impl Prices {
@@ -69,12 +170,10 @@ impl Prices {
         history: &PlanHistory,
         wait_seconds: f64,
         latest_time: f64,
+        decode_seconds: f64,
     ) -> Self {
         let (now, fleet) = (context.now, context.fleet);
-        let typical_seconds = match history.latencies.get_mean() {
-            Some(_) => history.latencies.get_size_biased_mean(),
-            None => context.first_token_target,
-        };
+        let typical_seconds = (history.get_typical_seconds()).unwrap_or(context.first_token_target);
         // Extra work delays every arrival until the queues are empty, which takes their length
         // over the pool's idle share.
         let utilization =
@@ -87,14 +186,48 @@ impl Prices {
             latest_time,
             // The floor keeps an idle pool from computing again what it could fetch nearly as soon.
             compute: price_utilization(utilization).max(1.0) + busy_seconds / typical_seconds,
+            decode_seconds,
+            scarcities: history.devices.each_ref().map(|samples| {
+                Device::ALL.map(|device| {
+                    let utilization = samples[device as usize].utilizations.get_mean();
+                    device.price_scarcity(utilization.unwrap_or(0.0))
+                })
+            }),
         }
     }
 
-    /// Returns the cost of a first token at `time`. It is convex, so that spare capacity goes to
-    /// the slowest requests, and a time that misses the budget costs more than any that meets it.
+    /// Returns the cost of moving `block_count` blocks through a worker's `device`.
+    pub fn price_transfer(&self, view: &WorkerView, device: Device, block_count: u32) -> f64 {
+        self.price_blocks(view, device, 0..block_count)
+    }
+
+    /// Returns the same for `blocks`, which are numbered among those that one plan moves there.
+    pub fn price_blocks(&self, view: &WorkerView, device: Device, blocks: BlockRange) -> f64 {
+        if blocks.is_empty() {
+            return 0.0;
+        }
+        let calendar = device.get_calendar(view);
+        // The price at the middle of the transfer stands for its mean.
+        let utilization = calendar.predict_utilization(self.now, blocks.start.midpoint(blocks.end));
+        let scarcity = self.scarcities[usize::from(view.role != Role::Prefill)][device as usize];
+        calendar.convert_to_seconds(blocks.len() as u32)
+            * (price_utilization(utilization) + scarcity)
+    }
+
+    /// Returns the cost of the latency if the decode worker has the blocks at `time`.
+    pub fn price_handoff(&self, time: f64) -> f64 {
+        self.price_first_token(time + self.decode_seconds)
+    }
+
+    /// Returns whether blocks that reach the decode worker at `time` miss the budget.
+    pub fn is_too_late(&self, time: f64) -> bool {
+        time + self.decode_seconds > self.latest_time
+    }
+
+    /// Returns the cost of a first token at `time`. A time that misses the budget costs more than any
+    /// that meets it.
     pub fn price_first_token(&self, time: f64) -> f64 {
-        let seconds = time - self.now;
-        let cost = seconds + seconds * seconds / (2.0 * self.typical_seconds);
+        let cost = price_latency(time - self.now, self.typical_seconds);
         match time > self.latest_time {
             true => cost * 1e6,
             false => cost,

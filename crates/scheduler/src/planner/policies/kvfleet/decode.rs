@@ -1,9 +1,10 @@
 //! Chooses the decode worker. See journal/cost-model.md.
 
-use kvfleet_protocol::{Role, TenantId, Tier};
+use kvfleet_protocol::{Role, TenantId};
 use smallvec::SmallVec;
 
-use super::cost::{Prices, price_pins, price_transfer, price_utilization};
+use super::candidate::{CandidateList, extend_candidates, find_holders};
+use super::cost::{Device, Prices, price_pins, price_utilization};
 use super::prefill::Segment;
 use crate::WorkerIndex;
 use crate::planner::context::{CANDIDATES_PER_KIND, PlanContext};
@@ -44,9 +45,6 @@ impl DecodeWork {
     }
 }
 
-/// A decode worker, and the blocks that it lacks.
-pub type DecodeCandidates = SmallVec<[(WorkerIndex, u32); 16]>;
-
 #[derive(Clone, Copy, Debug)]
 pub struct DecodeChoice {
     pub worker: WorkerIndex,
@@ -76,11 +74,11 @@ pub struct DecodePlacer {
 impl DecodePlacer {
     /// Returns the workers that hold the most of the prompt, have the most room, or were drawn at
     /// random, and in a nearly full pool those that the prompt fits most tightly.
-    pub fn find_candidates(&mut self, context: &PlanContext) -> DecodeCandidates {
+    pub fn find_candidates(&mut self, context: &PlanContext) -> CandidateList {
         let (fleet, prompt_tokens) = (context.fleet, f64::from(context.request.prompt_tokens));
         self.longest_prompt_tokens =
             (self.longest_prompt_tokens * LONGEST_PROMPT_RETENTION).max(prompt_tokens);
-        let mut workers = context.find_holders(Role::Decode);
+        let mut workers = SmallVec::<[_; 16]>::from_iter(find_holders(context, Role::Decode));
         let mut least_loaded = context.iter_least_loaded(Role::Decode).peekable();
         self.is_packing = least_loaded.peek().is_some_and(|&worker| {
             fleet[worker].available_tokens < self.longest_prompt_tokens * PACKING_PROMPT_COUNT
@@ -92,18 +90,9 @@ impl DecodePlacer {
             let fits = fits.filter(|&worker| context.is_candidate(worker, Role::Decode));
             workers.extend(fits.take(CANDIDATES_PER_KIND));
         }
-        let (mut candidates, blocks) = (DecodeCandidates::new(), 0..context.get_block_count());
-        for worker in workers {
-            if fleet[worker].decode.memory_tokens > prompt_tokens
-                && candidates.iter().all(|other| other.0 != worker)
-            {
-                let local = context.get_local_blocks(worker);
-                candidates.push((
-                    worker,
-                    blocks.end - local.count_blocks(&blocks, Some(Tier::Dram)),
-                ));
-            }
-        }
+        workers.retain(|worker| fleet[*worker].decode.memory_tokens > prompt_tokens);
+        let mut candidates = CandidateList::new();
+        extend_candidates(&mut candidates, context, workers);
         candidates
     }
 
@@ -113,16 +102,22 @@ impl DecodePlacer {
         context: &PlanContext,
         prices: &Prices,
         work: &DecodeWork,
-        candidates: &DecodeCandidates,
+        candidates: &CandidateList,
         last: &Segment,
     ) -> DecodeChoice {
-        let choices = candidates.iter().map(|&(worker, received_blocks)| {
+        let choices = candidates.iter().map(|candidate| {
+            let (worker, received_blocks) = (candidate.worker, candidate.missing_blocks);
             let link_time =
                 last.predict_handoff(context, &context.fleet[worker].ingress, received_blocks);
             let block_time =
                 link_time.max(last.ready_time + context.delays.get_activation_seconds());
-            let block_time = block_time.max(context.predict_arrival_time(worker));
-            self.evaluate_worker(context, prices, work, (worker, received_blocks), block_time)
+            let block_time = block_time.max(candidate.arrival_time);
+            let mut choice =
+                self.evaluate_worker(context, prices, work, (worker, received_blocks), block_time);
+            // The prefill worker stands for whichever sources will send the blocks.
+            choice.cost +=
+                prices.price_transfer(&context.fleet[last.worker], Device::Egress, received_blocks);
+            choice
         });
         (choices.min_by(|first, second| first.cost.total_cmp(&second.cost)))
             .expect("the caller has a candidate")
@@ -203,7 +198,7 @@ impl DecodePlacer {
                 // A preemption is the last resort, short of a refusal.
                 + f64::from(dominant_tenant.is_some()) * prices.price_delay(0.0, 2.0 * context.first_token_target)
                 + overrun_share * context.first_token_target
-                + price_transfer(&view.ingress, context.now, received_blocks)
+                + prices.price_transfer(view, Device::Ingress, received_blocks)
                 + price_pins(context, worker, received_blocks),
         }
     }

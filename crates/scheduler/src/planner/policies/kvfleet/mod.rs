@@ -4,6 +4,7 @@
 mod admission;
 mod assignments;
 mod budget;
+mod candidate;
 mod cost;
 mod decode;
 mod demand;
@@ -17,11 +18,13 @@ use kvfleet_protocol::{Plan, RefusalReason, Role, TenantId};
 use crate::planner::context::PlanContext;
 use crate::planner::load::Fleet;
 use crate::planner::{DemandTotals, Explanation, PlannerRng, Policy, convert_to_duration};
+use crate::prices::PriceForecast;
 use admission::{Admission, RequestDemand};
 use assignments::{create_assignment, create_prefill_assignments};
 use budget::{Budget, compute_due_time};
+use candidate::CandidateList;
 use cost::{PlanHistory, Prices};
-use decode::{DecodeCandidates, DecodeChoice, DecodePlacer, DecodeWork};
+use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
 use prefill::{Candidates, Pipeline, PrefillPlacer, Segment};
 use routes::{Router, Routes, count_routed_blocks};
@@ -37,7 +40,7 @@ pub struct KvfleetPolicy {
 /// What one decision has found before it places the request.
 struct Options {
     prefill: Candidates,
-    decode: DecodeCandidates,
+    decode: CandidateList,
     work: DecodeWork,
     routes: Routes,
     budget: Budget,
@@ -50,18 +53,20 @@ impl Options {
         context: &'a PlanContext,
         routes: &'a Routes,
     ) -> PrefillPlacer<'a> {
-        let link_times = self.decode.iter().map(|&(worker, block_count)| {
-            (context.fleet[worker].ingress)
-                .predict_finish_time(context.get_fetch_time(), block_count)
+        let link_times = self.decode.iter().map(|candidate| {
+            (context.fleet[candidate.worker].ingress)
+                .predict_finish_time(context.get_fetch_time(), candidate.missing_blocks)
         });
-        let decode = &context.fleet[self.decode[0].0].decode;
+        // The first decode candidate holds the most.
+        let relayed = (routes.iter().filter(|route| route.is_from_ssd)).map(|route| {
+            route.blocks.len() as u32 - self.decode[0].local.count_blocks(&route.blocks, None)
+        });
         PrefillPlacer {
             context,
             prices: &self.prices,
             routes,
             decode_link_time: link_times.fold(f64::INFINITY, f64::min),
-            decode_seconds: 1.5 * decode.predict_full_step_seconds()
-                + context.delays.message_seconds,
+            relayed_blocks: relayed.sum(),
         }
     }
 
@@ -71,8 +76,11 @@ impl Options {
         let (prefill, cached_blocks) = (&fleet[unsplit.worker], count_routed_blocks(&self.routes));
         let weighted_tokens = context.predict_compute_seconds(unsplit.worker, cached_blocks)
             / prefill.prefill.speed.get_seconds_per_token(0.0);
-        let decode_link_seconds = (self.decode.iter())
-            .map(|&(worker, block_count)| fleet[worker].ingress.convert_to_seconds(block_count));
+        let decode_link_seconds = (self.decode.iter()).map(|candidate| {
+            fleet[candidate.worker]
+                .ingress
+                .convert_to_seconds(candidate.missing_blocks)
+        });
         RequestDemand {
             cost: [
                 weighted_tokens * fleet.count_workers(Role::Prefill)
@@ -103,21 +111,25 @@ impl KvfleetPolicy {
     fn find_options(&mut self, context: &PlanContext) -> Result<Options, RefusalReason> {
         let prefill = Candidates::find(context).ok_or(RefusalReason::PrefillOverload)?;
         let decode = self.decode_placer.find_candidates(context);
-        let (decode_worker, _) = *decode.first().ok_or(RefusalReason::DecodeOverload)?;
-        let routes = self.router.route_prefill_blocks(context);
+        let decode_worker = decode.first().ok_or(RefusalReason::DecodeOverload)?.worker;
+        let cached_blocks = self.router.divide_chain(context);
         let workers = [prefill.earliest, decode_worker];
-        let budget = Budget::compute(
+        let budget = Budget::compute(context, workers, cached_blocks, self.can_split)?;
+        let step_seconds = context.fleet[decode_worker]
+            .decode
+            .predict_full_step_seconds();
+        let prices = Prices::new(
             context,
-            workers,
-            count_routed_blocks(&routes),
-            self.can_split,
-        )?;
-        let (wait_seconds, latest_time) = (
+            &self.history,
             prefill.get_wait_seconds(context),
             budget.get_latest_time(context.now),
+            1.5 * step_seconds + context.delays.message_seconds,
         );
+        let routes = self
+            .router
+            .route_prefill_blocks(context, &prices, prefill.holder);
         Ok(Options {
-            prices: Prices::new(context, &self.history, wait_seconds, latest_time),
+            prices,
             work: DecodeWork::new(context),
             prefill,
             decode,
@@ -162,14 +174,15 @@ impl KvfleetPolicy {
         let (prices, work, last) = (&options.prices, &options.work, pipeline.get_last_segment());
         let mut choice =
             (self.decode_placer).select_worker(context, prices, work, &options.decode, last);
-        let routes = (self.router).route_decode_blocks(context, choice.worker, pipeline, routes);
+        let routes =
+            (self.router).route_decode_blocks(context, prices, choice.worker, pipeline, routes);
         let relayed_blocks =
             count_routed_blocks(routes.iter().filter(|route| route.source == last.worker));
         let handoff_time =
             last.predict_handoff(context, &context.fleet[last.worker].egress, relayed_blocks);
         let block_time = routes
             .iter()
-            .map(|route| route.finish_time)
+            .map(|route| route.predict_delivery(choice.worker).0)
             .fold(handoff_time, f64::max);
         if block_time > choice.block_time {
             let candidate = (choice.worker, choice.received_blocks);
@@ -237,7 +250,8 @@ impl KvfleetPolicy {
         explanation.predicted_first_token_seconds = predicted_seconds as f32;
         self.check_plan(context, options, &decode)?;
 
-        (self.history).record_plan(predicted_seconds, options.prefill.get_wait_seconds(context));
+        let wait_seconds = options.prefill.get_wait_seconds(context);
+        (self.history).record_plan(context, &options.prices, predicted_seconds, wait_seconds);
         let slack_seconds = options.budget.get_slack_seconds(context, first_token_time);
         let times = [
             decode.start_time,
@@ -296,6 +310,10 @@ impl Policy for KvfleetPolicy {
         self.admission
             .record_outcome(context, &demand, result.is_ok());
         result
+    }
+
+    fn forecast_prices(&self) -> Option<PriceForecast> {
+        self.history.forecast_prices()
     }
 
     fn get_demand_totals(&self) -> DemandTotals {

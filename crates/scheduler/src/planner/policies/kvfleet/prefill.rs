@@ -4,11 +4,12 @@ use kvfleet_model::SPLIT_OVERHEAD;
 use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role, Tier};
 use smallvec::SmallVec;
 
-use super::cost::{Prices, price_pins, price_transfer};
+use super::candidate::{Candidate, CandidateList, extend_candidates, find_holders};
+use super::cost::{Device, Prices, price_pins};
 use super::routes::{Route, count_routed_blocks};
 use super::split::divide_blocks;
 use crate::WorkerIndex;
-use crate::planner::context::{LocalBlocks, PlanContext};
+use crate::planner::context::PlanContext;
 use crate::planner::load::Calendar;
 
 /// A worker below this share of the mean speed is a straggler.
@@ -20,17 +21,11 @@ const MAX_OVERTAKEN_JOBS: usize = 16;
 /// Due times that are closer than this may be swapped by message delays.
 const DUE_TIME_RESOLUTION: f64 = 0.002;
 
-/// A prefill worker that a decision considers.
-pub struct Candidate {
-    pub worker: WorkerIndex,
-    local: LocalBlocks,
-    /// When it has all of `local`.
-    arrival_time: f64,
-}
-
 /// The prefill workers that hold the most of the prompt, are free first, or were drawn at random.
 pub struct Candidates {
-    list: SmallVec<[Candidate; 16]>,
+    list: CandidateList,
+    /// The one that holds the most of the prompt.
+    pub holder: Option<WorkerIndex>,
     /// The first free worker that is no straggler, unless all are.
     pub earliest: WorkerIndex,
 }
@@ -51,23 +46,19 @@ impl Candidates {
             .take(MAX_SCANNED_WORKERS);
         let fast = scanned.filter(|worker| !is_straggler(worker));
         let fast = SmallVec::<[_; 16]>::from_iter(fast.take(MAX_PREFILL_SEGMENTS));
-        let mut candidates = Self {
-            list: SmallVec::new(),
-            earliest: fast.first().copied().unwrap_or(first),
-        };
-        let holders = context.find_holders(Role::Prefill);
+        let mut list = CandidateList::new();
+        extend_candidates(&mut list, context, find_holders(context, Role::Prefill));
+        let (holder, earliest) = (
+            list.first().map(|candidate| candidate.worker),
+            fast.first().copied().unwrap_or(first),
+        );
         let others = context.iter_sampled(Role::Prefill).chain([first]);
-        for worker in holders.into_iter().chain(fast).chain(others) {
-            if candidates.list.iter().all(|other| other.worker != worker) {
-                let local = context.get_local_blocks(worker);
-                candidates.list.push(Candidate {
-                    worker,
-                    local,
-                    arrival_time: context.predict_arrival_time(worker),
-                });
-            }
-        }
-        Some(candidates)
+        extend_candidates(&mut list, context, fast.into_iter().chain(others));
+        Some(Self {
+            list,
+            holder,
+            earliest,
+        })
     }
 
     /// Returns how long a job at the end of the shortest queue waits.
@@ -163,8 +154,8 @@ pub struct PrefillPlacer<'a> {
     pub routes: &'a [Route],
     /// No decode worker's link can have the prompt earlier.
     pub decode_link_time: f64,
-    /// From the start of decode to the first token.
-    pub decode_seconds: f64,
+    /// The blocks from SSDs that the last prefill worker is likely to pass on to the decode worker.
+    pub relayed_blocks: u32,
 }
 
 impl PrefillPlacer<'_> {
@@ -200,14 +191,15 @@ impl PrefillPlacer<'_> {
             let start_time = self
                 .find_position(candidate.worker, seconds, 0.0)
                 .start_time;
-            let all_blocks = 0..context.get_block_count();
-            let block_count =
-                all_blocks.end - candidate.local.count_blocks(&all_blocks, Some(Tier::Dram));
+            let block_count = candidate.missing_blocks;
             let links = [&view.ingress, &view.egress];
             let link_times = links.map(|link| link.predict_finish_time(context.now, block_count));
             let finish_time = link_times.into_iter().fold(start_time + seconds, f64::max);
             (
-                finish_time + price_transfer(&view.ingress, context.now, block_count),
+                finish_time
+                    + self
+                        .prices
+                        .price_transfer(view, Device::Ingress, block_count),
                 start_time,
                 candidate,
             )
@@ -234,12 +226,7 @@ impl PrefillPlacer<'_> {
 
     /// Returns the cost of the latency if the last prefill worker has sent its blocks at `time`.
     pub fn price_latency(&self, time: f64) -> f64 {
-        (self.prices).price_first_token(time.max(self.decode_link_time) + self.decode_seconds)
-    }
-
-    /// Returns whether blocks that leave the last prefill worker at `time` miss the budget.
-    pub fn is_too_late(&self, time: f64) -> bool {
-        time + self.decode_seconds > self.prices.latest_time
+        self.prices.price_handoff(time.max(self.decode_link_time))
     }
 
     /// `block_counts` are the ends of the members' segments.
@@ -255,12 +242,15 @@ impl PrefillPlacer<'_> {
         }
         let (context, last) = (self.context, pipeline.get_last_segment());
         // The decode worker takes the stored DRAM blocks from their holders.
-        let relayed = self.routes.iter().filter(|route| route.is_from_ssd);
-        let sent_blocks = last.new_blocks + count_routed_blocks(relayed);
-        let egress = &context.fleet[last.worker].egress;
+        let (view, sent_blocks) = (
+            &context.fleet[last.worker],
+            last.new_blocks + self.relayed_blocks,
+        );
         pipeline.cost = pipeline.resource_cost
-            + price_transfer(egress, context.now, sent_blocks)
-            + self.price_latency(last.predict_handoff(context, egress, sent_blocks));
+            + self
+                .prices
+                .price_transfer(view, Device::Egress, sent_blocks)
+            + self.price_latency(last.predict_handoff(context, &view.egress, sent_blocks));
         pipeline
     }
 
@@ -273,7 +263,7 @@ impl PrefillPlacer<'_> {
         block_count: u32,
         [number, segment_count]: [usize; 2],
     ) {
-        let (context, now) = (self.context, self.context.now);
+        let (context, prices) = (self.context, self.prices);
         let (view, previous) = (&context.fleet[candidate.worker], pipeline.segments.last());
         let first_block = previous.map_or(0, |previous| previous.block_count);
         let count_missing = |start: u32, end: u32| {
@@ -296,22 +286,26 @@ impl PrefillPlacer<'_> {
             let missing_blocks = count_missing(start, end);
             computed_blocks -= end - start;
             received_blocks += u32::from(route.source != candidate.worker) * missing_blocks;
-            cost += route.cost * f64::from(missing_blocks) / route.blocks.len() as f64;
-            if missing_blocks > 0 || route.is_in_flight {
-                receive_time = receive_time.max(route.finish_time);
+            let (delivery_time, route_cost) = route.predict_delivery(candidate.worker);
+            cost += route_cost * f64::from(missing_blocks) / route.blocks.len() as f64;
+            if missing_blocks > 0 {
+                receive_time = receive_time.max(delivery_time);
+            } else if route.is_in_flight {
+                receive_time =
+                    receive_time.max(delivery_time.min(candidate.get_ready_time(context)));
             }
         }
         if let Some(previous) = previous {
-            let (egress, missing_blocks) = (
-                &context.fleet[previous.worker].egress,
+            let (sender, missing_blocks) = (
+                &context.fleet[previous.worker],
                 count_missing(0, first_block),
             );
-            for link in [egress, &view.ingress] {
+            for link in [&sender.egress, &view.ingress] {
                 receive_time =
                     receive_time.max(previous.predict_handoff(context, link, missing_blocks));
             }
             received_blocks += missing_blocks;
-            cost += price_transfer(egress, now, missing_blocks);
+            cost += prices.price_transfer(sender, Device::Egress, missing_blocks);
         }
         if received_blocks > 0 {
             let link_time =
@@ -336,8 +330,8 @@ impl PrefillPlacer<'_> {
         pipeline.resource_cost += cost
             + position.delay_cost
             + compute_seconds * self.prices.compute
-            + price_transfer(&view.ingress, now, received_blocks)
-            + price_pins(context, candidate.worker, received_blocks + computed_blocks);
+            + prices.price_transfer(view, Device::Ingress, received_blocks)
+            + price_pins(context, candidate.worker, count_missing(0, block_count));
         pipeline.segments.push(Segment {
             worker: candidate.worker,
             block_count,

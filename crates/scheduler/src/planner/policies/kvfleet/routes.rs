@@ -1,12 +1,22 @@
 //! Source selection: which worker sends each range of the chain.
 
+use std::ops::Range;
+
 use kvfleet_protocol::{BlockRange, MAX_PREFILL_SEGMENTS, Role, Tier};
 use smallvec::SmallVec;
 
-use super::cost::price_transfer;
+use super::cost::{Device, Prices};
 use super::prefill::{Pipeline, PrefillPlacer};
 use crate::WorkerIndex;
 use crate::planner::context::{PlanContext, Source};
+
+/// A range with few holders is cut into routes of this share of the chain, so that a part of it can
+/// take another source or be computed.
+const ROUTES_PER_CHAIN: u32 = 6;
+/// No range of up to this many blocks is cut.
+const MAX_UNCUT_BLOCKS: u32 = 24;
+/// Among more holders than this, one is nearly always free.
+const MAX_CUT_RANGE_SOURCES: usize = 4;
 
 /// A range of blocks that one source sends.
 #[derive(Clone, Debug)]
@@ -14,11 +24,26 @@ pub struct Route {
     pub blocks: BlockRange,
     pub source: WorkerIndex,
     pub fallback: Option<WorkerIndex>,
+    /// When the source has read the blocks.
+    pub read_time: f64,
+    /// When another worker has received them.
     pub finish_time: f64,
-    /// The cost of the source's link and SSD time.
-    pub cost: f64,
+    /// The cost of the source's SSD time.
+    pub read_cost: f64,
+    /// The cost of the source's link time.
+    pub link_cost: f64,
     pub is_from_ssd: bool,
     pub is_in_flight: bool,
+}
+
+impl Route {
+    /// Returns when `reader` has the blocks, and their cost at the source.
+    pub fn predict_delivery(&self, reader: WorkerIndex) -> (f64, f64) {
+        match self.source == reader {
+            true => (self.read_time, self.read_cost),
+            false => (self.finish_time, self.read_cost + self.link_cost),
+        }
+    }
 }
 
 pub type Routes = SmallVec<[Route; 16]>;
@@ -69,12 +94,12 @@ pub fn iter_recomputations(
             }
             // Blocks in flight are being computed once for all of their readers.
             let Some(route) =
-                route.filter(|route| !route.is_in_flight || placer.is_too_late(fetch_time))
+                route.filter(|route| !route.is_in_flight || placer.prices.is_too_late(fetch_time))
             else {
                 break;
             };
             cached_blocks -= route.blocks.len() as u32;
-            saved_cost += route.cost;
+            saved_cost += route.read_cost + route.link_cost;
         }
         best.1
     };
@@ -91,226 +116,325 @@ pub fn iter_recomputations(
     })
 }
 
-/// A source, with what the plan has taken from it so far.
-#[derive(Clone, Debug)]
-struct Sender {
-    source: Source,
-    /// The plan's own prefill worker has these blocks at this time, and forwards them as they come.
-    supply_time: f64,
+/// What a plan has taken from one worker so far.
+#[derive(Clone, Copy, Debug, Default)]
+struct Usage {
     link_blocks: u32,
     ssd_blocks: u32,
 }
 
-impl Sender {
-    fn new(source: Source, supply_time: f64) -> Self {
+/// The routes of one reader while they are being selected.
+struct RouteBuilder<'a> {
+    context: &'a PlanContext<'a>,
+    prices: &'a Prices,
+    /// The worker that reads its own SSD without a link.
+    reader: Option<WorkerIndex>,
+    /// A route that ends before this time does not delay the reader.
+    horizon_time: f64,
+    usages: SmallVec<[(WorkerIndex, Usage); 16]>,
+    routes: Routes,
+}
+
+impl<'a> RouteBuilder<'a> {
+    fn new(context: &'a PlanContext, prices: &'a Prices, reader: Option<WorkerIndex>) -> Self {
         Self {
-            source,
-            supply_time,
-            link_blocks: 0,
-            ssd_blocks: 0,
+            context,
+            prices,
+            reader,
+            horizon_time: context.get_fetch_time(),
+            usages: SmallVec::new(),
+            routes: Routes::new(),
         }
     }
 
-    /// Returns when a reader has `block_count` more blocks from this sender, and their cost.
-    fn predict_transfer(&self, context: &PlanContext, block_count: u32) -> (f64, f64) {
-        let (now, view) = (context.now, &context.fleet[self.source.worker]);
-        let price_further = |device, taken_blocks| {
-            price_transfer(device, now, taken_blocks + block_count)
-                - price_transfer(device, now, taken_blocks)
-        };
-        let link_blocks = self.link_blocks + block_count;
-        let mut release_time = context.get_fetch_time();
-        if let Some(ready_time) = self.source.ready_time {
+    fn get_usage(&self, worker: WorkerIndex) -> Usage {
+        let entry = self.usages.iter().find(|entry| entry.0 == worker);
+        entry.map_or_else(Usage::default, |entry| entry.1)
+    }
+
+    fn get_usage_mut(&mut self, worker: WorkerIndex) -> &mut Usage {
+        let index = self.usages.iter().position(|entry| entry.0 == worker);
+        let index = index.unwrap_or_else(|| {
+            self.usages.push((worker, Usage::default()));
+            self.usages.len() - 1
+        });
+        &mut self.usages[index].1
+    }
+
+    fn record_usage(&mut self, route: &Route, is_sent: bool) {
+        let (usage, block_count) = (self.get_usage_mut(route.source), route.blocks.len() as u32);
+        usage.link_blocks += u32::from(is_sent) * block_count;
+        usage.ssd_blocks += u32::from(route.is_from_ssd) * block_count;
+    }
+
+    /// Returns the route of `blocks` from `source`, which has the last of them at `supply_time`.
+    fn predict_route(&self, source: &Source, blocks: &BlockRange, supply_time: f64) -> Route {
+        let (context, view) = (self.context, &self.context.fleet[source.worker]);
+        let (usage, block_count) = (self.get_usage(source.worker), blocks.len() as u32);
+        let (mut release_time, mut read_time, mut read_cost) =
+            (context.get_fetch_time(), supply_time, 0.0);
+        if let Some(ready_time) = source.ready_time {
             release_time =
                 release_time.max(ready_time - view.egress.convert_to_seconds(block_count));
+            read_time = ready_time;
+        } else if source.tier == Tier::Ssd {
+            let ssd_blocks = usage.ssd_blocks..usage.ssd_blocks + block_count;
+            read_time = view.ssd.predict_finish_time(release_time, ssd_blocks.end);
+            release_time = read_time - view.ssd.convert_to_seconds(ssd_blocks.end);
+            read_cost = self.prices.price_blocks(view, Device::Ssd, ssd_blocks);
         }
-        let mut time =
-            (view.egress.predict_finish_time(release_time, link_blocks)).max(self.supply_time);
-        let mut cost = price_further(&view.egress, self.link_blocks);
-        if self.source.tier == Tier::Ssd {
-            time = time.max(
-                view.ssd
-                    .predict_finish_time(release_time, self.ssd_blocks + block_count),
-            );
-            cost += price_further(&view.ssd, self.ssd_blocks);
+        let link_blocks = usage.link_blocks..usage.link_blocks + block_count;
+        let link_time = (view.egress).predict_finish_time(release_time, link_blocks.end);
+        Route {
+            blocks: blocks.clone(),
+            source: source.worker,
+            fallback: None,
+            read_time,
+            finish_time: link_time.max(read_time) + context.delays.hop_seconds,
+            read_cost,
+            link_cost: self.prices.price_blocks(view, Device::Egress, link_blocks),
+            is_from_ssd: source.tier == Tier::Ssd,
+            is_in_flight: source.ready_time.is_some(),
         }
-        (time + context.delays.hop_seconds, cost)
     }
+
+    /// Returns when the reader has the blocks of `route`, and their cost on both workers.
+    fn predict_arrival(&self, route: &Route, ingress_cost: f64) -> (f64, f64) {
+        match route.is_from_ssd && Some(route.source) == self.reader {
+            true => (route.read_time, route.read_cost),
+            false => (
+                route.finish_time,
+                route.read_cost + route.link_cost + ingress_cost,
+            ),
+        }
+    }
+
+    /// Appends the cheapest route of `blocks`. Each of `sources` comes with its supply time.
+    fn append_cheapest_route<'b>(
+        &mut self,
+        blocks: &BlockRange,
+        sources: impl Iterator<Item = (&'b Source, f64)>,
+    ) {
+        let (context, prices) = (self.context, self.prices);
+        let previous = (self.routes.last())
+            .filter(|route| route.blocks.end == blocks.start)
+            .map(|route| route.source);
+        let ingress_cost = self.reader.map_or(0.0, |reader| {
+            prices.price_transfer(&context.fleet[reader], Device::Ingress, blocks.len() as u32)
+        });
+        let mut best: Option<(f64, f64, Route)> = None;
+        let mut options = SmallVec::<[(f64, &Source); 24]>::new();
+        for (source, supply_time) in sources {
+            let route = self.predict_route(source, blocks, supply_time);
+            let (time, cost) = self.predict_arrival(&route, ingress_cost);
+            // A further stream costs messages, and a surplus copy may have been evicted.
+            let risk =
+                f64::from(Some(source.worker) != previous) + f64::from(!source.is_home) / 2.0;
+            let cost = cost
+                + prices.price_handoff(time.max(self.horizon_time) + context.delays.hop_seconds)
+                + risk * context.delays.hop_seconds;
+            options.push((cost, source));
+            if best.as_ref().is_none_or(|best| cost < best.0) {
+                best = Some((cost, time, route));
+            }
+        }
+        let Some((_, time, mut route)) = best else {
+            return;
+        };
+        // A home is the copy least likely to be gone as well.
+        route.fallback = (options.iter())
+            .filter(|option| option.1.worker != route.source)
+            .min_by(|first, second| {
+                (second.1.is_home.cmp(&first.1.is_home)).then(first.0.total_cmp(&second.0))
+            })
+            .map(|option| option.1.worker);
+        self.horizon_time = self.horizon_time.max(time);
+        self.record_usage(
+            &route,
+            !route.is_from_ssd || Some(route.source) != self.reader,
+        );
+        self.append_route(route);
+    }
+
+    fn append_route(&mut self, route: Route) {
+        let max_blocks = get_max_route_blocks(self.context);
+        match self.routes.last_mut() {
+            Some(last)
+                if last.blocks.end == route.blocks.start
+                    && route.blocks.end - last.blocks.start <= max_blocks
+                    && (last.source, last.is_from_ssd, last.fallback)
+                        == (route.source, route.is_from_ssd, route.fallback) =>
+            {
+                last.blocks.end = route.blocks.end;
+                last.read_time = last.read_time.max(route.read_time);
+                last.finish_time = last.finish_time.max(route.finish_time);
+                last.read_cost += route.read_cost;
+                last.link_cost += route.link_cost;
+                last.is_in_flight |= route.is_in_flight;
+            }
+            _ => self.routes.push(route),
+        }
+    }
+}
+
+fn get_max_route_blocks(context: &PlanContext) -> u32 {
+    (context.get_block_count() / ROUTES_PER_CHAIN).max(MAX_UNCUT_BLOCKS)
 }
 
 /// Selects sources for the readers of one plan. Reusing one avoids allocation.
 #[derive(Debug, Default)]
 pub struct Router {
-    senders: Vec<Sender>,
-    /// Each sender's first block in the high half and its position in the low half, descending.
-    /// A sender leaves this list when it joins `covering`.
+    /// They cover the chain. Each comes with the part of `source_indices` that lists its sources.
+    ranges: Vec<(BlockRange, Range<usize>)>,
+    source_indices: Vec<usize>,
+    /// Each source's first block in the high half and its index in the low half, descending. A
+    /// source leaves this list when it joins `covering`.
     upcoming: Vec<u64>,
-    /// The positions of the senders that hold the range that is being routed.
+    /// The indices of the sources that hold the range that is being listed.
     covering: Vec<usize>,
 }
 
 impl Router {
-    /// Returns a route for every block that some worker holds or is booked to hold.
-    pub fn route_prefill_blocks(&mut self, context: &PlanContext) -> Routes {
-        self.senders.clear();
-        let sources = context.sources.sources.iter();
-        (self.senders).extend(sources.map(|source| Sender::new(source.clone(), 0.0)));
-        self.select_routes(context, None)
-    }
-
-    /// Returns routes for the whole chain to `decode`. The last prefill worker gets every block, but
-    /// holders send directly where that is cheaper.
-    pub fn route_decode_blocks(
-        &mut self,
-        context: &PlanContext,
-        decode: WorkerIndex,
-        pipeline: &Pipeline,
-        prefill_routes: &[Route],
-    ) -> Routes {
-        // Blocks on an SSD are read once, and come through the prefill worker.
-        self.senders.retain(|Sender { source, .. }| {
-            let is_read = |route: &Route| {
-                route.is_from_ssd
-                    && route.source == decode
-                    && source.blocks.contains(&route.blocks.start)
-            };
-            source.tier == Tier::Dram
-                || source.worker == decode && prefill_routes.iter().any(is_read)
-        });
-        let (first, last) = (&pipeline.segments[0], pipeline.get_last_segment());
-        if first.received_blocks == 0 {
-            self.senders
-                .iter_mut()
-                .for_each(|sender| sender.link_blocks = 0);
-        }
-        for segment in &pipeline.segments[..pipeline.segments.len() - 1] {
-            self.take_blocks(segment.worker, segment.block_count, false);
-        }
-        let create_relay = |blocks, supply_time| {
-            let source = Source {
-                worker: last.worker,
-                blocks,
-                tier: Tier::Dram,
-                is_home: true,
-                ready_time: None,
-            };
-            Sender::new(source, supply_time)
-        };
-        if pipeline.segments.len() == 1 {
-            let relays = prefill_routes.iter();
-            (self.senders).extend(relays.map(|route| {
-                create_relay(route.blocks.clone(), route.finish_time.min(last.ready_time))
-            }));
-        }
-        (self.senders).push(create_relay(0..context.get_block_count(), last.ready_time));
-        self.select_routes(context, Some(decode))
-    }
-
-    /// `reader`, if it is known, takes its own blocks first.
-    fn select_routes(&mut self, context: &PlanContext, reader: Option<WorkerIndex>) -> Routes {
-        let positions = self.senders.iter().enumerate().rev();
+    /// Divides the chain into ranges whose blocks have the same sources. Returns the number of
+    /// blocks that some worker holds or is booked to hold.
+    pub fn divide_chain(&mut self, context: &PlanContext) -> u32 {
+        let sources = &context.sources.sources;
+        self.ranges.clear();
+        self.source_indices.clear();
+        self.covering.clear();
         self.upcoming.clear();
-        self.upcoming.extend(positions.map(|(position, sender)| {
-            u64::from(sender.source.blocks.start) << 32 | position as u64
-        }));
+        let entries = sources.iter().enumerate().rev();
+        (self.upcoming).extend(
+            entries.map(|(index, source)| u64::from(source.blocks.start) << 32 | index as u64),
+        );
         self.upcoming
             .sort_unstable_by(|first, second| second.cmp(first));
-        self.covering.clear();
-        let mut routes = Routes::new();
-        let mut start = 0;
-        while let Some(end) = self.advance_to_block(start) {
-            let blocks = std::mem::replace(&mut start, end)..end;
-            let previous = routes
-                .last()
-                .filter(|route| route.blocks.end == blocks.start)
-                .map(|route| route.source);
-            let Some(route) = self.select_route(context, blocks, previous, reader) else {
-                continue;
+        let (mut start, mut cached_blocks) = (0, 0);
+        while start < context.get_block_count() {
+            let end = (self.advance_to_block(sources, start)).unwrap_or(context.get_block_count());
+            let indices =
+                self.source_indices.len()..self.source_indices.len() + self.covering.len();
+            self.source_indices.extend(&self.covering);
+            cached_blocks += u32::from(!indices.is_empty()) * (end - start);
+            let is_cut = (1..=MAX_CUT_RANGE_SOURCES).contains(&indices.len())
+                && (self.covering.iter()).all(|&index| sources[index].ready_time.is_none());
+            let part_count = match is_cut {
+                true => (end - start).div_ceil(get_max_route_blocks(context)),
+                false => 1,
             };
-            if Some(route.source) != reader {
-                self.take_blocks(route.source, route.blocks.len() as u32, route.is_from_ssd);
-            }
-            match routes.last_mut() {
-                Some(last)
-                    if previous == Some(route.source)
-                        && (last.is_from_ssd, last.fallback)
-                            == (route.is_from_ssd, route.fallback) =>
-                {
-                    last.blocks.end = route.blocks.end;
-                    last.finish_time = last.finish_time.max(route.finish_time);
-                    last.cost += route.cost;
-                    last.is_in_flight |= route.is_in_flight;
-                }
-                _ => routes.push(route),
+            for remaining_count in (1..=part_count).rev() {
+                let part_end = start + (end - start) / remaining_count;
+                let blocks = std::mem::replace(&mut start, part_end)..part_end;
+                self.ranges.push((blocks, indices.clone()));
             }
         }
-        routes
+        cached_blocks
     }
 
     /// Updates `covering` for block `start`. Returns the next block at which it changes.
-    fn advance_to_block(&mut self, start: u32) -> Option<u32> {
+    fn advance_to_block(&mut self, sources: &[Source], start: u32) -> Option<u32> {
         let get_start = |entry: &u64| (entry >> 32) as u32;
         while let Some(entry) = self.upcoming.pop_if(|entry| get_start(entry) <= start) {
             self.covering.push(entry as u32 as usize);
         }
-        let get_end = |&sender: &usize| self.senders[sender].source.blocks.end;
-        self.covering.retain(|sender| get_end(sender) > start);
+        let get_end = |&index: &usize| sources[index].blocks.end;
+        self.covering.retain(|index| get_end(index) > start);
         let ends = self.covering.iter().map(get_end);
         ends.chain(self.upcoming.last().map(get_start)).min()
     }
 
-    fn select_route(
-        &self,
-        context: &PlanContext,
-        blocks: BlockRange,
-        previous: Option<WorkerIndex>,
-        reader: Option<WorkerIndex>,
-    ) -> Option<Route> {
-        let evaluate_sender = |&position: &usize| {
-            let sender = &self.senders[position];
-            let source = &sender.source;
-            if Some(source.worker) == reader {
-                return (
-                    f64::NEG_INFINITY,
-                    source,
-                    (source.ready_time.unwrap_or(context.now), 0.0),
-                );
-            }
-            let (time, cost) = sender.predict_transfer(context, blocks.len() as u32);
-            // A further stream costs messages, and a surplus copy may have been evicted.
-            let risk =
-                f64::from(Some(source.worker) != previous) + f64::from(!source.is_home) / 2.0;
+    fn iter_ranges<'a>(
+        &'a self,
+        context: &'a PlanContext,
+    ) -> impl Iterator<Item = (&'a BlockRange, impl Iterator<Item = &'a Source> + Clone)> {
+        self.ranges.iter().map(|(blocks, indices)| {
+            let indices = self.source_indices[indices.clone()].iter();
             (
-                time + cost + risk * context.delays.hop_seconds,
-                source,
-                (time, cost),
+                blocks,
+                indices.map(|&index| &context.sources.sources[index]),
             )
-        };
-        let options = SmallVec::<[_; 24]>::from_iter(self.covering.iter().map(evaluate_sender));
-        let &(_, best, (finish_time, cost)) =
-            (options.iter()).min_by(|first, second| first.0.total_cmp(&second.0))?;
-        // A home is the copy least likely to be gone as well.
-        let fallback = (options
-            .iter()
-            .filter(|option| option.1.worker != best.worker))
-        .min_by(|first, second| {
-            (second.1.is_home.cmp(&first.1.is_home)).then(first.0.total_cmp(&second.0))
-        });
-        Some(Route {
-            blocks,
-            source: best.worker,
-            fallback: fallback.map(|option| option.1.worker),
-            finish_time,
-            cost,
-            is_from_ssd: best.tier == Tier::Ssd,
-            is_in_flight: best.ready_time.is_some(),
         })
     }
 
-    fn take_blocks(&mut self, worker: WorkerIndex, block_count: u32, is_from_ssd: bool) {
-        for sender in (self.senders.iter_mut()).filter(|sender| sender.source.worker == worker) {
-            sender.link_blocks += block_count;
-            sender.ssd_blocks += u32::from(is_from_ssd) * block_count;
+    /// Returns a route for every block that has a source. They serve any prefill worker, and suit
+    /// `holder` best.
+    pub fn route_prefill_blocks(
+        &self,
+        context: &PlanContext,
+        prices: &Prices,
+        holder: Option<WorkerIndex>,
+    ) -> Routes {
+        let mut builder = RouteBuilder::new(context, prices, holder);
+        for (blocks, sources) in self.iter_ranges(context) {
+            builder.append_cheapest_route(blocks, sources.map(|source| (source, context.now)));
         }
+        builder.routes
+    }
+
+    /// Returns routes for the whole chain to `decode`. The last prefill worker gets every block, but
+    /// holders send directly, and `decode` reads its own SSD, where that is cheaper.
+    pub fn route_decode_blocks(
+        &self,
+        context: &PlanContext,
+        prices: &Prices,
+        decode: WorkerIndex,
+        pipeline: &Pipeline,
+        prefill_routes: &[Route],
+    ) -> Routes {
+        let (first, last) = (&pipeline.segments[0], pipeline.get_last_segment());
+        let mut builder = RouteBuilder::new(context, prices, Some(decode));
+        builder.horizon_time = last.ready_time;
+        for route in prefill_routes {
+            builder.record_usage(
+                route,
+                first.received_blocks > 0 && route.source != first.worker,
+            );
+        }
+        for segment in &pipeline.segments[..pipeline.segments.len() - 1] {
+            builder.get_usage_mut(segment.worker).link_blocks += segment.block_count;
+        }
+        let relay = Source {
+            worker: last.worker,
+            blocks: 0..context.get_block_count(),
+            tier: Tier::Dram,
+            is_home: true,
+            ready_time: None,
+        };
+        let mut prefill_routes = prefill_routes.iter().peekable();
+        for (blocks, sources) in self.iter_ranges(context) {
+            while (prefill_routes.next_if(|route| route.blocks.end <= blocks.start)).is_some() {}
+            let route = (prefill_routes.peek()).filter(|route| route.blocks.start <= blocks.start);
+            // One read of the decode worker's SSD serves both workers.
+            let shared_read = route.filter(|route| route.is_from_ssd && route.source == decode);
+            let local = (sources.clone())
+                .find(|source| source.worker == decode && source.tier == Tier::Dram);
+            let local_time = local.map(|source| source.ready_time.unwrap_or(context.now));
+            if let Some(time) = local_time.or(shared_read.map(|route| route.read_time)) {
+                builder.horizon_time = builder.horizon_time.max(time);
+                builder.append_route(Route {
+                    blocks: blocks.clone(),
+                    source: decode,
+                    fallback: None,
+                    read_time: time,
+                    finish_time: time,
+                    read_cost: 0.0,
+                    link_cost: 0.0,
+                    is_from_ssd: local.is_none(),
+                    is_in_flight: false,
+                });
+                continue;
+            }
+            let relay_time = (route.filter(|_| pipeline.segments.len() == 1))
+                .map_or(f64::INFINITY, |route| route.predict_delivery(last.worker).0)
+                .min(last.ready_time);
+            // Other workers' SSDs are read once, and their blocks come through the prefill worker.
+            let direct =
+                sources.filter(|source| source.tier == Tier::Dram || source.worker == decode);
+            let is_relay_needed = direct.clone().all(|source| source.worker != last.worker);
+            let direct = direct.map(|source| (source, context.now));
+            let relayed = is_relay_needed.then_some((&relay, relay_time));
+            builder.append_cheapest_route(blocks, direct.chain(relayed));
+        }
+        builder.routes
     }
 }

@@ -1,10 +1,16 @@
 //! Tests of the orders that the pool gives for what the index shows.
 
+use kvfleet_config::HomePlacement;
 use kvfleet_model::mix;
-use kvfleet_protocol::{Assignment, ExtentEvent, OutputLimits, RequestId, TenantId, Tier};
+use kvfleet_protocol::{
+    Assignment, ExtentEvent, OutputLimits, RequestId, TenantId, Tier, WorkerLoad,
+};
 use smallvec::smallvec;
 
 use super::*;
+use crate::prices::{BlockPrice, DevicePrices};
+
+mod layouts;
 
 const PREFILL: WorkerIndex = 0;
 const DECODE: WorkerIndex = 1;
@@ -28,6 +34,28 @@ enum Order {
     Drop(WorkerIndex, BlockRange, bool),
 }
 
+/// Returns the prices of a busy fleet whose links have `link_rate` bytes per second at full size.
+fn create_prices(link_rate: f64, link_price: f64) -> PriceForecast {
+    let create_price = |rate: f64, price: f64| {
+        let seconds = 512.0 * 35_840.0 / rate;
+        BlockPrice {
+            cost: seconds * price,
+            seconds: seconds * 1.5,
+        }
+    };
+    let devices = DevicePrices {
+        ingress: create_price(link_rate, link_price),
+        egress: create_price(link_rate, link_price),
+        ssd: create_price(7e9, 1.0),
+    };
+    PriceForecast {
+        prefill: devices,
+        decode: devices,
+        compute_cost: 5.0 * 512.0 / 160_000.0,
+        typical_seconds: 0.5,
+    }
+}
+
 struct Fixture {
     pool: Pool,
     index: BlockIndex,
@@ -35,11 +63,17 @@ struct Fixture {
     now: Timestamp,
     request_count: u64,
     last_plan: Option<Plan>,
+    prices: PriceForecast,
 }
 
 impl Fixture {
     fn new(worker_count: u32) -> Self {
+        Self::with_placement(worker_count, HomePlacement::Striped)
+    }
+
+    fn with_placement(worker_count: u32, placement: HomePlacement) -> Self {
         let mut config = Config::default();
+        config.pool.placement = placement;
         config.pool.stripe_blocks = STRIPE_BLOCKS;
         let mut fixture = Self {
             pool: Pool::new(&config, 1),
@@ -48,6 +82,7 @@ impl Fixture {
             now: Timestamp::ZERO,
             request_count: 0,
             last_plan: None,
+            prices: create_prices(50e9, 0.5),
         };
         for worker in 0..worker_count {
             fixture.index.add_worker(worker);
@@ -56,6 +91,14 @@ impl Fixture {
                 .add_worker(fixture.now, worker, get_node_id(worker), &fixture.profile);
         }
         fixture
+    }
+
+    fn report_load(&mut self, worker: WorkerIndex, load: &WorkerLoad) {
+        let report = WorkerReport {
+            load: load.clone(),
+            ..WorkerReport::default()
+        };
+        self.pool.handle_report(self.now, worker, &report, 1.0);
     }
 
     fn report_copy(
@@ -131,8 +174,14 @@ impl Fixture {
             predicted_first_token_after: Duration::from_millis(500),
             first_token_limit: Duration::from_secs(2),
         };
-        self.pool
-            .prepare_plan(self.now, &request, &lookup, &mut plan);
+        self.pool.prepare_plan(
+            self.now,
+            &request,
+            &lookup,
+            &self.prices,
+            [PREFILL, DECODE],
+            &mut plan,
+        );
         self.last_plan = Some(plan);
         request.attempt
     }
@@ -223,14 +272,13 @@ fn homes_are_spread_in_proportion_to_capacity() {
         ssd_usable_bytes: (fixture.profile.ssd_bytes - fixture.profile.dram_bytes) / 2,
         ..WorkerLoad::default()
     };
-    fixture.pool.handle_load(7, &half_load, 1.0);
-    fixture.pool.handle_load(
+    fixture.report_load(7, &half_load);
+    fixture.report_load(
         8,
         &WorkerLoad {
             is_draining: true,
             ..half_load
         },
-        1.0,
     );
     fixture.pool.set_suspended(fixture.now, 9, true);
     let mut stripe_counts = [0; 10];
@@ -429,7 +477,7 @@ fn of_two_homes_the_draining_one_is_dropped() {
         is_draining: true,
         ..WorkerLoad::default()
     };
-    fixture.pool.handle_load(50, &load, 1.0);
+    fixture.report_load(50, &load);
     assert_eq!(
         fixture.advance_time(11_000),
         [Order::Drop(50, 0..156, true)]
@@ -451,7 +499,7 @@ fn puts_are_spread_in_proportion_to_capacity_and_find_the_last_worker() {
         ssd_usable_bytes: (fixture.profile.ssd_bytes - fixture.profile.dram_bytes) / 2,
         ..WorkerLoad::default()
     };
-    fixture.pool.handle_load(0, &half_load, 1.0);
+    fixture.report_load(0, &half_load);
     let homes = keys.iter().map(|&key| fixture.pool.select_home(key));
     let count = homes.filter(|&home| home == Some(get_node_id(0))).count();
     assert!((900..1100).contains(&count), "{count}");

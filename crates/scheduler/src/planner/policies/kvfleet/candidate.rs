@@ -1,0 +1,78 @@
+//! The workers that a decision considers, with what they hold of the prompt.
+
+use kvfleet_protocol::{Role, Tier};
+use smallvec::SmallVec;
+
+use crate::WorkerIndex;
+use crate::planner::context::{CANDIDATES_PER_KIND, LocalBlocks, PlanContext};
+
+pub struct Candidate {
+    pub worker: WorkerIndex,
+    pub local: LocalBlocks,
+    /// The blocks that it has in no tier.
+    pub missing_blocks: u32,
+    /// When it has all of `local`.
+    pub arrival_time: f64,
+}
+
+impl Candidate {
+    /// Returns when the requests that bring blocks of the prompt to this worker are ready.
+    pub fn get_ready_time(&self, context: &PlanContext) -> f64 {
+        let in_flight = context.sources.get_in_flight_sources().iter();
+        (in_flight.filter(|source| source.worker == self.worker))
+            .filter_map(|source| source.ready_time)
+            .fold(context.now, f64::max)
+    }
+}
+
+pub type CandidateList = SmallVec<[Candidate; 16]>;
+
+/// Appends those of `workers` that `list` does not have yet.
+pub fn extend_candidates(
+    list: &mut CandidateList,
+    context: &PlanContext,
+    workers: impl IntoIterator<Item = WorkerIndex>,
+) {
+    let blocks = 0..context.get_block_count();
+    for worker in workers {
+        if list.iter().all(|other| other.worker != worker) {
+            let local = context.get_local_blocks(worker);
+            list.push(Candidate {
+                worker,
+                missing_blocks: blocks.end - local.count_blocks(&blocks, None),
+                local,
+                arrival_time: context.predict_arrival_time(worker),
+            });
+        }
+    }
+}
+
+/// Returns the candidates of `role` that hold the most of the prompt, the largest holder first. A
+/// block in DRAM counts half as much again as one on SSD.
+pub fn find_holders(context: &PlanContext, role: Role) -> impl Iterator<Item = WorkerIndex> {
+    // Each worker's blocks on SSD, in DRAM and in flight, which may be the same ones.
+    let mut holders = SmallVec::<[(WorkerIndex, [usize; 3]); 24]>::new();
+    for source in &context.sources.sources {
+        if context.workers[source.worker].role != role {
+            continue;
+        }
+        let index = holders.iter().position(|holder| holder.0 == source.worker);
+        let index = index.unwrap_or_else(|| {
+            holders.push((source.worker, [0; 3]));
+            holders.len() - 1
+        });
+        let [ssd_blocks, dram_blocks, in_flight_blocks] = &mut holders[index].1;
+        match (source.tier, source.ready_time) {
+            (Tier::Ssd, _) => *ssd_blocks += source.blocks.len(),
+            (Tier::Dram, None) => *dram_blocks += source.blocks.len(),
+            (Tier::Dram, Some(_)) => *in_flight_blocks = source.blocks.len().max(*in_flight_blocks),
+        }
+    }
+    holders.sort_by_key(|&(_, [ssd_blocks, dram_blocks, in_flight_blocks])| {
+        let dram_blocks = dram_blocks.max(in_flight_blocks);
+        std::cmp::Reverse(2 * ssd_blocks.max(dram_blocks) + dram_blocks)
+    });
+    (holders.into_iter().map(|holder| holder.0))
+        .filter(move |&worker| context.is_candidate(worker, role))
+        .take(CANDIDATES_PER_KIND)
+}
