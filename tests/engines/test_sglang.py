@@ -50,6 +50,7 @@ def create_backend(
         "kvfleet": {
             "schedulers": pool.get_schedulers(),
             "namespace": "test",
+            "thread_count": 2,
             **options,
         },
     }

@@ -128,6 +128,7 @@ def test_other_caches_are_refused(
         ("weight_transfer_config", WeightTransferConfig(), "--weight-transfer-config"),
         ("attention_config.use_non_causal", True, "use_non_causal"),
         ("device_config.device_type", "tpu", "device type tpu"),
+        ("model_config.model_arch_config.is_deepseek_mla", True, "MLA"),
         ("parallel_config.world_size", 2, "pipeline"),
     ],
 )

@@ -33,9 +33,7 @@ from safetensors.torch import save_file
 from test_lmcache import build_adapter_config
 from transformers import (
     AutoModelForCausalLM,
-    DeepseekV3Config,
     LlamaConfig,
-    PreTrainedConfig,
 )
 
 pytestmark = pytest.mark.slow
@@ -45,23 +43,25 @@ FLAGS = ["--no-enable-prefix-caching", "--max-model-len", 1024]
 PROMPT = list(range(1000, 1000 + 2 * BLOCK_TOKENS + 9))
 HIDDEN_SIZE = 256
 # The large weights make every answer depend strongly on the cached blocks.
-DIMENSIONS = {
-    "vocab_size": 49152,
-    "hidden_size": HIDDEN_SIZE,
-    "intermediate_size": 512,
-    "num_hidden_layers": 3,
-    "num_attention_heads": 4,
-    "max_position_embeddings": 1024,
-    "initializer_range": 0.1,
-}
-LLAMA = LlamaConfig(**DIMENSIONS, num_key_value_heads=2)
+MODEL_CONFIG = LlamaConfig(
+    vocab_size=49152,
+    hidden_size=HIDDEN_SIZE,
+    intermediate_size=512,
+    num_hidden_layers=3,
+    num_attention_heads=4,
+    num_key_value_heads=2,
+    max_position_embeddings=1024,
+    initializer_range=0.1,
+)
+# One thread is enough for this model.
+CORE_SETS = [cores[:1] for cores in divide_cores(2)]
 
 
-def create_model(directory: Path, config: PreTrainedConfig) -> Path:
+def create_model(directory: Path) -> Path:
     """Save random weights with the usual model's tokenizer."""
     torch.manual_seed(1)
     path = directory / "model"
-    AutoModelForCausalLM.from_config(config).save_pretrained(path)
+    AutoModelForCausalLM.from_config(MODEL_CONFIG).save_pretrained(path)
     for name in ["tokenizer.json", "tokenizer_config.json"]:
         shutil.copy(download_model() / name, path)
     return path
@@ -75,7 +75,7 @@ def write_adapter(directory: Path, seed: int) -> None:
     module = "base_model.model.model.layers.0.self_attn.v_proj"
     weights = {
         f"{module}.lora_A.weight": torch.randn(8, HIDDEN_SIZE) / 5,
-        f"{module}.lora_B.weight": torch.randn(HIDDEN_SIZE, 8) / 5,
+        f"{module}.lora_B.weight": torch.randn(HIDDEN_SIZE // 2, 8) / 5,
     }
     save_file(weights, directory / "adapter_model.safetensors")
 
@@ -98,22 +98,19 @@ def build_writer_and_reader_configs(pool: Cluster) -> list[dict[str, Any]]:
 @pytest.fixture
 def even_head_model(tmp_path: Path) -> Path:
     """Two ranks cannot divide SmolLM2's 9 heads. TENSOR_PARALLEL_MODEL may name a real model's directory."""
-    return Path(
-        os.environ.get("TENSOR_PARALLEL_MODEL") or create_model(tmp_path, LLAMA)
-    )
+    return Path(os.environ.get("TENSOR_PARALLEL_MODEL") or create_model(tmp_path))
 
 
 def test_the_pool_connector_with_two_ranks(
     pool: Cluster, tmp_path: Path, even_head_model: Path
 ) -> None:
-    cores = [",".join(map(str, part)) for part in divide_cores(2)]
     with start_engines(
         tmp_path,
         build_writer_and_reader_configs(pool),
-        divide_cores(2),
+        CORE_SETS,
         32,
         [*FLAGS, "--tensor-parallel-size", 2],
-        {"VLLM_CPU_OMP_THREADS_BIND": "|".join(cores)},
+        {"VLLM_CPU_OMP_THREADS_BIND": "|".join(str(core) for (core,) in CORE_SETS)},
         model=even_head_model,
     ) as (writer, reader):
         with wait_for_saves(pool, 4):
@@ -144,7 +141,7 @@ def test_a_cluster_with_two_ranks_answers_like_one_rank(
             model=even_head_model,
         ) as cluster,
         start_engines(
-            tmp_path, [None], divide_cores(1), 32, FLAGS, model=even_head_model
+            tmp_path, [None], CORE_SETS[:1], 32, FLAGS, model=even_head_model
         ) as (reference,),
     ):
         tokens = tokenize_documents(reference.url)
@@ -164,21 +161,6 @@ def test_a_cluster_with_two_ranks_answers_like_one_rank(
             assert len(re.findall(rf"TP{rank}.* Loaded 2 of 2 blocks", log)) == 10
 
 
-def test_latent_attention_continues_from_the_pool(
-    pool: Cluster, tmp_path: Path
-) -> None:
-    model = create_model(
-        tmp_path, DeepseekV3Config(**DIMENSIONS, num_key_value_heads=4, q_lora_rank=64)
-    )
-    configs = build_writer_and_reader_configs(pool)
-    with start_engines(tmp_path, configs, divide_cores(2), 12, FLAGS, model=model) as (
-        writer,
-        reader,
-    ):
-        expected = complete(writer, PROMPT, "latent")
-        wait_for_hit(reader, "latent").assert_matches(expected)
-
-
 def test_a_lora_adapter_is_shared_until_its_files_change(
     pool: Cluster, tmp_path: Path
 ) -> None:
@@ -187,11 +169,11 @@ def test_a_lora_adapter_is_shared_until_its_files_change(
     with start_engines(
         tmp_path,
         build_writer_and_reader_configs(pool),
-        divide_cores(2),
+        CORE_SETS,
         12,
         [*FLAGS, "--enable-lora", "--lora-modules", f"adapter={path}"],
         {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"},
-        model=create_model(tmp_path, LLAMA),
+        model=create_model(tmp_path),
     ) as (writer, reader):
         original = complete(writer, PROMPT, "lora", model="adapter")
         wait_for_hit(reader, "lora", model="adapter").assert_matches(original)
@@ -239,11 +221,11 @@ def test_lmcache_separates_adapters_and_resets(pool: Cluster, tmp_path: Path) ->
     }
     flags = [*FLAGS, "--enable-lora", "--lora-modules", f"adapter={path}"]
     environment = {"VLLM_SERVER_DEV_MODE": "1"}
-    model = create_model(tmp_path, LLAMA)
+    model = create_model(tmp_path)
     with start_process(command, tmp_path / "lmcache.log", environment) as server:
         server.wait_until_ready(lambda: is_listening(port))
         with start_engines(
-            tmp_path, [config], divide_cores(1), 12, flags, environment, model=model
+            tmp_path, [config], CORE_SETS[:1], 12, flags, environment, model=model
         ) as (engine,):
             with wait_for_saves(pool, 1):
                 original = complete(engine, PROMPT, "lmcache")

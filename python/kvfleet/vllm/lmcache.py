@@ -8,6 +8,8 @@ from typing import Any
 
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from vllm.config import VllmConfig
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet.vllm.fingerprint import hash_factors
@@ -15,8 +17,13 @@ from kvfleet.vllm.namespace import KeyNamespaces
 
 
 class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
-    def __init__(self, vllm_config: VllmConfig, *arguments: Any) -> None:
-        super().__init__(vllm_config, *arguments)
+    def __init__(
+        self,
+        vllm_config: VllmConfig,
+        role: KVConnectorRole,
+        kv_cache_config: KVCacheConfig,
+    ) -> None:
+        super().__init__(vllm_config, role, kv_cache_config)
         self._namespaces = KeyNamespaces(vllm_config)
 
     def reset_cache(self) -> bool:

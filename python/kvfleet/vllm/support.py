@@ -69,6 +69,10 @@ def _list_engine_conflicts(config: VllmConfig) -> Iterator[str]:
     parallel, speculation = config.parallel_config, config.speculative_config
     if config.device_config.device_type not in _DEVICE_TYPES:
         yield f"the device type {config.device_config.device_type}"
+    if config.model_config.use_mla and config.device_config.device_type == "cpu":
+        yield "latent attention (MLA) on a CPU, where vLLM's answer changes after a cached prefix"
+    if not config.model_config.is_prefix_caching_supported:
+        yield "a model for which vLLM has no prefix caching"
     if (
         parallel.world_size != parallel.tensor_parallel_size
         or parallel.decode_context_parallel_size > 1
