@@ -9,8 +9,9 @@ use rand::Rng;
 
 use super::cost::price_utilization;
 use super::demand::{Class, DemandTable, PerResource, Resource};
+use super::stalled::StalledBudget;
 use crate::planner::context::PlanContext;
-use crate::planner::load::{DecayingRate, Fleet, RecentSamples};
+use crate::planner::load::{Fleet, RecentSamples};
 use crate::planner::{DemandTotals, Explanation, PlannerRng};
 
 /// Beyond the first-token target, an excess of this many typical requests still counts as a burst.
@@ -32,8 +33,6 @@ const REQUEST_WORTH: f64 = 0.5;
 const MIN_LENGTH_SHARE: f64 = 0.65;
 /// The most admissions that a length can be owed, or can have had in advance.
 const MAX_OWED_ADMISSIONS: f64 = 4.0;
-/// While new requests wait for prefill, stalled ones get at most this share of it.
-const MAX_STALLED_SHARE: f64 = 0.55;
 
 /// The backlog that a resource would have if every request were admitted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,8 +83,7 @@ pub struct Admission {
     demand: DemandTable,
     pub totals: DemandTotals,
     excess: PerResource<ExcessDemand>,
-    /// The prefill time of stalled requests, as a number of busy workers.
-    stalled_usage: DecayingRate,
+    stalled_budget: StalledBudget,
     prompt_lengths: RecentSamples,
     /// 1 for each admitted request and 0 for each refused one.
     outcomes: RecentSamples,
@@ -113,7 +111,7 @@ impl Admission {
             demand: DemandTable::default(),
             totals: DemandTotals::default(),
             excess: PerResource::default(),
-            stalled_usage: DecayingRate::new(first_token_target / 2.0),
+            stalled_budget: StalledBudget::new(first_token_target),
             prompt_lengths: RecentSamples::default(),
             outcomes: RecentSamples::default(),
             owed_admissions: Default::default(),
@@ -209,23 +207,27 @@ impl Admission {
         }
     }
 
-    /// Defers a stalled request while such requests take most of a prefill pool that others wait for.
+    /// Defers a stalled request that would delay new ones, unless the budget covers it.
     pub fn check_stalled_request(
         &self,
         context: &PlanContext,
         demand: &RequestDemand,
     ) -> Result<(), RefusalReason> {
-        let usage = self.stalled_usage.predict_rate(context.now, 0.0);
-        let is_over_share = usage > MAX_STALLED_SHARE * context.fleet.count_workers(Role::Prefill);
         let is_long = demand.cost[Resource::PrefillTime as usize] > context.delays.hop_seconds;
-        match is_over_share && is_long && demand.wait_seconds > 0.0 {
+        match is_long && demand.wait_seconds > 0.0 && !self.stalled_budget.has_balance(context.now)
+        {
             true => Err(RefusalReason::PrefillOverload),
             false => Ok(()),
         }
     }
 
-    pub fn record_stalled_request(&mut self, now: f64, compute_seconds: f64) {
-        self.stalled_usage.add_amount(now, compute_seconds);
+    pub fn record_stalled_request(&mut self, context: &PlanContext, demand: &RequestDemand) {
+        if demand.wait_seconds > 0.0 {
+            let worker_count = context.fleet.count_workers(Role::Prefill);
+            let pool_seconds = demand.cost[Resource::PrefillTime as usize] / worker_count;
+            self.stalled_budget
+                .charge_seconds(context.now, pool_seconds);
+        }
     }
 
     /// Ranks a request by its use of the scarce resources over its worth. While prefill is scarce,
@@ -267,9 +269,9 @@ impl Admission {
     /// Returns the workers that `resource` has for new requests.
     fn get_capacity(&self, now: f64, fleet: &Fleet, resource: Resource) -> f64 {
         let worker_count = fleet.count_workers(get_role(resource));
-        let stalled_workers = f64::from(resource == Resource::PrefillTime)
-            * self.stalled_usage.predict_rate(now, 0.0);
-        worker_count - stalled_workers.min(worker_count * MAX_STALLED_SHARE)
+        let stalled_share =
+            f64::from(resource == Resource::PrefillTime) * self.stalled_budget.get_used_share(now);
+        worker_count * (1.0 - stalled_share)
     }
 
     /// Returns the backlog of an overloaded resource over the level at which it is to be held.

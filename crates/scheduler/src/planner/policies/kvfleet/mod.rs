@@ -11,6 +11,7 @@ mod demand;
 mod prefill;
 mod routes;
 mod split;
+mod stalled;
 
 use kvfleet_config::{Config, SplitMode};
 use kvfleet_protocol::{Plan, RefusalReason, Role, TenantId};
@@ -292,8 +293,7 @@ impl Policy for KvfleetPolicy {
         if context.is_stalled() {
             self.admission.check_stalled_request(context, &demand)?;
             let plan = self.place_request(context, &options, unsplit, explanation)?;
-            (self.admission)
-                .record_stalled_request(context.now, demand.cost[Resource::PrefillTime as usize]);
+            (self.admission).record_stalled_request(context, &demand);
             return Ok(plan);
         }
         // A request that a worker rejected has been counted, and has passed before.

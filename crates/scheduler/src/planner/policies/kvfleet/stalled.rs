@@ -1,0 +1,46 @@
+//! Divides a busy prefill pool between new requests and stalled ones, which have lost their workers.
+//! See journal/recovery-backlog.md.
+
+use crate::planner::load::DecayingRate;
+
+/// While new requests wait for prefill, stalled ones get at most this share of it.
+const BURST_SHARE: f64 = 0.55;
+/// Their share once they have spent `BURST_SECONDS`. A backlog that large has already missed its
+/// latency targets, and must not make the new requests miss theirs too.
+const SUSTAINED_SHARE: f64 = 0.1;
+/// In seconds of the whole pool.
+const BURST_SECONDS: f64 = 3.0;
+
+/// A token bucket of the prefill time that stalled requests take from new ones. The time of an idle
+/// worker is free.
+#[derive(Debug)]
+pub struct StalledBudget {
+    /// As a share of the pool.
+    recent_share: DecayingRate,
+    /// When the bucket is full again.
+    full_time: f64,
+}
+
+impl StalledBudget {
+    pub fn new(first_token_target: f64) -> Self {
+        Self {
+            recent_share: DecayingRate::new(first_token_target / 2.0),
+            full_time: 0.0,
+        }
+    }
+
+    pub fn has_balance(&self, now: f64) -> bool {
+        self.get_used_share(now) < BURST_SHARE
+            && (self.full_time - now) * SUSTAINED_SHARE < BURST_SECONDS
+    }
+
+    pub fn charge_seconds(&mut self, now: f64, pool_seconds: f64) {
+        self.recent_share.add_amount(now, pool_seconds);
+        self.full_time = self.full_time.max(now) + pool_seconds / SUSTAINED_SHARE;
+    }
+
+    /// Returns the share of the pool that new requests cannot have.
+    pub fn get_used_share(&self, now: f64) -> f64 {
+        self.recent_share.predict_rate(now, 0.0).min(BURST_SHARE)
+    }
+}
