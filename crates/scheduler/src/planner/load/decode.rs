@@ -294,6 +294,15 @@ impl DecodeLoad {
         for update in &report.updates {
             has_unbooked_sequence |= self.apply_update(update, lengths);
         }
+        if report.profile.is_some() {
+            // A stream's first report replays only the sequences that have not ended. Counting their
+            // earlier tokens without the ends of the others would predict far too long answers.
+            for sequence in self.sequences.values_mut() {
+                sequence.recorded_tokens = sequence
+                    .count_output_tokens(self.reported_steps)
+                    .unwrap_or(0);
+            }
+        }
         if self.reported_steps.abs_diff(self.recorded_steps) >= RECORDING_STEPS {
             self.record_running_tokens(lengths);
         }

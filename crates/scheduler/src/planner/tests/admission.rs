@@ -88,8 +88,9 @@ fn full_fleet_defers_a_stalled_request_and_places_a_credited_one() {
 #[test]
 fn stalled_requests_leave_prefill_time_to_new_ones() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 20, 100);
-    let mut admitted_counts = [0.0; 2];
-    for tick in 0..10_000_u32 {
+    // Of new and of stalled requests, in each 3 s.
+    let mut admitted_counts = [[0.0; 2]; 5];
+    for tick in 0..15_000_u32 {
         harness.advance_time(Duration::from_millis(1));
         harness.send_report(20 + tick % 100, Duration::ZERO, &WorkerReport::default());
         // Stalled requests retry nine times as often as new ones arrive.
@@ -99,11 +100,11 @@ fn stalled_requests_leave_prefill_time_to_new_ones() {
             ..harness.create_request(tick.into(), 60_000)
         };
         let is_admitted = harness.plan(&request).is_ok();
-        admitted_counts[usize::from(is_resumed)] += f64::from(is_admitted && tick > 3000);
+        admitted_counts[tick as usize / 3000][usize::from(is_resumed)] += f64::from(is_admitted);
     }
-    let [new, stalled] = admitted_counts;
+    let new_shares = admitted_counts.map(|[new, stalled]| new / (new + stalled));
     assert!(
-        (0.25..0.45).contains(&(new / (new + stalled))),
+        (0.25..0.45).contains(&new_shares[1]) && (0.85..0.95).contains(&new_shares[4]),
         "{admitted_counts:?}"
     );
 }
@@ -365,4 +366,33 @@ fn lower_priority_value_is_admitted_first_within_a_tenant() {
     ]);
     assert!(first > 0.995, "{first}");
     assert_close(second, 0.5, 0.04);
+}
+
+#[test]
+fn sequences_that_a_new_scheduler_finds_running_do_not_lengthen_its_predictions() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let limits = OutputLimits {
+        max_tokens: 100_000,
+        min_tokens: 0,
+        ignore_eos: false,
+    };
+    let mut report = create_batch_report(7, 60, 1000, 0, 400);
+    let config = Config::default();
+    report.profile = Some(config.hardware.scale_to(&config.model));
+    for update in &mut report.updates {
+        if let AttemptUpdate::Reserved {
+            limits: sequence_limits,
+            ..
+        } = update
+        {
+            *sequence_limits = limits;
+        }
+    }
+    harness.send_report(1, Duration::ZERO, &report);
+    let mean_tokens = harness
+        .planner
+        .fleet
+        .output_lengths
+        .predict_mean_tokens(limits);
+    assert!(mean_tokens < 510.0, "{mean_tokens}");
 }
