@@ -12,8 +12,21 @@ pub struct Shortage {
     pub pool: usize,
     /// The workers to move to it.
     pub worker_count: usize,
+    /// The pool's demand over its size.
+    pub demand_ratio: f64,
     /// For operators.
     pub reason: String,
+}
+
+impl Shortage {
+    pub fn from_empty_pool(pool: usize, worker_count: usize) -> Self {
+        Self {
+            pool,
+            worker_count,
+            demand_ratio: f64::INFINITY,
+            reason: format!("no {} worker is reachable", POOLS[pool].as_str()),
+        }
+    }
 }
 
 /// Returns whether one more worker for a pool with `share` of the demand and `count` workers lowers
@@ -43,16 +56,15 @@ pub fn find_shortage(
     let pool = (0..2).find(|&pool| counts[pool] < targets[pool])?;
     let (count, other_count) = (counts[pool], counts[1 - pool]);
     let [name, other_name] = [pool, 1 - pool].map(|pool| POOLS[pool].as_str());
-    if empty_pool == Some(pool) {
+    if count == 0 || empty_pool == Some(pool) {
         // Its workers may return, so it gets no spare ones.
         let worker_count = estimate.map_or(targets[pool].div_ceil(2), |estimate| {
             (estimate.busy_workers[pool].ceil() as usize).clamp(1, targets[pool])
         });
-        return Some(Shortage {
+        return Some(Shortage::from_empty_pool(
             pool,
-            worker_count: worker_count.saturating_sub(count),
-            reason: format!("no {name} worker is reachable"),
-        });
+            worker_count.saturating_sub(count),
+        ));
     }
     let estimate = estimate?;
     let needed = estimate.compute_needed_workers();
@@ -66,6 +78,7 @@ pub fn find_shortage(
     (is_short && is_move_useful(min_share, count, other_count)).then(|| Shortage {
         pool,
         worker_count: targets[pool].min(max_count.ceil() as usize) - count,
+        demand_ratio: estimate.busy_workers[pool] / count as f64,
         reason: format!(
             "{name} needs {:.1} workers and has {count}; {other_name} needs {:.1} and has {other_count}",
             needed[pool], needed[1 - pool]

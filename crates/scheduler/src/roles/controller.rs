@@ -33,7 +33,7 @@ pub struct DemandEstimate {
     pub busy_workers: PerPool,
     /// The possible error of the prefill pool's share of them.
     pub share_tolerance: f64,
-    /// The mix has a lasting trend.
+    /// The mix has a persistent trend.
     pub is_drifting: bool,
 }
 

@@ -6,6 +6,7 @@
 mod balance;
 mod controller;
 mod demand;
+mod estimator;
 mod feedback;
 mod forecast;
 mod log;
@@ -15,7 +16,7 @@ mod tests;
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use kvfleet_config::{Config, RoleControllerName};
+use kvfleet_config::Config;
 use kvfleet_protocol::{
     NodeId, PlanRequest, RefusalReason, Role, RoleProposal, RoleStatus, Timestamp,
 };
@@ -24,10 +25,9 @@ use rustc_hash::FxHashMap;
 use crate::status::RoleSummary;
 use balance::{Shortage, divide_workers, find_shortage};
 pub use controller::Observation;
-use controller::{DemandEstimate, POOLS, PerPool, RoleController};
+use controller::{DemandEstimate, POOLS, PerPool};
 pub use demand::DemandMeter;
-use feedback::FeedbackController;
-use forecast::ForecastController;
+use estimator::DemandEstimator;
 pub use log::SwitchLog;
 
 /// The time between two observations.
@@ -47,14 +47,6 @@ const MAX_HOLD_TIME: Duration = Duration::from_secs(20);
 /// A pool is reduced to one worker only for an imbalance that has lasted this long. Any fault of
 /// that worker is an outage, and estimates from a few seconds of a small fleet are often wrong.
 const LAST_SPARE_HOLD_TIME: Duration = Duration::from_secs(30);
-/// Without demand for this long, the planner is taken not to track it.
-const DEMAND_TIMEOUT: Duration = Duration::from_secs(60);
-/// The weight of the counts of requests and refusals that each observation keeps.
-const RETAINED_COUNT_WEIGHT: f64 = 0.98;
-/// The weight of `own_plan_margin` that each observation keeps.
-const RETAINED_MARGIN_WEIGHT: f64 = 0.7;
-/// The fleet is short of workers while it refuses more than this share of the requests.
-const MAX_REFUSED_SHARE: f64 = 0.002;
 
 /// The weight of one observation in the pools' average utilizations.
 const UTILIZATION_WEIGHT: f64 = 0.2;
@@ -63,8 +55,9 @@ const UTILIZATION_WEIGHT: f64 = 0.2;
 const SATURATED_UTILIZATION: f64 = 0.9;
 const UTILIZATION_GAP: f64 = 0.1;
 
-/// Donors do not wait for their sequences to finish while a pool's demand is this multiple of its size.
-const CRITICAL_DEMAND_RATIO: f64 = 1.5;
+/// The time that donors give their sequences to finish falls from `roles.migrate_after` to zero as the
+/// short pool's demand rises from its size to this multiple of it.
+const CRITICAL_DEMAND_RATIO: f64 = 2.0;
 
 /// A worker that is active and does not drain.
 pub struct PoolMember<'a> {
@@ -74,6 +67,13 @@ pub struct PoolMember<'a> {
     pub load: f64,
 }
 
+impl PoolMember<'_> {
+    /// Returns whether its switch has passed the point at which it could be shortened or cancelled.
+    fn is_switching_engine(&self) -> bool {
+        (self.status.switch.as_ref()).is_some_and(|switch| switch.is_empty)
+    }
+}
+
 struct SentProposal {
     epoch: u64,
     role: Role,
@@ -81,24 +81,11 @@ struct SentProposal {
 }
 
 pub struct RoleManager {
-    /// `None` if `feedback` is configured.
-    forecast: Option<Box<dyn RoleController>>,
-    /// Also serves a scheduler whose planner tracks no demand.
-    feedback: Box<dyn RoleController>,
+    estimator: DemandEstimator,
+    estimate: Option<DemandEstimate>,
     migrate_after: Duration,
     hold_time: Duration,
     last_observed_at: Timestamp,
-    /// Since the last observation.
-    request_count: f64,
-    refusal_count: f64,
-    shared_plan_count: f64,
-    /// This scheduler's recent decisions less the other schedulers' recent plans.
-    own_plan_margin: f64,
-    /// Decaying counts.
-    recent_request_count: f64,
-    recent_refusal_count: f64,
-    /// The time since the planner last had demand.
-    demand_age: Duration,
     utilizations: PerPool,
     proposals: FxHashMap<NodeId, SentProposal>,
     /// The pool that lacks workers, and since when.
@@ -106,8 +93,6 @@ pub struct RoleManager {
     max_worker_count: usize,
     /// The pool that had no serving worker at the last observation.
     empty_pool: Option<usize>,
-    /// The pool whose shortage costs more than the migration of sequences does.
-    critical_pool: Option<usize>,
     is_refilling_pool: bool,
     pub summary: RoleSummary,
 }
@@ -122,54 +107,32 @@ impl RoleManager {
     pub fn new(config: &Config, now: Timestamp) -> Self {
         let switch_time = config.hardware.role_switch_time;
         Self {
-            forecast: (config.roles.controller == RoleControllerName::Forecast)
-                .then(|| Box::new(ForecastController::new(switch_time)) as _),
-            feedback: Box::new(FeedbackController::new(switch_time)),
+            estimator: DemandEstimator::new(config),
+            estimate: None,
             migrate_after: config.roles.migrate_after,
             hold_time: switch_time
                 .mul_f64(HOLD_SWITCH_TIME_SHARE)
                 .min(MAX_HOLD_TIME),
             last_observed_at: now,
-            request_count: 0.0,
-            refusal_count: 0.0,
-            shared_plan_count: 0.0,
-            own_plan_margin: 0.0,
-            recent_request_count: 0.0,
-            recent_refusal_count: 0.0,
-            demand_age: Duration::MAX,
             utilizations: [0.0; 2],
             proposals: FxHashMap::default(),
             shortage: None,
             max_worker_count: 0,
             empty_pool: None,
-            critical_pool: None,
             is_refilling_pool: false,
             summary: RoleSummary::default(),
         }
     }
 
     pub fn record_shared_plan(&mut self) {
-        self.shared_plan_count += 1.0;
+        self.estimator.counts.shared += 1.0;
     }
 
-    fn is_standby(&self) -> bool {
-        self.own_plan_margin < 0.0
-    }
-
-    /// A stalled request asks again until it is placed, and is no lasting demand.
     pub fn record_decision(&mut self, request: &PlanRequest, refusal: Option<RefusalReason>) {
-        if request.is_resumed() {
-            return;
+        // A resumed request asks again until it is placed, and is no recurring demand.
+        if !request.is_resumed() {
+            self.estimator.counts.record_decision(refusal);
         }
-        self.request_count += 1.0;
-        self.refusal_count += f64::from(matches!(
-            refusal,
-            Some(
-                RefusalReason::PrefillOverload
-                    | RefusalReason::DecodeOverload
-                    | RefusalReason::OverFairShare
-            )
-        ));
     }
 
     /// Returns the time since the last observation, if the next is due.
@@ -177,8 +140,8 @@ impl RoleManager {
         Some(now - self.last_observed_at).filter(|&elapsed| elapsed >= CONTROL_INTERVAL)
     }
 
-    /// Adds its own counts of requests to `observation`, and returns the proposals to send. A
-    /// scheduler that does not plan only assigns new workers and refills an empty pool.
+    /// Returns the proposals to send. A scheduler that does not plan only assigns new workers and
+    /// refills an empty pool.
     pub fn propose_roles(
         &mut self,
         now: Timestamp,
@@ -190,22 +153,13 @@ impl RoleManager {
         self.proposals
             .retain(|_, proposal| now - proposal.sent_at < PROPOSAL_RETRY_INTERVAL);
         self.record_utilizations(&observation, members);
-        // A standby also plans a few hedged requests, which say nothing about the demand.
-        let shared_count = std::mem::take(&mut self.shared_plan_count);
-        self.own_plan_margin =
-            self.own_plan_margin * RETAINED_MARGIN_WEIGHT + self.request_count - shared_count;
-        let is_planning = is_planning && !self.is_standby();
-        let estimate = self.estimate_demand(observation, shared_count);
-        self.summarize_fleet(estimate.filter(|_| !self.is_standby()), members);
-        self.critical_pool = estimate.and_then(|estimate| {
-            let ratios = [0, 1].map(|pool| {
-                estimate.busy_workers[pool] / count_serving_workers(members, pool) as f64
-            });
-            (0..2).find(|&pool| {
-                ratios[pool] > CRITICAL_DEMAND_RATIO
-                    && self.utilizations[1 - pool] < SATURATED_UTILIZATION
-            })
-        });
+        // A fleet that lacks a pool gets no requests, so it keeps its estimate from before the outage.
+        if (0..2).all(|pool| count_serving_workers(members, pool) > 0) {
+            self.estimate = self.estimator.estimate_demand(observation);
+        }
+        let estimate = self.estimate;
+        let is_standby = self.estimator.is_standby();
+        self.summarize_fleet(estimate.filter(|_| !is_standby), members);
         let share = estimate.map_or(DEFAULT_PREFILL_SHARE, |estimate| {
             estimate.compute_prefill_share()
         });
@@ -214,10 +168,17 @@ impl RoleManager {
         let mut proposals = Vec::new();
         for member in members {
             if self.predict_role(now, member) == Role::Auto {
-                // The pool that has the smaller share of its target.
-                let pool = usize::from(counts[0] * targets[1] > counts[1] * targets[0]);
+                // A pool without a spare worker, or else the one with the smaller share of its target.
+                let get_rank = |pool: usize| (counts[pool] > 1, counts[pool] * targets[1 - pool]);
+                let pool = usize::from(get_rank(0) > get_rank(1));
                 counts[pool] += 1;
-                proposals.push(self.create_proposal(now, member, pool, "new worker".to_owned()));
+                let shortage = Shortage {
+                    pool,
+                    worker_count: 1,
+                    demand_ratio: 1.0,
+                    reason: "new worker".to_owned(),
+                };
+                proposals.push(self.create_proposal(now, member, &shortage));
             }
         }
         // While a fleet starts, its pools fill in any order.
@@ -227,12 +188,11 @@ impl RoleManager {
         let counts = self.predict_counts(now, members);
         if self.summary.switching_worker_count > 0 {
             // Those refusals have been acted on.
-            self.recent_refusal_count = 0.0;
+            self.estimator.clear_refusals();
         }
-        let is_refusing = self.recent_refusal_count > self.recent_request_count * MAX_REFUSED_SHARE;
         let shortage = find_shortage(
-            estimate.filter(|_| is_planning),
-            is_refusing,
+            estimate.filter(|_| is_planning && !is_standby),
+            self.estimator.is_refusing(),
             self.empty_pool,
             counts,
             targets,
@@ -243,12 +203,7 @@ impl RoleManager {
             self.empty_pool == Some(pool) || self.utilizations[1 - pool] < min_utilization
         });
         let previous = self.shortage.take().filter(|_| !has_grown);
-        let Some(Shortage {
-            pool,
-            worker_count,
-            reason,
-        }) = shortage
-        else {
+        let Some(shortage @ Shortage { pool, .. }) = shortage else {
             return proposals;
         };
         let since = previous
@@ -258,11 +213,12 @@ impl RoleManager {
         if now > since && now - since >= self.hold_time {
             let should_keep_spare =
                 self.empty_pool != Some(pool) && now - since < LAST_SPARE_HOLD_TIME;
-            let worker_count = worker_count
+            let worker_count = shortage
+                .worker_count
                 .min(counts[1 - pool].saturating_sub(1 + usize::from(should_keep_spare)));
             let donors = self.select_donors(now, members, 1 - pool, worker_count);
             for member in donors {
-                proposals.push(self.create_proposal(now, member, pool, reason.clone()));
+                proposals.push(self.create_proposal(now, member, &shortage));
             }
         }
         proposals
@@ -285,21 +241,13 @@ impl RoleManager {
         self.empty_pool = (0..2).find(|&pool| count_serving_workers(members, pool) == 0);
         self.is_refilling_pool = false;
         let pool = (self.empty_pool).filter(|&pool| previous_pool == Some(pool) && !has_grown)?;
-        let is_emptied = |member: &PoolMember| {
-            member
-                .status
-                .switch
-                .as_ref()
-                .is_some_and(|switch| switch.is_empty)
-        };
         let incoming = (members.iter())
             .filter(|member| self.predict_role(now, member) == POOLS[pool])
-            .max_by_key(|member| is_emptied(member));
+            .max_by_key(|member| member.is_switching_engine());
         let member = incoming.or_else(|| self.select_donors(now, members, 1 - pool, 1).pop())?;
         self.is_refilling_pool = true;
-        let reason = format!("no {} worker is reachable", POOLS[pool].as_str());
-        (!is_emptied(member) && self.find_proposal(member).is_none())
-            .then(|| self.create_proposal(now, member, pool, reason))
+        (!member.is_switching_engine() && self.find_proposal(member).is_none())
+            .then(|| self.create_proposal(now, member, &Shortage::from_empty_pool(pool, 1)))
     }
 
     fn predict_counts(&self, now: Timestamp, members: &[PoolMember]) -> PerPool<usize> {
@@ -315,42 +263,6 @@ impl RoleManager {
             let sample = observation.busy_workers[pool] / count.max(1) as f64;
             *utilization += (sample.min(1.0) - *utilization) * UTILIZATION_WEIGHT;
         }
-    }
-
-    fn estimate_demand(
-        &mut self,
-        observation: Observation,
-        shared_count: f64,
-    ) -> Option<DemandEstimate> {
-        // The planner measures only the requests that it decides on.
-        let own_share = (self.request_count + 1.0) / (self.request_count + 1.0 + shared_count);
-        let observation = Observation {
-            offered_workers: observation
-                .offered_workers
-                .map(|workers| workers / own_share),
-            request_count: std::mem::take(&mut self.request_count),
-            refusal_count: std::mem::take(&mut self.refusal_count),
-            ..observation
-        };
-        self.recent_request_count =
-            self.recent_request_count * RETAINED_COUNT_WEIGHT + observation.request_count;
-        self.recent_refusal_count =
-            self.recent_refusal_count * RETAINED_COUNT_WEIGHT + observation.refusal_count;
-        let feedback = self.feedback.estimate_demand(&observation);
-        if self.is_standby() {
-            return feedback;
-        }
-        let forecast = self
-            .forecast
-            .as_mut()
-            .map(|forecast| forecast.estimate_demand(&observation));
-        self.demand_age = match observation.offered_workers {
-            [0.0, 0.0] => self.demand_age.saturating_add(CONTROL_INTERVAL),
-            _ => Duration::ZERO,
-        };
-        forecast
-            .filter(|_| self.demand_age < DEMAND_TIMEOUT)
-            .unwrap_or(feedback)
     }
 
     fn summarize_fleet(&mut self, estimate: Option<DemandEstimate>, members: &[PoolMember]) {
@@ -413,7 +325,7 @@ impl RoleManager {
         donors.retain(|member| {
             member.status.is_elastic
                 && (member.status.accepts_after.is_zero() || is_urgent)
-                && (member.status.switch.as_ref()).is_none_or(|switch| !switch.is_empty)
+                && !member.is_switching_engine()
                 && self.find_proposal(member).is_none()
         });
         let get_cost = |member: &PoolMember| (member.status.switch.is_none(), member.load);
@@ -432,10 +344,12 @@ impl RoleManager {
         &mut self,
         now: Timestamp,
         member: &PoolMember,
-        pool: usize,
-        reason: String,
+        shortage: &Shortage,
     ) -> (NodeId, RoleProposal) {
-        let (epoch, role) = (member.status.epoch, POOLS[pool]);
+        let (epoch, role) = (member.status.epoch, POOLS[shortage.pool]);
+        let wait_share = ((CRITICAL_DEMAND_RATIO - shortage.demand_ratio)
+            / (CRITICAL_DEMAND_RATIO - 1.0))
+            .clamp(0.0, 1.0);
         self.proposals.insert(
             member.id,
             SentProposal {
@@ -449,12 +363,9 @@ impl RoleManager {
             RoleProposal {
                 epoch,
                 role,
-                migrate_after: match self.critical_pool == Some(pool) {
-                    true => Duration::ZERO,
-                    false => self.migrate_after,
-                },
-                is_pool_empty: self.empty_pool == Some(pool),
-                reason,
+                migrate_after: self.migrate_after.mul_f64(wait_share),
+                is_pool_empty: self.empty_pool == Some(shortage.pool),
+                reason: shortage.reason.clone(),
             },
         )
     }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use kvfleet_config::RoleControllerName;
 use kvfleet_protocol::RoleSwitch;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -82,9 +83,9 @@ impl TestFleet {
                 .map(|pool| counts[pool] as f64 / demand[pool])
                 .fold(1.0, f64::min);
             let busy_workers = demand.map(|demand| demand * admitted_share);
-            self.manager.request_count = 100.0;
-            self.manager.shared_plan_count = self.shared_plan_count;
-            self.manager.refusal_count = 100.0 * (1.0 - admitted_share);
+            self.manager.estimator.counts.decided = 100.0;
+            self.manager.estimator.counts.shared = self.shared_plan_count;
+            self.manager.estimator.counts.refused = 100.0 * (1.0 - admitted_share);
             let observation = Observation {
                 offered_workers: [demand[0], demand[1] * self.decode_overestimate],
                 busy_workers,
@@ -257,15 +258,13 @@ fn a_lost_pool_has_a_worker_after_one_switch_time() {
 
 #[test]
 fn sequences_migrate_at_once_only_for_a_critical_shortage() {
-    for (lost_count, expected_seconds) in [(24, 60), (36, 0)] {
+    for (lost_count, expected_seconds) in [(24, 40..50), (36, 0..1)] {
         let mut fleet = TestFleet::create_elastic(RoleControllerName::Forecast);
         fleet.run_seconds(60, |_| [20.0, 30.0]);
         fleet.workers.drain(..lost_count);
         fleet.run_seconds(6, |_| [20.0, 30.0]);
-        assert_eq!(
-            fleet.last_proposal.unwrap().migrate_after.as_secs(),
-            expected_seconds
-        );
+        let seconds = fleet.last_proposal.unwrap().migrate_after.as_secs();
+        assert!(expected_seconds.contains(&seconds), "{seconds}");
     }
 }
 

@@ -1,0 +1,38 @@
+//! The length of the outage after workers are lost.
+
+mod common;
+
+use common::{create_scenario, run_scenario};
+
+#[test]
+fn an_elastic_fleet_replaces_a_lost_pool_in_one_switch_time_and_fails_no_stream() {
+    for fault in ["15s:kill:worker-0..4:40s", "15s:kill:worker-4..10:40s"] {
+        let mut scenario = create_scenario(4, 50, &[fault]);
+        scenario.topology.elastic_workers = 10;
+        scenario.has_real_payloads = false;
+        scenario.workload.load = 0.05;
+        scenario.config.model.mean_output_tokens = 100_000;
+        let report = run_scenario(&scenario);
+        report.require_no_violations().unwrap();
+        assert_eq!(report.total.counts.get_failed_count(), 0, "{fault}");
+        let last_refusal_second =
+            (report.by_second.iter()).rposition(|second| second.counts.refused > 0);
+        assert!(
+            matches!(last_refusal_second, Some(24..=27)),
+            "{fault}: {last_refusal_second:?}"
+        );
+    }
+}
+
+#[test]
+fn default_settings_hide_the_crash_of_a_decode_worker_from_its_streams() {
+    let faults: Vec<_> = (0..8)
+        .map(|index| format!("{}s:kill:decode-{index}:2s", 15 + 5 * index))
+        .collect();
+    let mut scenario = create_scenario(8, 55, &Vec::from_iter(faults.iter().map(String::as_str)));
+    scenario.has_real_payloads = false;
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    let stall = report.recovery.unwrap().stall;
+    assert!(stall.p99.unwrap() < 0.25, "{stall:?}");
+}
