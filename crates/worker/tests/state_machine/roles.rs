@@ -183,7 +183,7 @@ fn new_worker_takes_its_first_role_at_once_and_a_fixed_one_takes_none() {
 #[test]
 fn refill_waits_neither_for_sequences_nor_for_the_minimum_time_in_the_role() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
-    let large = Request::new(create_tokens(2, 300_000), 0, &[], 1).with_max_tokens(50_000);
+    let large = Request::new(create_tokens(2, 300_000), 0, &[], 1).with_max_tokens(3000);
     let large = cluster.submit_request(large);
     cluster.run_for(milliseconds(3000));
     propose_role(&mut cluster, (SCHEDULER, 1), 0, Role::Prefill, NEVER);
