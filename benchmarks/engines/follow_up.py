@@ -1,7 +1,8 @@
 """Times a cold prompt on one engine, then a follow-up with 32 new tokens on another.
 
 The systems take turns on the same cores: the pool connector, vLLM's `MooncakeStoreConnector`, and
-the whole path with one prefill and one decode engine. Times are medians and ranges, in ms.
+the whole path with one prefill and one decode engine. Each cold prompt gets several follow-ups, and
+the second engine's own cache is reset before each. Times are medians and ranges, in ms.
 """
 
 import argparse
@@ -10,7 +11,10 @@ import re
 import statistics
 import time
 from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import dataclass
 
 from harness import (
     BLOCK_TOKENS,
@@ -18,7 +22,7 @@ from harness import (
     build_pool_connector_config,
     divide_cores,
     open_directory,
-    open_request,
+    post_json,
     read_metric,
     start_engines,
     start_pool,
@@ -29,14 +33,29 @@ from harness import (
 from peers import start_mooncake_engines
 
 NEW_TOKENS = 32
-CACHE_BLOCKS = 256
-STORE_BYTES = 3 << 30
-# Saves end in this time, and idle threads stop spinning.
-PAUSE_SECONDS = 1.5
+# Each holds a prompt of the model's whole context, 64 blocks.
+CACHE_BLOCKS = 72
+STORE_BYTES = 1 << 30
+# Saves end in this time.
+SAVE_SECONDS = 1.5
+# Idle threads stop spinning in this time, and metrics reach the API server.
+IDLE_SECONDS = 0.3
 
 
-def read_load_seconds(engine: Engine) -> float:
+@dataclass
+class System:
+    cold_url: str
+    follow_up_url: str
+    # The server that loads the blocks.
+    reader_url: str
+    # None where a connector's load is only a part of the transfer.
+    timed_reader: Engine | None
+
+
+def read_load_seconds(engine: Engine | None) -> float:
     """Return the total time of the engine's loads, as its connector reports it."""
+    if engine is None:
+        return 0
     milliseconds = re.findall(
         r"Loaded \d+ of \d+ blocks in (\S+) ms", engine.process.log_path.read_text()
     )
@@ -46,62 +65,86 @@ def read_load_seconds(engine: Engine) -> float:
     )
 
 
+def start_systems(stack: ExitStack) -> dict[str, System]:
+    os.environ["VLLM_SERVER_DEV_MODE"] = "1"
+    directory = stack.enter_context(open_directory())
+    cores = divide_cores(2, len(os.sched_getaffinity(0)) // 8)
+    pool = stack.enter_context(start_pool(directory / "pool", STORE_BYTES))
+    configs = [build_pool_connector_config(pool)] * 2
+    with ThreadPoolExecutor() as executor:
+        pairs = executor.map(
+            stack.enter_context,
+            [
+                start_engines(directory, configs, cores, CACHE_BLOCKS),
+                start_mooncake_engines(directory, cores, CACHE_BLOCKS, STORE_BYTES),
+            ],
+        )
+        systems = {
+            name: System(writer.url, reader.url, reader.url, reader)
+            for name, (writer, reader) in zip(
+                ["connector", "mooncake"], pairs, strict=True
+            )
+        }
+    # This starts last, because it measures its engines' speed.
+    cluster = stack.enter_context(
+        start_vllm_cluster(directory, "--ssd-capacity", 0, cache_blocks=CACHE_BLOCKS)
+    )
+    reader_url = cluster.read_manifest()["engines"][1]["url"]
+    return systems | {
+        "whole path": System(cluster.get_url(), cluster.get_url(), reader_url, None)
+    }
+
+
+def measure_prompt(
+    system: System, prompt: list[int], follow_up_count: int
+) -> Iterator[tuple[str, float]]:
+    """Yield the kind and the seconds of each measurement."""
+    cached_count = len(prompt) - NEW_TOKENS
+    options = {"max_tokens": 1, "cache_salt": os.urandom(8).hex()}
+    timing = time_completion(system.cold_url, prompt[: cached_count + 1], **options)
+    yield "cold", timing.first_token_seconds
+    time.sleep(SAVE_SECONDS)
+    for index in range(follow_up_count):
+        if not post_json(f"{system.reader_url}/reset_prefix_cache", {})["success"]:
+            raise RuntimeError(f"{system.reader_url} did not reset its cache")
+        load_seconds = read_load_seconds(system.timed_reader)
+        timing = time_completion(system.follow_up_url, prompt, **options)
+        if timing.cached_tokens != cached_count:
+            raise RuntimeError(
+                f"{system} had {timing.cached_tokens} cached tokens, not {cached_count}"
+            )
+        yield (
+            "repeated follow-up" if index else "first follow-up",
+            timing.first_token_seconds,
+        )
+        time.sleep(IDLE_SECONDS)
+        if system.timed_reader:
+            yield "load", read_load_seconds(system.timed_reader) - load_seconds
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rounds", type=int, default=5, help="after one that warms up")
+    parser.add_argument(
+        "--rounds", type=int, default=3, help="after one prompt that warms up"
+    )
+    parser.add_argument(
+        "--follow-ups", type=int, default=3, help="for each cold prompt"
+    )
     parser.add_argument("--tokens", type=int, nargs="+", default=[4000, 8000])
     arguments = parser.parse_args()
     samples: dict[str, list[float]] = defaultdict(list)
     with ExitStack() as stack:
-        directory = stack.enter_context(open_directory())
-        cores = divide_cores(2, len(os.sched_getaffinity(0)) // 8)
-        pool = stack.enter_context(start_pool(directory / "pool", STORE_BYTES))
-        configs = [build_pool_connector_config(pool)] * 2
-        pairs = {
-            "connector": stack.enter_context(
-                start_engines(directory, configs, cores, CACHE_BLOCKS)
-            ),
-            "mooncake": stack.enter_context(
-                start_mooncake_engines(directory, cores, CACHE_BLOCKS, STORE_BYTES)
-            ),
-        }
-        os.environ["VLLM_SERVER_DEV_MODE"] = "1"
-        cluster = stack.enter_context(start_vllm_cluster(directory))
-        decode_engine_url = cluster.read_manifest()["engines"][1]["url"]
-        urls = {name: [engine.url for engine in pair] for name, pair in pairs.items()}
-        urls["whole path"] = [cluster.get_url()] * 2
-        tokens = tokenize_documents(urls["connector"][0])
-        for round_index in range(arguments.rounds + 1):
-            for token_count in arguments.tokens:
-                cached_count = token_count // BLOCK_TOKENS * BLOCK_TOKENS
-                for name, (cold_url, follow_up_url) in urls.items():
-                    options = {"max_tokens": 1, "cache_salt": os.urandom(8).hex()}
-                    prompt = tokens[: cached_count + NEW_TOKENS]
-                    times = {
-                        "cold": time_completion(
-                            cold_url, prompt[: cached_count + 1], **options
-                        ).first_token_seconds
-                    }
-                    time.sleep(PAUSE_SECONDS)
-                    if name == "whole path":
-                        # Its decode engine must load the prompt, like the other systems.
-                        open_request(
-                            f"{decode_engine_url}/reset_prefix_cache", {}
-                        ).close()
-                    load_seconds = (
-                        read_load_seconds(pairs[name][1]) if name in pairs else 0
-                    )
-                    timing = time_completion(follow_up_url, prompt, **options)
-                    if timing.cached_tokens != cached_count:
-                        raise RuntimeError(
-                            f"{name} had {timing.cached_tokens} cached tokens, not {cached_count}"
-                        )
-                    times["follow-up"] = timing.first_token_seconds
-                    time.sleep(0.3)
-                    if name in pairs:
-                        times["load"] = read_load_seconds(pairs[name][1]) - load_seconds
-                    for kind, seconds in times.items() if round_index else ():
-                        samples[f"{token_count} {name} {kind}"].append(seconds * 1e3)
+        systems = start_systems(stack)
+        tokens = tokenize_documents(systems["connector"].cold_url)
+        for system in systems.values():
+            list(measure_prompt(system, tokens[: 8 * BLOCK_TOKENS + NEW_TOKENS], 2))
+        for token_count in arguments.tokens * arguments.rounds:
+            prompt = tokens[: token_count // BLOCK_TOKENS * BLOCK_TOKENS + NEW_TOKENS]
+            for name, system in systems.items():
+                for kind, seconds in measure_prompt(
+                    system, prompt, arguments.follow_ups
+                ):
+                    samples[f"{token_count} {name} {kind}"].append(seconds * 1e3)
     for label, values in samples.items():
         print(
             f"{label}: {statistics.median(values):.1f} ({min(values):.1f}-{max(values):.1f})"
