@@ -53,6 +53,8 @@ enum Command {
     DeleteCache(commands::delete_cache::Args),
     /// Hand a worker's blocks to the others, erase its disk and remove it from the fleet
     Decommission(commands::decommission::Args),
+    /// After a loss of schedulers' disks, declare that no other node has cached blocks or a log
+    ConfirmRoster(commands::confirm_roster::Args),
     /// Measure a vLLM server, and print the config file for a cluster of such engines
     DescribeEngine(commands::describe_engine::Args),
     /// Create the certificates for TLS
@@ -93,6 +95,7 @@ fn main() -> ExitCode {
         Command::Status(args) => commands::status::run(args),
         Command::DeleteCache(args) => commands::delete_cache::run(args),
         Command::Decommission(args) => commands::decommission::run(args),
+        Command::ConfirmRoster(args) => commands::confirm_roster::run(args),
         Command::DescribeEngine(args) => commands::describe_engine::run(args),
         Command::Certs(args) => commands::certs::run(args),
     };

@@ -155,6 +155,7 @@ async fn run_one_request(ignores_checksums: bool) -> RunResult {
     tokio::spawn(kvfleet_scheduler::run_scheduler(
         config.clone(),
         options,
+        None,
         shutdown.clone(),
     ));
     let options = addresses.build_options(gateway, scheduler);

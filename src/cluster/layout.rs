@@ -12,6 +12,7 @@ use super::addresses::{AddressReservations, get_distinct_address};
 use super::{ClusterManifest, ProcessEntry};
 
 pub const CONFIG_FILE_NAME: &str = "generated-config.toml";
+pub(super) const MAX_SCHEDULERS: u32 = 9;
 const MIN_LARGE_FLEET_WORKERS: u32 = 60;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -30,9 +31,9 @@ pub struct ClusterArgs {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=100))]
     pub gateways: Option<u32>,
     /// Scheduler replicas [default: 3]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=9))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(MAX_SCHEDULERS)))]
     pub schedulers: Option<u32>,
-    /// Directory for cluster.json, logs and SSD tiers [default: .kvfleet for up, else temporary]
+    /// Directory for cluster.json, logs and data directories [default: .kvfleet for up, else temporary]
     #[arg(long, value_name = "DIR")]
     pub state_dir: Option<PathBuf>,
     /// Give each process its own 127.x.y.z address, so that a packet filter can partition them
@@ -131,7 +132,7 @@ pub fn build_layout(
             };
             let address = reservations.reserve_any_port(host)?;
             let admin_address = reservations.reserve_any_port(host)?;
-            let data_dir = role.is_worker().then(|| state_directory.join(&name));
+            let data_dir = (role != Role::Gateway).then(|| state_directory.join(&name));
             let subcommand = if role.is_worker() {
                 "worker"
             } else {
@@ -141,8 +142,10 @@ pub fn build_layout(
             let mut add_flag = |flag: &str, value: &dyn std::fmt::Display| {
                 argv.extend([flag.to_owned(), value.to_string()]);
             };
-            if let Some(data_dir) = &data_dir {
+            if role.is_worker() {
                 add_flag("--role", &role.as_str());
+            }
+            if let Some(data_dir) = &data_dir {
                 add_flag("--data-dir", &data_dir.display());
             }
             if role == Role::Auto {

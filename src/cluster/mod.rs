@@ -19,6 +19,7 @@ use futures::{StreamExt, TryStreamExt};
 use kvfleet_admin::AdminClient;
 use kvfleet_config::Config;
 use kvfleet_protocol::{GatewayState, Role, SchedulerState};
+use kvfleet_scheduler::deletion::DeletionStatus;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
@@ -88,6 +89,7 @@ impl LocalCluster {
         }
         let config = &config;
         let state_directory = StateDirectory::open(args.state_dir.as_deref(), config)?;
+        state_directory.merge_scheduler_logs(args.get_count(Role::Scheduler))?;
         let layout = build_layout(args, config, options, &state_directory.path)?;
         Ok(Self {
             children: layout.manifest.processes.iter().map(|_| None).collect(),
@@ -132,7 +134,8 @@ impl LocalCluster {
         self.layout.advertised_addresses[index]
     }
 
-    /// Succeeds if every node is healthy, and every scheduler and gateway has every worker.
+    /// Succeeds if every node is healthy, every scheduler and gateway has every worker, and the
+    /// workers use their disks.
     pub async fn check_readiness(&self) -> anyhow::Result<()> {
         let manifest = self.get_manifest();
         let expected_count = manifest.get_workers().count() as u64;
@@ -147,6 +150,16 @@ impl LocalCluster {
                 .get_text(admin_url, "/health")
                 .await
                 .with_context(|| name.clone())?;
+            if *role == Role::Scheduler {
+                let status: DeletionStatus = client.get_json(admin_url, "/deletions").await?;
+                ensure!(
+                    status.obstacle.is_none(),
+                    "{name}: {}",
+                    status.obstacle.unwrap_or_default()
+                );
+                let count = status.totals.unverified_worker_count;
+                ensure!(count == 0, "{name} has {count} unverified workers");
+            }
             let count = match role {
                 Role::Scheduler => client
                     .get_json::<SchedulerState>(admin_url, "/state")

@@ -7,10 +7,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kvfleet_config::Config;
+use kvfleet_scheduler::deletion::merge_log_directories;
 use tempfile::TempDir;
 
 use super::ClusterManifest;
-use super::layout::CONFIG_FILE_NAME;
+use super::layout::{CONFIG_FILE_NAME, MAX_SCHEDULERS};
 
 /// Locked against a second cluster. `cluster.json` is removed on drop.
 pub struct StateDirectory {
@@ -50,6 +51,16 @@ impl StateDirectory {
 
     pub fn write_config(&self, config: &Config) -> anyhow::Result<()> {
         write_config(config.clone(), &self.path.join(CONFIG_FILE_NAME))
+    }
+
+    /// Moves the deletion logs of the schedulers that an earlier run had beyond `scheduler_count`
+    /// to the others, which would otherwise wait for them.
+    pub fn merge_scheduler_logs(&self, scheduler_count: u32) -> anyhow::Result<()> {
+        let names = Vec::from_iter((0..MAX_SCHEDULERS).map(|index| format!("scheduler-{index}")));
+        let paths = Vec::from_iter(names.iter().map(|name| self.path.join(name)));
+        let (kept, removed) = paths.split_at(scheduler_count as usize);
+        let kept_names = names[..kept.len()].iter().map(|name| name.as_str().into());
+        Ok(merge_log_directories(kept, removed, kept_names.collect())?)
     }
 
     pub fn get_log_path(&self, name: &str) -> PathBuf {

@@ -52,10 +52,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "Workers that have deleted the blocks: {}",
         deletion.confirmed_worker_count
     );
+    println!("Blocks erased: {}", deletion.erased_block_count);
     ensure!(
         deletion.unconfirmed_workers.is_empty(),
         "these workers have not confirmed, and will delete the blocks before they rejoin: {}",
         deletion.unconfirmed_workers.join(", ")
+    );
+    ensure!(
+        deletion.unconfirmed_schedulers.is_empty(),
+        "the deletion is durable, but these schedulers have not confirmed it: {}",
+        deletion.unconfirmed_schedulers.join(", ")
+    );
+    ensure!(
+        !deletion.is_roster_unconfirmed,
+        "a deletion log was lost, so other workers may hold the blocks; see `kvfleet confirm-roster`"
     );
     Ok(())
 }

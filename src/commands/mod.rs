@@ -4,6 +4,7 @@ pub mod bench;
 pub mod bench_pool;
 pub mod certs;
 pub mod chaos;
+pub mod confirm_roster;
 pub mod decommission;
 pub mod delete_cache;
 pub mod demo;

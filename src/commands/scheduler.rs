@@ -1,5 +1,7 @@
 //! `kvfleet scheduler`.
 
+use std::path::PathBuf;
+
 use kvfleet_config::{ConfigArgs, NodeOptions};
 
 use crate::allocator::keep_freed_memory;
@@ -8,6 +10,9 @@ use crate::reload::reload_on_hangup;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Directory of the deletion log [default: none, so DELETE /v1/cache gets a 503]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
     #[command(flatten)]
     node: NodeOptions,
     #[command(flatten)]
@@ -19,5 +24,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
     keep_freed_memory();
     reload_on_hangup(&args.config, &config, &args.node)?;
-    kvfleet_scheduler::run_scheduler(config, args.node, watch_shutdown_signals()?).await
+    kvfleet_scheduler::run_scheduler(config, args.node, args.data_dir, watch_shutdown_signals()?)
+        .await
 }

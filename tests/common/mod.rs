@@ -18,25 +18,39 @@ pub struct TestCluster {
     pub manifest: Value,
 }
 
+fn spawn_up(state_directory: &TempDir, flags: &[&str]) -> Child {
+    let mut command = Command::new(BINARY);
+    command
+        .args(["up", "--port", "0", "--state-dir"])
+        .arg(state_directory.path())
+        .args(flags);
+    command.stdout(Stdio::null()).spawn().unwrap()
+}
+
 impl TestCluster {
     pub fn start(flags: &[&str]) -> Self {
         let state_directory = TempDir::new().unwrap();
-        let mut command = Command::new(BINARY);
-        command
-            .args(["up", "--port", "0", "--state-dir"])
-            .arg(state_directory.path())
-            .args(flags);
-        let up = command.stdout(Stdio::null()).spawn().unwrap();
         let mut cluster = Self {
-            up,
+            up: spawn_up(&state_directory, flags),
             state_directory,
             manifest: Value::Null,
         };
-        cluster.manifest = wait_until("cluster.json exists", || {
-            assert_eq!(cluster.up.try_wait().unwrap(), None, "`up` exited");
-            cluster.read_manifest()
-        });
+        cluster.wait_for_manifest();
         cluster
+    }
+
+    /// Stops the cluster, and runs `up` again in its state directory.
+    pub fn restart(&mut self, flags: &[&str]) {
+        self.stop();
+        self.up = spawn_up(&self.state_directory, flags);
+        self.wait_for_manifest();
+    }
+
+    fn wait_for_manifest(&mut self) {
+        self.manifest = wait_until("cluster.json exists", || {
+            assert_eq!(self.up.try_wait().unwrap(), None, "`up` exited");
+            self.read_manifest()
+        });
     }
 
     pub fn read_manifest(&self) -> Option<Value> {

@@ -5,6 +5,8 @@ mod client;
 #[path = "../common/mod.rs"]
 mod common;
 mod conventions;
+mod deletion_log;
+mod documents;
 mod failures;
 mod http2;
 mod limits;

@@ -75,7 +75,7 @@ fn replace_node(cluster: &TestCluster, name: &str) -> ChildGuard {
     ChildGuard(Command::new(&argv[0]).args(&argv[1..]).spawn().unwrap())
 }
 
-fn edit_config(cluster: &TestCluster, edit: impl FnOnce(&mut Config)) {
+pub fn edit_config(cluster: &TestCluster, edit: impl FnOnce(&mut Config)) {
     let path = cluster.state_directory.path().join("generated-config.toml");
     let arguments = ConfigArgs {
         config: Some(path.clone()),

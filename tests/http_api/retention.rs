@@ -1,114 +1,13 @@
 //! Deletion, expiry and decommissioning on real processes.
 
-use std::path::Path;
-use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
 use kvfleet_client::{PoolClient, PoolClientOptions};
-use nix::sys::signal::Signal;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::client::*;
-use crate::common::{BINARY, TestCluster, wait_until};
-
-const BLOCK_TOKENS: u64 = 512;
-const DOCUMENT_BLOCKS: u64 = 40;
-const API_KEYS: &str = r#"security.api_keys=[{key="a",tenant="a"},{key="b",tenant="b"}]"#;
-
-fn start_cluster(prefill_count: &str, decode_count: &str, setting: &str) -> TestCluster {
-    let mut flags = vec!["--prefill", prefill_count, "--decode", decode_count];
-    flags.extend(["--schedulers", "1", "--set", "gateway.drain_delay=0s"]);
-    flags.extend(["--set", API_KEYS, "--set", setting]);
-    TestCluster::start(&flags)
-}
-
-fn create_client(cluster: &TestCluster, api_key: &str) -> Client {
-    let mut client = Client::new(cluster.get_gateway_url(0));
-    (client.headers).push(("authorization", format!("Bearer {api_key}")));
-    client
-}
-
-/// Completes document `seed`, verifies the answer, and returns the number of cached blocks.
-fn complete_document(client: &Client, seed: u32, cache_salt: Option<&str>) -> u64 {
-    let token_count = (DOCUMENT_BLOCKS * BLOCK_TOKENS + 1) as u32;
-    let prompt: Vec<u32> = (0..token_count).map(|index| index + seed).collect();
-    let body = json!({
-        "prompt": prompt, "max_tokens": 2, "ignore_eos": true,
-        "return_token_ids": true, "cache_salt": cache_salt,
-    });
-    let answer = client.post(COMPLETIONS, &body).read_json(200);
-    let token_ids = convert_to_ids(&answer["choices"][0]["token_ids"]);
-    assert_eq!(token_ids, compute_answer(&prompt, 2));
-    let cached_tokens = &answer["usage"]["prompt_tokens_details"]["cached_tokens"];
-    cached_tokens.as_u64().unwrap() / BLOCK_TOKENS
-}
-
-fn delete_cache(client: &Client, query: &str, expected_status: u16) -> Value {
-    let reply = client.send("DELETE", &format!("/v1/cache{query}"), "");
-    reply.unwrap().read_json(expected_status)
-}
-
-fn run_command(cluster: &TestCluster, arguments: &[&str]) -> Output {
-    let mut command = Command::new(BINARY);
-    command.args(arguments).arg("--state-dir");
-    (command.arg(cluster.state_directory.path()).output()).unwrap()
-}
-
-fn list_workers(cluster: &TestCluster) -> impl Iterator<Item = &Value> {
-    let processes = cluster.manifest["processes"].as_array().unwrap().iter();
-    processes.filter(|process| !process["data_dir"].is_null())
-}
-
-fn get_data_directory(worker: &Value) -> &Path {
-    Path::new(worker["data_dir"].as_str().unwrap())
-}
-
-/// Counts the model blocks whose bytes are in the worker's files, whether it lists them or not.
-fn count_disk_blocks(worker: &Value) -> u64 {
-    let bytes = std::fs::read(get_data_directory(worker).join("kvfleet-v2-2048.blocks")).unwrap();
-    let is_written = |slot: &&[u8]| slot.iter().any(|&byte| byte != 0);
-    bytes.chunks(2048).filter(is_written).count() as u64
-}
-
-fn count_fleet_disk_blocks(cluster: &TestCluster) -> u64 {
-    list_workers(cluster).map(count_disk_blocks).sum()
-}
-
-fn wait_for_disk_blocks(cluster: &TestCluster, block_count: u64) {
-    wait_until(&format!("the disks have {block_count} blocks"), || {
-        (count_fleet_disk_blocks(cluster) == block_count).then_some(())
-    });
-}
-
-struct RestartedNode(Child);
-
-impl Drop for RestartedNode {
-    fn drop(&mut self) {
-        self.0.kill().unwrap();
-        self.0.wait().unwrap();
-    }
-}
-
-fn restart_node(cluster: &TestCluster, name: &str) -> RestartedNode {
-    let argv: Vec<String> =
-        serde_json::from_value(cluster.get_process(name)["argv"].clone()).unwrap();
-    let mut command = Command::new(&argv[0]);
-    RestartedNode(
-        command
-            .args(&argv[1..])
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap(),
-    )
-}
-
-fn kill_node(cluster: &TestCluster, name: &str) {
-    cluster.send_signal(name, Signal::SIGKILL);
-    let path = format!("/proc/{}", cluster.get_process(name)["pid"]);
-    wait_until("the node has exited", || {
-        (!Path::new(&path).exists()).then_some(())
-    });
-}
+use crate::common::{TestCluster, wait_until};
+use crate::documents::*;
 
 fn connect_pool_client(cluster: &TestCluster) -> PoolClient {
     let address = cluster.get_process("scheduler-0")["address"]
@@ -149,8 +48,7 @@ fn deletion_erases_its_scope_and_keeps_other_hits() {
     let get_value = || pool_client.get(&["key"], 0, &mut [[0; 5000]]).unwrap();
     assert_eq!(get_value(), [Some(5000)]);
 
-    let expected = json!({"confirmed_worker_count": 2, "unconfirmed_workers": []});
-    assert_eq!(delete_cache(&first, "", 200), expected);
+    assert_eq!(delete_cache(&first, "", 200)["confirmed_worker_count"], 2);
     assert_eq!(count_fleet_disk_blocks(&cluster), DOCUMENT_BLOCKS);
     assert_eq!(get_value(), [None]);
     assert_eq!(list_hits(), [0, 0, DOCUMENT_BLOCKS]);
@@ -170,8 +68,9 @@ fn absent_worker_stays_unconfirmed_across_a_scheduler_restart_and_catches_up() {
     let scheduler = restart_node(&cluster, "scheduler-0");
     complete_document(&client, 9, None);
 
-    let expected = json!({"confirmed_worker_count": 2, "unconfirmed_workers": ["decode-1"]});
-    assert_eq!(delete_cache(&client, "", 202), expected);
+    let answer = delete_cache(&client, "", 202);
+    assert_eq!(answer["confirmed_worker_count"], 2);
+    assert_eq!(answer["unconfirmed_workers"], json!(["decode-1"]));
     assert!(count_disk_blocks(worker) > 0);
     let restarted_worker = restart_node(&cluster, "decode-1");
     wait_for_disk_blocks(&cluster, 0);
@@ -187,12 +86,7 @@ fn absent_worker_stays_unconfirmed_across_a_scheduler_restart_and_catches_up() {
     kill_node(&cluster, "gateway-0");
     let _nodes = ["scheduler-0", "gateway-0"].map(|name| restart_node(&cluster, name));
     let client = create_client(&cluster, "a");
-    wait_until("the gateway serves", || {
-        client
-            .send("GET", "/health", "")
-            .ok()
-            .filter(|reply| reply.status == 200)
-    });
+    wait_for_health(&client);
     assert_eq!(delete_cache(&client, "", 200)["confirmed_worker_count"], 2);
 }
 

@@ -1,12 +1,13 @@
 //! Runs the request state machine on the control network, and connects it to the HTTP tasks.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    CacheScope, Clock, FinishReason, NetworkEvent, OutputLimits, Prompt, RequestId, Timestamp,
+    Clock, DeletionRequest, FinishReason, NetworkEvent, OutputLimits, Prompt, RequestId, TenantId,
+    Timestamp,
 };
 use kvfleet_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
@@ -22,6 +23,8 @@ use crate::tokenizer::Tokenizer;
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
 const BATCH_SIZE: usize = 256;
+/// The scans of the token cache in one `pool.max_idle_age`.
+const TOKEN_CACHE_SCAN_COUNT: u32 = 100;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Completion {
@@ -75,7 +78,7 @@ enum Command {
     Submit(Submission, Option<u32>, RequestContext),
     ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits),
     Cancel(RequestId),
-    Delete(CacheScope, oneshot::Sender<DeletionOutcome>),
+    Delete(TenantId, DeletionRequest, oneshot::Sender<DeletionOutcome>),
 }
 
 /// Submits requests to a [`Driver`].
@@ -87,10 +90,16 @@ pub(crate) struct Submitter {
 }
 
 impl Submitter {
-    pub async fn delete_scope(&self, scope: CacheScope) -> DeletionOutcome {
+    pub async fn request_deletion(
+        &self,
+        tenant: TenantId,
+        request: DeletionRequest,
+    ) -> DeletionOutcome {
         let (sender, receiver) = oneshot::channel();
-        _ = self.commands.send(Command::Delete(scope, sender));
-        receiver.await.unwrap_or(DeletionOutcome::Unavailable)
+        _ = self.commands.send(Command::Delete(tenant, request, sender));
+        receiver
+            .await
+            .unwrap_or_else(|_| DeletionOutcome::Unavailable("the gateway is stopping".to_owned()))
     }
 
     /// `stop_text` is needed if the request has a stop condition.
@@ -273,6 +282,22 @@ impl Destination {
     }
 }
 
+/// Removes idle token ids from the cache, until the tokenizer is dropped.
+async fn expire_token_cache(tokenizer: Weak<Tokenizer>, max_idle_age: Duration) {
+    let scan_interval = (max_idle_age / TOKEN_CACHE_SCAN_COUNT).max(Duration::from_millis(1));
+    loop {
+        tokio::time::sleep(scan_interval).await;
+        let Some(tokenizer) = tokenizer.upgrade() else {
+            return;
+        };
+        tokio::task::spawn_blocking(move || {
+            tokenizer
+                .prompt_builder
+                .expire_segments(TOKEN_CACHE_SCAN_COUNT)
+        });
+    }
+}
+
 pub(crate) struct Driver {
     manager: RequestManager<RequestContext>,
     endpoint: Endpoint,
@@ -292,6 +317,10 @@ impl Driver {
         reporter: Reporter,
         tokenizer: Arc<Tokenizer>,
     ) -> (Self, Submitter) {
+        tokio::spawn(expire_token_cache(
+            Arc::downgrade(&tokenizer),
+            config.pool.max_idle_age,
+        ));
         let (sender, commands) = mpsc::unbounded_channel();
         let clock = Clock::start();
         let manager = RequestManager::new(config, rand::random());
@@ -386,9 +415,9 @@ impl Driver {
                 self.manager.provide_prompt(now, id, prompt, limits)
             }
             Command::Cancel(id) => self.manager.cancel(now, id),
-            Command::Delete(scope, sender) => {
+            Command::Delete(tenant, request, sender) => {
                 let id = self.deletions.insert(sender) as u64;
-                self.manager.delete_scope(now, id, scope);
+                self.manager.request_deletion(now, id, tenant, request);
             }
         }
     }

@@ -1,100 +1,162 @@
-//! How the deletion log travels. Schedulers relay it between gateways and workers, and only
-//! workers save it.
+//! How the deletion log travels from schedulers to their followers, the workers and gateways, and
+//! how a gateway adds to it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeletionLog, LogRecord, LogSegment, LogVersion};
+use crate::{
+    CacheScope, ClusterId, LogBounds, LogSegment, LogVersion, Message, NetworkCommand, NodeId,
+    ReplicaSync, WorkerId,
+};
 
-/// The most records in one message, which then has about 1 MB.
-const MAX_BATCH_RECORDS: usize = 1 << 15;
+/// The longest time for which a scheduler waits for the confirmations of one deletion. A worker
+/// confirms once its running requests have unpinned the covered blocks and it has erased them.
+pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DeletionMessage {
-    /// To a scheduler, on connecting and after a change.
-    State(LogState),
-    /// In either direction.
+    /// From a follower, on connecting, after each batch and after a change.
+    State(FollowerState),
+    /// From a scheduler, or from a worker in reply to `Pull`.
     Records(LogBatch),
-    /// From a scheduler that lacks records, with the version that it has.
-    RecordRequest(LogVersion),
-    /// From a gateway that waits for confirmations, with its issuer.
-    ConfirmationRequest(u64),
-    Confirmations(Vec<Confirmation>),
+    /// From a scheduler that lacks records of a worker, with the bounds of its own log.
+    Pull(LogBounds),
+    /// From a gateway, with an id that the reply repeats.
+    Request(u64, DeletionRequest),
+    Reply(u64, DeletionReply),
+    /// Between schedulers.
+    Sync(ReplicaSync),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct LogState {
-    pub version: LogVersion,
+pub struct FollowerState {
+    /// `None` until the follower has met a durable log.
+    pub cluster: Option<ClusterId>,
+    /// `None` from release 0.2.0, which cannot follow this log.
+    pub bounds: Option<LogBounds>,
+    /// Lets the scheduler send one batch. The first state and the one after each batch do.
+    pub requests_batch: bool,
+    pub worker: Option<WorkerLogState>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct WorkerLogState {
+    pub directory: DataDirectory,
+    /// The highest [`LogBatch::verified_generation`] since the worker started or rejoined.
+    pub verified_generation: Option<u32>,
     /// The records whose covered blocks have left this worker and its disk.
     pub confirmed_version: LogVersion,
-    /// The worker has erased all of its blocks and takes no others.
+    /// The blocks that the deletions of each scope have covered since the last state.
+    pub erased_block_counts: Vec<(CacheScope, u64)>,
+    /// The worker holds no block and takes no more.
     pub is_decommissioned: bool,
+    /// In the first state: the names and generations in a directory of release 0.2.0.
+    pub released_roster: Vec<(Arc<str>, u32)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DataDirectory {
+    #[default]
+    Absent,
+    /// The worker cannot open it, so it may hold any block.
+    Unusable,
+    Open(WorkerId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct LogBatch {
+    pub cluster: Option<ClusterId>,
+    /// Release 0.2.0 has another type under the field's own name.
+    #[serde(rename = "log_segments")]
     pub segments: Vec<LogSegment>,
-    /// The receiver now has every record of the sender.
+    /// The records that the sender has for the receiver.
+    pub version: LogVersion,
+    /// The segments reach `version`.
     pub is_complete: bool,
+    /// Present if `version` has every deletion that was accepted before the receiver connected.
+    /// For a worker, it is the generation under which a majority has it on the roster.
+    pub verified_generation: Option<u32>,
+}
+
+/// What a follower does with a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchAction {
+    Ignore,
+    Merge,
+    /// It discards its log, which is another cluster's, and then merges the batch.
+    Replace,
 }
 
 impl LogBatch {
-    /// Returns the next records of `log` for a peer that has `version`.
-    pub fn new(log: &DeletionLog, version: &LogVersion) -> Self {
-        let mut batch = Self {
-            segments: log.list_segments_after(version, MAX_BATCH_RECORDS),
-            is_complete: false,
-        };
-        batch.is_complete = batch.count_records() < MAX_BATCH_RECORDS;
-        batch
-    }
+    /// The most records in one batch, which a follower merges in about a millisecond.
+    pub const MAX_RECORDS: usize = 4096;
 
     pub fn count_records(&self) -> usize {
-        (self.segments.iter().map(|segment| segment.records.len())).sum()
+        self.segments
+            .iter()
+            .map(|segment| segment.scopes.len())
+            .sum()
     }
-}
 
-/// A connected worker, and how many of the asking gateway's records it has confirmed.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Confirmation {
-    pub worker_name: Arc<str>,
-    pub record_count: u32,
-}
-
-/// The workers that have ever joined, from the roster records of a log.
-#[derive(Clone, Debug, Default)]
-pub struct Roster(BTreeMap<Arc<str>, u32>);
-
-impl Roster {
-    pub fn apply_records(&mut self, records: &[LogRecord]) {
-        for record in records {
-            if let LogRecord::Roster(change) = record {
-                let generation = self.0.entry(change.worker_name.clone()).or_default();
-                *generation = change.generation.max(*generation);
-            }
+    /// `cluster` is the follower's.
+    pub fn select_action(&self, cluster: Option<ClusterId>) -> BatchAction {
+        if cluster.is_none() || cluster == self.cluster {
+            BatchAction::Merge
+        } else if self.cluster.is_some() && self.verified_generation.is_some() {
+            BatchAction::Replace
+        } else {
+            BatchAction::Ignore
         }
     }
+}
 
-    /// Returns the workers that are not decommissioned.
-    pub fn list_members(&self) -> impl Iterator<Item = &Arc<str>> {
-        (self.0.keys()).filter(|name| self.is_member(name) == Some(true))
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeletionRequest {
+    /// Asks whether the scheduler reaches a majority.
+    Probe,
+    Delete(CacheScope),
+    /// Asks which nodes have not confirmed the earlier deletions.
+    GetStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeletionReply {
+    /// To a probe.
+    Ready,
+    /// With the cause, for the client.
+    Unavailable(String),
+    Accepted(Confirmations),
+}
+
+/// How far a deletion that a majority of schedulers has saved has spread.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Confirmations {
+    pub confirmed_worker_count: usize,
+    /// These may still hold covered blocks, and remove them before they rejoin.
+    pub unconfirmed_workers: Vec<String>,
+    pub unconfirmed_schedulers: Vec<String>,
+    /// An earlier log was lost, so workers that are not listed may hold covered blocks.
+    pub is_roster_unconfirmed: bool,
+    /// A block counts once for each worker that held it.
+    pub erased_block_count: u64,
+}
+
+impl Confirmations {
+    pub fn is_complete(&self) -> bool {
+        self.unconfirmed_workers.is_empty()
+            && self.unconfirmed_schedulers.is_empty()
+            && !self.is_roster_unconfirmed
     }
+}
 
-    /// Returns `None` for a worker that has never joined.
-    pub fn is_member(&self, worker_name: &str) -> Option<bool> {
-        (self.0.get(worker_name)).map(|generation| generation.is_multiple_of(2))
-    }
-
-    /// Returns the generation of the record that makes `is_member` true of the worker, unless it is.
-    pub fn get_next_generation(&self, worker_name: &str, is_member: bool) -> Option<u32> {
-        (self.is_member(worker_name) != Some(is_member)).then(|| match self.0.get(worker_name) {
-            Some(generation) => generation.saturating_add(1),
-            None => u32::from(!is_member),
-        })
+impl DeletionMessage {
+    pub fn into_command(self, receiver: NodeId) -> NetworkCommand {
+        NetworkCommand::Send(receiver, Message::Deletion(Box::new(self)))
     }
 }

@@ -1,11 +1,10 @@
-//! Who owns a block, and the replicated log that decides whether it is deleted.
+//! Who owns a block, and the log that decides whether it is deleted.
 //!
-//! The log only grows, and any two copies merge to their union, so it needs no clock and no leader.
-//! A block carries a digest of the deletions of its scope that its request's gateway knew. It is
-//! covered once that differs from the digest of the deletions that its worker knows.
+//! Records are numbered by issuer, the scheduler process that accepted them. Deletions commute, so
+//! two copies of the log merge to their union. A block carries a digest of the deletions of its
+//! scope that its request's gateway knew, and is covered once its worker's digest differs.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -43,132 +42,206 @@ pub struct BlockOwner {
     pub epoch: u64,
 }
 
-/// Whether a worker must confirm deletions. Of a name's records the greatest holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RosterChange {
-    pub worker_name: Arc<str>,
-    /// Even for a worker that joined, odd for one that was decommissioned.
-    pub generation: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LogRecord {
-    Deletion(CacheScope),
-    Roster(RosterChange),
-}
-
-/// Consecutive records of one issuer, which is a process's incarnation.
+/// An index into the records of each issuer. An absent issuer has 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogSegment {
-    pub issuer: u64,
-    pub first_index: u32,
-    pub records: Vec<LogRecord>,
-}
-
-/// The number of records that a log has of each issuer.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogVersion(pub BTreeMap<u64, u32>);
+pub struct LogVersion(BTreeMap<u64, u64>);
 
 impl LogVersion {
-    pub fn get_record_count(&self, issuer: u64) -> u32 {
+    pub fn get_index(&self, issuer: u64) -> u64 {
         self.0.get(&issuer).copied().unwrap_or(0)
+    }
+
+    /// Counts the records before this version, truncated or not.
+    pub fn count_records(&self) -> u64 {
+        (self.0.values()).fold(0, |sum, &index| sum.saturating_add(index))
     }
 
     /// Returns whether this version has every record of `other`.
     pub fn includes(&self, other: &Self) -> bool {
-        (other.0.iter()).all(|(&issuer, &count)| self.get_record_count(issuer) >= count)
+        (other.0.iter()).all(|(&issuer, &index)| self.get_index(issuer) >= index)
     }
 
     /// Adds the records of `other`.
     pub fn merge(&mut self, other: &Self) {
-        (other.0.iter()).for_each(|(&issuer, &count)| self.raise_count(issuer, count));
+        (other.0.iter()).for_each(|(&issuer, &index)| self.raise_index(issuer, index));
     }
 
-    /// Adds the records of `segments`, which continue this version.
-    pub fn advance(&mut self, segments: &[LogSegment]) {
-        for segment in segments {
-            let count = (segment.first_index).saturating_add(segment.records.len() as u32);
-            self.raise_count(segment.issuer, count);
+    fn raise_index(&mut self, issuer: u64, index: u64) {
+        if index > self.get_index(issuer) {
+            self.0.insert(issuer, index);
         }
-    }
-
-    fn raise_count(&mut self, issuer: u64, count: u32) {
-        self.0
-            .insert(issuer, count.max(self.get_record_count(issuer)));
     }
 }
 
-/// Every deletion, and the roster of the workers that must confirm them. No record is ever
-/// dropped, since a disk with covered blocks may return at any time.
+/// The records that a log holds. Those before `start` are truncated.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogBounds {
+    pub start: LogVersion,
+    pub end: LogVersion,
+}
+
+impl LogBounds {
+    pub fn merge(&mut self, other: &Self) {
+        self.start.merge(&other.start);
+        self.end.merge(&other.end);
+    }
+
+    /// Changes the bounds as merging `segments`, which were listed for them, changes the log.
+    pub fn advance(&mut self, segments: &[LogSegment]) {
+        for segment in segments {
+            let end = segment.first_index + segment.scopes.len() as u64;
+            self.start.raise_index(segment.issuer, segment.start);
+            self.end.raise_index(segment.issuer, end);
+        }
+    }
+}
+
+/// Consecutive records of one issuer, and its truncation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSegment {
+    issuer: u64,
+    /// The issuer's records before this index are truncated.
+    start: u64,
+    /// [`IssuerRecords::truncated_digests`], for a receiver whose log ends before `start`.
+    truncated_digests: Option<BTreeMap<TenantId, u64>>,
+    first_index: u64,
+    /// Each record's tenant and salt.
+    pub(crate) scopes: Vec<(TenantId, u64)>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct IssuerRecords {
+    scopes: VecDeque<CacheScope>,
+    /// The digests of the truncated deletions of whole tenants. Without them a truncation would
+    /// change every key of such a tenant.
+    truncated_digests: BTreeMap<TenantId, u64>,
+}
+
+/// The epochs in SSD format 2 depend on this function.
+fn hash_record(issuer: u64, index: u64) -> u64 {
+    XxHash3_64::oneshot_with_seed(issuer, &(index as u32).to_le_bytes())
+}
+
+/// Adds `hash` to the digest of `key`, wrapping. A digest of 0 has no entry.
+fn add_to_digest<K: Ord + Copy>(digests: &mut BTreeMap<K, u64>, key: K, hash: u64) {
+    let digest = digests.entry(key).or_default();
+    *digest = digest.wrapping_add(hash);
+    if *digest == 0 {
+        digests.remove(&key);
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct DeletionLog {
-    records_by_issuer: BTreeMap<u64, Vec<LogRecord>>,
-    version: LogVersion,
-    /// The wrapping sum of the hashes of the deletions that name exactly this scope.
+    records_by_issuer: BTreeMap<u64, IssuerRecords>,
+    bounds: LogBounds,
+    /// The sum of the hashes of the deletions that name exactly this scope.
     digests: BTreeMap<CacheScope, u64>,
 }
 
 impl DeletionLog {
+    pub fn get_bounds(&self) -> &LogBounds {
+        &self.bounds
+    }
+
     pub fn get_version(&self) -> &LogVersion {
-        &self.version
+        &self.bounds.end
     }
 
-    pub fn has_deletions(&self) -> bool {
-        !self.digests.is_empty()
+    pub fn count_retained_records(&self) -> u64 {
+        self.bounds.end.count_records() - self.bounds.start.count_records()
     }
 
-    /// Adds a new record of this process, and returns it as a segment.
-    pub fn append(&mut self, issuer: u64, record: LogRecord) -> LogSegment {
+    /// Adds the next record of `issuer`, and returns it as a segment.
+    pub fn append(&mut self, issuer: u64, scope: CacheScope) -> LogSegment {
         let segment = LogSegment {
             issuer,
-            first_index: self.version.get_record_count(issuer),
-            records: vec![record],
+            first_index: self.bounds.end.get_index(issuer),
+            scopes: vec![(scope.tenant, scope.salt)],
+            ..LogSegment::default()
         };
         self.merge(&segment);
         segment
     }
 
-    /// Adds the records of `segment` that directly continue this log, and returns them.
-    pub fn merge<'a>(&mut self, segment: &'a LogSegment) -> &'a [LogRecord] {
+    /// Applies the part of `segment` that directly continues this log, and returns the scopes of
+    /// the new records.
+    pub fn merge(&mut self, segment: &LogSegment) -> Vec<CacheScope> {
         let issuer = segment.issuer;
-        let first_new_index = self.version.get_record_count(issuer);
-        let new_records = (first_new_index.checked_sub(segment.first_index))
-            .and_then(|known_count| segment.records.get(known_count as usize..))
-            .unwrap_or_default();
-        if new_records.is_empty() {
-            return new_records;
-        }
-        for (record, index) in new_records.iter().zip(first_new_index..) {
-            if let LogRecord::Deletion(scope) = record {
-                let digest = self.digests.entry(*scope).or_default();
-                let hash = XxHash3_64::oneshot_with_seed(issuer, &index.to_le_bytes());
-                *digest = digest.wrapping_add(hash);
+        match &segment.truncated_digests {
+            Some(digests) if self.ends_before(segment) => {
+                self.skip_records(issuer, segment.start, digests);
             }
+            _ => _ = self.truncate_issuer(issuer, segment.start),
         }
-        let records = self.records_by_issuer.entry(issuer).or_default();
-        records.extend_from_slice(new_records);
-        self.version.0.insert(issuer, records.len() as u32);
-        new_records
+        let end = self.bounds.end.get_index(issuer);
+        let new_scopes = (end.checked_sub(segment.first_index))
+            .and_then(|known_count| segment.scopes.get(known_count as usize..))
+            .unwrap_or_default();
+        let new_scopes: Vec<_> = (new_scopes.iter())
+            .map(|&(tenant, salt)| CacheScope { tenant, salt })
+            .collect();
+        for (&scope, index) in new_scopes.iter().zip(end..u64::MAX) {
+            add_to_digest(&mut self.digests, scope, hash_record(issuer, index));
+            let records = self.records_by_issuer.entry(issuer).or_default();
+            records.scopes.push_back(scope);
+            self.bounds.end.raise_index(issuer, index + 1);
+        }
+        new_scopes
     }
 
-    /// Returns up to `max_records` of the records that `version` lacks.
-    pub fn list_segments_after(&self, version: &LogVersion, max_records: usize) -> Vec<LogSegment> {
+    /// Returns whether records that this log lacks are truncated in the log that `segment` is from.
+    pub fn ends_before(&self, segment: &LogSegment) -> bool {
+        self.bounds.end.get_index(segment.issuer) < segment.start
+    }
+
+    /// Drops up to `max_records` of the records before `start`.
+    pub fn truncate(&mut self, start: &LogVersion, max_records: u64) {
+        let mut remaining_count = max_records;
+        for (&issuer, &index) in &start.0 {
+            let limit = (self.bounds.start.get_index(issuer)).saturating_add(remaining_count);
+            remaining_count -= self.truncate_issuer(issuer, index.min(limit));
+        }
+    }
+
+    /// Returns what a log with the bounds `known` lacks: truncations, and up to `max_records` of the
+    /// records before `end`.
+    pub fn list_segments(
+        &self,
+        known: &LogBounds,
+        end: &LogVersion,
+        max_records: usize,
+    ) -> Vec<LogSegment> {
         let mut remaining_count = max_records;
         let mut segments = Vec::new();
         for (&issuer, records) in &self.records_by_issuer {
-            let first_index = version.get_record_count(issuer);
-            let records = records.get(first_index as usize..).unwrap_or_default();
-            let records = records[..records.len().min(remaining_count)].to_vec();
-            remaining_count -= records.len();
-            if !records.is_empty() {
+            let start = self.bounds.start.get_index(issuer);
+            let known_end = known.end.get_index(issuer);
+            let first_index = known_end.max(start);
+            let missing_count = end.get_index(issuer).saturating_sub(first_index) as usize;
+            let scopes: Vec<_> = (records.scopes.iter())
+                .skip((first_index - start) as usize)
+                .take(missing_count.min(remaining_count))
+                .map(|scope| (scope.tenant, scope.salt))
+                .collect();
+            remaining_count -= scopes.len();
+            if !scopes.is_empty() || known.start.get_index(issuer) < start {
                 segments.push(LogSegment {
                     issuer,
+                    start,
+                    truncated_digests: (known_end < start)
+                        .then(|| records.truncated_digests.clone()),
                     first_index,
-                    records,
+                    scopes,
                 });
             }
         }
         segments
+    }
+
+    /// Returns all that a log with the bounds `known` lacks.
+    pub fn list_segments_after(&self, known: &LogBounds) -> Vec<LogSegment> {
+        self.list_segments(known, &self.bounds.end, usize::MAX)
     }
 
     /// Returns a digest of the deletions that cover `scope`, which is 0 if there is none.
@@ -188,7 +261,42 @@ impl DeletionLog {
     ///
     /// Blocks whose gateway knew more deletions than this log count as covered until it catches up.
     pub fn is_covered(&self, owner: Option<BlockOwner>) -> bool {
-        self.has_deletions()
+        !self.records_by_issuer.is_empty()
             && owner.is_none_or(|owner| ![0, owner.epoch].contains(&self.get_epoch(owner.scope)))
+    }
+
+    /// Drops the held records of `issuer` before `start`, and returns their number.
+    fn truncate_issuer(&mut self, issuer: u64, start: u64) -> u64 {
+        let Some(records) = self.records_by_issuer.get_mut(&issuer) else {
+            return 0;
+        };
+        let old_start = self.bounds.start.get_index(issuer);
+        let count = (start.saturating_sub(old_start)).min(records.scopes.len() as u64);
+        for (scope, index) in records.scopes.drain(..count as usize).zip(old_start..) {
+            let hash = hash_record(issuer, index);
+            match scope.salt {
+                0 => add_to_digest(&mut records.truncated_digests, scope.tenant, hash),
+                _ => add_to_digest(&mut self.digests, scope, hash.wrapping_neg()),
+            }
+        }
+        if records.scopes.capacity() > 4 * records.scopes.len() {
+            records.scopes.shrink_to_fit();
+        }
+        self.bounds.start.raise_index(issuer, old_start + count);
+        count
+    }
+
+    /// Continues the records of `issuer` at `start`, which is beyond their end.
+    fn skip_records(&mut self, issuer: u64, start: u64, digests: &BTreeMap<TenantId, u64>) {
+        self.truncate_issuer(issuer, start);
+        let records = self.records_by_issuer.entry(issuer).or_default();
+        for (&tenant, &digest) in digests {
+            let old_digest = records.truncated_digests.insert(tenant, digest);
+            let difference = digest.wrapping_sub(old_digest.unwrap_or(0));
+            let scope = CacheScope { tenant, salt: 0 };
+            add_to_digest(&mut self.digests, scope, difference);
+        }
+        self.bounds.start.raise_index(issuer, start);
+        self.bounds.end.raise_index(issuer, start);
     }
 }

@@ -6,6 +6,7 @@
 pub mod backoff;
 pub mod block;
 pub mod chain;
+pub mod cluster_state;
 pub mod deletion;
 pub mod deletion_log;
 pub mod extent;
@@ -29,6 +30,7 @@ pub mod transfer;
 pub use backoff::*;
 pub use block::*;
 pub use chain::*;
+pub use cluster_state::*;
 pub use deletion::*;
 pub use deletion_log::*;
 pub use extent::*;

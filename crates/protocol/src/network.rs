@@ -3,6 +3,9 @@
 //! Workers and gateways dial every scheduler, and gateways dial workers. Two nodes have at most
 //! one control connection. It delivers messages in order and without loss until it ends; a
 //! paused or partitioned peer is silent while its connection stays open.
+//!
+//! Schedulers with a deletion log also dial every scheduler. Two of them may have a connection in
+//! each direction, and the accepted one then has an id that is no address.
 
 use crate::{Message, NodeId, NodeInfo};
 

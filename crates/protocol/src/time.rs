@@ -1,7 +1,7 @@
 //! The clock value that state machines receive.
 
 use std::ops::{Add, AddAssign, Sub};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// Nanoseconds on one node's monotonic or virtual clock. Arithmetic saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -61,18 +61,13 @@ pub struct Clock {
 
 impl Clock {
     pub fn start() -> Self {
-        Self {
-            origin: Instant::now(),
-            origin_timestamp: Timestamp::ZERO,
-        }
+        Self::start_at(Timestamp::ZERO)
     }
 
-    /// Starts at the system's time since the Unix epoch, and is monotonic from then on.
-    pub fn start_at_unix_time() -> Self {
+    pub fn start_at(origin_timestamp: Timestamp) -> Self {
         Self {
             origin: Instant::now(),
-            origin_timestamp: Timestamp::ZERO
-                + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            origin_timestamp,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Block index, bookings, forecast and policies.
 
 mod chain;
+pub mod deletion;
 mod driver;
 mod health;
 pub mod index;

@@ -8,6 +8,7 @@ use kvfleet_protocol::{OutcomeTotals, Role};
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
+use crate::deletion::DeletionStatus;
 use crate::index::IndexSize;
 pub use crate::planner::PredictionErrors;
 
@@ -26,6 +27,8 @@ pub struct SchedulerStatus {
     /// As the gateways see them.
     pub other_schedulers: Vec<PeerSchedulerStatus>,
     pub workers: Vec<WorkerStatus>,
+    #[serde(default)]
+    pub deletions: DeletionStatus,
     /// The recent ones, the newest first.
     #[serde(default)]
     pub role_switches: Vec<RoleSwitchStatus>,
@@ -310,16 +313,4 @@ pub struct TrafficSample {
     pub hit_ratio: Option<f32>,
     /// The part of `hit_ratio` that was read from an SSD; the rest came from DRAM.
     pub ssd_hit_ratio: Option<f32>,
-}
-
-/// Whether a worker must confirm deletions, as one scheduler sees it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum RosterState {
-    Unknown,
-    Connected,
-    Absent,
-    /// It is decommissioned, but no other worker has saved that yet.
-    Saving,
-    Decommissioned,
 }

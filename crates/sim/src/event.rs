@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use kvfleet_gateway::requests::Submission;
 use kvfleet_protocol::{
-    BlockKey, FetchReply, FetchRequest, Message, NetworkEvent, OutputLimits, Prompt, RequestId,
+    BlockKey, CacheScope, FetchReply, FetchRequest, Message, NetworkEvent, OutputLimits, Prompt,
+    RequestId,
 };
-use kvfleet_store::{SsdErasure, SsdWrite};
+use kvfleet_scheduler::deletion::SchedulerMetadata;
+use kvfleet_store::{LogWrite, SsdErasure, SsdWrite};
 use kvfleet_worker::engine::simulated::JobResult;
 use kvfleet_worker::{FetchId, OutboundId, SsdReadJob};
 
@@ -103,8 +105,9 @@ pub(crate) enum Input<P> {
     SsdRead(Box<SsdReadJob>),
     SsdWrite(Box<SsdWrite<P>>),
     SsdErasure(Box<SsdErasure>),
+    LogWrite(Box<LogWrite<SchedulerMetadata>>),
     /// To a gateway.
-    Delete,
+    Delete(CacheScope),
     /// To a scheduler, with the worker.
     Decommission(NodeIndex),
 }

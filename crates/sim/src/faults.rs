@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use kvfleet_bench::Fault;
-use kvfleet_protocol::Role;
+use kvfleet_protocol::{CacheScope, Role};
 use kvfleet_store::MemoryDisk;
 use rand::Rng;
 
@@ -264,7 +264,10 @@ impl<E: PayloadMode> Simulation<E> {
                     self.break_connections(&[node], |_, peer| !schedulers.contains(&peer));
                 }
                 FaultKind::Drain => shard.ready_inputs.push_back((node, Input::Drain)),
-                FaultKind::Delete => shard.ready_inputs.push_back((node, Input::Delete)),
+                FaultKind::Delete => {
+                    let scope = CacheScope::new(&shard.setup.plan.tenants[0].name, None);
+                    shard.ready_inputs.push_back((node, Input::Delete(scope)));
+                }
                 FaultKind::Decommission => {
                     for scheduler in self.setup.scenario.topology.get_nodes(Role::Scheduler) {
                         let inputs = &mut self.get_shard(scheduler).ready_inputs;

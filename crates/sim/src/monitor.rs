@@ -1,7 +1,7 @@
 //! What only the simulator can see: counters, stores and the nodes' final state.
 
 use kvfleet_bench::{FleetObservations, FleetState, Recorder, Report, ViolationKind};
-use kvfleet_gateway::requests::RequestCounters;
+use kvfleet_gateway::requests::{DeletionOutcome, RequestCounters};
 use kvfleet_protocol::Role;
 
 use crate::node::{Node, Process};
@@ -54,7 +54,9 @@ impl<E: PayloadMode> Simulation<E> {
     /// Returns a worker whose store or disk has blocks from before a confirmed deletion.
     fn find_deleted_block_holder(&self) -> Option<&Node<E>> {
         let deleted_owners: Vec<_> = (self.shards.iter())
-            .flat_map(|shard| shard.deleted_owners.iter().copied().map(Some))
+            .flat_map(|shard| &shard.deletions)
+            .filter(|(_, outcome)| matches!(outcome, Some(DeletionOutcome::Accepted(_))))
+            .map(|&(owner, _)| Some(owner))
             .collect();
         let mut nodes = self.iter_nodes().filter(|_| !deleted_owners.is_empty());
         nodes.find(|node| {

@@ -354,6 +354,11 @@ impl<E: PayloadMode> Shard<E> {
     ) {
         let link = self.get_link(node, peer);
         (link.connection, link.is_connected) = (Some(connection), true);
+        let event = self.describe_connection(peer, incarnation);
+        self.ready_inputs.push_back((node, Input::Network(event)));
+    }
+
+    pub(crate) fn describe_connection(&self, peer: NodeIndex, incarnation: u32) -> NetworkEvent {
         let topology = self.setup.scenario.topology;
         let role = topology.get_role(peer);
         let info = NodeInfo {
@@ -363,11 +368,10 @@ impl<E: PayloadMode> Shard<E> {
             incarnation: incarnation.into(),
         };
         let scheduler_rank = (role == Role::Scheduler).then_some(peer as u32);
-        let event = NetworkEvent::Connected {
+        NetworkEvent::Connected {
             peer: Box::new(info),
             scheduler_rank,
-        };
-        self.ready_inputs.push_back((node, Input::Network(event)));
+        }
     }
 
     fn close_link(&mut self, node: NodeIndex, peer: NodeIndex) {

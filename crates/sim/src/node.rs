@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kvfleet_gateway::requests::{DeletionOutcome, Output, RequestCounters, RequestManager};
+use kvfleet_gateway::requests::{Output, RequestCounters, RequestManager};
 use kvfleet_model::mix;
 use kvfleet_protocol::{
-    BlockOwner, CacheScope, Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp,
+    DeletionRequest, Message, NetworkCommand, NetworkEvent, PlanReply, Role, Timestamp, WorkerId,
 };
 use kvfleet_scheduler::Scheduler;
-use kvfleet_store::MemoryDisk;
+use kvfleet_scheduler::deletion::{DurableLog, SchedulerMetadata};
+use kvfleet_store::{MemoryDisk, SavedLog};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -59,6 +60,8 @@ pub(crate) struct Node<E: PayloadMode> {
     /// The role that an elastic worker starts in, or `Role::Auto` for none.
     pub saved_role: Role,
     pub disk: MemoryDisk<E::Payload>,
+    /// The disk of a scheduler.
+    pub saved_log: SavedLog<SchedulerMetadata>,
     /// Those of a gateway's processes that have ended.
     pub past_counters: Vec<RequestCounters>,
     drain_phase: DrainPhase,
@@ -91,6 +94,7 @@ impl<E: PayloadMode> Node<E> {
             },
             saved_role: topology.get_role(node),
             disk: MemoryDisk::default(),
+            saved_log: SavedLog::default(),
             past_counters: Vec::new(),
             drain_phase: DrainPhase::Serving,
             deferred_inputs: Vec::new(),
@@ -124,19 +128,38 @@ impl<E: PayloadMode> Shard<E> {
         host.incarnation += 1;
         host.drain_phase = DrainPhase::Serving;
         let seed = host.random.random();
+        host.disk.assign_id(WorkerId(seed));
         let (config, topology) = (&self.setup.config, self.setup.scenario.topology);
         let role = topology.get_role(node);
         self.get_node_mut(node).process = Some(match role {
-            Role::Scheduler => Process::Scheduler(Box::new(Scheduler::new(config, seed, self.now))),
+            Role::Scheduler => Process::Scheduler(Box::new(self.create_scheduler(node, seed))),
             Role::Gateway => Process::Gateway(Box::new(RequestManager::new(config, seed))),
             role => Process::Worker(Box::new(self.create_worker(node, role, seed))),
         });
-        if role != Role::Scheduler {
-            for scheduler in topology.get_nodes(Role::Scheduler) {
-                self.execute_command(node, NetworkCommand::Dial(to_node_id(scheduler)));
-            }
+        // Two schedulers share one connection, which the later one dials.
+        for scheduler in topology
+            .get_nodes(Role::Scheduler)
+            .filter(|&other| other < node)
+        {
+            self.execute_command(node, NetworkCommand::Dial(to_node_id(scheduler)));
         }
         self.ready_inputs.push_back((node, Input::Timeout));
+    }
+
+    fn create_scheduler(&self, node: NodeIndex, seed: u64) -> Scheduler {
+        let host = self.get_node(node);
+        let log = DurableLog {
+            name: host.name.clone(),
+            incarnation: host.incarnation.into(),
+            saved: host.saved_log.clone(),
+        };
+        let mut scheduler = Scheduler::new(&self.setup.config, seed, self.now, Some(log));
+        let scheduler_count = self.setup.scenario.topology.schedulers as usize;
+        scheduler
+            .get_deletions_mut()
+            .set_scheduler_count(scheduler_count);
+        scheduler.handle_network_event(self.now, self.describe_connection(node, host.incarnation));
+        scheduler
     }
 
     pub(crate) fn stop_node(&mut self, node: NodeIndex) {
@@ -250,7 +273,15 @@ impl<E: PayloadMode> Shard<E> {
             Input::Decommission(worker) => {
                 scheduler.decommission_worker(&self.setup.scenario.topology.get_name(worker))
             }
+            Input::LogWrite(write) => {
+                self.get_node_mut(node).saved_log.apply_write(&write);
+                scheduler.get_deletions_mut().finish_write(self.now);
+            }
             _ => {}
+        }
+        if let Some(write) = scheduler.get_deletions_mut().poll_write() {
+            let delay = self.setup.scenario.max_job_delay;
+            self.delay_input(node, delay, Input::LogWrite(Box::new(write)));
         }
         while let Some(command) = scheduler.poll_output() {
             if let NetworkCommand::Send(
@@ -300,24 +331,15 @@ impl<E: PayloadMode> Shard<E> {
             }
             Input::CloseListener => self.get_node_mut(node).drain_phase = DrainPhase::Closed,
             Input::Client(input) => apply_client_input(now, gateway, input),
-            Input::Delete => {
-                // The id lets the outcome name the epoch that the deletion has ended.
-                let scope = CacheScope::new(&self.setup.plan.tenants[0].name, None);
-                gateway.delete_scope(now, gateway.get_owner(scope).epoch, scope);
+            Input::Delete(scope) => {
+                let id = self.deletions.len() as u64;
+                self.deletions.push((gateway.get_owner(scope), None));
+                gateway.request_deletion(now, id, scope.tenant, DeletionRequest::Delete(scope));
             }
             _ => {}
         }
-        while let Some((epoch, outcome)) = gateway.poll_deletion_outcome() {
-            if matches!(
-                outcome,
-                DeletionOutcome::Recorded {
-                    confirmed_count: 1..,
-                    ..
-                }
-            ) {
-                let scope = CacheScope::new(&self.setup.plan.tenants[0].name, None);
-                self.deleted_owners.push(BlockOwner { scope, epoch });
-            }
+        while let Some((id, outcome)) = gateway.poll_deletion_outcome() {
+            self.deletions[id as usize].1 = Some(outcome);
         }
         let status = match self.get_node(node).drain_phase {
             DrainPhase::Serving if gateway.is_ready() => GatewayStatus::Healthy,

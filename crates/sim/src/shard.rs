@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use kvfleet_bench::{RunPlan, Violations};
 use kvfleet_config::Config;
-use kvfleet_protocol::{RequestId, Timestamp};
+use kvfleet_gateway::requests::DeletionOutcome;
+use kvfleet_protocol::{BlockOwner, RequestId, Timestamp};
 
 use crate::Scenario;
 use crate::clients::{ClientAction, Clients};
@@ -57,8 +58,8 @@ pub(crate) struct Shard<E: PayloadMode> {
     /// `run_events` returns early when `frame_count` reaches this.
     pub frame_limit: u64,
     pub event_count: u64,
-    /// Those whose blocks a worker has confirmed as deleted.
-    pub deleted_owners: Vec<kvfleet_protocol::BlockOwner>,
+    /// For each deletion, the owner whose epoch it ends, and its outcome.
+    pub deletions: Vec<(BlockOwner, Option<DeletionOutcome>)>,
     pub prefilled_requests: Vec<RequestId>,
     /// Those that no client's record shows.
     pub violations: Violations,
@@ -82,7 +83,7 @@ impl<E: PayloadMode> Shard<E> {
             frame_count: 0,
             frame_limit: u64::MAX,
             event_count: 0,
-            deleted_owners: Vec::new(),
+            deletions: Vec::new(),
             prefilled_requests: Vec::new(),
             violations: Violations::default(),
             first_node: nodes.start,

@@ -287,7 +287,11 @@ impl<E: PayloadMode> Shard<E> {
                 }
                 worker.handle_ssd_erasure(now, *job, true);
             }
-            Input::Client(_) | Input::CloseListener | Input::Delete | Input::Decommission(_) => {}
+            Input::Client(_)
+            | Input::CloseListener
+            | Input::Delete(_)
+            | Input::LogWrite(_)
+            | Input::Decommission(_) => {}
         }
     }
 

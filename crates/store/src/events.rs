@@ -106,6 +106,7 @@ impl<P> Extent<P> {
         for tier in [Tier::Dram, Tier::Ssd] {
             for (blocks, span) in self.iter_spans() {
                 let is_home = match tier {
+                    _ if span.is_unverified => continue,
                     Tier::Dram if span.is_in_dram() => span.dram == DramState::Home,
                     Tier::Ssd if span.is_on_ssd() => true,
                     _ => continue,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Retention, Tier, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, CacheScope, Retention, Tier, Timestamp};
 use smallvec::SmallVec;
 
 use crate::events::ReportedRun;
@@ -45,12 +45,16 @@ pub(crate) struct Span {
     pub last_use: Timestamp,
     pub dram: DramState,
     pub ssd: SsdState,
+    /// A deletion that the store does not know of may cover the blocks.
+    pub is_unverified: bool,
 }
 
 impl Span {
-    /// Returns the fastest tier that holds the blocks.
+    /// Returns the fastest tier that holds the blocks. Unverified ones are held only while pinned.
     pub fn get_tier(&self) -> Option<Tier> {
-        if self.is_in_dram() {
+        if self.is_unverified && self.pin_count == 0 {
+            None
+        } else if self.is_in_dram() {
             Some(Tier::Dram)
         } else {
             self.is_on_ssd().then_some(Tier::Ssd)
@@ -110,6 +114,7 @@ impl Span {
         }
         if self.is_vacant() {
             self.block_bytes = 0;
+            self.is_unverified = false;
             self.last_use = Timestamp::ZERO;
         }
     }
@@ -155,6 +160,10 @@ impl<P> Extent<P> {
             reported_keys_end: start,
             has_unreported_changes: false,
         }
+    }
+
+    pub fn get_scope(&self) -> Option<CacheScope> {
+        self.owner.map(|owner| owner.scope)
     }
 
     pub fn get_end(&self) -> u32 {

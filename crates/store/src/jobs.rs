@@ -3,8 +3,9 @@
 //! A read or write covers consecutive blocks in consecutive slots, and pins them. The owner of any
 //! job must return it to the store whatever the outcome.
 
-use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, LogSegment, LogVersion, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Timestamp};
 
+use crate::disk::{LogIdentity, LogWrite};
 use crate::pin::Pin;
 use crate::ssd_space::SizedSlots;
 use crate::table::ExtentRange;
@@ -69,10 +70,8 @@ impl<P> SsdWrite<P> {
 #[derive(Debug)]
 pub struct SsdErasure {
     pub(crate) slots: Vec<SizedSlots>,
-    pub(crate) log_segments: Vec<LogSegment>,
-    /// The job confirms a deletion, so every erased and replaced block must stay so after a power loss.
-    pub(crate) is_durable: bool,
-    /// The version that this job confirms.
-    pub(crate) version: Option<LogVersion>,
+    /// With this, the job confirms deletions, so every erased and replaced block must stay so after
+    /// a power loss.
+    pub(crate) log_write: Option<LogWrite<LogIdentity>>,
     pub(crate) started_at: Timestamp,
 }

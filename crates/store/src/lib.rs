@@ -5,6 +5,7 @@
 //! [`MemoryDisk`].
 
 mod accounting;
+mod coverage;
 mod disk;
 mod events;
 mod extent;
@@ -19,7 +20,10 @@ mod store;
 mod table;
 
 pub use accounting::StoreCounters;
-pub use disk::{DiskError, FileDisk, MemoryDisk, RecoveredDisk};
+pub use disk::{
+    DiskError, FileDisk, LogFile, LogIdentity, LogMetadata, LogWrite, MemoryDisk, RecoveredDisk,
+    SavedLog, lock_directory,
+};
 pub use events::SnapshotCursor;
 pub use jobs::{SsdErasure, SsdRead, SsdWrite};
 pub use options::StoreOptions;

@@ -1,15 +1,17 @@
-//! The deletion log of a store, and the schedule of its erasures.
+//! The schedule of a store's erasures.
 //!
 //! Deletions are confirmed in rounds. A round takes the log's version and the extents that are
 //! covered, waits for their pins, and ends with a job that erases every freed slot and saves the
-//! log. Blocks that a covered request stores later are never announced or written, and leave with
-//! their last pin.
+//! log. So the saved log never has a record whose blocks are still on the disk. Blocks that a
+//! covered request stores later are never announced or written, and leave with their last pin.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{DeletionLog, LogRecord, LogSegment, LogVersion, Timestamp};
+use kvfleet_protocol::{CacheScope, LogBounds, LogVersion, Timestamp};
 
+use crate::coverage::Coverage;
+use crate::disk::{LogIdentity, LogWrite};
 use crate::jobs::SsdErasure;
 use crate::ssd_space::SsdSpace;
 use crate::table::ExtentId;
@@ -22,21 +24,21 @@ const MIN_ERASURE_PAUSE: Duration = Duration::from_millis(50);
 const ERASURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct DeletionRound {
-    version: LogVersion,
+    bounds: LogBounds,
+    log_write: LogWrite<LogIdentity>,
     awaited_ids: BTreeSet<ExtentId>,
-    has_deletions: bool,
+    block_counts: BTreeMap<CacheScope, u64>,
 }
 
 #[derive(Default)]
 pub(crate) struct PurgeState {
-    log: DeletionLog,
-    saved_version: LogVersion,
+    saved_bounds: LogBounds,
     confirmed_version: LogVersion,
-    covered_ids: BTreeSet<ExtentId>,
-    /// A deletion has arrived since the extents were last compared with the log.
-    is_coverage_stale: bool,
-    /// A deletion has arrived since the last round began.
-    has_new_deletions: bool,
+    is_round_requested: bool,
+    /// By the scope of their deletion: the blocks that the next round erases.
+    covered_block_counts: BTreeMap<CacheScope, u64>,
+    /// The same for finished rounds.
+    erased_block_counts: Vec<(CacheScope, u64)>,
     round: Option<DeletionRound>,
     erasure_due_at: Timestamp,
     erasure_allowed_at: Timestamp,
@@ -46,13 +48,11 @@ pub(crate) struct PurgeState {
 }
 
 impl PurgeState {
-    /// A saved log is confirmed only after a round, as a crash may have interrupted the last one.
-    pub fn new(log: DeletionLog) -> Self {
+    /// Nothing is confirmed before the first round, which erases the slots that a crash left.
+    pub fn new(saved_bounds: LogBounds) -> Self {
         Self {
-            is_coverage_stale: true,
-            has_new_deletions: log.has_deletions(),
-            saved_version: log.get_version().clone(),
-            log,
+            saved_bounds,
+            is_round_requested: true,
             ..Self::default()
         }
     }
@@ -60,8 +60,7 @@ impl PurgeState {
     /// Returns false during an erasure, and while a deletion waits only for the earlier writes.
     pub fn allows_write(&self, now: Timestamp) -> bool {
         let is_confirmation_due = now >= self.erasure_allowed_at
-            && (self.round.as_ref())
-                .is_some_and(|round| round.has_deletions && round.awaited_ids.is_empty());
+            && (self.round.as_ref()).is_some_and(|round| round.awaited_ids.is_empty());
         !self.is_erasing && !is_confirmation_due
     }
 
@@ -77,53 +76,52 @@ impl PurgeState {
         self.erasure_due_at = Timestamp::ZERO;
     }
 
+    pub fn request_round(&mut self) {
+        self.is_round_requested = true;
+    }
+
     pub fn forget_extent(&mut self, id: ExtentId) {
-        self.covered_ids.remove(&id);
         if let Some(round) = &mut self.round {
             round.awaited_ids.remove(&id);
         }
     }
 
-    pub fn get_log(&self) -> &DeletionLog {
-        &self.log
+    /// Drops the progress in a log that another one replaces.
+    pub fn forget_log(&mut self) {
+        (self.saved_bounds, self.confirmed_version, self.round) = Default::default();
     }
 
     pub fn get_confirmed_version(&self) -> &LogVersion {
         &self.confirmed_version
     }
 
-    pub fn add_covered_extent(&mut self, id: ExtentId) {
-        self.covered_ids.insert(id);
+    pub fn count_covered_blocks(&mut self, scope: CacheScope, block_count: u64) {
+        *self.covered_block_counts.entry(scope).or_default() += block_count;
     }
 
-    pub fn get_covered_ids(&self) -> &BTreeSet<ExtentId> {
-        &self.covered_ids
+    pub fn take_erased_block_counts(&mut self) -> Vec<(CacheScope, u64)> {
+        std::mem::take(&mut self.erased_block_counts)
     }
 
-    /// Returns whether the extents must be compared with the log, which the caller then does.
-    pub fn take_stale_coverage(&mut self) -> bool {
-        std::mem::take(&mut self.is_coverage_stale)
-    }
-
-    pub fn merge_segments(&mut self, segments: &[LogSegment]) {
-        for segment in segments {
-            let mut new_records = self.log.merge(segment).iter();
-            if new_records.any(|record| matches!(record, LogRecord::Deletion(_))) {
-                self.is_coverage_stale = true;
-                self.has_new_deletions = true;
-            }
+    /// Starts a round, unless one is running or the whole log is saved.
+    pub fn start_round(&mut self, coverage: &Coverage) {
+        let (log, identity) = (&coverage.log, &coverage.identity);
+        // An unfinished job may belong to a round that `forget_log` has dropped.
+        if self.round.is_some() || self.is_erasing {
+            return;
         }
-    }
-
-    /// Starts a round, unless one is running or the whole log is confirmed.
-    pub fn start_round(&mut self) {
-        if self.round.is_none() && *self.log.get_version() != self.confirmed_version {
+        if std::mem::take(&mut self.is_round_requested) || *log.get_bounds() != self.saved_bounds {
             self.round = Some(DeletionRound {
-                version: self.log.get_version().clone(),
-                awaited_ids: self.covered_ids.clone(),
-                has_deletions: std::mem::take(&mut self.has_new_deletions),
+                bounds: log.get_bounds().clone(),
+                log_write: LogWrite::new(log, &self.saved_bounds, identity.clone()),
+                awaited_ids: coverage.get_covered_ids().clone(),
+                block_counts: std::mem::take(&mut self.covered_block_counts),
             });
         }
+    }
+
+    pub fn is_round_pending(&self) -> bool {
+        self.is_round_requested || self.round.is_some()
     }
 
     pub fn is_erasure_pending(&self, ssd_space: &SsdSpace) -> bool {
@@ -141,11 +139,10 @@ impl PurgeState {
         }
         let round = self.round.as_ref();
         let round = round.filter(|round| round.awaited_ids.is_empty());
-        let is_durable = round.is_some_and(|round| round.has_deletions);
-        if is_durable && self.write_count > 0 {
+        if round.is_some() && self.write_count > 0 {
             return None;
         }
-        let is_due = is_durable || now >= self.erasure_due_at || ssd_space.is_overcommitted();
+        let is_due = round.is_some() || now >= self.erasure_due_at || ssd_space.is_overcommitted();
         let mut slots = Vec::new();
         if is_due {
             slots = ssd_space.take_unerased_slots();
@@ -157,11 +154,7 @@ impl PurgeState {
         self.is_erasing = true;
         Some(SsdErasure {
             slots,
-            log_segments: round.map_or_else(Vec::new, |_| {
-                (self.log).list_segments_after(&self.saved_version, usize::MAX)
-            }),
-            version: round.map(|round| round.version.clone()),
-            is_durable,
+            log_write: round.map(|round| round.log_write.clone()),
             started_at: now,
         })
     }
@@ -181,10 +174,10 @@ impl PurgeState {
             return;
         }
         self.erasure_allowed_at = now + (now - job.started_at).max(MIN_ERASURE_PAUSE);
-        self.saved_version.advance(&job.log_segments);
-        if let Some(version) = job.version {
-            self.confirmed_version = version;
-            self.round = None;
+        if let Some(round) = self.round.take_if(|_| job.log_write.is_some()) {
+            self.confirmed_version = round.bounds.end.clone();
+            self.saved_bounds = round.bounds;
+            self.erased_block_counts.extend(round.block_counts);
         }
     }
 }

@@ -71,9 +71,14 @@ pub(crate) struct ControlContext {
 pub(crate) fn spawn_control_task(
     shared: &Arc<ControlContext>,
     mut connection: Connection,
-    peer: NodeInfo,
+    mut peer: NodeInfo,
     origin: Origin,
 ) -> io::Result<oneshot::Receiver<()>> {
+    // Two schedulers dial each other. Under one id, each connection would replace the other.
+    if (peer.role, origin) == (Role::Scheduler, Origin::Accepted) {
+        let (ip_high, ip_low, port) = peer.id.into();
+        peer.id = (!ip_high, ip_low, port).into();
+    }
     let runtime = shared.select_runtime.get().map(|select| select(peer.role));
     let _runtime_guard = runtime.as_ref().map(Handle::enter);
     if runtime.is_some() {

@@ -67,6 +67,16 @@ pub struct Endpoint {
 impl Endpoint {
     /// Starts listening and, unless `role` is `Scheduler`, dials the schedulers.
     pub async fn bind(config: &Config, options: &NodeOptions, role: Role) -> Result<Self> {
+        Self::bind_and_dial(config, options, role, role != Role::Scheduler).await
+    }
+
+    /// Starts listening and, with `dials_schedulers`, dials every listed scheduler, even itself.
+    pub async fn bind_and_dial(
+        config: &Config,
+        options: &NodeOptions,
+        role: Role,
+        dials_schedulers: bool,
+    ) -> Result<Self> {
         let default_port = match role {
             Role::Scheduler => DEFAULT_SCHEDULER_PORT,
             _ => 0,
@@ -80,9 +90,9 @@ impl Endpoint {
              (create it with `kvfleet certs`)"
         );
         let flag_addresses = options.schedulers.clone();
-        let select_schedulers = move |config: &Config| match role {
-            Role::Scheduler => Ok(Vec::new()),
-            _ => select_scheduler_addresses(config, &flag_addresses),
+        let select_schedulers = move |config: &Config| match dials_schedulers {
+            false => Ok(Vec::new()),
+            true => select_scheduler_addresses(config, &flag_addresses),
         };
         let (address_sender, scheduler_addresses) = watch::channel(select_schedulers(config)?);
         // A reload cannot change it, because it decides how blocks are stored.
@@ -252,6 +262,10 @@ impl Endpoint {
 
     pub fn is_connected(&self, peer: NodeId) -> bool {
         self.connections.contains_key(&peer)
+    }
+
+    pub fn count_schedulers(&self) -> usize {
+        self.scheduler_addresses.borrow().len()
     }
 
     /// Returns the addresses of the schedulers in rank order, each with its peer if connected.

@@ -1,34 +1,61 @@
-//! Exchanges the deletion log with the schedulers, and tells them what this worker has confirmed.
+//! Follows the schedulers' deletion log, and tells them what this worker has confirmed.
+//!
+//! A worker that starts, or has lost every scheduler, may have missed deletions. It announces its
+//! blocks only once a scheduler has verified its log against a majority.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kvfleet_protocol::{
-    DeletionMessage, LogBatch, LogState, Message, NetworkCommand, NodeId, Payload,
+    DeletionMessage, FollowerState, LogBatch, LogVersion, NetworkCommand, NodeId, Payload,
+    Timestamp, WorkerLogState,
 };
 use kvfleet_store::Store;
 
+/// How long the reports to a new scheduler wait for the verification. A worker that joins without
+/// it has its first requests planned as misses.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_millis(500);
+
 struct SchedulerLink {
     scheduler: NodeId,
-    /// It has sent its whole log once.
-    is_synced: bool,
+    /// When a new stream of reports is due. `None` while one runs.
+    stream_due_at: Option<Timestamp>,
 }
 
 #[derive(Default)]
 pub(crate) struct DeletionSync {
     links: Vec<SchedulerLink>,
-    /// What every scheduler has been sent.
-    state: LogState,
+    verified_generation: Option<u32>,
+    announced_version: LogVersion,
+    is_decommissioned: bool,
     commands: VecDeque<NetworkCommand>,
 }
 
 impl DeletionSync {
-    pub fn add_scheduler<P: Payload>(&mut self, scheduler: NodeId, store: &Store<P>) {
-        self.state.version = store.get_deletion_log().get_version().clone();
+    pub fn new<P: Payload>(store: &mut Store<P>) -> Self {
+        store.mark_unverified();
+        Self::default()
+    }
+
+    pub fn add_scheduler<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        scheduler: NodeId,
+        store: &mut Store<P>,
+    ) {
+        if self.links.is_empty() {
+            self.verified_generation = None;
+            store.mark_unverified();
+        }
         self.links.push(SchedulerLink {
             scheduler,
-            is_synced: false,
+            stream_due_at: Some(now + VERIFICATION_TIMEOUT),
         });
-        self.send(scheduler, DeletionMessage::State(self.state.clone()));
+        let worker = WorkerLogState {
+            released_roster: store.get_identity().released_roster.clone(),
+            ..self.get_worker_state(store)
+        };
+        self.send_state(scheduler, store, worker, true);
     }
 
     pub fn remove_scheduler(&mut self, scheduler: NodeId) {
@@ -39,47 +66,48 @@ impl DeletionSync {
         self.links.iter().map(|link| link.scheduler)
     }
 
-    /// Returns true when the store first has all deletions that this scheduler knows. No block may
-    /// be announced to it before that.
     pub fn handle_message<P: Payload>(
         &mut self,
         scheduler: NodeId,
         message: DeletionMessage,
         store: &mut Store<P>,
-    ) -> bool {
-        let Some(link) = (self.links.iter_mut()).find(|link| link.scheduler == scheduler) else {
-            return false;
-        };
+    ) {
         match message {
-            DeletionMessage::Records(batch) => {
-                store.merge_log_segments(&batch.segments);
-                if batch.is_complete {
-                    store.apply_deletions();
-                    return !std::mem::replace(&mut link.is_synced, true);
-                }
-            }
-            DeletionMessage::RecordRequest(version) => {
-                let batch = LogBatch::new(store.get_deletion_log(), &version);
-                self.send(scheduler, DeletionMessage::Records(batch));
+            _ if !self.list_schedulers().any(|id| id == scheduler) => {}
+            DeletionMessage::Records(batch) => self.handle_batch(scheduler, &batch, store),
+            DeletionMessage::Pull(bounds) => {
+                let log = store.get_deletion_log();
+                let batch = LogBatch {
+                    segments: log.list_segments(&bounds, log.get_version(), LogBatch::MAX_RECORDS),
+                    ..LogBatch::default()
+                };
+                (self.commands).push_back(DeletionMessage::Records(batch).into_command(scheduler));
             }
             _ => {}
         }
-        false
+    }
+
+    /// Returns a scheduler whose stream of reports must start, or start again.
+    pub fn poll_stream_start(&mut self, now: Timestamp) -> Option<NodeId> {
+        self.links.iter_mut().find_map(|link| {
+            let due_at = link.stream_due_at.take_if(|due_at| now >= *due_at);
+            due_at.map(|_| link.scheduler)
+        })
     }
 
     /// Sends the worker's state if it has confirmed more records or has been decommissioned.
-    pub fn announce_state<P: Payload>(&mut self, store: &Store<P>, is_decommissioned: bool) {
-        let confirmed_version = store.get_confirmed_version();
-        if self.state.confirmed_version != *confirmed_version
-            || self.state.is_decommissioned != is_decommissioned
+    pub fn announce_state<P: Payload>(&mut self, store: &mut Store<P>, is_decommissioned: bool) {
+        if self.announced_version != *store.get_confirmed_version()
+            || (is_decommissioned && !self.is_decommissioned)
         {
-            self.state = LogState {
-                version: store.get_deletion_log().get_version().clone(),
-                confirmed_version: confirmed_version.clone(),
-                is_decommissioned,
+            self.announced_version = store.get_confirmed_version().clone();
+            self.is_decommissioned |= is_decommissioned;
+            let worker = WorkerLogState {
+                erased_block_counts: store.take_erased_block_counts(),
+                ..self.get_worker_state(store)
             };
             for scheduler in Vec::from_iter(self.list_schedulers()) {
-                self.send(scheduler, DeletionMessage::State(self.state.clone()));
+                self.send_state(scheduler, store, worker.clone(), false);
             }
         }
     }
@@ -89,8 +117,65 @@ impl DeletionSync {
         self.commands.pop_front()
     }
 
-    fn send(&mut self, scheduler: NodeId, message: DeletionMessage) {
-        let message = Message::Deletion(Box::new(message));
-        (self.commands).push_back(NetworkCommand::Send(scheduler, message));
+    fn handle_batch<P: Payload>(&mut self, sender: NodeId, batch: &LogBatch, store: &mut Store<P>) {
+        let previous = (store.get_identity().cluster, self.verified_generation);
+        let is_complete = store.merge_log_batch(batch);
+        let cluster = store.get_identity().cluster;
+        if cluster != previous.0 {
+            // Generations and versions count within one cluster.
+            (self.verified_generation, self.announced_version) = Default::default();
+        }
+        if is_complete {
+            self.verified_generation = self.verified_generation.max(batch.verified_generation);
+        }
+        if store.is_verified() != self.verified_generation.is_some() {
+            match self.verified_generation {
+                Some(_) => store.mark_verified(),
+                None => store.mark_unverified(),
+            }
+            (self.links.iter_mut()).for_each(|link| link.stream_due_at = Some(Timestamp::ZERO));
+        } else if is_complete && store.is_verified() {
+            let links = self
+                .links
+                .iter_mut()
+                .filter(|link| link.scheduler == sender);
+            (links.flat_map(|link| &mut link.stream_due_at)).for_each(|at| *at = Timestamp::ZERO);
+        }
+        for scheduler in Vec::from_iter(self.list_schedulers()) {
+            if scheduler == sender || previous != (cluster, self.verified_generation) {
+                self.send_state(
+                    scheduler,
+                    store,
+                    self.get_worker_state(store),
+                    scheduler == sender,
+                );
+            }
+        }
+    }
+
+    fn get_worker_state<P: Payload>(&self, store: &Store<P>) -> WorkerLogState {
+        WorkerLogState {
+            directory: store.get_data_directory(),
+            verified_generation: self.verified_generation,
+            confirmed_version: self.announced_version.clone(),
+            is_decommissioned: self.is_decommissioned,
+            ..WorkerLogState::default()
+        }
+    }
+
+    fn send_state<P: Payload>(
+        &mut self,
+        scheduler: NodeId,
+        store: &Store<P>,
+        worker: WorkerLogState,
+        requests_batch: bool,
+    ) {
+        let state = FollowerState {
+            cluster: store.get_identity().cluster,
+            bounds: Some(store.get_deletion_log().get_bounds().clone()),
+            requests_batch,
+            worker: Some(worker),
+        };
+        (self.commands).push_back(DeletionMessage::State(state).into_command(scheduler));
     }
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AttemptId, CacheScope, Chain, FetchReply, FetchRequest, HandoverMessage, Message,
-    NetworkCommand, NetworkEvent, NodeId, Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
+    AttemptId, CacheScope, Chain, DataDirectory, FetchReply, FetchRequest, HandoverMessage,
+    Message, NetworkCommand, NetworkEvent, NodeId, Role, Timestamp, WorkerCounters, WorkerLoad,
+    WorkerState,
 };
 use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
@@ -87,13 +88,14 @@ impl<E: Engine> Worker<E> {
             "the engine's block tokens and block bytes differ from those of [model]"
         );
         store.expire_blocks(now);
+        let deletion_sync = DeletionSync::new(&mut store);
         Self {
             engine,
             blocks: BlockManager::new(config, id, role, seed, store),
             requests: Requests::new(config, id, role, &profile),
             reporter: Reporter::new(&config.worker, profile.to_worker_profile(config)),
             lifecycle: Lifecycle::new(now, config),
-            deletion_sync: DeletionSync::default(),
+            deletion_sync,
             decommission: Decommission::new(id, config.pool.stripe_blocks),
             ticks: Ticks::new(now, &config.worker, seed),
             role: RoleState::new(config, role, is_elastic),
@@ -412,7 +414,7 @@ impl<E: Engine> Worker<E> {
 
     fn add_scheduler(&mut self, now: Timestamp, scheduler: NodeId, rank: Option<u32>) {
         (self.role).set_scheduler_rank(now, scheduler, rank.unwrap_or(u32::MAX));
-        (self.deletion_sync).add_scheduler(scheduler, self.blocks.get_store());
+        (self.deletion_sync).add_scheduler(now, scheduler, self.blocks.get_store_mut());
     }
 
     fn remove_peer(&mut self, now: Timestamp, node: NodeId) {
@@ -430,14 +432,12 @@ impl<E: Engine> Worker<E> {
         self.role.record_receipt(now, scheduler);
         match message {
             Message::Deletion(message) => {
-                if (self.deletion_sync).handle_message(
+                (self.deletion_sync).handle_message(
                     scheduler,
                     *message,
                     self.blocks.get_store_mut(),
-                ) {
-                    self.blocks.mark_log_current();
-                    self.start_report_stream(now, scheduler);
-                }
+                );
+                self.start_due_streams(now);
             }
             _ if !self.reporter.has_stream(scheduler) => {}
             Message::Handover(message) => match *message {
@@ -495,6 +495,17 @@ impl<E: Engine> Worker<E> {
         self.send_reports(now, ALL_STREAMS);
     }
 
+    fn start_due_streams(&mut self, now: Timestamp) {
+        let schedulers = std::iter::from_fn(|| self.deletion_sync.poll_stream_start(now));
+        if schedulers
+            .map(|id| self.reporter.start_stream(id))
+            .last()
+            .is_some()
+        {
+            self.send_reports(now, ALL_STREAMS);
+        }
+    }
+
     fn send_reports(&mut self, now: Timestamp, tick_index: u64) {
         let contents = ReportContents {
             load: self.get_load(now),
@@ -528,6 +539,7 @@ impl<E: Engine> Worker<E> {
 
         self.check_engine_hang(now, pause);
         self.advance_role_switch(now);
+        self.start_due_streams(now);
         self.advance_decommission(now);
         if self.lifecycle.is_request_return_due(now) {
             self.return_requests(now);
@@ -535,6 +547,10 @@ impl<E: Engine> Worker<E> {
         if (self.lifecycle).check_drain(now, || {
             !self.requests.has_attempts() && self.blocks.is_idle()
         }) {
+            // The blocks of a worker without a disk end with its process.
+            let store = self.blocks.get_store_mut();
+            let has_no_disk = store.get_data_directory() == DataDirectory::Absent;
+            self.deletion_sync.announce_state(store, has_no_disk);
             self.outputs.push_back(Output::Drained);
             self.send_reports(now, ALL_STREAMS);
         } else if self.reporter.is_due(index) {

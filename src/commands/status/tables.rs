@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use clap::ValueEnum;
 use comfy_table::{CellAlignment, Table, presets};
 use kvfleet_protocol::Role;
+use kvfleet_scheduler::deletion::DeletionStatus;
 use kvfleet_scheduler::status::{
     SchedulerCondition, SchedulerStatus, WorkerCondition, WorkerStatus,
 };
@@ -36,6 +37,7 @@ pub fn format_status(
         format_roles(&status.workers) + &format_split(status),
         format_switches(status, is_all),
         format_workers(&status.workers, is_all),
+        format_deletions(&status.deletions),
         format_hot_prefixes(status),
     ];
     let sections: Vec<_> = sections
@@ -65,6 +67,25 @@ fn format_state(condition: impl Into<&'static str>, absent_seconds: Option<f64>)
 
 fn format_count(count: Option<u64>) -> String {
     count.map_or("-".to_owned(), |count| count.to_string())
+}
+
+fn format_deletions(status: &DeletionStatus) -> String {
+    let mut text = format!(
+        "Deletions: {} accepted, {} pending. The roster has {} workers.",
+        status.totals.accepted_count,
+        status.totals.pending_count,
+        status.roster.len()
+    );
+    for (label, names) in [
+        ("Schedulers that keep the log", &status.members),
+        ("Not connected", &status.missing_members),
+        ("Unconfirmed workers", &status.unconfirmed_workers),
+    ] {
+        if !names.is_empty() {
+            text += &format!("\n  {label}: {}", escape_controls(&names.join(", ")));
+        }
+    }
+    text
 }
 
 fn format_refusals(status: &SchedulerStatus) -> String {

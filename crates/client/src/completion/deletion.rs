@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use http::{Method, StatusCode, header};
 use http_body_util::{BodyExt, Limited};
-use serde::{Deserialize, Serialize};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Deserialize;
 
 use super::CompletionClient;
 use super::gateway::Gateway;
@@ -15,12 +16,7 @@ use super::response::{ErrorDetail, MAX_MESSAGE_BYTES};
 const DELETION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A deletion that the cluster has recorded.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Deletion {
-    pub confirmed_worker_count: usize,
-    /// These may still hold covered blocks, and remove them before they rejoin.
-    pub unconfirmed_workers: Vec<String>,
-}
+pub type Deletion = kvfleet_protocol::Confirmations;
 
 #[derive(Deserialize)]
 struct ErrorBody {
@@ -34,7 +30,7 @@ impl CompletionClient {
         let mut path = "/v1/cache".to_owned();
         if let Some(salt) = cache_salt {
             path += "?cache_salt=";
-            path.extend(form_urlencoded::byte_serialize(salt.as_bytes()));
+            path.extend(utf8_percent_encode(salt, NON_ALPHANUMERIC));
         }
         let mut result = Err(anyhow::anyhow!("gateway_urls is empty"));
         for gateway in &self.gateways {

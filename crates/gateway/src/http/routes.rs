@@ -17,7 +17,7 @@ use super::backlog::should_shed_request;
 use super::body::{EncodedBody, RequestBody, discard_body};
 use super::completion::{CompletionHandler, RequestHead, Response};
 use super::connection_state::ConnectionState;
-use super::deletion::delete_cache;
+use super::deletion::{answer_cache_request, read_deletion_body};
 use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response, get_unix_time};
 use crate::credentials::CurrentCredentials;
@@ -87,6 +87,9 @@ impl Router {
                 self.serve_completion(id, api, head.headers, incoming, connection)
                     .await
             }
+            Ok(Route::Cache) => (self.serve_cache_request(&head, incoming).await)
+                .unwrap_or_else(|error| build_error_response(&error))
+                .map(Either::Left),
             route => {
                 discard_body(incoming, self.config.gateway.client_timeout).await;
                 match route {
@@ -182,16 +185,32 @@ impl Router {
         })
     }
 
+    async fn serve_cache_request(
+        &self,
+        head: &Parts,
+        mut incoming: RequestBody,
+    ) -> Result<JsonResponse, ApiError> {
+        let timeout = self.config.gateway.client_timeout;
+        let request = async {
+            let tenant = self.authenticate_tenant(&head.headers)?;
+            Ok::<_, ApiError>((
+                tenant,
+                read_deletion_body(head, &mut incoming, timeout).await?,
+            ))
+        };
+        let request = request.await;
+        discard_body(incoming, timeout).await;
+        let (tenant, body) = request?;
+        answer_cache_request(&self.completions.submitter, &tenant, head, &body).await
+    }
+
     async fn answer_query(&self, route: Route<'_>, head: &Parts) -> Result<JsonResponse, ApiError> {
         let respond = |value: Value| Ok(build_json_response(value.to_string().into()));
         if let Route::Health = route {
             self.status.check_health()?;
             return respond(json!({"status": "ok"}));
         }
-        let tenant = self.authenticate_tenant(&head.headers)?;
-        if let Route::Cache = route {
-            return delete_cache(&self.completions.submitter, &tenant, head.uri.query()).await;
-        }
+        self.authenticate_tenant(&head.headers)?;
         let model = &self.config.model;
         let description = json!({
             "id": model.name,
@@ -265,7 +284,10 @@ fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteErro
     };
     let (is_allowed, allowed_methods) = match route {
         Route::Completion(_) => (method == Method::POST, "POST"),
-        Route::Cache => (method == Method::DELETE, "DELETE"),
+        Route::Cache => (
+            method == Method::DELETE || method == Method::GET,
+            "DELETE, GET",
+        ),
         _ => (method == Method::GET || method == Method::HEAD, "GET, HEAD"),
     };
     (is_allowed.then_some(route)).ok_or(RouteError::WrongMethod { allowed_methods })

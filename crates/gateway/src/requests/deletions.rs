@@ -1,178 +1,145 @@
-//! The gateway's copy of the deletion log, and the deletions that wait for their confirmations.
+//! The gateway's copy of the deletion log, and its clients' deletions.
+//!
+//! A deletion first probes every scheduler, and goes to the first that reaches a majority. One that
+//! is paused or cut off thus neither delays the deletion nor repeats it later.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockOwner, CacheScope, DeletionLog, DeletionMessage, LogBatch, LogRecord, LogState, Message,
-    NetworkCommand, NodeId, Roster, TenantId, Timestamp,
+    BatchAction, BlockOwner, CONFIRMATION_TIMEOUT, CacheScope, ClusterId, Confirmations,
+    DeletionLog, DeletionMessage, DeletionReply, DeletionRequest, FollowerState, LogBatch,
+    NetworkCommand, NodeId, TenantId, Timestamp,
 };
 
-/// The time between requests for confirmations.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The longest wait for connected workers. They confirm once their running requests have unpinned
-/// the covered blocks and their disk has been erased.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// A scheduler's list of connected workers counts for this long.
-const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(1);
-/// Every node keeps each record for ever, so a tenant may add one in this time on average.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// No probe is sent later than this after a request's arrival. It covers a scheduler's restart.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a scheduler's reply may take beyond its own timeout.
+const REPLY_MARGIN: Duration = Duration::from_secs(2);
+/// Every node keeps each record for `pool.max_idle_age`, so a tenant may add one in this time on average.
 const DELETION_INTERVAL: Duration = Duration::from_millis(10);
 /// The deletions that a tenant may send at once.
 const DELETION_BURST: u32 = 1000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DeletionOutcome {
-    /// The deletion is in the log. It is complete if `unconfirmed_workers` is empty.
-    Recorded {
-        confirmed_count: usize,
-        unconfirmed_workers: Vec<Arc<str>>,
-    },
-    /// No worker is known to have the deletion.
-    Unavailable,
+    Accepted(Confirmations),
+    /// With the cause. The deletion may still take effect.
+    Unavailable(String),
     RateLimited,
 }
 
-struct PendingDeletion {
+struct OpenRequest {
+    /// The caller's id.
     id: u64,
-    /// The gateway's records up to and including this one.
-    record_count: u32,
-    expires_at: Timestamp,
+    request: DeletionRequest,
+    probes_end_at: Timestamp,
+    /// The scheduler that has been sent the request.
+    scheduler: Option<NodeId>,
+    timeout_at: Timestamp,
+    failure_cause: String,
 }
 
-struct WorkerProgress {
-    record_count: u32,
-    listed_at: Timestamp,
-}
-
+#[derive(Default)]
 pub(super) struct Deletions {
-    issuer: u64,
+    cluster: Option<ClusterId>,
     log: DeletionLog,
-    roster: Roster,
     schedulers: BTreeSet<NodeId>,
-    pending: VecDeque<PendingDeletion>,
-    progress_by_worker: BTreeMap<Arc<str>, WorkerProgress>,
-    /// For each tenant, when its deletions so far would end at the sustained rate.
+    /// By the id in messages, which is never reused.
+    requests: BTreeMap<u64, OpenRequest>,
+    next_message_id: u64,
+    /// No request's timeout is earlier.
+    next_timeout_at: Option<Timestamp>,
+    /// For each tenant, when its requests so far would end at the sustained rate.
     rate_limits: BTreeMap<TenantId, Timestamp>,
-    next_poll_at: Timestamp,
     commands: VecDeque<NetworkCommand>,
     outcomes: VecDeque<(u64, DeletionOutcome)>,
     deleted_scopes: Vec<CacheScope>,
 }
 
 impl Deletions {
-    /// `issuer` must differ from that of every other process, past or present.
-    pub fn new(issuer: u64) -> Self {
-        Self {
-            issuer,
-            log: DeletionLog::default(),
-            roster: Roster::default(),
-            schedulers: BTreeSet::new(),
-            pending: VecDeque::new(),
-            progress_by_worker: BTreeMap::new(),
-            rate_limits: BTreeMap::new(),
-            next_poll_at: Timestamp::ZERO,
-            commands: VecDeque::new(),
-            outcomes: VecDeque::new(),
-            deleted_scopes: Vec::new(),
-        }
-    }
-
     pub fn get_owner(&self, scope: CacheScope) -> BlockOwner {
         self.log.get_owner(scope)
     }
 
     pub fn add_scheduler(&mut self, scheduler: NodeId) {
         self.schedulers.insert(scheduler);
-        let state = LogState {
-            version: self.log.get_version().clone(),
-            ..LogState::default()
-        };
-        self.send(scheduler, DeletionMessage::State(state));
+        self.send_state(scheduler, true);
     }
 
-    pub fn remove_scheduler(&mut self, scheduler: NodeId) {
+    pub fn remove_scheduler(&mut self, now: Timestamp, scheduler: NodeId) {
         self.schedulers.remove(&scheduler);
+        for open in self.requests.values_mut() {
+            if open.scheduler == Some(scheduler) {
+                open.timeout_at = now;
+                self.next_timeout_at = Some(now);
+            }
+        }
     }
 
-    /// Starts a deletion, whose outcome [`Self::poll_outcome`] returns with `id`.
-    pub fn delete_scope(&mut self, now: Timestamp, id: u64, scope: CacheScope) {
-        if self.schedulers.is_empty() {
-            return self.outcomes.push_back((id, DeletionOutcome::Unavailable));
-        }
-        let busy_until = self.rate_limits.entry(scope.tenant).or_default();
+    /// Starts a request, whose outcome [`Self::poll_outcome`] returns with `id`.
+    pub fn open_request(
+        &mut self,
+        now: Timestamp,
+        id: u64,
+        tenant: TenantId,
+        request: DeletionRequest,
+    ) {
+        let busy_until = self.rate_limits.entry(tenant).or_default();
         if *busy_until - now >= DELETION_INTERVAL * DELETION_BURST {
             return self.outcomes.push_back((id, DeletionOutcome::RateLimited));
         }
         *busy_until = now.max(*busy_until) + DELETION_INTERVAL;
-        let segment = self.log.append(self.issuer, LogRecord::Deletion(scope));
-        self.deleted_scopes.push(scope);
-        self.pending.push_back(PendingDeletion {
+        let open = OpenRequest {
             id,
-            record_count: segment.first_index + 1,
-            expires_at: now + CONFIRMATION_TIMEOUT,
-        });
-        self.send_to_schedulers(DeletionMessage::Records(LogBatch {
-            segments: vec![segment],
-            is_complete: false,
-        }));
+            request,
+            probes_end_at: now + PROBE_TIMEOUT,
+            scheduler: None,
+            timeout_at: now,
+            failure_cause: "no scheduler answers".to_owned(),
+        };
+        self.requests.insert(self.next_message_id, open);
+        self.next_message_id += 1;
+        self.next_timeout_at = Some(now);
+        self.handle_timeout(now);
     }
 
     pub fn handle_message(&mut self, now: Timestamp, scheduler: NodeId, message: DeletionMessage) {
         match message {
-            DeletionMessage::Records(batch) => {
-                for segment in &batch.segments {
-                    let records = self.log.merge(segment);
-                    self.roster.apply_records(records);
-                    self.deleted_scopes
-                        .extend(records.iter().filter_map(|record| match record {
-                            LogRecord::Deletion(scope) => Some(*scope),
-                            LogRecord::Roster(_) => None,
-                        }));
-                }
-            }
-            DeletionMessage::RecordRequest(version) => {
-                let batch = LogBatch::new(&self.log, &version);
-                self.send(scheduler, DeletionMessage::Records(batch));
-            }
-            DeletionMessage::Confirmations(confirmations) => {
-                for confirmation in confirmations {
-                    let progress = (self.progress_by_worker.entry(confirmation.worker_name))
-                        .or_insert(WorkerProgress {
-                            record_count: 0,
-                            listed_at: now,
-                        });
-                    progress.record_count = progress.record_count.max(confirmation.record_count);
-                    progress.listed_at = now;
-                }
-            }
+            DeletionMessage::Records(batch) => self.handle_batch(scheduler, &batch),
+            DeletionMessage::Reply(id, reply) => self.handle_reply(now, scheduler, id, reply),
             _ => {}
         }
     }
 
-    /// Outcomes are decided here, a poll interval after the requests, so that every scheduler that
-    /// answers has been heard.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         if self
-            .poll_timeout()
+            .next_timeout_at
             .is_none_or(|timeout_at| now < timeout_at)
         {
             return;
         }
-        while let Some(deletion) = self.pending.front()
-            && let Some(outcome) = self.decide_outcome(now, deletion)
-        {
-            self.outcomes.push_back((deletion.id, outcome));
-            self.pending.pop_front();
-        }
-        self.next_poll_at = now + POLL_INTERVAL;
-        if !self.pending.is_empty() {
-            self.send_to_schedulers(DeletionMessage::ConfirmationRequest(self.issuer));
-        }
+        self.requests.retain(|&message_id, open| {
+            if now < open.timeout_at {
+                return true;
+            }
+            if now >= open.probes_end_at {
+                let outcome = DeletionOutcome::Unavailable(std::mem::take(&mut open.failure_cause));
+                self.outcomes.push_back((open.id, outcome));
+                return false;
+            }
+            (open.scheduler, open.timeout_at) = (None, now + PROBE_INTERVAL);
+            let probe = DeletionMessage::Request(message_id, DeletionRequest::Probe);
+            let schedulers = self.schedulers.iter();
+            (self.commands).extend(schedulers.map(|&id| probe.clone().into_command(id)));
+            true
+        });
+        self.next_timeout_at = self.requests.values().map(|open| open.timeout_at).min();
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        (!self.pending.is_empty()).then_some(self.next_poll_at)
+        self.next_timeout_at
     }
 
     pub fn poll_command(&mut self) -> Option<NetworkCommand> {
@@ -187,45 +154,62 @@ impl Deletions {
         std::mem::take(&mut self.deleted_scopes)
     }
 
-    /// Returns `None` while no worker has confirmed, or a connected one has not.
-    fn decide_outcome(
-        &self,
-        now: Timestamp,
-        deletion: &PendingDeletion,
-    ) -> Option<DeletionOutcome> {
-        let is_expired = now >= deletion.expires_at;
-        let (mut confirmed_count, mut unconfirmed_workers) = (0, Vec::new());
-        let mut has_connected_worker = false;
-        for name in self.roster.list_members() {
-            let progress = self.progress_by_worker.get(name);
-            if progress.is_some_and(|progress| progress.record_count >= deletion.record_count) {
-                confirmed_count += 1;
-            } else {
-                has_connected_worker |= progress
-                    .is_some_and(|progress| now - progress.listed_at < CONFIRMATION_LIFETIME);
-                unconfirmed_workers.push(name.clone());
+    fn handle_batch(&mut self, sender: NodeId, batch: &LogBatch) {
+        let (action, previous_cluster) = (batch.select_action(self.cluster), self.cluster);
+        if action == BatchAction::Replace {
+            self.log = DeletionLog::default();
+        }
+        if action != BatchAction::Ignore {
+            self.cluster = batch.cluster;
+            for segment in &batch.segments {
+                self.deleted_scopes.extend(self.log.merge(segment));
             }
         }
-        if !is_expired && (has_connected_worker || confirmed_count == 0) {
-            return None;
-        }
-        Some(match confirmed_count > 0 || has_connected_worker {
-            true => DeletionOutcome::Recorded {
-                confirmed_count,
-                unconfirmed_workers,
-            },
-            false => DeletionOutcome::Unavailable,
-        })
-    }
-
-    fn send_to_schedulers(&mut self, message: DeletionMessage) {
         for scheduler in self.schedulers.clone() {
-            self.send(scheduler, message.clone());
+            if scheduler == sender || previous_cluster != self.cluster {
+                self.send_state(scheduler, scheduler == sender);
+            }
         }
     }
 
-    fn send(&mut self, scheduler: NodeId, message: DeletionMessage) {
-        let message = Message::Deletion(Box::new(message));
-        (self.commands).push_back(NetworkCommand::Send(scheduler, message));
+    fn handle_reply(
+        &mut self,
+        now: Timestamp,
+        sender: NodeId,
+        message_id: u64,
+        reply: DeletionReply,
+    ) {
+        let Some(open) = self.requests.get_mut(&message_id) else {
+            return;
+        };
+        match reply {
+            DeletionReply::Ready if open.scheduler.is_none() => {
+                open.scheduler = Some(sender);
+                open.timeout_at = now + CONFIRMATION_TIMEOUT + REPLY_MARGIN;
+                let message = DeletionMessage::Request(message_id, open.request);
+                self.commands.push_back(message.into_command(sender));
+            }
+            DeletionReply::Ready => {}
+            DeletionReply::Unavailable(cause) => {
+                open.failure_cause = cause;
+                if open.scheduler == Some(sender) {
+                    (open.timeout_at, self.next_timeout_at) = (now, Some(now));
+                }
+            }
+            DeletionReply::Accepted(confirmations) => {
+                (self.outcomes).push_back((open.id, DeletionOutcome::Accepted(confirmations)));
+                self.requests.remove(&message_id);
+            }
+        }
+    }
+
+    fn send_state(&mut self, scheduler: NodeId, requests_batch: bool) {
+        let state = FollowerState {
+            cluster: self.cluster,
+            bounds: Some(self.log.get_bounds().clone()),
+            requests_batch,
+            worker: None,
+        };
+        (self.commands).push_back(DeletionMessage::State(state).into_command(scheduler));
     }
 }

@@ -33,8 +33,9 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, RequestsConfig};
 use kvfleet_protocol::{
-    BlockKey, BlockOwner, CacheScope, FinishReason, GatewayState, Message, Namespace,
-    NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt, RequestId, Timestamp,
+    BlockKey, BlockOwner, CacheScope, DeletionRequest, FinishReason, GatewayState, Message,
+    Namespace, NetworkCommand, NetworkEvent, NodeId, OutputLimits, Prompt, RequestId, TenantId,
+    Timestamp,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -98,7 +99,7 @@ impl<C> RequestManager<C> {
             readiness: Readiness::default(),
             round_trip: RoundTripEstimate::default(),
             credit: CreditAccount::default(),
-            deletions: Deletions::new(seed),
+            deletions: Deletions::default(),
             retry_budget: RetryBudget::default(),
             last_refill_notice_at: Timestamp::ZERO,
             playout: Playout::new(config),
@@ -177,9 +178,15 @@ impl<C> RequestManager<C> {
         }
     }
 
-    /// Deletes the blocks of `scope`. [`Self::poll_deletion_outcome`] returns the outcome with `id`.
-    pub fn delete_scope(&mut self, now: Timestamp, id: u64, scope: CacheScope) {
-        self.deletions.delete_scope(now, id, scope);
+    /// Sends `request` to a scheduler. [`Self::poll_deletion_outcome`] returns the outcome with `id`.
+    pub fn request_deletion(
+        &mut self,
+        now: Timestamp,
+        id: u64,
+        tenant: TenantId,
+        request: DeletionRequest,
+    ) {
+        self.deletions.open_request(now, id, tenant, request);
     }
 
     /// Returns the owner of the blocks of a request of `scope` that is submitted now.
@@ -222,7 +229,7 @@ impl<C> RequestManager<C> {
             }
             NetworkEvent::Disconnected(peer) if self.schedulers.remove(peer) => {
                 self.credit.revoke_grant(peer);
-                self.deletions.remove_scheduler(peer);
+                self.deletions.remove_scheduler(now, peer);
                 self.workers.remove_scheduler(peer, &mut self.commands);
             }
             NetworkEvent::Disconnected(peer) => self.handle_worker_lost(now, peer),

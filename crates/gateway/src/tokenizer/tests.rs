@@ -352,6 +352,27 @@ fn load_errors_name_the_source_and_the_cause() {
 }
 
 #[test]
+fn cached_ids_expire_unless_a_prompt_uses_them() {
+    let builder = Tokenizer::load(&Config::default()).unwrap().prompt_builder;
+    let build_prompt = |word: &str| {
+        let (text, namespace) = (word.repeat(5000), Namespace::default());
+        let mut prompt =
+            builder.start_prompt(text, TextKind::Raw, false, namespace, Default::default());
+        builder.advance_prompt(&mut prompt, usize::MAX).unwrap();
+    };
+    build_prompt("idle ");
+    let segment_count = builder.get_cached_segment_count();
+    for expected_document_count in [2, 2, 1, 1] {
+        build_prompt("used ");
+        builder.expire_segments(2);
+        assert_eq!(
+            builder.get_cached_segment_count() / segment_count,
+            expected_document_count
+        );
+    }
+}
+
+#[test]
 fn a_deletion_removes_the_cached_ids_of_its_scope_only() {
     use kvfleet_protocol::CacheScope;
     let builder = Tokenizer::load(&Config::default()).unwrap().prompt_builder;

@@ -3,6 +3,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use kvfleet_model::{PrefixHasher, build_prompt};
 use kvfleet_protocol::{CacheScope, Namespace, Prompt};
@@ -30,6 +31,8 @@ struct Segment {
     ids: Vec<u32>,
     /// The prompt up to the end of this segment, listing only the blocks that it completes.
     prompt: Prompt,
+    /// The expiry scans since the segment's last use.
+    idle_scan_count: AtomicU32,
 }
 
 impl Segment {
@@ -39,6 +42,7 @@ impl Segment {
         Self {
             prompt: hasher.into_prompt(previous.namespace),
             ids,
+            idle_scan_count: AtomicU32::new(0),
         }
     }
 }
@@ -48,7 +52,7 @@ struct SegmentWeighter;
 
 impl Weighter<PrefixKey, Arc<Segment>> for SegmentWeighter {
     fn weight(&self, _key: &PrefixKey, segment: &Arc<Segment>) -> u64 {
-        let Segment { ids, prompt } = &**segment;
+        let Segment { ids, prompt, .. } = &**segment;
         const ENTRY_OVERHEAD_BYTES: usize = 384;
         (4 * (ids.len() + prompt.tail.len()) + 32 * prompt.chain.len() + ENTRY_OVERHEAD_BYTES)
             as u64
@@ -107,6 +111,7 @@ impl TextPrompt {
         self.next_segment_bytes = encoder
             .find_first_segment(&self.text[self.encoded_bytes..])
             .len();
+        segment.idle_scan_count.store(0, Ordering::Relaxed);
         self.id_count += segment.ids.len();
         self.segments.push(segment);
     }
@@ -184,6 +189,7 @@ impl TextPromptBuilder {
             segments: vec![Arc::new(Segment {
                 prompt: build_prompt(namespace, &prefix, self.block_tokens),
                 ids: prefix,
+                idle_scan_count: AtomicU32::new(0),
             })],
         };
         while let Some(key) = self.compute_next_key(&prompt)
@@ -236,6 +242,13 @@ impl TextPromptBuilder {
         let scopes = HashSet::<_>::from_iter(scopes);
         self.cache.retain(|&PrefixKey { scope, .. }, _| {
             !scopes.contains(&scope) && !scopes.contains(&CacheScope { salt: 0, ..scope })
+        });
+    }
+
+    /// Removes the segments that no prompt has used during the last `max_scan_count` calls.
+    pub fn expire_segments(&self, max_scan_count: u32) {
+        (self.cache).retain(|_, segment| {
+            segment.idle_scan_count.fetch_add(1, Ordering::Relaxed) < max_scan_count
         });
     }
 

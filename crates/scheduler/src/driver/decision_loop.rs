@@ -9,6 +9,7 @@ use kvfleet_transport::Endpoint;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::log_writer::LogWriter;
 use super::metrics::DecisionMetrics;
 use super::relay::{EventBatch, Relay};
 use crate::Scheduler;
@@ -42,6 +43,7 @@ pub(super) struct DecisionLoop {
     /// The wait of the last batch of workers' events, or zero if none is queued.
     report_wait: Duration,
     metrics: DecisionMetrics,
+    log_writer: Option<LogWriter>,
 }
 
 impl DecisionLoop {
@@ -65,7 +67,12 @@ impl DecisionLoop {
             next_overview_at: Timestamp::ZERO,
             report_wait: Duration::ZERO,
             metrics,
+            log_writer: None,
         }
+    }
+
+    pub fn with_log_writer(self, log_writer: Option<LogWriter>) -> Self {
+        Self { log_writer, ..self }
     }
 
     pub async fn run(mut self, shutdown: CancellationToken) -> Endpoint {
@@ -197,6 +204,8 @@ impl DecisionLoop {
         if now >= self.next_overview_at {
             self.next_overview_at = now + OVERVIEW_INTERVAL;
             self.overview.send_replace(self.scheduler.get_overview());
+            (self.scheduler.get_deletions_mut())
+                .set_scheduler_count(self.gateways.count_schedulers());
         }
         let slice_end = now + BACKGROUND_SLICE;
         while now < slice_end {
@@ -212,6 +221,11 @@ impl DecisionLoop {
     }
 
     fn send_outputs(&mut self) {
+        if let Some(writer) = &self.log_writer
+            && let Some(write) = self.scheduler.get_deletions_mut().poll_write()
+        {
+            _ = writer.send(write);
+        }
         let orders = std::iter::from_fn(|| self.scheduler.poll_order());
         self.workers.next_batch.orders.extend(orders);
         while let Some(command) = self.scheduler.poll_output() {

@@ -5,12 +5,16 @@
 //! does handshakes, pool clients and the admin port.
 
 mod decision_loop;
+mod deletion_metrics;
 mod inspector;
+mod log_writer;
 mod lookup;
 mod metrics;
 mod relay;
 mod routes;
 mod socket_threads;
+
+use std::path::PathBuf;
 
 use anyhow::Context;
 use kvfleet_admin::AdminServer;
@@ -22,6 +26,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::Scheduler;
+use crate::deletion::{DurableLog, LogDirectory};
 use crate::status::Overview;
 use decision_loop::DecisionLoop;
 use inspector::Inspector;
@@ -33,14 +38,20 @@ use socket_threads::SocketThreads;
 const INSPECTION_QUEUE_CAPACITY: usize = 16;
 
 /// Runs until `shutdown` is cancelled. A scheduler holds nothing to hand over, so it stops at once.
+///
+/// Without `data_directory`, it keeps no deletion log and accepts no deletion.
 pub async fn run_scheduler(
     config: Config,
     options: NodeOptions,
+    data_directory: Option<PathBuf>,
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
+    let opened = data_directory.as_deref().map(LogDirectory::open);
+    let (log_directory, saved_log) = opened.transpose()?.unzip();
     let admin =
         AdminServer::bind(options.admin_listen, &config.security, &options.reloader).await?;
-    let mut endpoint = Endpoint::bind(&config, &options, Role::Scheduler).await?;
+    let mut endpoint =
+        Endpoint::bind_and_dial(&config, &options, Role::Scheduler, saved_log.is_some()).await?;
     let socket_threads = SocketThreads::start(&endpoint)?;
     tracing::info!(
         name = ?endpoint.info().name,
@@ -60,7 +71,15 @@ pub async fn run_scheduler(
     let metrics = DecisionMetrics::register(&mut registry, overview.clone());
     let gateways = endpoint.split_off_gateways();
     let clock = Clock::start();
-    let scheduler = Scheduler::new(&config, rand::random(), clock.now());
+    let log = saved_log.map(|saved| DurableLog {
+        name: endpoint.info().name.clone(),
+        incarnation: endpoint.info().incarnation,
+        saved,
+    });
+    let log_writer =
+        log_directory.map(|directory| log_writer::spawn_log_writer(directory, inspector.clone()));
+    deletion_metrics::register_deletion_metrics(&mut registry, inspector.clone());
+    let scheduler = Scheduler::new(&config, rand::random(), clock.now(), log);
     let index = scheduler.get_index().clone();
     let (relay, relay_task) = Relay::spawn(socket_threads.get_relay_runtime(), endpoint, index);
     let decision_loop = DecisionLoop::new(
@@ -71,7 +90,8 @@ pub async fn run_scheduler(
         metrics,
         inspections,
         overview_sender,
-    );
+    )
+    .with_log_writer(log_writer.transpose()?);
 
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()

@@ -3,7 +3,7 @@
 use axum::extract::{Path, State};
 use axum::http::{Method, StatusCode, header};
 use axum::response::IntoResponse;
-use axum::routing::{MethodRouter, get};
+use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use kvfleet_protocol::RequestId;
 
@@ -36,6 +36,8 @@ pub(super) fn create_router(inspector: Inspector) -> Router {
         .route("/status", get(get_status))
         .route("/requests/{id}", get(get_decisions))
         .route("/lookup/{id}", get(look_up_request))
+        .route("/deletions", get(get_deletion_status))
+        .route("/roster", post(confirm_roster))
         .route(
             "/roster/{name}",
             get(update_roster).put(update_roster).delete(update_roster),
@@ -72,15 +74,26 @@ async fn update_roster(
     method: Method,
     Path(name): Path<String>,
 ) -> impl IntoResponse {
-    let state = inspector.access_scheduler(move |scheduler, now| {
+    let state = inspector.access_scheduler(move |scheduler, _| {
         match method {
             Method::PUT => scheduler.decommission_worker(&name),
-            Method::DELETE => scheduler.forget_worker(now, &name),
+            Method::DELETE => return scheduler.get_deletions_mut().forget_worker(&name),
             _ => {}
         }
-        scheduler.get_roster_state(&name)
+        scheduler.get_deletions_mut().poll_roster_state(&name)
     });
     state.await.map(Json)
+}
+
+async fn confirm_roster(State(inspector): State<Inspector>) -> impl IntoResponse {
+    let is_saved =
+        inspector.access_scheduler(|scheduler, _| scheduler.get_deletions_mut().confirm_roster());
+    is_saved.await.map(Json)
+}
+
+async fn get_deletion_status(State(inspector): State<Inspector>) -> impl IntoResponse {
+    let status = inspector.access_scheduler(|scheduler, _| scheduler.get_deletions().get_status());
+    status.await.map(Json)
 }
 
 async fn get_decisions(

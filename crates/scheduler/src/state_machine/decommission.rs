@@ -1,36 +1,24 @@
 //! Starts a worker's departure, and relays the offers of its blocks.
 
 use kvfleet_model::mix;
-use kvfleet_protocol::{
-    HandoverMessage, HandoverReply, HandoverResult, Message, NodeId, Timestamp,
-};
+use kvfleet_protocol::{HandoverMessage, HandoverReply, HandoverResult, Message, NodeId};
 
 use super::Scheduler;
-use crate::status::RosterState;
+use crate::deletion::DeletionService;
 
 impl Scheduler {
-    pub fn get_roster_state(&self, worker_name: &str) -> RosterState {
-        let is_connected = self.log_relay.find_connected_worker(worker_name).is_some();
-        match self.log_relay.get_roster().is_member(worker_name) {
-            Some(false) if self.log_relay.are_removals_saved() => RosterState::Decommissioned,
-            Some(false) => RosterState::Saving,
-            _ if is_connected => RosterState::Connected,
-            Some(true) => RosterState::Absent,
-            None => RosterState::Unknown,
-        }
+    pub fn get_deletions(&self) -> &DeletionService {
+        &self.deletions
+    }
+
+    pub fn get_deletions_mut(&mut self) -> &mut DeletionService {
+        &mut self.deletions
     }
 
     /// Asks a connected worker to hand over its blocks and leave. Repeating this has no effect.
     pub fn decommission_worker(&mut self, worker_name: &str) {
-        if let Some(worker) = self.log_relay.find_connected_worker(worker_name) {
+        if let Some(worker) = self.deletions.find_connected_worker(worker_name) {
             self.send_handover(worker, HandoverMessage::Decommission);
-        }
-    }
-
-    /// Stops deletions from waiting for an absent worker. If it returns, it joins the roster again.
-    pub fn forget_worker(&mut self, now: Timestamp, worker_name: &str) {
-        if self.get_roster_state(worker_name) == RosterState::Absent {
-            (self.log_relay).set_membership(now, worker_name.into(), false);
         }
     }
 

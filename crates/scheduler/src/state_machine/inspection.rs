@@ -11,8 +11,8 @@ use super::tracker::FleetTracker;
 use crate::WorkerIndex;
 use crate::index::ChainLookup;
 use crate::status::{
-    GatewayStatus, HotPrefix, Overview, RefusalCount, RosterState, SchedulerStatus, Targets,
-    Totals, Verdict, WorkerCondition, WorkerCounts, WorkerStatus, WorkerUsage,
+    GatewayStatus, HotPrefix, Overview, RefusalCount, SchedulerStatus, Targets, Totals, Verdict,
+    WorkerCondition, WorkerCounts, WorkerStatus, WorkerUsage,
 };
 use crate::telemetry::{DecisionRecord, LookupReply, compute_verdict};
 use crate::workers::{RoleCounts, Suspension, WorkerState};
@@ -123,16 +123,17 @@ impl Scheduler {
         }
         let workers = (self.fleet.workers.iter())
             .map(|(index, _)| get_worker_status(now, &self.fleet, index));
+        let decommissioned_names = self.deletions.list_decommissioned_names();
         let workers = workers
             .chain(self.telemetry.departures.iter_workers(now))
             .filter(|worker| {
-                worker.condition.is_available()
-                    || self.get_roster_state(&worker.name) != RosterState::Decommissioned
+                worker.condition.is_available() || !decommissioned_names.contains(&*worker.name)
             });
         let requests = &self.fleet.config.requests;
         let mut status = SchedulerStatus {
             name: String::new(),
             verdict: Verdict::default(),
+            deletions: self.deletions.get_status(),
             targets: Targets {
                 good_ratio: TARGET_GOOD_RATIO,
                 first_token_seconds: requests.first_token_target.as_secs_f32(),

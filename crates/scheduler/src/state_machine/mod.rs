@@ -5,7 +5,6 @@ mod decommission;
 mod gateways;
 mod index_feed;
 mod inspection;
-mod log_relay;
 mod monitoring;
 mod plan_queue;
 mod pool_queries;
@@ -27,10 +26,10 @@ use kvfleet_protocol::{
 };
 
 use crate::WorkerIndex;
+use crate::deletion::{DeletionService, DurableLog};
 use crate::index::{ChainLookup, LiveEvents, SharedIndex};
 use crate::planner::Headroom;
 use gateways::GatewayTable;
-use log_relay::LogRelay;
 use monitoring::Telemetry;
 use plan_queue::{PlanQueue, QueuedRequest};
 use readiness::Readiness;
@@ -52,7 +51,7 @@ pub struct Scheduler {
     fleet: FleetTracker,
     gateways: GatewayTable,
     plan_queue: PlanQueue,
-    log_relay: LogRelay,
+    deletions: DeletionService,
     roles: RoleObserver,
     readiness: Readiness,
     stream_settings: StreamSettings,
@@ -67,12 +66,12 @@ pub struct Scheduler {
 
 impl Scheduler {
     /// `seed` must differ from that of every other process.
-    pub fn new(config: &Config, seed: u64, now: Timestamp) -> Self {
+    pub fn new(config: &Config, seed: u64, now: Timestamp, log: Option<DurableLog>) -> Self {
         Self {
             fleet: FleetTracker::new(config, seed, now),
             gateways: GatewayTable::default(),
             plan_queue: PlanQueue::default(),
-            log_relay: LogRelay::new(seed),
+            deletions: DeletionService::new(config, seed, now, log),
             roles: RoleObserver::new(config, now),
             readiness: Readiness::default(),
             stream_settings: StreamSettings::default(),
@@ -164,7 +163,8 @@ impl Scheduler {
     }
 
     pub fn poll_output(&mut self) -> Option<NetworkCommand> {
-        self.outputs.pop_front().or_else(|| {
+        let output = (self.outputs.pop_front()).or_else(|| self.deletions.poll_command());
+        output.or_else(|| {
             let (worker, order) = self.poll_order()?;
             Some(NetworkCommand::Send(
                 worker,
@@ -205,15 +205,13 @@ impl Scheduler {
             return self.outputs.push_back(NetworkCommand::Reset(*peer));
         }
         self.telemetry.observe_connection(now, event);
+        self.deletions.handle_event(now, event);
         match event {
             NetworkEvent::Connected { peer, .. } => self.handle_connection(now, peer),
             NetworkEvent::SchedulerRankChanged { .. } => {}
             NetworkEvent::Disconnected(peer) => self.handle_disconnection(now, *peer),
             NetworkEvent::Received(peer, Message::Report(report)) => {
                 self.handle_report(now, *peer, report)
-            }
-            NetworkEvent::Received(peer, Message::Deletion(message)) => {
-                (self.log_relay).handle_message(now, *peer, message, &mut self.outputs);
             }
             NetworkEvent::Received(peer, Message::Handover(message)) => {
                 self.relay_handover(*peer, message)
@@ -227,7 +225,6 @@ impl Scheduler {
     }
 
     fn handle_connection(&mut self, now: Timestamp, peer: &NodeInfo) {
-        self.log_relay.add_peer(peer);
         // An address can return as another process, even with another role.
         match self.fleet.workers.find_index(peer.id) {
             Some(worker) if !peer.role.is_worker() => self.remove_worker(now, worker),
@@ -246,7 +243,6 @@ impl Scheduler {
 
     fn handle_disconnection(&mut self, now: Timestamp, peer: NodeId) {
         self.gateways.remove(peer);
-        self.log_relay.remove_peer(peer);
         if let Some(worker) = self.fleet.workers.find_index(peer) {
             self.fleet.handle_disconnection(now, worker);
         }
@@ -335,7 +331,7 @@ impl Scheduler {
     fn handle_tick(&mut self, now: Timestamp) {
         let tick_gap = now - std::mem::replace(&mut self.last_tick_at, now);
         self.telemetry.traffic.handle_tick(now);
-        self.log_relay.handle_tick(now, &mut self.outputs);
+        self.deletions.handle_tick(now);
         let quiet_count = self.fleet.handle_tick(now, tick_gap, &mut self.outputs);
         while let Some(worker) = self.fleet.silence.poll_exceeded(SilenceLimit::Removal) {
             let status = inspection::get_worker_status(now, &self.fleet, worker);

@@ -1,5 +1,6 @@
 //! Compares a scheduler's status with the targets, for the live page and `kvfleet status`.
 
+use crate::deletion::DeletionStatus;
 use crate::status::{
     GatewayCondition, SchedulerCondition, SchedulerStatus, Severity, Verdict, WorkerCondition,
 };
@@ -69,6 +70,23 @@ fn find_missed_target(status: &SchedulerStatus) -> Option<String> {
     ))
 }
 
+fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
+    let workers = status.unconfirmed_workers.iter();
+    let kind = format!(
+        "Pending deletions ({}) wait for",
+        status.totals.pending_count
+    );
+    let problems = [
+        (status.obstacle.as_ref()).map(|cause| format!("Deletions are refused: {cause}.")),
+        describe_nodes(&kind, workers.map(|name| (name.as_str(), "unconfirmed"))),
+        status.is_roster_unconfirmed.then(|| {
+            "A deletion log was lost, so deletions stay pending until `kvfleet confirm-roster`."
+                .to_owned()
+        }),
+    ];
+    problems.into_iter().flatten().collect()
+}
+
 fn find_node_problems(status: &SchedulerStatus) -> Vec<String> {
     use {GatewayCondition as Gateway, WorkerCondition as Worker};
     let gateways = (status.gateways.iter())
@@ -114,7 +132,8 @@ fn find_node_problems(status: &SchedulerStatus) -> Vec<String> {
 
 pub(crate) fn compute_verdict(status: &SchedulerStatus) -> Verdict {
     let (outages, missed_target) = (find_outages(status), find_missed_target(status));
-    let node_problems = find_node_problems(status);
+    let mut node_problems = find_node_problems(status);
+    node_problems.extend(find_deletion_problems(&status.deletions));
     let has_traffic = status.recent_traffic.good_ratio.is_some();
     let (severity, summary) = if !outages.is_empty() {
         (Severity::Critical, "Not serving")

@@ -49,7 +49,7 @@ impl Harness {
         config.scheduler.decision_history = 100;
         let now = Timestamp::ZERO + Duration::from_secs(1);
         let mut harness = Self {
-            scheduler: Scheduler::new(&config, 1, now),
+            scheduler: Scheduler::new(&config, 1, now, None),
             config,
             now,
             outputs: Vec::new(),

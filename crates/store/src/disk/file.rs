@@ -11,23 +11,44 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use kvfleet_protocol::{Block, Timestamp};
+use kvfleet_protocol::{Block, DataDirectory, Timestamp};
 use rustix::io::ReadWriteFlags;
 
 use super::format::parse_file_name;
-use super::log_file::{LOG_FILE_NAME, LogFile};
+use super::log_file::LogFile;
 use super::migration::migrate_version_1;
 use super::recovery::{RecoveredDisk, rebuild_extents};
 use super::slot_files::{LARGE_BLOCK_BYTES, SlotFiles};
+use super::worker_log::{LogIdentity, open_worker_log, read_or_create_id};
 use crate::ssd_space::SizedSlots;
 use crate::{SsdErasure, SsdRead, SsdWrite, StoreOptions};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DiskError {
-    #[error("data directory {} is in use by another worker", .0.display())]
+    #[error("data directory {} is in use by another process", .0.display())]
     Locked(PathBuf),
     #[error("cannot use data directory {}: {source}", path.display())]
     Io { path: PathBuf, source: io::Error },
+}
+
+impl DiskError {
+    pub fn from_io(directory: &Path, source: io::Error) -> Self {
+        let path = directory.to_owned();
+        Self::Io { path, source }
+    }
+}
+
+/// Creates and locks a data directory. The lock lasts as long as the returned file.
+pub fn lock_directory(directory: &Path) -> Result<File, DiskError> {
+    let convert_error = |source| DiskError::from_io(directory, source);
+    let file = std::fs::create_dir_all(directory)
+        .and_then(|()| File::open(directory))
+        .map_err(convert_error)?;
+    file.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => DiskError::Locked(directory.to_owned()),
+        TryLockError::Error(source) => convert_error(source),
+    })?;
+    Ok(file)
 }
 
 /// Executes SSD jobs with blocking I/O, from any number of threads. It touches only its own files
@@ -35,43 +56,33 @@ pub enum DiskError {
 pub struct FileDisk {
     directory: PathBuf,
     /// Holds the lock on `directory`.
-    directory_file: File,
+    _directory_lock: File,
     options: StoreOptions,
     files_by_slot_bytes: Mutex<BTreeMap<u32, Arc<SlotFiles>>>,
-    log_file: Mutex<LogFile>,
+    log_file: Mutex<LogFile<LogIdentity>>,
     next_sequence_number: AtomicU64,
 }
 
 impl FileDisk {
     /// Creates and locks `directory`, converts the files of an earlier format, and returns what
-    /// they hold. `now` and the store's other times count from the Unix epoch.
+    /// they hold. `now` and the store's other times must continue those of earlier runs.
     pub fn open(
         directory: &Path,
         options: StoreOptions,
         now: Timestamp,
     ) -> Result<(Self, RecoveredDisk), DiskError> {
-        let convert_error = |source| DiskError::Io {
-            path: directory.to_owned(),
-            source,
-        };
-        let directory_file = std::fs::create_dir_all(directory)
-            .and_then(|()| File::open(directory))
-            .map_err(convert_error)?;
-        directory_file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => DiskError::Locked(directory.to_owned()),
-            TryLockError::Error(source) => convert_error(source),
-        })?;
-        Self::recover(directory, directory_file, options, now).map_err(convert_error)
+        Self::recover(directory, lock_directory(directory)?, options, now)
+            .map_err(|source| DiskError::from_io(directory, source))
     }
 
     fn recover(
         directory: &Path,
-        directory_file: File,
+        directory_lock: File,
         options: StoreOptions,
         now: Timestamp,
     ) -> io::Result<(Self, RecoveredDisk)> {
         migrate_version_1(directory, options.block_bytes as u32, now)?;
-        let (log_file, log) = LogFile::open(&directory.join(LOG_FILE_NAME))?;
+        let (log_file, saved) = open_worker_log(directory)?;
         let mut slot_sizes = BTreeSet::from([options.block_bytes as u32]);
         for entry in std::fs::read_dir(directory)? {
             slot_sizes.extend(entry?.file_name().to_str().and_then(parse_file_name));
@@ -87,7 +98,7 @@ impl FileDisk {
         let sequence_numbers = records.iter().map(|slot| slot.record.sequence_number);
         let disk = Self {
             directory: directory.to_owned(),
-            directory_file,
+            _directory_lock: directory_lock,
             options,
             files_by_slot_bytes: files_by_slot_bytes.into(),
             log_file: log_file.into(),
@@ -96,7 +107,8 @@ impl FileDisk {
         let recovered = RecoveredDisk {
             extents: rebuild_extents(records),
             written_slots,
-            log,
+            saved,
+            directory: DataDirectory::Open(read_or_create_id(directory)?),
         };
         Ok((disk, recovered))
     }
@@ -138,7 +150,7 @@ impl FileDisk {
         for SizedSlots { slot_bytes, slots } in &job.slots {
             self.get_or_open_files(*slot_bytes)?.erase(slots)?;
         }
-        if job.is_durable {
+        if let Some(write) = &job.log_write {
             // Earlier erasures and writes were not synced, and may have replaced covered blocks.
             let files = self
                 .files_by_slot_bytes
@@ -146,10 +158,7 @@ impl FileDisk {
                 .expect("no holder panics")
                 .clone();
             files.values().try_for_each(|files| files.sync())?;
-        }
-        if !job.log_segments.is_empty() {
-            (self.log_file.lock().expect("no holder panics")).append(&job.log_segments)?;
-            self.directory_file.sync_all()?;
+            (self.log_file.lock().expect("no holder panics")).append(write)?;
         }
         Ok(())
     }

@@ -1,109 +1,181 @@
-//! The deletion log on disk: entries that are only appended. Integers are little-endian.
+//! A deletion log on disk, for workers and schedulers. Each entry is one [`LogWrite`].
 //!
 //! | Bytes | Field |
 //! | --- | --- |
-//! | 4 | length of the fields below, without the checksum |
-//! | 8 | issuer |
-//! | 4 | index among the issuer's records |
-//! | 1 | 0 for a deletion, 1 for a change of the roster |
-//! | 16 | a deletion's tenant and salt |
-//! | 4 + n | or a change's generation and worker name |
-//! | 8 | XXH3-64 of the fields |
+//! | 4 | length of the payload, little-endian |
+//! | n | payload: MessagePack with named fields |
+//! | 8 | XXH3-64 of the payload, little-endian |
 //!
-//! Reading stops at the first invalid entry. The schedulers send the remaining records again.
+//! Reading stops at the first invalid entry, so a damaged file is an old one.
 
-use std::fs::File;
-use std::io::{self, Read};
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::marker::PhantomData;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut};
-use kvfleet_protocol::{CacheScope, DeletionLog, LogRecord, LogSegment, RosterChange, TenantId};
+use kvfleet_protocol::{DeletionLog, LogBounds, LogSegment};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::open::open_regular_file;
 
-pub(super) const LOG_FILE_NAME: &str = "kvfleet-v2.deletions";
+/// The size of an encoded record with a salt.
+const RECORD_BYTES: u64 = 19;
+/// A file is compacted when it has this many bytes more than twice its content.
+const COMPACTION_SLACK_BYTES: u64 = 64 << 10;
 
-pub(super) struct LogFile {
-    file: File,
+/// A log as it is on disk. `M` is what its node saves with it.
+#[derive(Clone, Debug, Default)]
+pub struct SavedLog<M> {
+    pub log: DeletionLog,
+    pub metadata: M,
+}
+
+pub trait LogMetadata: Clone + Default + Serialize + DeserializeOwned {
+    /// Applies the metadata of a write. Returns false if the earlier records no longer apply.
+    fn apply_change(&mut self, change: &Self) -> bool;
+}
+
+/// An atomic change of a [`SavedLog`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogWrite<M> {
+    segments: Vec<LogSegment>,
+    /// The records that the log holds after this write.
+    retained_count: u64,
+    metadata: M,
+}
+
+impl<M> LogWrite<M> {
+    /// Returns the write that brings a saved log with `saved_bounds` up to `log`.
+    pub fn new(log: &DeletionLog, saved_bounds: &LogBounds, metadata: M) -> Self {
+        Self {
+            segments: log.list_segments_after(saved_bounds),
+            retained_count: log.count_retained_records(),
+            metadata,
+        }
+    }
+}
+
+impl<M: LogMetadata> SavedLog<M> {
+    pub fn apply_write(&mut self, write: &LogWrite<M>) {
+        if !self.metadata.apply_change(&write.metadata) {
+            self.log = DeletionLog::default();
+        }
+        for segment in &write.segments {
+            self.log.merge(segment);
+        }
+    }
+
+    /// Returns the write that recreates this log.
+    pub fn into_write(self) -> LogWrite<M> {
+        LogWrite::new(&self.log, &LogBounds::default(), self.metadata)
+    }
+}
+
+/// The caller must hold the lock of the file's directory.
+pub struct LogFile<M> {
+    path: PathBuf,
     /// The end of the last valid entry.
     length: u64,
+    /// The bytes other than records in the last compacted file.
+    metadata_bytes: u64,
+    metadata: PhantomData<M>,
 }
 
-impl LogFile {
-    pub fn open(path: &Path) -> io::Result<(Self, DeletionLog)> {
-        let mut file = open_regular_file(path)?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        let (mut log, mut remaining) = (DeletionLog::default(), bytes.as_slice());
-        while let Some((segment, rest)) = decode_entry(remaining) {
-            log.merge(&segment);
-            remaining = rest;
-        }
-        let length = (bytes.len() - remaining.len()) as u64;
-        Ok((Self { file, length }, log))
+impl<M: LogMetadata> LogFile<M> {
+    /// Opens or creates the file, and returns its content.
+    pub fn open(path: PathBuf) -> io::Result<(Self, SavedLog<M>)> {
+        let (saved, length) = read_log(&path)?;
+        // Entries after a damaged one must not reappear behind a later write of the same length.
+        let file = open_regular_file(&path)?;
+        file.set_len(length)?;
+        // The last process may have ended between a write and its sync.
+        file.sync_data()?;
+        sync_parent(&path)?;
+        let log_file = Self {
+            path,
+            length,
+            metadata_bytes: 0,
+            metadata: PhantomData,
+        };
+        Ok((log_file, saved))
     }
 
-    /// Appends `segments` durably.
-    pub fn append(&mut self, segments: &[LogSegment]) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        for segment in segments {
-            for (record, index) in segment.records.iter().zip(segment.first_index..) {
-                encode_entry(segment.issuer, index, record, &mut bytes);
-            }
+    /// Appends `write` durably. After an error, the same write or one that includes it must follow.
+    pub fn append(&mut self, write: &LogWrite<M>) -> io::Result<()> {
+        let (file, entry) = (open_regular_file(&self.path)?, encode_entry(write)?);
+        if file.metadata()?.len() < self.length {
+            let message = format!("{} was removed or shortened", self.path.display());
+            return Err(io::Error::other(message));
         }
-        self.file.write_all_at(&bytes, self.length)?;
-        self.file.sync_data()?;
-        self.length += bytes.len() as u64;
+        file.write_all_at(&entry, self.length)?;
+        file.sync_data()?;
+        self.length += entry.len() as u64;
+        let record_bytes = write.retained_count * RECORD_BYTES;
+        if self.length > 2 * (record_bytes + self.metadata_bytes) + COMPACTION_SLACK_BYTES {
+            self.compact()?;
+            self.metadata_bytes = self.length.saturating_sub(record_bytes);
+        }
         Ok(())
     }
+
+    /// Replaces the file with one that has a single entry.
+    fn compact(&mut self) -> io::Result<()> {
+        let (saved, length) = read_log::<M>(&self.path)?;
+        if length < self.length {
+            let message = format!("{} is damaged at byte {length}", self.path.display());
+            return Err(io::Error::other(message));
+        }
+        let entry = encode_entry(&saved.into_write())?;
+        let temporary_path = self.path.with_added_extension("tmp");
+        let mut file = open_regular_file(&temporary_path)?;
+        file.set_len(0)?;
+        file.write_all(&entry)?;
+        file.sync_data()?;
+        fs::rename(temporary_path, &self.path)?;
+        self.length = entry.len() as u64;
+        sync_parent(&self.path)
+    }
 }
 
-fn encode_entry(issuer: u64, index: u32, record: &LogRecord, output: &mut Vec<u8>) {
-    let mut fields = Vec::new();
-    fields.put_u64_le(issuer);
-    fields.put_u32_le(index);
-    match record {
-        LogRecord::Deletion(scope) => {
-            fields.put_u8(0);
-            fields.put_u64_le(scope.tenant.0);
-            fields.put_u64_le(scope.salt);
-        }
-        LogRecord::Roster(change) => {
-            fields.put_u8(1);
-            fields.put_u32_le(change.generation);
-            fields.put_slice(change.worker_name.as_bytes());
-        }
-    }
-    output.put_u32_le(fields.len() as u32);
-    output.put_slice(&fields);
-    output.put_u64_le(XxHash3_64::oneshot(&fields));
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
 }
 
-/// Returns the first entry of `bytes`, and the bytes after it.
-fn decode_entry(mut bytes: &[u8]) -> Option<(LogSegment, &[u8])> {
-    let length = bytes.try_get_u32_le().ok()?;
-    let (mut fields, mut rest) = bytes.split_at_checked(length as usize)?;
-    if rest.try_get_u64_le().ok()? != XxHash3_64::oneshot(fields) {
-        return None;
+pub(super) fn read_regular_file(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    open_regular_file(path)?.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// Returns the content of the valid entries, and their length.
+fn read_log<M: LogMetadata>(path: &Path) -> io::Result<(SavedLog<M>, u64)> {
+    let bytes = read_regular_file(path)?;
+    let (mut saved, mut remaining) = (SavedLog::default(), bytes.as_slice());
+    while let Some(payload) = take_entry(&mut remaining) {
+        saved.apply_write(&rmp_serde::from_slice(payload).map_err(io::Error::other)?);
     }
-    let (issuer, first_index) = (fields.try_get_u64_le().ok()?, fields.try_get_u32_le().ok()?);
-    let record = match fields.try_get_u8().ok()? {
-        0 => LogRecord::Deletion(CacheScope {
-            tenant: TenantId(fields.try_get_u64_le().ok()?),
-            salt: fields.try_get_u64_le().ok()?,
-        }),
-        1 => LogRecord::Roster(RosterChange {
-            generation: fields.try_get_u32_le().ok()?,
-            worker_name: str::from_utf8(fields).ok()?.into(),
-        }),
-        _ => return None,
-    };
-    let segment = LogSegment {
-        issuer,
-        first_index,
-        records: vec![record],
-    };
-    Some((segment, rest))
+    Ok((saved, (bytes.len() - remaining.len()) as u64))
+}
+
+fn encode_entry<M: Serialize>(write: &LogWrite<M>) -> io::Result<Vec<u8>> {
+    let payload = rmp_serde::to_vec_named(write).map_err(io::Error::other)?;
+    let mut entry = Vec::new();
+    entry.put_u32_le(payload.len().try_into().map_err(io::Error::other)?);
+    entry.put_slice(&payload);
+    entry.put_u64_le(XxHash3_64::oneshot(&payload));
+    Ok(entry)
+}
+
+/// Removes the first entry from `bytes` and returns its payload, if it is valid.
+pub(super) fn take_entry<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (payload, mut rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    (rest.try_get_u64_le().ok()? == XxHash3_64::oneshot(payload)).then(|| {
+        *bytes = rest;
+        payload
+    })
 }

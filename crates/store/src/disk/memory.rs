@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use kvfleet_protocol::{BlockKey, BlockOwner, DeletionLog, Payload};
+use kvfleet_protocol::{BlockKey, BlockOwner, DataDirectory, Payload, WorkerId};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashSet;
 
 use super::recovery::{RecoveredDisk, SlotRecord, WrittenSlot, link_records, rebuild_extents};
+use super::{LogIdentity, SavedLog};
 use crate::ssd_space::SizedSlots;
 use crate::{SsdErasure, SsdRead, SsdWrite};
 
@@ -42,7 +43,8 @@ pub struct MemoryDisk<P> {
     ranges: BTreeMap<SlotAddress, LiveRange<P>>,
     /// Slots whose payload fails its checksum.
     damaged_slots: FxHashSet<SlotAddress>,
-    log: DeletionLog,
+    directory: DataDirectory,
+    saved: SavedLog<LogIdentity>,
     next_sequence_number: u64,
     is_full: bool,
 }
@@ -52,7 +54,8 @@ impl<P> Default for MemoryDisk<P> {
         Self {
             ranges: BTreeMap::new(),
             damaged_slots: FxHashSet::default(),
-            log: DeletionLog::default(),
+            directory: DataDirectory::Absent,
+            saved: SavedLog::default(),
             next_sequence_number: 0,
             is_full: false,
         }
@@ -60,6 +63,13 @@ impl<P> Default for MemoryDisk<P> {
 }
 
 impl<P: Payload> MemoryDisk<P> {
+    /// Gives the disk `worker_id`, unless it has one.
+    pub fn assign_id(&mut self, worker_id: WorkerId) {
+        if self.directory == DataDirectory::Absent {
+            self.directory = DataDirectory::Open(worker_id);
+        }
+    }
+
     /// Returns the contents for a new store with the options of the one that wrote them.
     pub fn recover(&self) -> RecoveredDisk {
         let (mut records, mut written_slots) = (Vec::new(), Vec::new());
@@ -85,7 +95,8 @@ impl<P: Payload> MemoryDisk<P> {
         RecoveredDisk {
             extents: rebuild_extents(records),
             written_slots,
-            log: self.log.clone(),
+            saved: self.saved.clone(),
+            directory: self.directory,
         }
     }
 
@@ -137,8 +148,8 @@ impl<P: Payload> MemoryDisk<P> {
             let get_address = |slot| compute_address(*slot_bytes, slot);
             self.erase_slots(get_address(slots.start)..get_address(slots.end));
         }
-        for segment in &job.log_segments {
-            self.log.merge(segment);
+        if let Some(write) = &job.log_write {
+            self.saved.apply_write(write);
         }
     }
 

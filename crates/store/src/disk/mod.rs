@@ -7,9 +7,13 @@ mod memory;
 mod migration;
 mod open;
 mod recovery;
+mod released_log;
 mod slot_files;
+mod worker_log;
 
-pub use file::{DiskError, FileDisk};
+pub use file::{DiskError, FileDisk, lock_directory};
+pub use log_file::{LogFile, LogMetadata, LogWrite, SavedLog};
 pub use memory::MemoryDisk;
 pub use recovery::RecoveredDisk;
 pub(crate) use recovery::RecoveredExtent;
+pub use worker_log::LogIdentity;

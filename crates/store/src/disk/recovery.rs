@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 
-use kvfleet_protocol::{BlockKey, BlockOwner, DeletionLog, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockOwner, DataDirectory, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::{LogIdentity, SavedLog};
 use crate::SsdWrite;
 use crate::extent::MAX_EXTENDABLE_SPANS;
 use crate::ssd_space::SizedSlots;
@@ -58,13 +59,24 @@ pub(super) fn link_records(
     })
 }
 
-/// What a disk held at startup. The default is an empty disk.
+/// What a disk held at startup. The default is for a worker without one.
 #[derive(Clone, Debug, Default)]
 pub struct RecoveredDisk {
     pub(crate) extents: Vec<RecoveredExtent>,
     /// The slots that may hold bytes, whether of an extent or not.
     pub(crate) written_slots: Vec<SizedSlots>,
-    pub(crate) log: DeletionLog,
+    pub(crate) saved: SavedLog<LogIdentity>,
+    pub(crate) directory: DataDirectory,
+}
+
+impl RecoveredDisk {
+    /// Returns the value for a data directory that cannot be opened.
+    pub fn create_unusable() -> Self {
+        Self {
+            directory: DataDirectory::Unusable,
+            ..Self::default()
+        }
+    }
 }
 
 /// Consecutive blocks of one chain. Their bytes are checked when they are read.

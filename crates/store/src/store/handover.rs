@@ -6,7 +6,6 @@ use kvfleet_protocol::{BlockKey, BlockRange, HomeRun, Payload, Timestamp};
 
 use super::Store;
 use crate::extent::{DramState, Span, count_blocks};
-use crate::table::ExtentId;
 
 impl<P: Payload> Store<P> {
     /// Returns the home and SSD copies in runs of up to `max_blocks`, each with its last use, the
@@ -58,12 +57,14 @@ impl<P: Payload> Store<P> {
 
     /// Removes every unpinned block, and returns whether none is left, on the disk either.
     pub fn erase_all_blocks(&mut self) -> bool {
-        let ids = self.table.extents.iter().map(|(id, _)| id as ExtentId);
-        for id in Vec::from_iter(ids) {
+        let ids = self.list_extent_ids();
+        if !ids.is_empty() || self.ssd_space.has_unerased_slots() {
+            self.purge.request_round();
+        }
+        for id in ids {
             self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
         }
-        self.purge.request_erasure();
-        self.table.extents.is_empty() && !self.is_erasure_pending()
+        !self.purge.is_round_pending() && !self.is_erasure_pending()
     }
 
     /// Returns the chain with which to insert the run. It has the earlier keys of any extent that

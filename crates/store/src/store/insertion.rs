@@ -42,6 +42,16 @@ impl<P: Payload> Store<P> {
         let slice_payloads = |range: &BlockRange| {
             &payloads[(range.start - first_index) as usize..(range.end - first_index) as usize]
         };
+        if !self.is_verified {
+            // The new payloads replace hidden copies.
+            for extent_range in self.find_extent_ranges_in(chain, &blocks) {
+                self.update_spans(&extent_range, |span| {
+                    if span.is_unverified {
+                        span.remove_unless_pinned();
+                    }
+                });
+            }
+        }
         let mut new_bytes = self.sum_bytes(payloads);
         let mut resident_extent_ranges = ExtentRanges::new();
         for ExtentRange { id, blocks } in self.use_extent_ranges(now, chain, &blocks) {
@@ -88,6 +98,7 @@ impl<P: Payload> Store<P> {
         let id = (self.table).create_extent(recovered.root, start, &recovered.keys);
         let extent = self.table.get_mut(id);
         (extent.is_recovered, extent.owner) = (true, recovered.owner);
+        self.coverage.add_extent(id, extent.get_scope());
         for (run, last_use) in recovered.runs {
             let blocks = start..start + count_blocks(&run.slots);
             let slot_offset = run.slots.start.wrapping_sub(start);

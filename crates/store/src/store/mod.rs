@@ -3,6 +3,7 @@
 //! Every other operation that changes spans is in a submodule, as it must pass through
 //! `change_spans`. The parts in the fields are private to this module, and none of them uses it.
 
+mod deletion;
 mod eviction;
 mod handover;
 mod insertion;
@@ -10,8 +11,8 @@ mod removal;
 mod ssd_transfers;
 
 use kvfleet_protocol::{
-    BlockKey, BlockOwner, BlockRange, ExtentEvent, Payload, Retention, StoreDigest, TenantId, Tier,
-    Timestamp, WorkerLoad,
+    BlockKey, BlockOwner, BlockRange, DataDirectory, ExtentEvent, Payload, Retention, StoreDigest,
+    TenantId, Tier, Timestamp, WorkerLoad,
 };
 use smallvec::SmallVec;
 
@@ -19,6 +20,7 @@ pub use insertion::Insertion;
 use ssd_transfers::WriteBackoff;
 
 use crate::accounting::{Accounting, StoreCounters};
+use crate::coverage::Coverage;
 use crate::disk::RecoveredDisk;
 use crate::events::{ChangeLog, SnapshotCursor};
 use crate::extent::{DramState, Span, SsdState, count_blocks, intersect_ranges};
@@ -71,6 +73,9 @@ pub struct Store<P> {
     changes: ChangeLog,
     ssd_space: SsdSpace,
     purge: PurgeState,
+    coverage: Coverage,
+    is_verified: bool,
+    directory: DataDirectory,
     write_backoff: WriteBackoff,
     /// The last use of the home copy that was last evicted for lack of space.
     evicted_last_use: Option<Timestamp>,
@@ -89,7 +94,10 @@ impl<P: Payload> Store<P> {
             accounting: Accounting::default(),
             changes: ChangeLog::default(),
             ssd_space: SsdSpace::new(options.ssd_bytes),
-            purge: PurgeState::new(recovered.log),
+            purge: PurgeState::new(recovered.saved.log.get_bounds().clone()),
+            coverage: Coverage::new(recovered.saved),
+            is_verified: true,
+            directory: recovered.directory,
             write_backoff: WriteBackoff::default(),
             evicted_last_use: None,
             next_idle_scan_at: Timestamp::ZERO,
@@ -369,6 +377,7 @@ impl<P: Payload> Store<P> {
             self.queues.remove_extent(id, &mut extent.queue_positions);
             self.changes.record_removal(&extent);
             self.purge.forget_extent(id);
+            self.coverage.remove_extent(id, extent.get_scope());
             return;
         };
         if occupied.start != extent.start {

@@ -1,8 +1,6 @@
-//! Deletion and expiry: removes blocks from both tiers, and their bytes from the disk.
+//! Expiry, and the erasure of removed blocks from the disk.
 
-use kvfleet_protocol::{
-    BlockKey, BlockOwner, DeletionLog, LogSegment, LogVersion, Payload, Timestamp,
-};
+use kvfleet_protocol::{Payload, Timestamp};
 
 use super::Store;
 use crate::extent::Span;
@@ -14,48 +12,6 @@ use crate::table::ExtentId;
 const SCANS_PER_IDLE_AGE: u32 = 100;
 
 impl<P: Payload> Store<P> {
-    pub fn get_deletion_log(&self) -> &DeletionLog {
-        self.purge.get_log()
-    }
-
-    /// Returns the version of the log whose covered blocks have left both tiers and the disk.
-    pub fn get_confirmed_version(&self) -> &LogVersion {
-        self.purge.get_confirmed_version()
-    }
-
-    /// Adds records to the log. They take effect in [`Self::apply_deletions`].
-    pub fn merge_log_segments(&mut self, segments: &[LogSegment]) {
-        self.purge.merge_segments(segments);
-    }
-
-    /// Withdraws the covered blocks from events and snapshots, and removes those without a pin.
-    pub fn apply_deletions(&mut self) {
-        if self.purge.take_stale_coverage() {
-            let extents = self.table.extents.iter();
-            let changed_ids: Vec<_> = extents
-                .filter(|(_, extent)| {
-                    extent.is_covered != self.purge.get_log().is_covered(extent.owner)
-                })
-                .map(|(id, _)| id as ExtentId)
-                .collect();
-            for id in changed_ids {
-                self.update_coverage(id);
-                self.normalize_extent(id);
-            }
-        }
-        for id in Vec::from_iter(self.purge.get_covered_ids().iter().copied()) {
-            self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
-        }
-        self.purge.start_round();
-    }
-
-    /// Returns whether any of the held blocks of `chain` is covered, and only waits for its pins.
-    pub fn has_covered_blocks(&self, chain: &[BlockKey]) -> bool {
-        !self.purge.get_covered_ids().is_empty()
-            && (self.table.find_extent_ranges(chain, u32::MAX).iter())
-                .any(|extent_range| self.table.get(extent_range.id).is_covered)
-    }
-
     /// Removes the unpinned blocks that have been idle for `max_idle_age`. The first call also
     /// corrects the times of a disk whose clock was ahead.
     pub fn expire_blocks(&mut self, now: Timestamp) {
@@ -109,24 +65,5 @@ impl<P: Payload> Store<P> {
 
     pub fn finish_erasure(&mut self, now: Timestamp, job: SsdErasure, is_executed: bool) {
         (self.purge).finish_erasure(now, &mut self.ssd_space, job, is_executed);
-    }
-
-    /// Gives the extent an owner, which a key determines, so a use by a request reveals it.
-    pub(super) fn set_owner(&mut self, id: ExtentId, owner: Option<BlockOwner>) {
-        let extent = self.table.get_mut(id);
-        self.queues.remove_extent(id, &mut extent.queue_positions);
-        extent.owner = owner;
-        self.update_coverage(id);
-    }
-
-    /// Compares the extent's owner with the log. `normalize_extent` must follow.
-    fn update_coverage(&mut self, id: ExtentId) {
-        let extent = self.table.get_mut(id);
-        extent.is_covered = self.purge.get_log().is_covered(extent.owner);
-        self.changes.record_change(id, extent);
-        match extent.is_covered {
-            true => self.purge.add_covered_extent(id),
-            false => self.purge.forget_extent(id),
-        }
     }
 }

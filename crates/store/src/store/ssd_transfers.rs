@@ -104,7 +104,7 @@ impl<P: Payload> Store<P> {
         is_draining: bool,
     ) -> Option<SsdWrite<P>> {
         let backoff = &mut self.write_backoff;
-        if now < backoff.retry_at || !self.purge.allows_write(now) {
+        if now < backoff.retry_at || !self.is_verified || !self.purge.allows_write(now) {
             return None;
         }
         if (backoff

@@ -6,8 +6,7 @@ use std::path::Path;
 
 use bytes::BytesMut;
 use kvfleet_protocol::{
-    Block, BlockKey, BlockOwner, CacheScope, DeletionLog, LogRecord, Retention, RosterChange, Tier,
-    Timestamp,
+    Block, BlockKey, BlockOwner, CacheScope, DeletionLog, Retention, Tier, Timestamp,
 };
 use kvfleet_store::{DiskError, FileDisk, Insertion, ReservedBytes, Store, StoreOptions};
 use tempfile::tempdir;
@@ -15,7 +14,8 @@ use tempfile::tempdir;
 use crate::support::*;
 
 pub const RECORD_FILE_NAME: &str = "kvfleet-v2-64.records";
-pub const LOG_FILE_NAME: &str = "kvfleet-v2.deletions";
+pub const LOG_FILE_NAME: &str = "kvfleet-v3.deletions";
+const RELEASED_LOG_FILE_NAME: &str = "kvfleet-v2.deletions";
 pub const DATA_FILE_NAME: &str = "kvfleet-v2-64.blocks";
 
 pub struct Tiers {
@@ -206,33 +206,38 @@ fn version_2_fixture_is_read_and_written_byte_for_byte() {
     let mut tiers = Tiers::open(written.path(), create_options(20, 20));
     let mut log = DeletionLog::default();
     let scope = CacheScope::new("tenant", Some("salt"));
-    let change = RosterChange {
-        worker_name: "prefill-0".into(),
-        generation: 2,
-    };
-    let segments = [LogRecord::Deletion(scope), LogRecord::Roster(change)];
-    tiers
-        .store
-        .merge_log_segments(&segments.map(|record| log.append(7, record)));
+    log.append(7, scope);
     tiers.purge();
     tiers.owner = log.get_owner(scope);
     create_fixture_chains()
         .iter()
         .for_each(|chain| tiers.write_chain(chain));
-    for name in [RECORD_FILE_NAME, DATA_FILE_NAME, LOG_FILE_NAME] {
+    for name in [RECORD_FILE_NAME, DATA_FILE_NAME] {
         assert_eq!(
             fs::read(written.path().join(name)).unwrap(),
             read_fixture(name)
         );
         fs::write(copied.path().join(name), read_fixture(name)).unwrap();
     }
-    let mut tiers = Tiers::open(copied.path(), create_options(20, 20));
-    tiers.purge();
-    assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
-    assert_eq!(
-        create_fixture_chains().map(|chain| tiers.read_chain(&chain)),
-        [6, 5]
-    );
+    let released_log = read_fixture(RELEASED_LOG_FILE_NAME);
+    // The second opening follows a crash before the released log was removed.
+    for has_released_log in [true, true, false] {
+        if has_released_log {
+            fs::write(copied.path().join(RELEASED_LOG_FILE_NAME), &released_log).unwrap();
+        }
+        let mut tiers = Tiers::open(copied.path(), create_options(20, 20));
+        tiers.store.mark_verified();
+        tiers.purge();
+        assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+        assert_eq!(
+            tiers.store.get_identity().released_roster,
+            [("prefill-0".into(), 2)]
+        );
+        assert_eq!(
+            create_fixture_chains().map(|chain| tiers.read_chain(&chain)),
+            [6, 5]
+        );
+    }
 }
 
 #[test]

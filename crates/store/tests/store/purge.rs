@@ -4,7 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use kvfleet_protocol::{BlockKey, CacheScope, DeletionLog, LogRecord, Retention};
+use kvfleet_protocol::{
+    BlockKey, CacheScope, ClusterId, DeletionLog, LogBatch, LogBounds, Retention,
+};
 use kvfleet_store::{Pin, RecoveredDisk, Store, StoreOptions};
 use tempfile::tempdir;
 
@@ -20,7 +22,18 @@ fn is_on_disk(directory: &Path, chain: &[BlockKey]) -> bool {
 }
 
 fn delete_scope(tiers: &mut Tiers, log: &mut DeletionLog, scope: CacheScope) {
-    (tiers.store).merge_log_segments(&[log.append(1, LogRecord::Deletion(scope))]);
+    log.append(1, scope);
+    send_log(tiers, log, 1);
+}
+
+fn send_log(tiers: &mut Tiers, log: &DeletionLog, cluster: u64) {
+    assert!(tiers.store.merge_log_batch(&LogBatch {
+        cluster: Some(ClusterId(cluster)),
+        segments: log.list_segments_after(&LogBounds::default()),
+        version: log.get_version().clone(),
+        is_complete: true,
+        verified_generation: Some(0),
+    }));
     tiers.purge();
 }
 
@@ -120,14 +133,14 @@ fn a_pin_delays_the_confirmation_and_covered_blocks_are_never_announced_or_writt
 fn concurrent_deletions_cover_the_blocks_of_both_sides() {
     let scope = CacheScope::new("a", None);
     let (mut left, mut right) = (DeletionLog::default(), DeletionLog::default());
-    left.append(1, LogRecord::Deletion(scope));
-    left.append(1, LogRecord::Deletion(scope));
-    right.append(2, LogRecord::Deletion(scope));
+    left.append(1, scope);
+    left.append(1, scope);
+    right.append(2, scope);
     let owners = [left.get_owner(scope), right.get_owner(scope)];
-    for segment in left.list_segments_after(right.get_version(), usize::MAX) {
+    for segment in left.list_segments_after(right.get_bounds()) {
         right.merge(&segment);
     }
-    for segment in right.list_segments_after(left.get_version(), usize::MAX) {
+    for segment in right.list_segments_after(left.get_bounds()) {
         left.merge(&segment);
     }
     assert_eq!(left.get_owner(scope), right.get_owner(scope));
@@ -144,6 +157,7 @@ fn a_damaged_log_keeps_its_leading_records_and_takes_the_others_again() {
     for salt in ["x", "y", "z"] {
         delete_scope(&mut tiers, &mut log, CacheScope::new("a", Some(salt)));
     }
+    let data_directory = tiers.store.get_data_directory();
     drop(tiers);
     let path = directory.path().join(LOG_FILE_NAME);
     let intact_bytes = fs::read(&path).unwrap();
@@ -152,15 +166,87 @@ fn a_damaged_log_keeps_its_leading_records_and_takes_the_others_again() {
         bytes[offset] ^= 0x80;
         fs::write(&path, bytes).unwrap();
         let mut tiers = Tiers::open(directory.path(), options);
-        let version = tiers.store.get_deletion_log().get_version();
-        assert_eq!(
-            version.get_record_count(1) as usize,
-            offset * 3 / intact_bytes.len()
-        );
-        (tiers.store).merge_log_segments(&log.list_segments_after(version, usize::MAX));
-        tiers.purge();
-        assert_eq!(fs::read(&path).unwrap(), intact_bytes);
+        let record_count = tiers.store.get_deletion_log().count_retained_records();
+        assert_eq!(record_count as usize, offset * 3 / intact_bytes.len());
+        assert_eq!(tiers.store.get_data_directory(), data_directory);
+        send_log(&mut tiers, &log, 1);
+        drop(tiers);
+        let store = Tiers::open(directory.path(), options).store;
+        assert_eq!(store.get_deletion_log().get_version(), log.get_version());
     }
+}
+
+#[test]
+fn truncation_bounds_the_file_and_keeps_the_keys_of_a_deleted_tenant() {
+    let (directory, options) = (tempdir().unwrap(), create_options(100, 100));
+    let mut tiers = Tiers::open(directory.path(), options);
+    let (mut log, tenant) = (DeletionLog::default(), CacheScope::new("a", None));
+    delete_scope(&mut tiers, &mut log, tenant);
+    let chain = write_scope(&mut tiers, &log, tenant, 1);
+    for batch_index in 0..100 {
+        log.truncate(&log.get_version().clone(), u64::MAX);
+        for index in 0..500 {
+            log.append(
+                1,
+                CacheScope::new("a", Some(&format!("{batch_index}-{index}"))),
+            );
+        }
+        send_log(&mut tiers, &log, 1);
+        let file_bytes = fs::metadata(directory.path().join(LOG_FILE_NAME))
+            .unwrap()
+            .len();
+        assert!(file_bytes < 100_000, "{file_bytes}");
+    }
+    let owner = tiers.owner;
+    drop(tiers);
+    let mut tiers = Tiers::open(directory.path(), options);
+    tiers.store.mark_verified();
+    let saved_log = tiers.store.get_deletion_log();
+    assert_eq!(saved_log.get_bounds(), log.get_bounds());
+    assert_eq!(saved_log.get_owner(tenant), owner);
+    assert_eq!(tiers.read_chain(&chain), 5);
+}
+
+#[test]
+fn missed_records_or_another_cluster_erase_every_block() {
+    for (is_truncated, cluster) in [(true, 1), (false, 2), (false, 1)] {
+        let directory = tempdir().unwrap();
+        let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+        let mut log = DeletionLog::default();
+        send_log(&mut tiers, &log, 1);
+        let chain = write_scope(&mut tiers, &log, CacheScope::new("a", None), 1);
+        log.append(1, CacheScope::new("b", Some("x")));
+        log.truncate(&log.get_version().clone(), is_truncated.into());
+        send_log(&mut tiers, &log, cluster);
+        assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+        assert_eq!(
+            is_on_disk(directory.path(), &chain),
+            !is_truncated && cluster == 1
+        );
+    }
+}
+
+#[test]
+fn an_unverified_store_serves_only_new_blocks_and_writes_none() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+    let chains = [1, 2, 3].map(|seed| extend_chain(&[], seed, 5));
+    let list_held = |tiers: &Tiers| {
+        chains
+            .each_ref()
+            .map(|chain| !tiers.store.locate(chain, 0..5).is_empty())
+    };
+    chains[..2]
+        .iter()
+        .for_each(|chain| tiers.write_chain(chain));
+    tiers.store.mark_unverified();
+    chains[1..]
+        .iter()
+        .for_each(|chain| tiers.write_chain(chain));
+    assert_eq!(list_held(&tiers), [false, true, true]);
+    assert!(!is_on_disk(directory.path(), &chains[2]));
+    tiers.store.mark_verified();
+    assert_eq!(list_held(&tiers), [true; 3]);
 }
 
 #[test]

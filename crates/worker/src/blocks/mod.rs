@@ -259,9 +259,7 @@ impl<P: Payload> BlockManager<P> {
         };
         // Requests name covered blocks only if they were admitted before the deletion, but a pool
         // client's keys stay the same.
-        if !self.storage.is_log_current()
-            || (!is_worker && self.get_store().has_covered_blocks(&request.chain))
-        {
+        if !is_worker && self.get_store().has_covered_blocks(&request.chain) {
             // Every block of a request without keys is answered as missing.
             request.chain = Chain::default();
         }
@@ -383,11 +381,6 @@ impl<P: Payload> BlockManager<P> {
 
     pub fn set_role(&mut self, role: Role) {
         self.settings.can_compute = role == Role::Prefill;
-    }
-
-    /// Lets the store serve its blocks, now that it has applied the deletions that it missed.
-    pub fn mark_log_current(&mut self) {
-        self.storage.mark_log_current();
     }
 
     /// Refuses new copies and puts.

@@ -67,8 +67,6 @@ pub(super) struct Storage<P: Payload> {
     is_closed: bool,
     /// It writes every home copy to SSD.
     is_draining: bool,
-    /// A scheduler has sent the deletions that this worker missed before it started.
-    is_log_current: bool,
 }
 
 impl<P: Payload> Storage<P> {
@@ -90,7 +88,6 @@ impl<P: Payload> Storage<P> {
             commands: VecDeque::new(),
             is_closed: false,
             is_draining: false,
-            is_log_current: false,
         }
     }
 
@@ -196,21 +193,11 @@ impl<P: Payload> Storage<P> {
     /// Removes covered and idle blocks, and begins the erasure and the demotions that are due.
     pub fn run_tick(&mut self, now: Timestamp) {
         self.disk_meter.advance(now);
-        if self.is_log_current {
-            self.store.apply_deletions();
-        }
+        self.store.apply_deletions();
         self.store.expire_blocks(now);
         let erasure = self.store.begin_erasure(now).map(Box::new);
         self.commands.extend(erasure.map(BlockCommand::EraseSsd));
         self.queue_demotions(now);
-    }
-
-    pub fn is_log_current(&self) -> bool {
-        self.is_log_current
-    }
-
-    pub fn mark_log_current(&mut self) {
-        self.is_log_current = true;
     }
 
     pub fn is_closed(&self) -> bool {

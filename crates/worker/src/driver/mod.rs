@@ -4,6 +4,7 @@
 //! Large blocks and pool clients move to threads that start on first use, so that the caller's
 //! runtime keeps only control messages and timers.
 
+mod clock_file;
 mod engine;
 mod executors;
 mod inbound;
@@ -20,12 +21,13 @@ pub mod vllm;
 
 use std::fs::File;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use axum::{Json, Router, routing::get};
 use kvfleet_admin::AdminServer;
 use kvfleet_config::{Config, NodeOptions};
-use kvfleet_protocol::{Block, Clock, Role};
+use kvfleet_protocol::{Block, Role, Timestamp};
 use kvfleet_store::{DiskError, FileDisk, RecoveredDisk, Store, StoreOptions};
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
@@ -35,6 +37,9 @@ use tokio_util::task::AbortOnDropHandle;
 pub use engine::{EngineResources, JobRunner, ProcessEngine};
 use node::Node;
 pub use options::DriverOptions;
+
+/// A hung disk must not delay the exit.
+const CLOCK_SAVE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Runs a worker with the simulated engine until `shutdown` is cancelled and the worker has drained.
 pub async fn run_worker(
@@ -80,7 +85,18 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     });
     let audit_log = audit_log.transpose()?;
     let memory = memory::create_block_memory(&mut config);
-    let tiers = open_store(&config, &options)?;
+    let clock = clock_file::start_clock(options.data_dir.as_deref());
+    let (store, disk) = open_store(&config, &options, clock.now())?;
+    let clock_stop = CancellationToken::new();
+    let clock_task = (options.data_dir.clone().filter(|_| disk.is_some())).map(|directory| {
+        let (max_idle_age, stop) = (config.pool.max_idle_age, clock_stop.clone());
+        AbortOnDropHandle::new(tokio::spawn(clock_file::save_readings(
+            directory,
+            clock,
+            max_idle_age,
+            stop,
+        )))
+    });
     let admin = AdminServer::bind(
         node_options.admin_listen,
         &config.security,
@@ -97,7 +113,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         &config,
         &options,
         endpoint,
-        tiers,
+        (store, disk, clock),
         memory,
         audit_log,
         create_engine,
@@ -124,6 +140,10 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         result = &mut event_loop => result.context("the worker's event loop failed")?,
     }
     node.close().await;
+    clock_stop.cancel();
+    if let Some(task) = clock_task {
+        _ = tokio::time::timeout(CLOCK_SAVE_TIMEOUT, task).await;
+    }
     Ok(())
 }
 
@@ -131,10 +151,10 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
 fn open_store(
     config: &Config,
     options: &DriverOptions,
+    now: Timestamp,
 ) -> Result<(Store<Block>, Option<FileDisk>)> {
     let profile = config.hardware.scale_to(&config.model);
     let store_options = StoreOptions::new(&profile, config);
-    let now = Clock::start_at_unix_time().now();
     match (options.data_dir.as_ref()).map(|directory| FileDisk::open(directory, store_options, now))
     {
         Some(Ok((disk, recovered))) => {
@@ -148,5 +168,9 @@ fn open_store(
         ssd_bytes: 0,
         ..store_options
     };
-    Ok((Store::new(store_options, RecoveredDisk::default()), None))
+    let recovered = match options.data_dir {
+        Some(_) => RecoveredDisk::create_unusable(),
+        None => RecoveredDisk::default(),
+    };
+    Ok((Store::new(store_options, recovered), None))
 }

@@ -83,13 +83,11 @@ impl<E: ProcessEngine> Node<E> {
         config: &Config,
         options: &DriverOptions,
         endpoint: Endpoint,
-        (store, disk): (Store<Block>, Option<FileDisk>),
+        (store, disk, clock): (Store<Block>, Option<FileDisk>, Clock),
         memory: BlockMemory,
         audit_log: Option<File>,
         create_engine: impl FnOnce(EngineResources<E::JobResult>) -> (E, JobRunner<E>),
     ) -> std::io::Result<Arc<Self>> {
-        // The disk saves the blocks' times of last use.
-        let clock = Clock::start_at_unix_time();
         let seed = endpoint.info().incarnation;
         let mut timer = Timer::new(clock)?;
         timer.set_deadline(Timestamp::ZERO);

@@ -21,18 +21,21 @@ pub(super) fn read_role(data_directory: &Path) -> Option<Role> {
 pub(super) async fn save_roles(data_directory: PathBuf, mut roles: watch::Receiver<Role>) {
     while roles.changed().await.is_ok() {
         let (directory, role) = (data_directory.clone(), *roles.borrow_and_update());
-        let result = tokio::task::spawn_blocking(move || write_role(&directory, role)).await;
+        let result =
+            tokio::task::spawn_blocking(move || replace_file(&directory, FILE_NAME, role.as_str()))
+                .await;
         if let Ok(Err(error)) = result {
             tracing::warn!(%error, "cannot save the role, so a restart may not resume it");
         }
     }
 }
 
-fn write_role(data_directory: &Path, role: Role) -> io::Result<()> {
-    let path = data_directory.join(FILE_NAME);
+/// Replaces the file `name` with one line, atomically and durably.
+pub(super) fn replace_file(data_directory: &Path, name: &str, line: &str) -> io::Result<()> {
+    let path = data_directory.join(name);
     let temporary_path = path.with_extension("tmp");
     let mut file = File::create(&temporary_path)?;
-    writeln!(file, "{}", role.as_str())?;
+    writeln!(file, "{line}")?;
     file.sync_data()?;
     std::fs::rename(temporary_path, path)?;
     File::open(data_directory)?.sync_all()

@@ -133,8 +133,8 @@ pub struct Record {
 /// A scheduler's answer to a worker's connection, which starts its reports.
 pub fn create_empty_log(scheduler: usize) -> NetworkEvent {
     let batch = LogBatch {
-        segments: Vec::new(),
-        is_complete: true,
+        verified_generation: Some(0),
+        ..LogBatch::default()
     };
     let message = Message::Deletion(Box::new(DeletionMessage::Records(batch)));
     NetworkEvent::Received(to_node_id(scheduler), message)

@@ -1,0 +1,147 @@
+//! What schedulers replicate beside the deletions: the cluster's id, its members and its roster.
+//!
+//! Every part has a merge that is commutative and idempotent, so copies converge in any order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::{LogBounds, LogSegment, LogVersion};
+
+/// Names one deletion log, from its creation to its loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+/// Names a worker's data directory. It is random, and saved there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WorkerId(pub u64);
+
+impl WorkerId {
+    /// Returns the id of a worker whose directory has none.
+    pub fn from_name(name: &str) -> Self {
+        Self(XxHash3_64::oneshot(name.as_bytes()))
+    }
+}
+
+/// Of two entries for one worker, the greater holds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RosterEntry {
+    /// Even while the worker may hold blocks, and odd once it is decommissioned.
+    pub generation: u32,
+    /// The deletions that the worker had confirmed when it disconnected.
+    pub confirmed_count: u64,
+    pub name: Arc<str>,
+}
+
+impl RosterEntry {
+    pub fn new(name: Arc<str>, generation: u32) -> Self {
+        Self {
+            generation,
+            confirmed_count: 0,
+            name,
+        }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.generation.is_multiple_of(2)
+    }
+}
+
+pub type SchedulerNames = BTreeSet<Arc<str>>;
+
+/// The schedulers whose majority decides.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogMembership {
+    pub generation: u64,
+    pub names: SchedulerNames,
+}
+
+/// A part of a state is a state too, and describes a change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ClusterState {
+    /// A random number for each separately created log that is merged into this one.
+    pub origins: BTreeSet<u64>,
+    /// More than one during a change. Those before the first are retired.
+    pub memberships: BTreeSet<LogMembership>,
+    /// For each sign of a lost log, whether an operator has confirmed the roster since.
+    pub losses: BTreeMap<u64, bool>,
+    pub roster: BTreeMap<WorkerId, RosterEntry>,
+}
+
+impl ClusterState {
+    /// Two logs that merge get a third id, because neither's workers are known to be current.
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        let origins = self.origins.iter().copied();
+        origins.reduce(u64::wrapping_add).map(ClusterId)
+    }
+
+    pub fn is_roster_unconfirmed(&self) -> bool {
+        self.losses.values().any(|is_confirmed| !is_confirmed)
+    }
+
+    /// Returns a membership of `names` that follows every known one.
+    pub fn create_membership(&self, names: SchedulerNames) -> LogMembership {
+        let last = self.memberships.last();
+        let generation = last.map_or(0, |last| last.generation.saturating_add(1));
+        LogMembership { generation, names }
+    }
+
+    /// Merges `other`. Returns `None` if nothing has changed, and otherwise the workers whose
+    /// entries have.
+    pub fn merge(&mut self, other: &Self) -> Option<Vec<WorkerId>> {
+        let previous = self.copy_without_roster();
+        self.origins.extend(&other.origins);
+        let first = self.memberships.first().max(other.memberships.first());
+        let memberships = self.memberships.union(&other.memberships);
+        self.memberships = (memberships.filter(|&entry| Some(entry) >= first).cloned()).collect();
+        for (&loss, &is_confirmed) in &other.losses {
+            *self.losses.entry(loss).or_default() |= is_confirmed;
+        }
+        let mut changed_ids = Vec::new();
+        for (&id, entry) in &other.roster {
+            if self.roster.get(&id) < Some(entry) {
+                self.roster.insert(id, entry.clone());
+                changed_ids.push(id);
+            }
+        }
+        (!changed_ids.is_empty() || previous != self.copy_without_roster()).then_some(changed_ids)
+    }
+
+    pub fn copy_without_roster(&self) -> Self {
+        Self {
+            origins: self.origins.clone(),
+            memberships: self.memberships.clone(),
+            losses: self.losses.clone(),
+            roster: BTreeMap::new(),
+        }
+    }
+}
+
+/// What one scheduler has gained since its last message on this connection.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplicaSync {
+    pub state: ClusterState,
+    pub bounds: LogBounds,
+    pub segments: Vec<LogSegment>,
+    /// Present if the receiver now has every record of the sender.
+    pub progress: Option<ReplicaProgress>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReplicaProgress {
+    /// The sender's latest round.
+    pub round: u64,
+    /// The sender has saved all that the receiver had when it started this round.
+    pub answered_round: u64,
+    /// Since it started, the sender has merged the logs of all members.
+    pub is_vouched: bool,
+    /// The records that a majority has saved.
+    pub accepted_version: LogVersion,
+    /// The schedulers in the sender's configuration, if it reaches them all.
+    pub listed_names: Option<SchedulerNames>,
+}

@@ -1,0 +1,441 @@
+//! Sends the accepted records to workers and gateways, verifies each new connection, and keeps the
+//! workers on the roster.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    ClusterId, ClusterState, DataDirectory, DeletionMessage, FollowerState, LogBatch, LogBounds,
+    LogVersion, NetworkCommand, NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId, WorkerLogState,
+};
+
+use super::replica::Replica;
+use super::storage::LogStorage;
+
+/// The pause between two pushes to all followers is this long for each, which bounds the messages
+/// that a stream of deletions costs.
+const PUSH_INTERVAL_PER_FOLLOWER: Duration = Duration::from_micros(250);
+const MIN_PUSH_INTERVAL: Duration = Duration::from_millis(100);
+/// How long one worker may take to send records. Asking one at a time keeps a fleet with equal
+/// logs of release 0.2.0 from sending them all.
+const PULL_TIMEOUT: Duration = Duration::from_millis(500);
+/// The records that all followers together get in one tick, give or take a batch.
+const MAX_RECORDS_PER_TICK: usize = 1 << 17;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verification {
+    /// Waits for a round that reads what was accepted before the follower connected.
+    Reading {
+        round: u64,
+    },
+    /// The worker has records that the log lacks.
+    Pulling,
+    /// Waits for a round that writes what was read, and the worker's roster entry.
+    Writing {
+        round: u64,
+        generation: u32,
+    },
+    Finished {
+        generation: u32,
+    },
+}
+
+impl Verification {
+    fn get_round(self) -> Option<u64> {
+        match self {
+            Self::Reading { round } | Self::Writing { round, .. } => Some(round),
+            Self::Pulling | Self::Finished { .. } => None,
+        }
+    }
+}
+
+pub(super) struct Follower {
+    pub name: Arc<str>,
+    is_worker: bool,
+    /// `None` before its first message.
+    state: Option<FollowerState>,
+    verification: Option<Verification>,
+    /// It has been sent the last batch of its verification.
+    is_verified: bool,
+    has_first_batch: bool,
+}
+
+impl Follower {
+    pub fn get_worker_state(&self) -> Option<&WorkerLogState> {
+        self.state.as_ref()?.worker.as_ref()
+    }
+
+    /// Returns `None` for a gateway, and before a worker's first message.
+    pub fn get_worker_id(&self) -> Option<WorkerId> {
+        self.state.as_ref().filter(|_| self.is_worker)?;
+        Some(match self.get_worker_state().map(|state| state.directory) {
+            Some(DataDirectory::Open(id)) => id,
+            _ => WorkerId::from_name(&self.name),
+        })
+    }
+
+    pub fn is_decommissioned(&self) -> bool {
+        (self.get_worker_state()).is_some_and(|state| state.is_decommissioned)
+    }
+
+    pub fn has_unusable_directory(&self) -> bool {
+        (self.get_worker_state()).is_some_and(|state| state.directory == DataDirectory::Unusable)
+    }
+
+    pub fn is_previous_release(&self) -> bool {
+        (self.state.as_ref()).is_some_and(|state| state.bounds.is_none())
+    }
+
+    /// Returns the records of `cluster` that a worker has confirmed or a gateway has received.
+    pub fn get_confirmed_version(&self, cluster: Option<ClusterId>) -> Option<&LogVersion> {
+        let state = (self.state.as_ref()).filter(|state| state.cluster == cluster)?;
+        match &state.worker {
+            Some(worker) => Some(&worker.confirmed_version),
+            None => Some(&state.bounds.as_ref()?.end),
+        }
+    }
+
+    /// Returns the next batch, if the follower may be sent one and lacks anything.
+    fn take_batch(&mut self, storage: &LogStorage) -> Option<LogBatch> {
+        let state = self.state.as_mut().filter(|state| state.requests_batch)?;
+        let cluster = storage.get_state().get_cluster_id();
+        let verified_generation = match self.verification {
+            Some(Verification::Finished { generation }) => Some(generation),
+            _ => None,
+        };
+        let empty_bounds = LogBounds::default();
+        let known = match (state.cluster, verified_generation) {
+            _ if state.cluster == cluster => state.bounds.as_ref()?,
+            // A worker joins the cluster only after the log has adopted what it brings.
+            (None, None) if self.is_worker => return None,
+            (None, _) => state.bounds.as_ref()?,
+            (Some(_), Some(_)) => &empty_bounds,
+            (Some(_), None) => return None,
+        };
+        let version = storage.get_accepted_version();
+        let segments = (storage.get_log()).list_segments(known, version, LogBatch::MAX_RECORDS);
+        let is_due = !std::mem::replace(&mut self.has_first_batch, true)
+            || (verified_generation.is_some() && !self.is_verified);
+        if segments.is_empty() && !is_due {
+            return None;
+        }
+        let mut bounds = known.clone();
+        bounds.advance(&segments);
+        let is_complete = bounds.end.includes(version);
+        self.is_verified |= is_complete && verified_generation.is_some();
+        state.requests_batch = false;
+        Some(LogBatch {
+            cluster,
+            segments,
+            version: version.clone(),
+            is_complete,
+            verified_generation,
+        })
+    }
+
+    /// Makes the roster say whether this worker may hold blocks.
+    fn update_roster(&self, storage: &mut LogStorage) {
+        let Some(id) = self.get_worker_id() else {
+            return;
+        };
+        let entry = storage.get_state().roster.get(&id);
+        let generation = match self.get_worker_state() {
+            // A later process on the same directory gets a higher generation, which this cannot undo.
+            Some(state) if state.is_decommissioned => {
+                state.verified_generation.map(|even| even | 1)
+            }
+            _ if entry.is_some_and(RosterEntry::is_member) => None,
+            _ => Some(compute_next_generation(entry)),
+        };
+        if let Some(generation) = generation {
+            storage.merge_roster_entry(id, RosterEntry::new(self.name.clone(), generation));
+        }
+    }
+
+    /// Returns the stage that follows a completed read.
+    fn continue_verification(&self, replica: &mut Replica) -> Verification {
+        let storage = &mut replica.storage;
+        let cluster = storage.get_state().get_cluster_id();
+        if let Some(FollowerState {
+            cluster: own_cluster,
+            bounds: Some(bounds),
+            ..
+        }) = &self.state
+        {
+            if let Some(ClusterId(loss)) = own_cluster.filter(|&id| Some(id) != cluster) {
+                tracing::warn!(node = ?self.name, "a node has followed another deletion log");
+                storage.record_loss(loss, false);
+            } else if self.is_worker && !storage.get_log().get_version().includes(&bounds.end) {
+                if own_cluster.is_some() {
+                    tracing::warn!(node = ?self.name, "the deletion log has lost accepted records");
+                    storage.record_loss(bounds.end.count_records(), false);
+                }
+                return Verification::Pulling;
+            }
+        }
+        let mut generation = 0;
+        if let (Some(id), Some(state)) = (self.get_worker_id(), self.get_worker_state()) {
+            let entry = storage.get_state().roster.get(&id);
+            generation = entry.map_or(0, |entry| entry.generation & !1);
+            if state.verified_generation.is_none() && !state.is_decommissioned {
+                generation = compute_next_generation(entry);
+                storage.merge_roster_entry(id, RosterEntry::new(self.name.clone(), generation));
+            }
+        }
+        let round = replica.request_round();
+        Verification::Writing { round, generation }
+    }
+}
+
+/// Returns the next generation that makes a worker a member.
+fn compute_next_generation(entry: Option<&RosterEntry>) -> u32 {
+    entry.map_or(0, |entry| (entry.generation | 1).saturating_add(1))
+}
+
+#[derive(Default)]
+pub(super) struct Followers {
+    followers: BTreeMap<NodeId, Follower>,
+    /// The followers whose verification waits for a round, with that round.
+    round_waits: BTreeSet<(u64, NodeId)>,
+    pulled_ids: VecDeque<NodeId>,
+    next_pull_at: Timestamp,
+    /// The followers whose next batch does not wait for the next push to all.
+    due_ids: VecDeque<NodeId>,
+    sent_record_count: usize,
+    next_push_at: Timestamp,
+    /// A follower has asked for a batch since the last push to all.
+    has_new_request: bool,
+    pushed_bounds: LogBounds,
+    checked_revision: u64,
+    checked_cluster: Option<ClusterId>,
+}
+
+impl Followers {
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Follower)> {
+        self.followers.iter().map(|(&id, follower)| (id, follower))
+    }
+
+    pub fn add_follower(&mut self, info: &NodeInfo) {
+        let follower = Follower {
+            name: info.name.as_str().into(),
+            is_worker: info.role.is_worker(),
+            state: None,
+            verification: None,
+            is_verified: false,
+            has_first_batch: false,
+        };
+        self.followers.insert(info.id, follower);
+    }
+
+    pub fn remove_follower(&mut self, id: NodeId, storage: &mut LogStorage) {
+        self.set_verification(id, None);
+        if let Some(follower) = self.followers.remove(&id)
+            && let Some(worker_id) = follower.get_worker_id()
+            && let Some(entry) = storage.get_state().roster.get(&worker_id)
+            && let Some(version) = follower.get_confirmed_version(self.checked_cluster)
+        {
+            let entry = RosterEntry {
+                confirmed_count: version.count_records(),
+                ..entry.clone()
+            };
+            storage.merge_roster_entry(worker_id, entry);
+        }
+    }
+
+    pub fn handle_state(
+        &mut self,
+        sender: NodeId,
+        state: &FollowerState,
+        replica: &mut Replica,
+        outputs: &mut VecDeque<NetworkCommand>,
+    ) {
+        let Some(follower) = self.followers.get_mut(&sender) else {
+            return;
+        };
+        let mut state = state.clone();
+        if let Some(worker) = &mut state.worker {
+            adopt_released_roster(std::mem::take(&mut worker.released_roster), replica);
+        }
+        let previous = follower.state.take();
+        state.requests_batch |= previous.as_ref().is_some_and(|state| state.requests_batch);
+        // A scheduler without a disk knows nothing of what a durable log has accepted.
+        let can_verify = replica.has_disk() || state.cluster.is_none();
+        let has_left_cluster = (previous.as_ref())
+            .is_some_and(|previous| previous.cluster != state.cluster)
+            && state.cluster != replica.storage.get_state().get_cluster_id();
+        follower.state = Some(state);
+        follower.update_roster(&mut replica.storage);
+        if follower.is_previous_release() {
+            // Such a worker reports only after a complete batch.
+            let batch = LogBatch {
+                is_complete: true,
+                ..LogBatch::default()
+            };
+            outputs.push_back(DeletionMessage::Records(batch).into_command(sender));
+        } else if !can_verify {
+            self.set_verification(sender, None);
+        } else if previous.is_none() || has_left_cluster {
+            self.start_verification(sender, replica);
+        } else if !follower.is_verified {
+            self.due_ids.push_back(sender);
+        }
+        self.has_new_request = true;
+    }
+
+    pub fn handle_records(&mut self, sender: NodeId, batch: &LogBatch, replica: &mut Replica) {
+        if self.pulled_ids.contains(&sender) {
+            replica.storage.merge_segments(&batch.segments);
+            self.next_pull_at = Timestamp::ZERO;
+        }
+    }
+
+    pub fn handle_tick(&mut self, replica: &mut Replica) {
+        self.sent_record_count = 0;
+        if self.checked_revision != replica.storage.get_revision() {
+            self.update_roster(&mut replica.storage);
+            self.checked_revision = replica.storage.get_revision();
+        }
+    }
+
+    /// Continues the verifications that can go on.
+    pub fn advance_verifications(
+        &mut self,
+        now: Timestamp,
+        replica: &mut Replica,
+        outputs: &mut VecDeque<NetworkCommand>,
+    ) {
+        let cluster = replica.storage.get_state().get_cluster_id();
+        if std::mem::replace(&mut self.checked_cluster, cluster) != cluster {
+            let verified = (self.iter()).filter(|(_, follower)| follower.verification.is_some());
+            for id in Vec::from_iter(verified.map(|(id, _)| id)) {
+                self.start_verification(id, replica);
+            }
+        }
+        while let Some(&(round, id)) = self.round_waits.first()
+            && replica.is_complete(round)
+        {
+            let follower = &self.followers[&id];
+            let verification = match follower.verification {
+                Some(Verification::Writing { generation, .. }) => {
+                    Verification::Finished { generation }
+                }
+                _ => follower.continue_verification(replica),
+            };
+            self.set_verification(id, Some(verification));
+        }
+        while now >= self.next_pull_at
+            && let Some(id) = self.pulled_ids.pop_front()
+        {
+            let follower = self.followers.get(&id);
+            let follower =
+                follower.filter(|entry| entry.verification == Some(Verification::Pulling));
+            let Some(verification) = follower.map(|entry| entry.continue_verification(replica))
+            else {
+                continue;
+            };
+            self.set_verification(id, Some(verification));
+            if verification == Verification::Pulling {
+                self.next_pull_at = now + PULL_TIMEOUT;
+                let bounds = replica.storage.get_log().get_bounds().clone();
+                outputs.push_back(DeletionMessage::Pull(bounds).into_command(id));
+            }
+        }
+    }
+
+    pub fn send_batches(
+        &mut self,
+        now: Timestamp,
+        storage: &LogStorage,
+        outputs: &mut VecDeque<NetworkCommand>,
+    ) {
+        if now >= self.next_push_at && self.due_ids.is_empty() {
+            let bounds = LogBounds {
+                start: storage.get_log().get_bounds().start.clone(),
+                end: storage.get_accepted_version().clone(),
+            };
+            if std::mem::take(&mut self.has_new_request) || bounds != self.pushed_bounds {
+                let interval = PUSH_INTERVAL_PER_FOLLOWER * self.followers.len() as u32;
+                self.next_push_at = now + interval.max(MIN_PUSH_INTERVAL);
+                self.pushed_bounds = bounds;
+                self.due_ids.extend(self.followers.keys());
+            }
+        }
+        while self.sent_record_count < MAX_RECORDS_PER_TICK
+            && let Some(id) = self.due_ids.pop_front()
+        {
+            let follower = self.followers.get_mut(&id);
+            if let Some(batch) = follower.and_then(|follower| follower.take_batch(storage)) {
+                self.sent_record_count += batch.count_records();
+                outputs.push_back(DeletionMessage::Records(batch).into_command(id));
+            }
+        }
+    }
+
+    /// Verifies a decommissioned worker again, which tells it the generation to remove.
+    pub fn repeat_verification(&mut self, id: NodeId, replica: &mut Replica) {
+        if self
+            .followers
+            .get(&id)
+            .is_some_and(|entry| entry.is_verified)
+        {
+            self.start_verification(id, replica);
+        }
+    }
+
+    fn start_verification(&mut self, id: NodeId, replica: &mut Replica) {
+        let round = replica.request_round();
+        self.set_verification(id, Some(Verification::Reading { round }));
+    }
+
+    fn set_verification(&mut self, id: NodeId, verification: Option<Verification>) {
+        let Some(follower) = self.followers.get_mut(&id) else {
+            return;
+        };
+        if let Some(round) = follower.verification.and_then(Verification::get_round) {
+            self.round_waits.remove(&(round, id));
+        }
+        (follower.verification, follower.is_verified) = (verification, false);
+        self.due_ids.push_back(id);
+        if let Some(round) = verification.and_then(Verification::get_round) {
+            self.round_waits.insert((round, id));
+        } else if verification == Some(Verification::Pulling) {
+            self.pulled_ids.push_back(id);
+        }
+    }
+
+    /// Restores the entries of connected workers that were declared absent. Removes an entry that
+    /// has only a name once a directory with an id has joined under that name.
+    fn update_roster(&self, storage: &mut LogStorage) {
+        let mut replaced_ids = BTreeSet::new();
+        for follower in self.followers.values() {
+            follower.update_roster(storage);
+            let name_id = WorkerId::from_name(&follower.name);
+            let entry = storage.get_state().roster.get(&name_id);
+            if follower.get_worker_id().is_some() && entry.is_some_and(RosterEntry::is_member) {
+                replaced_ids.insert(name_id);
+            }
+        }
+        for id in self.followers.values().filter_map(Follower::get_worker_id) {
+            replaced_ids.remove(&id);
+        }
+        replaced_ids
+            .into_iter()
+            .for_each(|id| storage.remove_from_roster(id));
+    }
+}
+
+fn adopt_released_roster(generations: Vec<(Arc<str>, u32)>, replica: &mut Replica) {
+    if !generations.is_empty() {
+        let entries = (generations.into_iter()).map(|(name, generation)| {
+            (
+                WorkerId::from_name(&name),
+                RosterEntry::new(name, generation),
+            )
+        });
+        replica.storage.merge_state(&ClusterState {
+            roster: entries.collect(),
+            ..ClusterState::default()
+        });
+    }
+}

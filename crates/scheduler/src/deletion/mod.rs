@@ -1,0 +1,196 @@
+//! The durable log of deletions, and the roster of the workers that must confirm them.
+//!
+//! It shares nothing with planning, which goes on whatever the state of the log.
+
+mod directory;
+mod followers;
+mod operator;
+mod replica;
+mod requests;
+mod storage;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::{
+    DeletionMessage, DeletionReply, DeletionRequest, LogVersion, Message, NetworkCommand,
+    NetworkEvent, NodeId, Role, Timestamp,
+};
+use kvfleet_store::{LogWrite, SavedLog};
+
+pub use directory::{LogDirectory, merge_log_directories};
+use followers::Followers;
+pub use operator::{DeletionStatus, DeletionTotals, RosterState};
+use replica::Replica;
+use requests::Requests;
+use storage::LogStorage;
+pub use storage::SchedulerMetadata;
+
+/// The status lists a connected worker as unconfirmed only for deletions that are this old.
+const STATUS_DELAY: Duration = Duration::from_secs(1);
+
+/// What a scheduler with a data directory starts with.
+pub struct DurableLog {
+    /// As in the scheduler's [`kvfleet_protocol::NodeInfo`].
+    pub name: String,
+    pub incarnation: u64,
+    pub saved: SavedLog<SchedulerMetadata>,
+}
+
+pub struct DeletionService {
+    issuer: u64,
+    replica: Replica,
+    followers: Followers,
+    requests: Requests,
+    /// The accepted records at the last two multiples of [`STATUS_DELAY`], the older first.
+    recent_versions: [LogVersion; 2],
+    next_status_at: Timestamp,
+    outputs: VecDeque<NetworkCommand>,
+}
+
+impl DeletionService {
+    /// `issuer` must differ from that of every other process, past or present. Without `durable`,
+    /// the service accepts no deletion, and only relays those that workers bring.
+    pub fn new(config: &Config, issuer: u64, now: Timestamp, durable: Option<DurableLog>) -> Self {
+        let create_storage = |saved| LogStorage::new(now, config.pool.max_idle_age, saved);
+        let replica = match durable {
+            Some(log) => Replica::new(
+                create_storage(log.saved),
+                log.name.into(),
+                log.incarnation,
+                true,
+            ),
+            None => Replica::new(create_storage(SavedLog::default()), "".into(), 0, false),
+        };
+        Self {
+            issuer,
+            recent_versions: [(); 2].map(|()| replica.storage.get_accepted_version().clone()),
+            replica,
+            followers: Followers::default(),
+            requests: Requests::default(),
+            next_status_at: now,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Sets the length of the configured list of schedulers. The driver dials each, this one too.
+    pub fn set_scheduler_count(&mut self, scheduler_count: usize) {
+        self.replica.set_listed_count(scheduler_count);
+    }
+
+    /// Returns the next write to the disk, unless one waits for [`Self::finish_write`].
+    #[inline]
+    pub fn poll_write(&mut self) -> Option<LogWrite<SchedulerMetadata>> {
+        self.replica.poll_write()
+    }
+
+    /// The last write is durable.
+    pub fn finish_write(&mut self, now: Timestamp) {
+        self.replica.finish_write();
+        self.advance(now);
+    }
+
+    #[inline]
+    pub(crate) fn poll_command(&mut self) -> Option<NetworkCommand> {
+        self.outputs.pop_front()
+    }
+
+    #[inline]
+    pub(crate) fn handle_event(&mut self, now: Timestamp, event: &NetworkEvent) {
+        match event {
+            NetworkEvent::Connected {
+                peer,
+                scheduler_rank,
+            } => match peer.role {
+                Role::Scheduler => self.replica.add_peer(peer, scheduler_rank.is_some()),
+                _ => self.followers.add_follower(peer),
+            },
+            NetworkEvent::Disconnected(peer) => {
+                self.replica.remove_peer(*peer);
+                self.requests.remove_gateway(*peer);
+                (self.followers).remove_follower(*peer, &mut self.replica.storage);
+            }
+            NetworkEvent::Received(sender, Message::Deletion(message)) => {
+                self.handle_message(now, *sender, message);
+            }
+            _ => return,
+        }
+        self.advance(now);
+    }
+
+    pub(crate) fn handle_tick(&mut self, now: Timestamp) {
+        if now >= self.next_status_at {
+            self.next_status_at = now + STATUS_DELAY;
+            self.recent_versions.swap(0, 1);
+            self.recent_versions[1].clone_from(self.replica.storage.get_accepted_version());
+        }
+        self.replica.storage.truncate_log(now);
+        self.replica.handle_tick();
+        self.followers.handle_tick(&mut self.replica);
+        self.advance(now);
+        (self.requests).answer_deletions(now, &self.replica, &self.followers, &mut self.outputs);
+    }
+
+    fn handle_message(&mut self, now: Timestamp, sender: NodeId, message: &DeletionMessage) {
+        let replica = &mut self.replica;
+        match message {
+            DeletionMessage::State(state) => {
+                let workers = state.worker.iter();
+                for &(scope, block_count) in workers.flat_map(|worker| &worker.erased_block_counts)
+                {
+                    self.requests.count_erased_blocks(scope, block_count);
+                }
+                (self.followers).handle_state(sender, state, replica, &mut self.outputs);
+            }
+            DeletionMessage::Records(batch) => {
+                self.followers.handle_records(sender, batch, replica)
+            }
+            DeletionMessage::Sync(sync) => replica.handle_sync(sender, sync),
+            &DeletionMessage::Request(id, request) => self.handle_request(now, sender, id, request),
+            DeletionMessage::Pull(_) | DeletionMessage::Reply(..) => {}
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        now: Timestamp,
+        gateway: NodeId,
+        id: u64,
+        request: DeletionRequest,
+    ) {
+        if let Some(cause) = self.describe_obstacle() {
+            let reply = DeletionMessage::Reply(id, DeletionReply::Unavailable(cause));
+            return self.outputs.push_back(reply.into_command(gateway));
+        }
+        if let DeletionRequest::Delete(scope) = request {
+            self.replica.storage.append_record(self.issuer, scope);
+        }
+        (self.requests).open_request(now, (gateway, id), request, &mut self.replica);
+    }
+
+    /// Returns why this scheduler accepts no deletion, if it accepts none.
+    fn describe_obstacle(&self) -> Option<String> {
+        self.replica.describe_obstacle().or_else(|| {
+            let mut followers = self.followers.iter();
+            let (_, follower) = followers.find(|(_, follower)| follower.is_previous_release())?;
+            Some(format!("{} still runs the previous release", follower.name))
+        })
+    }
+
+    fn advance(&mut self, now: Timestamp) {
+        let (replica, outputs) = (&mut self.replica, &mut self.outputs);
+        // A scheduler that is started alone, to be added to a cluster, must not bring a log.
+        if self.followers.iter().next().is_some() {
+            replica.create_cluster(self.issuer);
+        }
+        // A verification has two rounds, and either can be complete as soon as it starts.
+        for _ in 0..2 {
+            replica.advance_rounds();
+            self.followers.advance_verifications(now, replica, outputs);
+        }
+        replica.send_syncs(outputs);
+        self.followers.send_batches(now, &replica.storage, outputs);
+        self.requests.answer_probes(now, replica, outputs);
+    }
+}

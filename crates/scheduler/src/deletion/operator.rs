@@ -1,0 +1,183 @@
+//! What an operator sees of the log, and declares about the nodes.
+
+use std::collections::BTreeSet;
+
+use kvfleet_protocol::{NodeId, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::DeletionService;
+use super::followers::Follower;
+use super::requests::check_roster;
+
+/// Whether a worker must confirm deletions, as one scheduler sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RosterState {
+    Unknown,
+    Connected,
+    /// It is connected, but cannot open its data directory.
+    Unusable,
+    Absent,
+    /// It is decommissioned, but a majority of the schedulers has not saved that yet.
+    Saving,
+    Decommissioned,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DeletionStatus {
+    /// Why this scheduler accepts no deletion.
+    pub obstacle: Option<String>,
+    /// The schedulers that keep the log.
+    pub members: Vec<String>,
+    /// The members that are not connected to this one.
+    pub missing_members: Vec<String>,
+    /// The workers that may hold blocks.
+    pub roster: Vec<String>,
+    /// Those of them that have not confirmed every accepted deletion.
+    pub unconfirmed_workers: Vec<String>,
+    pub is_roster_unconfirmed: bool,
+    #[serde(flatten)]
+    pub totals: DeletionTotals,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DeletionTotals {
+    /// Since the log was created.
+    pub accepted_count: u64,
+    /// The deletions that the worker which is furthest behind has not confirmed.
+    pub pending_count: u64,
+    /// The deletions that are not truncated.
+    pub retained_count: u64,
+    /// The connected workers that do not use their disks yet.
+    pub unverified_worker_count: u64,
+}
+
+impl DeletionService {
+    pub fn get_status(&self) -> DeletionStatus {
+        let storage = &self.replica.storage;
+        let (state, older_version) = (storage.get_state(), &self.recent_versions[0]);
+        let accepted_count = storage.get_accepted_version().count_records();
+        let confirmations = check_roster(older_version, accepted_count, storage, &self.followers);
+        let followers = || self.followers.iter().map(|(_, follower)| follower);
+        let workers = || followers().filter_map(Follower::get_worker_state);
+        let absent_counts =
+            (self.list_absent_members().into_iter()).map(|id| state.roster[&id].confirmed_count);
+        let confirmed_counts = (workers().filter(|worker| !worker.is_decommissioned))
+            .filter(|worker| !worker.confirmed_version.includes(older_version))
+            .map(|worker| worker.confirmed_version.count_records())
+            .chain(absent_counts);
+        let member_names = state.memberships.iter().flat_map(|entry| &entry.names);
+        let entries = state.roster.values().filter(|entry| entry.is_member());
+        let mut roster = Vec::from_iter(entries.map(|entry| entry.name.to_string()));
+        roster.sort_unstable();
+        DeletionStatus {
+            obstacle: self.describe_obstacle(),
+            members: Vec::from_iter(BTreeSet::from_iter(member_names.map(ToString::to_string))),
+            missing_members: self.replica.list_missing_members(0),
+            roster,
+            unconfirmed_workers: confirmations.unconfirmed_workers,
+            is_roster_unconfirmed: confirmations.is_roster_unconfirmed,
+            totals: DeletionTotals {
+                accepted_count,
+                pending_count: accepted_count
+                    .saturating_sub(confirmed_counts.min().unwrap_or(u64::MAX)),
+                retained_count: storage.get_log().count_retained_records(),
+                unverified_worker_count: workers()
+                    .filter(|worker| worker.verified_generation.is_none())
+                    .count() as u64,
+            },
+        }
+    }
+
+    /// Returns the names that are only those of decommissioned workers.
+    pub fn list_decommissioned_names(&self) -> BTreeSet<&str> {
+        let entries = || self.replica.storage.get_state().roster.values();
+        let removed = entries().filter(|entry| !entry.is_member());
+        let mut names = BTreeSet::from_iter(removed.map(|entry| &*entry.name));
+        for entry in entries().filter(|entry| entry.is_member()) {
+            names.remove(&*entry.name);
+        }
+        names
+    }
+
+    /// A name has several directories after a disk was replaced. The state is that of the connected
+    /// one, or else of an absent one. A caller repeats this while it is `Saving`.
+    pub fn poll_roster_state(&mut self, worker_name: &str) -> RosterState {
+        let roster = &self.replica.storage.get_state().roster;
+        let is_member = (roster.values())
+            .filter(|entry| &*entry.name == worker_name)
+            .map(|entry| entry.is_member())
+            .max();
+        match self.find_worker(worker_name) {
+            Some((_, worker)) if worker.has_unusable_directory() => return RosterState::Unusable,
+            Some((_, worker)) if !worker.is_decommissioned() => return RosterState::Connected,
+            Some((id, worker)) => {
+                let entry = worker.get_worker_id().and_then(|id| roster.get(&id));
+                if entry.is_some_and(|entry| entry.is_member()) {
+                    self.followers.repeat_verification(id, &mut self.replica);
+                    return RosterState::Saving;
+                }
+            }
+            None if is_member == Some(true) => return RosterState::Absent,
+            None if is_member.is_none() => return RosterState::Unknown,
+            None => {}
+        }
+        match self.replica.poll_state_saved() {
+            true => RosterState::Decommissioned,
+            false => RosterState::Saving,
+        }
+    }
+
+    pub fn find_connected_worker(&self, worker_name: &str) -> Option<NodeId> {
+        let (id, worker) = self.find_worker(worker_name)?;
+        (!worker.has_unusable_directory()).then_some(id)
+    }
+
+    /// Stops deletions from waiting for the absent directories of this name. If one returns, it
+    /// joins the roster again. Returns `Absent` if there were any, and a caller repeats this while
+    /// it returns `Saving`.
+    pub fn forget_worker(&mut self, worker_name: &str) -> RosterState {
+        let mut ids = self.list_absent_members();
+        let storage = &mut self.replica.storage;
+        ids.retain(|id| &*storage.get_state().roster[id].name == worker_name);
+        ids.iter().for_each(|&id| storage.remove_from_roster(id));
+        if !ids.is_empty() {
+            RosterState::Absent
+        } else if self.replica.poll_state_saved() {
+            self.poll_roster_state(worker_name)
+        } else {
+            RosterState::Saving
+        }
+    }
+
+    /// Declares that the roster has every worker with blocks, and the configured list every
+    /// scheduler with a log. A caller repeats this until it returns true, when a majority has saved it.
+    pub fn confirm_roster(&mut self) -> bool {
+        if self.replica.describe_obstacle().is_some() {
+            self.replica.force_membership();
+            return false;
+        }
+        let storage = &mut self.replica.storage;
+        for loss in Vec::from_iter(storage.get_state().losses.keys().copied()) {
+            storage.record_loss(loss, true);
+        }
+        self.replica.poll_state_saved()
+    }
+
+    fn find_worker(&self, name: &str) -> Option<(NodeId, &Follower)> {
+        (self.followers.iter())
+            .find(|(_, follower)| follower.get_worker_id().is_some() && &*follower.name == name)
+    }
+
+    fn list_absent_members(&self) -> BTreeSet<WorkerId> {
+        let entries = self.replica.storage.get_state().roster.iter();
+        let members = entries.filter_map(|(&id, entry)| entry.is_member().then_some(id));
+        let mut ids = BTreeSet::from_iter(members);
+        for id in (self.followers.iter()).filter_map(|(_, follower)| follower.get_worker_id()) {
+            ids.remove(&id);
+        }
+        ids
+    }
+}

@@ -1,0 +1,410 @@
+//! Replicates the log among the schedulers, without a leader. journal/deletion-log.md has the proof.
+//!
+//! A peer answers a *round* once it has saved all that this scheduler had at the round's start, and
+//! has sent all that it has itself. So a round that a vouched majority has answered both writes this
+//! log to a majority and reads everything that was accepted before it began.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use kvfleet_protocol::{
+    ClusterState, DeletionMessage, LogBatch, LogBounds, LogMembership, LogVersion, NetworkCommand,
+    NodeId, NodeInfo, ReplicaProgress, ReplicaSync, SchedulerNames,
+};
+use kvfleet_store::LogWrite;
+
+use super::storage::{LogStorage, SchedulerMetadata};
+
+/// The rounds of one scheduler, on their way through this one's disk.
+#[derive(Clone, Copy, Default)]
+struct RoundProgress {
+    requested: u64,
+    saving: u64,
+    saved: u64,
+}
+
+/// One connection to another scheduler. Two that list each other have two.
+#[derive(Default)]
+struct Peer {
+    name: Arc<str>,
+    /// The records that the peer has or has been sent. `None` before its first message.
+    bounds: Option<LogBounds>,
+    progress: ReplicaProgress,
+    rounds: RoundProgress,
+    sent_revision: u64,
+    sent_progress: Option<ReplicaProgress>,
+    /// It has been sent a full batch in this tick.
+    is_throttled: bool,
+}
+
+pub(super) struct Replica {
+    pub storage: LogStorage,
+    name: Arc<str>,
+    incarnation: u64,
+    /// Without a disk there are no peers, and every round is complete at once.
+    has_disk: bool,
+    peers: BTreeMap<NodeId, Peer>,
+    /// The connected schedulers of the configured list, this one included.
+    listed_peers: BTreeMap<NodeId, Arc<str>>,
+    listed_count: usize,
+    is_vouched: bool,
+    is_writing: bool,
+    is_round_requested: bool,
+    rounds: RoundProgress,
+    /// The log at the start of the latest round.
+    round_version: LogVersion,
+    completed_round: u64,
+    /// The rounds that have started and completed under the present memberships.
+    stable_round_count: u32,
+    /// A revision of the state, and a round that writes it.
+    state_round: (u64, u64),
+}
+
+impl Replica {
+    pub fn new(storage: LogStorage, name: Arc<str>, incarnation: u64, has_disk: bool) -> Self {
+        Self {
+            storage,
+            name,
+            incarnation,
+            has_disk,
+            peers: BTreeMap::new(),
+            listed_peers: BTreeMap::new(),
+            listed_count: 0,
+            is_vouched: false,
+            is_writing: false,
+            is_round_requested: true,
+            rounds: RoundProgress::default(),
+            round_version: LogVersion::default(),
+            completed_round: 0,
+            stable_round_count: 0,
+            state_round: (0, 0),
+        }
+    }
+
+    pub fn has_disk(&self) -> bool {
+        self.has_disk
+    }
+
+    pub fn set_listed_count(&mut self, listed_count: usize) {
+        self.listed_count = listed_count;
+    }
+
+    pub fn add_peer(&mut self, info: &NodeInfo, is_listed: bool) {
+        let name: Arc<str> = info.name.as_str().into();
+        let is_self = name == self.name && info.incarnation == self.incarnation;
+        // A namesake's answers would count as this scheduler's.
+        if !self.has_disk || (name == self.name && !is_self) {
+            return;
+        }
+        if is_listed {
+            self.listed_peers.insert(info.id, name.clone());
+        }
+        if !is_self {
+            let peer = Peer {
+                name,
+                ..Peer::default()
+            };
+            self.peers.insert(info.id, peer);
+            // The answers so far may include one of this peer's last process, whose disk is gone.
+            self.restart_round();
+        }
+    }
+
+    pub fn remove_peer(&mut self, id: NodeId) {
+        self.peers.remove(&id);
+        self.listed_peers.remove(&id);
+    }
+
+    pub fn handle_sync(&mut self, sender: NodeId, sync: &ReplicaSync) {
+        let Some(peer) = self.peers.get_mut(&sender) else {
+            return;
+        };
+        peer.bounds.get_or_insert_default().merge(&sync.bounds);
+        self.storage.merge_segments(&sync.segments);
+        if let Some(progress) = &sync.progress {
+            (peer.progress, peer.rounds.requested) = (progress.clone(), progress.round);
+            self.storage.accept_records(&progress.accepted_version);
+        }
+        self.merge_state(&sync.state);
+    }
+
+    /// Returns the number of a round that starts after this call.
+    pub fn request_round(&mut self) -> u64 {
+        self.is_round_requested = true;
+        self.rounds.requested + 1
+    }
+
+    pub fn is_complete(&self, round: u64) -> bool {
+        self.completed_round >= round
+    }
+
+    /// Returns whether a majority has saved the present state, and starts to save it otherwise.
+    pub fn poll_state_saved(&mut self) -> bool {
+        if self.state_round.0 != self.storage.get_revision() {
+            self.state_round = (self.storage.get_revision(), self.request_round());
+        }
+        self.is_complete(self.state_round.1)
+    }
+
+    /// Returns the members that have not answered `round`. With 0, those that are not connected.
+    pub fn list_missing_members(&self, round: u64) -> Vec<String> {
+        let memberships = self.storage.get_state().memberships.iter();
+        let names = SchedulerNames::from_iter(memberships.flat_map(|entry| entry.names.clone()));
+        let missing = (names.iter()).filter(|name| self.find_answer(name, round).is_none());
+        missing.map(ToString::to_string).collect()
+    }
+
+    /// Returns why no round can complete, if none can.
+    pub fn describe_obstacle(&self) -> Option<String> {
+        if !self.has_disk {
+            return Some("a scheduler runs without --data-dir".to_owned());
+        }
+        if self.is_vouched && self.has_majorities(0) {
+            return None;
+        }
+        let missing_names = self.list_missing_members(1).join(", ");
+        Some(match (missing_names.is_empty(), self.is_vouched) {
+            (false, true) => {
+                format!("too few schedulers are ready; no answer from {missing_names}")
+            }
+            (false, false) => {
+                format!("a restarted scheduler waits for the logs of {missing_names}")
+            }
+            (true, _) => "the schedulers have not exchanged their logs; all must run, each with \
+                          --data-dir, a name of its own and the same list of schedulers"
+                .to_owned(),
+        })
+    }
+
+    /// Makes the listed schedulers the members without a majority of the old ones, whose disks an
+    /// operator has declared lost. Does nothing until all listed ones have sent their logs.
+    pub fn force_membership(&mut self) {
+        let Some(names) = self.find_agreed_names() else {
+            return;
+        };
+        let state = self.storage.get_state();
+        if state.memberships.iter().any(|entry| entry.names != names) {
+            self.merge_memberships([state.create_membership(names)]);
+        }
+    }
+
+    /// Creates the log if no listed scheduler has one. Only the first by name does, so that they
+    /// do not create several.
+    pub fn create_cluster(&mut self, origin: u64) {
+        if self.storage.get_state().origins.is_empty()
+            && let Some(names) = self.find_agreed_names()
+            && names.first() == Some(&self.name)
+        {
+            tracing::info!(?names, "creating the deletion log");
+            self.merge_state(&ClusterState {
+                origins: [origin].into(),
+                memberships: [self.storage.get_state().create_membership(names)].into(),
+                ..ClusterState::default()
+            });
+        }
+    }
+
+    pub fn poll_write(&mut self) -> Option<LogWrite<SchedulerMetadata>> {
+        if self.is_writing || !self.has_disk || !self.storage.is_dirty() {
+            return None;
+        }
+        self.is_writing = true;
+        self.update_rounds(|rounds| rounds.saving = rounds.requested);
+        Some(self.storage.take_write())
+    }
+
+    pub fn finish_write(&mut self) {
+        self.is_writing = false;
+        self.update_rounds(|rounds| rounds.saved = rounds.saving);
+    }
+
+    pub fn handle_tick(&mut self) {
+        (self.peers.values_mut()).for_each(|peer| peer.is_throttled = false);
+        self.change_membership();
+        // The issuer of a record may have failed before it could accept it.
+        if self.storage.get_accepted_version() != self.storage.get_log().get_version() {
+            self.request_round();
+        }
+    }
+
+    /// Starts and completes rounds.
+    pub fn advance_rounds(&mut self) {
+        loop {
+            if self.is_round_requested && self.is_complete(self.rounds.requested) {
+                self.start_round();
+            }
+            if !self.is_writing && !self.storage.is_dirty() {
+                self.update_rounds(|rounds| rounds.saved = rounds.requested);
+            }
+            if !self.complete_round() {
+                break;
+            }
+        }
+    }
+
+    fn update_rounds(&mut self, update: impl Fn(&mut RoundProgress)) {
+        let peer_rounds = self.peers.values_mut().map(|peer| &mut peer.rounds);
+        peer_rounds.chain([&mut self.rounds]).for_each(update);
+    }
+
+    fn start_round(&mut self) {
+        self.is_round_requested = false;
+        self.rounds.requested += 1;
+        self.round_version = self.storage.get_log().get_version().clone();
+    }
+
+    /// Discards the answers to the open round, if there is one.
+    fn restart_round(&mut self) {
+        if !self.is_complete(self.rounds.requested) {
+            self.start_round();
+        }
+    }
+
+    fn complete_round(&mut self) -> bool {
+        let round = self.rounds.requested;
+        if self.is_complete(round) {
+            return false;
+        }
+        self.is_vouched = self.is_vouched || self.can_vouch(round);
+        if self.has_disk && !(self.is_vouched && self.has_majorities(round)) {
+            return false;
+        }
+        self.completed_round = round;
+        self.stable_round_count = self.stable_round_count.saturating_add(1);
+        self.storage.accept_records(&self.round_version);
+        true
+    }
+
+    /// Returns whether the scheduler is vouched, if it has answered `round`.
+    fn find_answer(&self, name: &str, round: u64) -> Option<bool> {
+        if name == &*self.name {
+            return (self.rounds.saved >= round).then_some(self.is_vouched);
+        }
+        (self.peers.values())
+            .filter(|peer| &*peer.name == name && peer.progress.answered_round >= round)
+            .map(|peer| peer.progress.is_vouched)
+            .max()
+    }
+
+    fn have_all_answered(&self, names: &SchedulerNames, round: u64) -> bool {
+        (names.iter()).all(|name| self.find_answer(name, round).is_some())
+    }
+
+    fn has_majority(&self, names: &SchedulerNames, round: u64) -> bool {
+        let vouched = (names.iter()).filter(|name| self.find_answer(name, round) == Some(true));
+        2 * vouched.count() > names.len()
+    }
+
+    fn has_majorities(&self, round: u64) -> bool {
+        let mut memberships = self.storage.get_state().memberships.iter();
+        memberships.all(|membership| self.has_majority(&membership.names, round))
+    }
+
+    /// This scheduler's disk may be old, so only all members together are sure to have what it has
+    /// once saved. The membership on that disk may be old too, which the listed schedulers reveal.
+    fn can_vouch(&self, round: u64) -> bool {
+        let memberships = &self.storage.get_state().memberships;
+        !memberships.is_empty()
+            && (self.find_listed_names()).is_some_and(|names| self.have_all_answered(&names, round))
+            && memberships.iter().all(|LogMembership { names, .. }| {
+                !names.contains(&self.name) && self.has_majority(names, round)
+                    || self.have_all_answered(names, round)
+            })
+    }
+
+    fn find_listed_names(&self) -> Option<SchedulerNames> {
+        let names: SchedulerNames = self.listed_peers.values().cloned().collect();
+        (!names.is_empty() && names.len() == self.listed_count).then_some(names)
+    }
+
+    /// Returns the listed schedulers if they include this one, all have that list, and all have
+    /// sent their logs.
+    fn find_agreed_names(&self) -> Option<SchedulerNames> {
+        let names = self.find_listed_names()?;
+        let mut peers = (self.listed_peers.keys()).filter_map(|id| self.peers.get(id));
+        // A vouched scheduler's rounds follow each other faster than its slowest peer answers.
+        let round = if self.is_vouched {
+            1
+        } else {
+            self.rounds.requested
+        };
+        let is_agreed = names.contains(&self.name)
+            && peers.all(|peer| peer.progress.listed_names.as_ref() == Some(&names))
+            && self.have_all_answered(&names, round);
+        is_agreed.then_some(names)
+    }
+
+    /// A change takes two rounds. The first tells the old majority and reads its records, and the
+    /// second writes those to the new majority.
+    fn change_membership(&mut self) {
+        let state = self.storage.get_state();
+        let Some(last) = state.memberships.last().filter(|_| self.is_vouched) else {
+            return;
+        };
+        if let Some(names) = self
+            .find_agreed_names()
+            .filter(|names| *names != last.names)
+        {
+            tracing::info!(?names, "changing the members of the deletion log");
+            let mut memberships = state.memberships.clone();
+            memberships.insert(state.create_membership(names));
+            self.merge_memberships(memberships);
+        } else if state.memberships.len() > 1 {
+            if self.stable_round_count >= 2 {
+                self.merge_memberships([last.clone()]);
+            }
+            self.request_round();
+        }
+    }
+
+    fn merge_memberships(&mut self, memberships: impl IntoIterator<Item = LogMembership>) {
+        self.merge_state(&ClusterState {
+            memberships: memberships.into_iter().collect(),
+            ..ClusterState::default()
+        });
+    }
+
+    fn merge_state(&mut self, change: &ClusterState) {
+        let previous = self.storage.get_state().memberships.clone();
+        self.storage.merge_state(change);
+        if previous != self.storage.get_state().memberships {
+            self.stable_round_count = 0;
+            self.start_round();
+        }
+    }
+
+    /// Sends each peer what is new.
+    pub fn send_syncs(&mut self, outputs: &mut VecDeque<NetworkCommand>) {
+        let (listed_names, storage) = (self.find_listed_names(), &self.storage);
+        let log = storage.get_log();
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.is_throttled) {
+            let (mut segments, mut progress) = (Vec::new(), None);
+            if let Some(bounds) = &mut peer.bounds {
+                segments = log.list_segments(bounds, log.get_version(), LogBatch::MAX_RECORDS);
+                bounds.advance(&segments);
+                peer.is_throttled = !bounds.end.includes(log.get_version());
+                progress = (!peer.is_throttled).then(|| ReplicaProgress {
+                    round: self.rounds.requested,
+                    answered_round: peer.rounds.saved,
+                    is_vouched: self.is_vouched,
+                    accepted_version: storage.get_accepted_version().clone(),
+                    listed_names: listed_names.clone(),
+                });
+            }
+            let revision = std::mem::replace(&mut peer.sent_revision, storage.get_revision());
+            if revision != peer.sent_revision
+                || !segments.is_empty()
+                || progress != peer.sent_progress
+            {
+                peer.sent_progress.clone_from(&progress);
+                let sync = ReplicaSync {
+                    state: storage.get_state_change(revision),
+                    bounds: log.get_bounds().clone(),
+                    segments,
+                    progress,
+                };
+                outputs.push_back(DeletionMessage::Sync(sync).into_command(id));
+            }
+        }
+    }
+}

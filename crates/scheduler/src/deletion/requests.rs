@@ -1,0 +1,182 @@
+//! The gateways' deletions, from their arrival to their confirmations.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    CONFIRMATION_TIMEOUT, CacheScope, Confirmations, DeletionMessage, DeletionReply,
+    DeletionRequest, LogVersion, NetworkCommand, NodeId, Timestamp,
+};
+
+use super::followers::Followers;
+use super::replica::Replica;
+use super::storage::LogStorage;
+
+/// The longest wait for other gateways and for schedulers beyond the majority. They have nothing to
+/// erase, so one that takes longer is paused or cut off.
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+
+struct OpenRequest {
+    gateway: NodeId,
+    id: u64,
+    request: DeletionRequest,
+    received_at: Timestamp,
+    round: u64,
+    /// The log up to and including the request's record.
+    version: LogVersion,
+    erased_block_count: u64,
+}
+
+/// Later requests have later rounds, versions and timeouts, so each queue ends in order.
+#[derive(Default)]
+pub(super) struct Requests {
+    probes: VecDeque<OpenRequest>,
+    deletions: VecDeque<OpenRequest>,
+}
+
+impl Requests {
+    pub fn open_request(
+        &mut self,
+        now: Timestamp,
+        (gateway, id): (NodeId, u64),
+        request: DeletionRequest,
+        replica: &mut Replica,
+    ) {
+        let queue = match request {
+            DeletionRequest::Probe => &mut self.probes,
+            _ => &mut self.deletions,
+        };
+        queue.push_back(OpenRequest {
+            gateway,
+            id,
+            request,
+            received_at: now,
+            round: replica.request_round(),
+            version: replica.storage.get_log().get_version().clone(),
+            erased_block_count: 0,
+        });
+    }
+
+    /// The gateway's next process would take a reply for one to a request of its own.
+    pub fn remove_gateway(&mut self, gateway: NodeId) {
+        for queue in [&mut self.probes, &mut self.deletions] {
+            queue.retain(|open| open.gateway != gateway);
+        }
+    }
+
+    pub fn count_erased_blocks(&mut self, scope: CacheScope, block_count: u64) {
+        let mut deletions = self.deletions.iter_mut();
+        if let Some(open) = deletions.find(|open| open.request == DeletionRequest::Delete(scope)) {
+            open.erased_block_count = open.erased_block_count.saturating_add(block_count);
+        }
+    }
+
+    pub fn answer_probes(
+        &mut self,
+        now: Timestamp,
+        replica: &Replica,
+        outputs: &mut VecDeque<NetworkCommand>,
+    ) {
+        while let Some(open) = (self.probes).pop_front_if(|open| {
+            replica.is_complete(open.round) || now >= open.received_at + PEER_TIMEOUT
+        }) {
+            outputs.push_back(open.create_reply(replica, || DeletionReply::Ready));
+        }
+    }
+
+    pub fn answer_deletions(
+        &mut self,
+        now: Timestamp,
+        replica: &Replica,
+        followers: &Followers,
+        outputs: &mut VecDeque<NetworkCommand>,
+    ) {
+        while let Some(open) =
+            (self.deletions).pop_front_if(|open| open.is_decided(now, replica, followers))
+        {
+            let required_count = match open.request {
+                DeletionRequest::GetStatus => open.version.count_records(),
+                _ => u64::MAX,
+            };
+            outputs.push_back(open.create_reply(replica, || {
+                DeletionReply::Accepted(Confirmations {
+                    unconfirmed_schedulers: replica.list_missing_members(open.round),
+                    erased_block_count: open.erased_block_count,
+                    ..check_roster(&open.version, required_count, &replica.storage, followers)
+                })
+            }));
+        }
+    }
+}
+
+impl OpenRequest {
+    /// Returns whether no connected node is still expected to confirm.
+    fn is_decided(&self, now: Timestamp, replica: &Replica, followers: &Followers) -> bool {
+        let wait = now - self.received_at;
+        let cluster = replica.storage.get_state().get_cluster_id();
+        let has_peer_answers =
+            || replica.list_missing_members(self.round) == replica.list_missing_members(0);
+        wait >= CONFIRMATION_TIMEOUT
+            || replica.is_complete(self.round)
+                && (wait >= PEER_TIMEOUT || has_peer_answers())
+                && followers.iter().all(|(id, follower)| {
+                    let is_awaited = match follower.get_worker_id() {
+                        Some(_) => {
+                            !follower.is_decommissioned() && !follower.has_unusable_directory()
+                        }
+                        None => id == self.gateway || wait < PEER_TIMEOUT,
+                    };
+                    let confirmed = follower.get_confirmed_version(cluster);
+                    !is_awaited || confirmed.is_some_and(|version| version.includes(&self.version))
+                })
+    }
+
+    /// Calls `create_success` if a majority has answered the request's round.
+    fn create_reply(
+        &self,
+        replica: &Replica,
+        create_success: impl FnOnce() -> DeletionReply,
+    ) -> NetworkCommand {
+        let reply = match replica.is_complete(self.round) {
+            true => create_success(),
+            false => DeletionReply::Unavailable("too few schedulers have answered".to_owned()),
+        };
+        DeletionMessage::Reply(self.id, reply).into_command(self.gateway)
+    }
+}
+
+/// Returns which workers have confirmed `version`. An absent one has if it had confirmed
+/// `required_count` records when it left.
+pub(super) fn check_roster(
+    version: &LogVersion,
+    required_count: u64,
+    storage: &LogStorage,
+    followers: &Followers,
+) -> Confirmations {
+    let (state, record_count) = (storage.get_state(), version.count_records());
+    let mut confirmations = Confirmations {
+        is_roster_unconfirmed: state.is_roster_unconfirmed(),
+        ..Confirmations::default()
+    };
+    let mut add_worker = |name: &str, is_confirmed| match is_confirmed {
+        true => confirmations.confirmed_worker_count += 1,
+        false => confirmations.unconfirmed_workers.push(name.to_owned()),
+    };
+    let members = state.roster.iter().filter(|(_, entry)| entry.is_member());
+    let (mut absent_members, cluster) = (BTreeMap::from_iter(members), state.get_cluster_id());
+    for (_, follower) in followers.iter() {
+        if let Some(id) = follower.get_worker_id() {
+            absent_members.remove(&id);
+            if !follower.is_decommissioned() {
+                let confirmed = follower.get_confirmed_version(cluster);
+                let is_confirmed = confirmed.map_or(record_count == 0, |own| own.includes(version));
+                add_worker(&follower.name, is_confirmed);
+            }
+        }
+    }
+    for entry in absent_members.values() {
+        add_worker(&entry.name, entry.confirmed_count >= required_count);
+    }
+    confirmations.unconfirmed_workers.sort_unstable();
+    confirmations
+}

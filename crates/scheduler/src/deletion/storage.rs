@@ -1,0 +1,194 @@
+//! A scheduler's copy of the log, and what of it is on its disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    CacheScope, ClusterState, DeletionLog, LogBounds, LogSegment, LogVersion, RosterEntry,
+    Timestamp, WorkerId,
+};
+use kvfleet_store::{LogMetadata, LogWrite, SavedLog};
+use serde::{Deserialize, Serialize};
+
+/// A record outlives the retention time by at most one in this many parts of it.
+const CHECKPOINT_COUNT: u32 = 16;
+/// Spreads a truncation over ticks, so that it delays no decision here or on a follower.
+const MAX_TRUNCATED_RECORDS_PER_TICK: u64 = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SchedulerMetadata {
+    pub(super) state: ClusterState,
+    accepted_version: LogVersion,
+    /// `None` in a write that leaves them as they are.
+    checkpoints: Option<VecDeque<LogVersion>>,
+}
+
+impl LogMetadata for SchedulerMetadata {
+    fn apply_change(&mut self, change: &Self) -> bool {
+        self.state.merge(&change.state);
+        self.accepted_version.merge(&change.accepted_version);
+        if change.checkpoints.is_some() {
+            self.checkpoints.clone_from(&change.checkpoints);
+        }
+        true
+    }
+}
+
+pub(super) struct LogStorage {
+    log: DeletionLog,
+    state: ClusterState,
+    /// The records that a majority has saved. Followers receive no others.
+    accepted_version: LogVersion,
+    /// Counts the changes of `state`.
+    revision: u64,
+    /// The revision that last changed each roster entry.
+    entry_revisions: BTreeMap<WorkerId, u64>,
+    /// Values of `accepted_version` at equal intervals of running time, the oldest first.
+    checkpoints: VecDeque<LogVersion>,
+    checkpoint_interval: Duration,
+    next_checkpoint_at: Timestamp,
+    written_bounds: LogBounds,
+    written_revision: u64,
+    has_new_checkpoint: bool,
+    is_dirty: bool,
+}
+
+impl LogStorage {
+    pub fn new(now: Timestamp, retention: Duration, saved: SavedLog<SchedulerMetadata>) -> Self {
+        let SavedLog { log, metadata } = saved;
+        let checkpoint_interval = retention / CHECKPOINT_COUNT;
+        Self {
+            written_bounds: log.get_bounds().clone(),
+            log,
+            accepted_version: metadata.accepted_version,
+            revision: 1,
+            entry_revisions: metadata.state.roster.keys().map(|&id| (id, 1)).collect(),
+            state: metadata.state,
+            checkpoints: metadata.checkpoints.unwrap_or_default(),
+            checkpoint_interval,
+            next_checkpoint_at: now + checkpoint_interval,
+            written_revision: 1,
+            has_new_checkpoint: false,
+            is_dirty: false,
+        }
+    }
+
+    pub fn get_log(&self) -> &DeletionLog {
+        &self.log
+    }
+
+    pub fn get_state(&self) -> &ClusterState {
+        &self.state
+    }
+
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn get_accepted_version(&self) -> &LogVersion {
+        &self.accepted_version
+    }
+
+    /// Returns whether there are changes that no write has taken.
+    pub fn is_dirty(&self) -> bool {
+        self.is_dirty
+    }
+
+    pub fn append_record(&mut self, issuer: u64, scope: CacheScope) {
+        self.log.append(issuer, scope);
+        self.is_dirty = true;
+    }
+
+    pub fn merge_segments(&mut self, segments: &[LogSegment]) {
+        let previous_bounds = self.log.get_bounds().clone();
+        for segment in segments {
+            self.log.merge(segment);
+        }
+        self.is_dirty |= previous_bounds != *self.log.get_bounds();
+        self.accepted_version.merge(&self.log.get_bounds().start);
+    }
+
+    /// `version` must be within the log.
+    pub fn accept_records(&mut self, version: &LogVersion) {
+        self.is_dirty |= !self.accepted_version.includes(version);
+        self.accepted_version.merge(version);
+    }
+
+    pub fn merge_state(&mut self, change: &ClusterState) {
+        if let Some(changed_ids) = self.state.merge(change) {
+            self.revision += 1;
+            (self.entry_revisions).extend(changed_ids.into_iter().map(|id| (id, self.revision)));
+            self.is_dirty = true;
+        }
+    }
+
+    pub fn merge_roster_entry(&mut self, id: WorkerId, entry: RosterEntry) {
+        if self.state.roster.get(&id) < Some(&entry) {
+            self.merge_state(&ClusterState {
+                roster: [(id, entry)].into(),
+                ..ClusterState::default()
+            });
+        }
+    }
+
+    pub fn remove_from_roster(&mut self, id: WorkerId) {
+        if let Some(entry) = self.state.roster.get(&id) {
+            let entry = RosterEntry::new(entry.name.clone(), entry.generation | 1);
+            self.merge_roster_entry(id, entry);
+        }
+    }
+
+    pub fn record_loss(&mut self, loss: u64, is_confirmed: bool) {
+        self.merge_state(&ClusterState {
+            losses: [(loss, is_confirmed)].into(),
+            ..ClusterState::default()
+        });
+    }
+
+    /// Returns a part of the state that has all changes after `revision`.
+    pub fn get_state_change(&self, revision: u64) -> ClusterState {
+        if revision == self.revision {
+            return ClusterState::default();
+        }
+        let entries = self.state.roster.iter().zip(self.entry_revisions.values());
+        ClusterState {
+            roster: (entries.filter(|&(_, &changed_at)| changed_at > revision))
+                .map(|((&id, entry), _)| (id, entry.clone()))
+                .collect(),
+            ..self.state.copy_without_roster()
+        }
+    }
+
+    /// Drops the records that were accepted over a retention time ago.
+    pub fn truncate_log(&mut self, now: Timestamp) {
+        if now >= self.next_checkpoint_at {
+            self.next_checkpoint_at = now + self.checkpoint_interval;
+            if self.log.count_retained_records() > 0 {
+                if self.checkpoints.len() > CHECKPOINT_COUNT as usize {
+                    self.checkpoints.pop_front();
+                }
+                self.checkpoints.push_back(self.accepted_version.clone());
+                (self.has_new_checkpoint, self.is_dirty) = (true, true);
+            }
+        }
+        if self.checkpoints.len() > CHECKPOINT_COUNT as usize
+            && !self.log.get_bounds().start.includes(&self.checkpoints[0])
+        {
+            (self.log).truncate(&self.checkpoints[0], MAX_TRUNCATED_RECORDS_PER_TICK);
+            self.is_dirty = true;
+        }
+    }
+
+    pub fn take_write(&mut self) -> LogWrite<SchedulerMetadata> {
+        let has_new_checkpoint = std::mem::take(&mut self.has_new_checkpoint);
+        let metadata = SchedulerMetadata {
+            state: self.get_state_change(self.written_revision),
+            accepted_version: self.accepted_version.clone(),
+            checkpoints: has_new_checkpoint.then(|| self.checkpoints.clone()),
+        };
+        let write = LogWrite::new(&self.log, &self.written_bounds, metadata);
+        self.written_bounds = self.log.get_bounds().clone();
+        (self.written_revision, self.is_dirty) = (self.revision, false);
+        write
+    }
+}

@@ -1,0 +1,86 @@
+//! A store's copy of the deletion log, and which extents it covers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kvfleet_protocol::{CacheScope, ClusterId, DeletionLog, LogSegment};
+
+use crate::disk::{LogIdentity, SavedLog};
+use crate::table::ExtentId;
+
+/// `None` is for the blocks of SSD format 1, whose owner is unknown.
+type IndexedScope = Option<CacheScope>;
+
+#[derive(Default)]
+pub(crate) struct Coverage {
+    pub log: DeletionLog,
+    pub identity: LogIdentity,
+    /// Lets a deletion visit only the extents of its scope.
+    ids_by_scope: BTreeSet<(IndexedScope, ExtentId)>,
+    covered_ids: BTreeSet<ExtentId>,
+    /// Covered whatever their epochs, because deletions that applied to them are unknown.
+    invalidated_ids: BTreeSet<ExtentId>,
+    /// To compare with the log, each with the scope of the first deletion that may cover it.
+    unchecked_ids: BTreeMap<ExtentId, CacheScope>,
+}
+
+impl Coverage {
+    pub fn new(saved: SavedLog<LogIdentity>) -> Self {
+        Self {
+            log: saved.log,
+            identity: saved.metadata,
+            ..Self::default()
+        }
+    }
+
+    pub fn add_extent(&mut self, id: ExtentId, scope: IndexedScope) {
+        self.ids_by_scope.insert((scope, id));
+    }
+
+    pub fn remove_extent(&mut self, id: ExtentId, scope: IndexedScope) {
+        self.ids_by_scope.remove(&(scope, id));
+        self.covered_ids.remove(&id);
+        self.invalidated_ids.remove(&id);
+        self.unchecked_ids.remove(&id);
+    }
+
+    /// Records whether the log covers the extent, and returns whether it counts as covered.
+    pub fn set_covered(&mut self, id: ExtentId, is_covered_by_log: bool) -> bool {
+        let is_covered = is_covered_by_log || self.invalidated_ids.contains(&id);
+        match is_covered {
+            true => self.covered_ids.insert(id),
+            false => self.covered_ids.remove(&id),
+        };
+        is_covered
+    }
+
+    pub fn invalidate_extent(&mut self, id: ExtentId) {
+        self.invalidated_ids.insert(id);
+    }
+
+    pub fn get_covered_ids(&self) -> &BTreeSet<ExtentId> {
+        &self.covered_ids
+    }
+
+    pub fn set_cluster(&mut self, cluster: ClusterId) {
+        self.identity.cluster = Some(cluster);
+        self.identity.released_roster = Vec::new();
+    }
+
+    pub fn merge_segment(&mut self, segment: &LogSegment) {
+        let scopes = self.log.merge(segment);
+        let ranges = scopes.iter().map(|&scope| {
+            let salt = if scope.salt == 0 { !0 } else { scope.salt };
+            (scope, Some(scope), Some(CacheScope { salt, ..scope }))
+        });
+        let unknown_owners = scopes.first().map(|&scope| (scope, None, None));
+        for (scope, first, last) in ranges.chain(unknown_owners) {
+            for &(_, id) in self.ids_by_scope.range((first, 0)..=(last, ExtentId::MAX)) {
+                self.unchecked_ids.entry(id).or_insert(scope);
+            }
+        }
+    }
+
+    pub fn take_unchecked_ids(&mut self) -> BTreeMap<ExtentId, CacheScope> {
+        std::mem::take(&mut self.unchecked_ids)
+    }
+}

@@ -1,0 +1,66 @@
+//! The files that hold a data directory's identity and the deletions that were applied to it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io};
+
+use kvfleet_protocol::{ClusterId, LogBounds, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use super::log_file::{LogFile, LogMetadata, LogWrite, SavedLog, read_regular_file};
+use super::open::open_regular_file;
+use super::released_log::{RELEASED_LOG_FILE_NAME, ReleasedLog};
+
+const FILE_NAME: &str = "kvfleet-v3.deletions";
+const ID_FILE_PREFIX: &str = "kvfleet-v3.id-";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogIdentity {
+    pub cluster: Option<ClusterId>,
+    /// The names and generations that release 0.2.0 saved, until a cluster has adopted them.
+    pub released_roster: Vec<(Arc<str>, u32)>,
+}
+
+impl LogMetadata for LogIdentity {
+    fn apply_change(&mut self, change: &Self) -> bool {
+        let previous = std::mem::replace(self, change.clone());
+        previous.cluster.is_none() || previous.cluster == change.cluster
+    }
+}
+
+/// Opens the log, and converts that of release 0.2.0.
+pub(super) fn open_worker_log(
+    directory: &Path,
+) -> io::Result<(LogFile<LogIdentity>, SavedLog<LogIdentity>)> {
+    let (mut file, mut saved) = LogFile::<LogIdentity>::open(directory.join(FILE_NAME))?;
+    let released_path = directory.join(RELEASED_LOG_FILE_NAME);
+    if released_path.try_exists()? {
+        let released = ReleasedLog::decode(&read_regular_file(&released_path)?);
+        let identity = LogIdentity {
+            cluster: None,
+            released_roster: released.generations_by_name.into_iter().collect(),
+        };
+        let write = LogWrite::new(&released.log, &LogBounds::default(), identity);
+        file.append(&write)?;
+        saved.apply_write(&write);
+        fs::remove_file(released_path)?;
+    }
+    Ok((file, saved))
+}
+
+/// Returns the directory's id, and gives it one if it has none. The id is the name of an empty
+/// file, so damage to any file's content leaves the worker's entry on the roster valid.
+pub(super) fn read_or_create_id(directory: &Path) -> io::Result<WorkerId> {
+    let mut ids = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        let digits = name
+            .to_str()
+            .and_then(|name| name.strip_prefix(ID_FILE_PREFIX));
+        ids.extend(digits.and_then(|digits| u64::from_str_radix(digits, 16).ok()));
+    }
+    let id = ids.into_iter().min().unwrap_or_else(rand::random);
+    open_regular_file(&directory.join(format!("{ID_FILE_PREFIX}{id:016x}")))?;
+    fs::File::open(directory)?.sync_all()?;
+    Ok(WorkerId(id))
+}

@@ -1,0 +1,163 @@
+//! Applies the deletion log, and hides the blocks that have not been checked against a current one.
+
+use kvfleet_protocol::{
+    BatchAction, BlockKey, BlockOwner, CacheScope, DataDirectory, DeletionLog, LogBatch,
+    LogVersion, Payload,
+};
+
+use super::Store;
+use crate::disk::LogIdentity;
+use crate::extent::{Span, count_blocks};
+use crate::table::ExtentId;
+
+impl<P: Payload> Store<P> {
+    pub fn get_deletion_log(&self) -> &DeletionLog {
+        &self.coverage.log
+    }
+
+    pub fn get_identity(&self) -> &LogIdentity {
+        &self.coverage.identity
+    }
+
+    pub fn get_data_directory(&self) -> DataDirectory {
+        self.directory
+    }
+
+    /// Returns the version of the log whose covered blocks have left both tiers and the disk.
+    pub fn get_confirmed_version(&self) -> &LogVersion {
+        self.purge.get_confirmed_version()
+    }
+
+    /// Returns the blocks that the deletions which were confirmed since the last call have
+    /// covered, by the scope of the deletion.
+    pub fn take_erased_block_counts(&mut self) -> Vec<(CacheScope, u64)> {
+        self.purge.take_erased_block_counts()
+    }
+
+    /// Applies the records of `batch`, and returns whether the log now has all of its sender's.
+    ///
+    /// If the batch replaces another cluster's log, or skips truncated records, any block may be
+    /// deleted, so all are covered.
+    pub fn merge_log_batch(&mut self, batch: &LogBatch) -> bool {
+        let action = batch.select_action(self.coverage.identity.cluster);
+        let log = &mut self.coverage.log;
+        match action {
+            BatchAction::Ignore => return false,
+            BatchAction::Replace => {
+                *log = DeletionLog::default();
+                self.purge.forget_log();
+                self.invalidate_blocks();
+            }
+            BatchAction::Merge => {
+                if (batch.segments.iter()).any(|segment| log.ends_before(segment)) {
+                    self.invalidate_blocks();
+                }
+            }
+        }
+        if let Some(cluster) = batch.cluster
+            && batch.cluster != self.coverage.identity.cluster
+        {
+            self.coverage.set_cluster(cluster);
+            self.purge.request_round();
+        }
+        (batch.segments.iter()).for_each(|segment| self.coverage.merge_segment(segment));
+        // The next batch may already truncate these records.
+        self.apply_deletions();
+        self.coverage.log.get_version().includes(&batch.version)
+    }
+
+    /// Withdraws the covered blocks from events and snapshots, and removes those without a pin.
+    pub fn apply_deletions(&mut self) {
+        for (id, scope) in self.coverage.take_unchecked_ids() {
+            let was_covered = self.table.get(id).is_covered;
+            self.update_coverage(id);
+            let extent = self.table.get(id);
+            if extent.is_covered && !was_covered {
+                let spans = extent.iter_spans().filter(|(_, span)| !span.is_vacant());
+                let block_count = spans.map(|(blocks, _)| u64::from(count_blocks(&blocks)));
+                self.purge.count_covered_blocks(scope, block_count.sum());
+            }
+            self.normalize_extent(id);
+        }
+        for id in Vec::from_iter(self.coverage.get_covered_ids().iter().copied()) {
+            self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
+        }
+        if self.is_verified {
+            self.purge.start_round(&self.coverage);
+        }
+    }
+
+    /// Returns whether any of the held blocks of `chain` is covered, and only waits for its pins.
+    pub fn has_covered_blocks(&self, chain: &[BlockKey]) -> bool {
+        !self.coverage.get_covered_ids().is_empty()
+            && (self.table.find_extent_ranges(chain, u32::MAX).iter())
+                .any(|extent_range| self.table.get(extent_range.id).is_covered)
+    }
+
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
+    }
+
+    /// For a log that may lack deletions: the present blocks are misses once their pins end, and
+    /// nothing is written to the disk, until [`Self::mark_verified`]. New blocks are served from DRAM.
+    ///
+    /// Both functions discard the store's events, so readers must take new snapshots.
+    pub fn mark_unverified(&mut self) {
+        self.is_verified = false;
+        self.set_span_verification();
+    }
+
+    /// Compares every block with the log, which is current, and serves those that it does not cover.
+    pub fn mark_verified(&mut self) {
+        for id in self.list_extent_ids() {
+            self.update_coverage(id);
+        }
+        self.is_verified = true;
+        self.set_span_verification();
+        self.apply_deletions();
+    }
+
+    /// Gives an extent without an owner one. A key determines it, so a use by a request reveals it.
+    pub(super) fn set_owner(&mut self, id: ExtentId, owner: Option<BlockOwner>) {
+        let extent = self.table.get_mut(id);
+        self.queues.remove_extent(id, &mut extent.queue_positions);
+        extent.owner = owner;
+        self.coverage.remove_extent(id, None);
+        self.coverage.add_extent(id, extent.get_scope());
+        self.update_coverage(id);
+    }
+
+    pub(super) fn list_extent_ids(&self) -> Vec<ExtentId> {
+        (self.table.extents.iter().map(|(id, _)| id as ExtentId)).collect()
+    }
+
+    fn set_span_verification(&mut self) {
+        let is_unverified = !self.is_verified;
+        for id in self.list_extent_ids() {
+            self.changes.record_change(id, self.table.get_mut(id));
+            self.update_spans(&self.table.get_whole_range(id), |span| {
+                span.is_unverified = is_unverified;
+            });
+        }
+        self.take_events();
+    }
+
+    fn invalidate_blocks(&mut self) {
+        for id in self.list_extent_ids() {
+            self.coverage.invalidate_extent(id);
+            self.update_coverage(id);
+            self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
+        }
+    }
+
+    /// Compares the extent's owner with the log. `normalize_extent` must follow.
+    fn update_coverage(&mut self, id: ExtentId) {
+        let extent = self.table.get_mut(id);
+        let is_covered_by_log = self.coverage.log.is_covered(extent.owner);
+        extent.is_covered = self.coverage.set_covered(id, is_covered_by_log);
+        self.changes.record_change(id, extent);
+        if !extent.is_covered {
+            self.purge.forget_extent(id);
+        }
+    }
+}

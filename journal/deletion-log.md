@@ -1,0 +1,73 @@
+# A durable deletion log without a leader
+
+## Problem
+
+Release 0.2.0 rebuilt the deletions and the roster from whichever workers connected, so a part of the fleet
+could take itself for the whole: it answered 200 and later served the document. No record was ever dropped.
+`deletion.md` has what stays from that design: owners, epochs in keys, and erasure.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A Raft library | A vote on an old or empty disk breaks Raft, so the rule for such disks would be a second protocol around it. So would a changed number of schedulers under `up`, and a lost majority. It buys a total order that nothing needs. Not built. |
+| Timestamped records, with a closed timestamp as the position | A scalar position, but a record that misses its majority can still spread after its time is closed, and nodes then disagree for good. Not built. |
+| **Sets that merge by union, read and written on majorities** | Chosen. Deletions commute, so this is a multi-writer quorum register (Attiya, Bar-Noy and Dolev). There is no election and no rollback, and any scheduler accepts a deletion. |
+
+The price of the choice is that a position is a vector, with one count for each scheduler process that has
+accepted a deletion: about 30 bytes for each such restart, never dropped.
+
+## One primitive
+
+A scheduler starts a **round**. A peer answers once it has saved all that the scheduler had at the start, and
+has sent all that it has itself. A round is complete when a vouched majority has answered. It is therefore a
+quorum write of what the scheduler knew, and a quorum read of every write that completed before it began.
+
+| Operation | Rounds |
+| --- | --- |
+| Deletion | One to find a scheduler with a majority, then one with the record. 200 also needs every member's answer to the second. |
+| Verifying a worker | One that begins after the worker connected, then one with the worker on the roster |
+| Vouching | One that every member and every listed scheduler answers |
+| Changing the members | Two on both the old and the new members |
+
+## Safety
+
+**Old and empty scheduler disks.** An accepted record was saved by a majority. A read's vouched majority shares
+a member with it. If that member has not restarted, it has the record. If it has, it has since merged the logs of
+*all* members, and a minority of bad disks leaves one that has it. Merging only enough others to overlap every
+majority is the same rule for three members, but is wrong for five: with the record on A, B and C, and old disks
+on A and B, A could merge B, D and E. An answer belongs to a connection, and a new connection restarts the open
+round, so the answer of a process that has lost its disk since is never combined with its successor's.
+
+**A vouched log can be stale.** A scheduler on the small side of a partition is vouched and lacks the newest
+deletions. So a worker is verified by a round that starts after it connected, never by the scheduler's state.
+
+**The roster.** A worker writes nothing to its disk before it is verified, and by then a majority has it on the
+roster. One that only caches in DRAM is on the roster of each scheduler that it has reached, and a 200 has read
+all of those. Each verification raises the entry's generation, and a decommissioned worker removes only the
+generation that it was told, so a delayed removal cannot undo a later join.
+
+**Membership.** Members are names, because `up` changes addresses and an empty disk has no id. The log holds a
+set of memberships, and a round needs a majority of each. A scheduler adds one when all listed schedulers report
+the same list. Its first round announces it to the old majority and reads their records, its second writes those to
+the new majority, and then the old membership is dropped. Two concurrent changes meet in the old majority, so one
+sees the other and includes it. An old disk may hold an old, smaller membership, which is why vouching also needs
+every scheduler of the configured list.
+
+**`up` with fewer schedulers.** The absent members cannot answer, so `up` merges their files before it starts
+anything. It holds the directory's lock, so that is a read of all members. With more schedulers it is an ordinary change.
+
+**Truncation.** Only accepted records are dropped, after `pool.max_idle_age` of running time, so no wall clock
+is involved. A worker whose log ends before the start erases everything, and saves its new position only after
+that. A salt's epoch returns to 0 when its records go, which is safe because no verified worker still has a
+covered block, and costs a reused salt one miss. Doing the same to a tenant would empty its whole cache a day
+after a deletion, so a truncated issuer keeps one digest for each tenant that it deleted.
+
+**Released directories.** Their records keep their issuers and indices, so copies deduplicate and the epochs, and
+with them the keys, stay the same. A scheduler pulls them before it verifies the worker. Their rosters have only
+names, so those entries are keyed by name until a directory with an id joins under that name.
+
+**Lost logs.** Workers receive only accepted records. So a worker that has a record which a fresh read lacks
+proves that a majority of disks went back in time, and one with another cluster id that all were lost. The first
+gives its records back, the second erases its blocks, and both make every deletion a 202 until an operator
+confirms the roster. If all logs are lost and only new workers have joined, nothing can tell.
