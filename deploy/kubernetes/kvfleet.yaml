@@ -43,6 +43,7 @@ spec:
           image: kvfleet:0.2.0
           args:
             - scheduler
+            - --data-dir=/var/lib/kvfleet
             - --name=$(POD_NAME)
             - --config=/etc/kvfleet/config.toml
             - --listen=[$(POD_IP)]:7000
@@ -62,6 +63,7 @@ spec:
           readinessProbe: {httpGet: {path: /health, port: admin}, periodSeconds: 1, initialDelaySeconds: 45}
           volumeMounts:
             - {name: config, mountPath: /etc/kvfleet}
+            - {name: data, mountPath: /var/lib/kvfleet}
       volumes:
         - name: config
           projected:
@@ -73,6 +75,9 @@ spec:
                     - {key: ca.pem, path: certs/ca.pem}
                     - {key: node.pem, path: certs/node.pem}
                     - {key: node.key, path: certs/node.key}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
 ---
 apiVersion: apps/v1
 kind: Deployment
