@@ -125,6 +125,11 @@ impl HealthMonitor {
         self.suspects.remove(&worker);
     }
 
+    pub fn prefetch_worker(&self, worker: WorkerIndex) {
+        self.evidence.prefetch_record(worker);
+        self.rates.prefetch_record(worker);
+    }
+
     /// Returns the rates of the report's sender, if they have changed.
     pub fn handle_report(
         &mut self,

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::accuracy::Prediction;
 use crate::WorkerIndex;
 use crate::chain::count_common_blocks;
+use crate::prefetch::prefetch_value;
 
 /// The time between checks of a booking. One that is not admitted at its first check expires.
 const CHECK_INTERVAL_SECONDS: f64 = 1.0;
@@ -82,6 +83,12 @@ fn iter_checkpoints(chain: &[BlockKey]) -> impl DoubleEndedIterator<Item = (usiz
 impl Bookings {
     pub fn get_count(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn prefetch_booking(&self, attempt: AttemptId) {
+        if let Some(&key) = self.keys.get(&attempt) {
+            prefetch_value(&self.entries[key]);
+        }
     }
 
     pub fn get_mut(&mut self, attempt: AttemptId) -> Option<&mut Booking> {

@@ -122,6 +122,9 @@ impl ChainSources {
     ) {
         index.find_holdings(&request.chain, seed, &mut self.lookup);
         let holdings = self.lookup.get_holdings();
+        for holding in holdings {
+            fleet[holding.worker].prefetch_as_source(holding.tier);
+        }
         self.is_sampled = holdings.windows(SAMPLED_HOLDERS_PER_CLASS).any(|window| {
             window[0].blocks.start == window[SAMPLED_HOLDERS_PER_CLASS - 1].blocks.start
         });

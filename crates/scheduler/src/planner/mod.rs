@@ -27,6 +27,7 @@ use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
+use crate::prefetch::PrefetchStage;
 use crate::prices::PriceForecast;
 use crate::replication::Pool;
 use crate::workers::{WorkerState, WorkerTable};
@@ -185,6 +186,24 @@ impl Planner {
         self.fleet.apply_state(now.as_secs_f64(), worker, state);
     }
 
+    pub fn prefetch_report(
+        &self,
+        stage: PrefetchStage,
+        worker: WorkerIndex,
+        role: Role,
+        report: &WorkerReport,
+    ) {
+        match (stage, self.fleet.get_worker(worker)) {
+            (PrefetchStage::Second, Some(view)) => view.prefetch_fields(role),
+            (PrefetchStage::Third, Some(view)) => {
+                view.prefetch_arrays();
+                iter_finished_attempts(report)
+                    .for_each(|attempt| self.bookings.prefetch_booking(attempt));
+            }
+            _ => {}
+        }
+    }
+
     /// Applies the load, counters and updates of a report that was written `age` ago.
     pub fn handle_report(
         &mut self,
@@ -223,6 +242,7 @@ impl Planner {
         let mut explanation = Explanation::default();
         let sampled_workers = self.sample_workers();
         self.prepare_attempt(now, request, index, workers);
+        (sampled_workers.iter()).for_each(|&worker| self.fleet[worker].prefetch_arrays());
         let Some(min_weight) = self.select_min_weight(now, workers) else {
             return Decision {
                 result: Err(RefusalReason::Unavailable),
@@ -336,9 +356,10 @@ impl Planner {
 
     fn sample_workers(&mut self) -> SmallVec<[WorkerIndex; 2 * CANDIDATES_PER_KIND]> {
         let mut workers = SmallVec::new();
-        for ranking in [&self.fleet.prefill_ranking, &self.fleet.decode_ranking] {
+        for role in [Role::Prefill, Role::Decode] {
             for _ in 0..CANDIDATES_PER_KIND {
-                if let Some(worker) = ranking.sample_worker(&mut self.rng) {
+                if let Some(worker) = self.fleet.get_ranking(role).sample_worker(&mut self.rng) {
+                    self.fleet[worker].prefetch_fields(role);
                     workers.push(worker);
                 }
             }

@@ -29,6 +29,7 @@ use crate::WorkerIndex;
 use crate::deletion::{DeletionService, DurableLog};
 use crate::index::{ChainLookup, LiveEvents, SharedIndex};
 use crate::planner::Headroom;
+use crate::prefetch::PrefetchStage;
 use gateways::GatewayTable;
 use monitoring::Telemetry;
 use plan_queue::{PlanQueue, QueuedRequest};
@@ -84,8 +85,8 @@ impl Scheduler {
         }
     }
 
-    pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
-        self.handle_network_events(now, &mut [event]);
+    pub fn handle_network_event(&mut self, now: Timestamp, mut event: NetworkEvent) {
+        self.dispatch_event(now, &mut event);
         self.fleet.index_feed.apply_live_events();
         self.answer_next_request(now);
     }
@@ -93,6 +94,13 @@ impl Scheduler {
     /// Handles `events` in order. They stay allocated, so that a driver can free them on another
     /// thread. The driver must also apply `take_live_events` and call `answer_next_request`.
     pub(crate) fn handle_network_events(&mut self, now: Timestamp, events: &mut [NetworkEvent]) {
+        for stage in PrefetchStage::ALL {
+            for event in &*events {
+                if let NetworkEvent::Received(peer, Message::Report(report)) = event {
+                    self.fleet.prefetch_report(stage, *peer, report);
+                }
+            }
+        }
         for event in events {
             self.dispatch_event(now, event);
         }

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeInfo, Role, Timestamp, WorkerReport,
+    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo, Role, Timestamp,
+    WorkerReport,
 };
 
 use super::Outputs;
@@ -20,6 +21,7 @@ use super::silence::{SilenceLimit, SilenceMonitor};
 use crate::WorkerIndex;
 use crate::health::{HealthAction, HealthMonitor};
 use crate::planner::Planner;
+use crate::prefetch::{PrefetchStage, prefetch_value};
 use crate::replication::Pool;
 use crate::workers::{Suspension, WorkerMap, WorkerTable};
 
@@ -92,6 +94,29 @@ impl FleetTracker {
         self.suspend_worker(now, worker, Suspension::Disconnected);
         // The next connection starts a new stream, which sends every extent again.
         self.index_feed.remove_worker(worker);
+    }
+
+    /// Starts loading what `handle_report` reads. In a large fleet, none of it is in the cache.
+    pub fn prefetch_report(&self, stage: PrefetchStage, peer: NodeId, report: &WorkerReport) {
+        let Some(worker) = self.workers.find_index(peer) else {
+            return;
+        };
+        (self.planner).prefetch_report(stage, worker, self.workers[worker].role, report);
+        match stage {
+            PrefetchStage::First => {
+                prefetch_value(report);
+                self.sessions.prefetch_record(worker);
+                self.health.prefetch_worker(worker);
+            }
+            PrefetchStage::Second => {
+                prefetch_value(&report.fetches[..]);
+                prefetch_value(&report.updates[..]);
+                prefetch_value(&report.load.prefill_queue[..]);
+            }
+            PrefetchStage::Third => (report.fetches.iter())
+                .filter_map(|sample| self.workers.find_index(sample.source))
+                .for_each(|source| self.health.prefetch_worker(source)),
+        }
     }
 
     pub fn handle_report(

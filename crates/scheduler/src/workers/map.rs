@@ -3,6 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use crate::WorkerIndex;
+use crate::prefetch::prefetch_element;
 
 /// An array by [`WorkerIndex`]. Indexing panics for a worker that has no record.
 pub struct WorkerMap<T>(Vec<Option<T>>);
@@ -31,6 +32,10 @@ impl<T> WorkerMap<T> {
 
     pub fn get_mut(&mut self, worker: WorkerIndex) -> Option<&mut T> {
         self.0.get_mut(worker as usize)?.as_mut()
+    }
+
+    pub fn prefetch_record(&self, worker: WorkerIndex) {
+        prefetch_element(&self.0, worker as usize);
     }
 
     /// Returns a number that exceeds the index of every record.

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use smallvec::SmallVec;
 
 use super::average::DecayingRate;
+use crate::prefetch::prefetch_value;
 
 /// A calendar with more intervals merges its two closest ones.
 const MAX_INTERVALS: usize = 16;
@@ -58,6 +59,11 @@ impl Calendar {
             recent_bookings: VecDeque::new(),
             utilization: DecayingRate::new(window_seconds),
         }
+    }
+
+    pub fn prefetch_arrays(&self) {
+        prefetch_value(&self.intervals[..]);
+        prefetch_value(self.recent_bookings.as_slices().0);
     }
 
     pub fn convert_to_seconds(&self, block_count: u32) -> f64 {

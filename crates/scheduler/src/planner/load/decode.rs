@@ -21,6 +21,9 @@ pub const SAFE_DEVIATIONS: f64 = 2.5;
 const RECORDING_STEPS: u64 = 32;
 /// A forecast is rebuilt after this time for each of its sequences, which bounds the CPU time.
 const REBUILD_SECONDS_PER_SEQUENCE: f64 = 1e-3;
+/// The same bound for a large fleet: the time for each of its decode workers. An older forecast
+/// stays valid, with a wider spread.
+const REBUILD_SECONDS_PER_WORKER: f64 = 1e-4;
 
 /// A sequence that a plan puts on a worker.
 #[derive(Clone, Copy, Debug)]
@@ -269,8 +272,8 @@ impl DecodeLoad {
     }
 
     pub fn cancel_sequence(&mut self, attempt: AttemptId, lengths: &OutputLengths) {
-        if self.take_unreported(attempt).is_some() {
-            self.rebuild_forecast(lengths);
+        if let Some(sequence) = self.take_unreported(attempt) {
+            (self.forecast).remove_sequence(&self.create_shape(&sequence.booking, None), lengths);
         }
     }
 
@@ -285,6 +288,7 @@ impl DecodeLoad {
         report_time: f64,
         report: &WorkerReport,
         lengths: &mut OutputLengths,
+        decode_worker_count: f64,
     ) {
         self.report_time = report_time;
         self.reported_steps = report.counters.decode_steps;
@@ -318,9 +322,9 @@ impl DecodeLoad {
         let max_interval = self.targets.first_token_seconds / 4.0;
         let interval = match is_underutilized {
             true => max_interval,
-            false => {
-                (self.get_sequence_count() as f64 * REBUILD_SECONDS_PER_SEQUENCE).min(max_interval)
-            }
+            false => (self.get_sequence_count() as f64 * REBUILD_SECONDS_PER_SEQUENCE)
+                .max(decode_worker_count * REBUILD_SECONDS_PER_WORKER)
+                .min(max_interval),
         };
         if has_unbooked_sequence || (report_time - self.forecast_time).abs() >= interval {
             self.rebuild_forecast(lengths);

@@ -97,6 +97,20 @@ impl MemoryForecast {
         self.peak_tokens += last_tokens;
     }
 
+    /// Reverses `add_sequence`, except for any change of `lengths` since then.
+    pub fn remove_sequence(&mut self, shape: &SequenceShape, lengths: &OutputLengths) {
+        let mut removed = Self::new(0.0);
+        removed.add_sequence(shape, lengths);
+        self.peak_tokens -= removed.peak_tokens;
+        for (values, parts) in [
+            (&mut self.means, removed.means),
+            (&mut self.variances, removed.variances),
+            (&mut self.maximums, removed.maximums),
+        ] {
+            *values = std::array::from_fn(|point| (values[point] - parts[point]).max(0.0));
+        }
+    }
+
     fn add_tokens(&mut self, point: usize, tokens: f32, probability: f32) {
         self.means[point] += probability * tokens;
         self.variances[point] += probability * (1.0 - probability) * tokens * tokens;

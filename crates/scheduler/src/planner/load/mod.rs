@@ -15,7 +15,7 @@ mod speed;
 use std::ops::{Index, IndexMut};
 
 use kvfleet_config::{Config, PolicyName};
-use kvfleet_protocol::{NodeId, Role, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{NodeId, Role, Tier, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustc_hash::FxHashMap;
@@ -30,6 +30,7 @@ use ranking::Ranking;
 use speed::PrefillSpeed;
 
 use crate::WorkerIndex;
+use crate::prefetch::prefetch_value;
 use crate::workers::{WorkerMap, WorkerState};
 
 /// A booking ends if a report written this long after it does not list its attempt.
@@ -108,6 +109,40 @@ pub struct WorkerView {
     /// This worker's part of the fleet's totals.
     totals: FleetTotals,
     counters: WorkCounters,
+}
+
+impl WorkerView {
+    /// Starts loading what a decision reads of a source.
+    pub fn prefetch_as_source(&self, tier: Tier) {
+        prefetch_value(&self.id);
+        prefetch_value(&self.egress);
+        if tier == Tier::Ssd {
+            prefetch_value(&self.ssd);
+        }
+    }
+
+    /// Starts loading what a report or a decision reads of a worker of `role`.
+    pub fn prefetch_fields(&self, role: Role) {
+        self.prefetch_as_source(Tier::Ssd);
+        prefetch_value(&self.ingress);
+        prefetch_value(&self.pins);
+        prefetch_value(&self.totals);
+        prefetch_value(&self.counters);
+        match role == Role::Prefill {
+            true => prefetch_value(&self.prefill),
+            false => prefetch_value(&self.decode),
+        }
+    }
+
+    /// Starts loading the arrays that the fields point to.
+    pub fn prefetch_arrays(&self) {
+        [&self.egress, &self.ssd, &self.ingress]
+            .into_iter()
+            .for_each(Calendar::prefetch_arrays);
+        if self.role == Role::Prefill {
+            self.prefill.prefetch_arrays();
+        }
+    }
 }
 
 pub struct Fleet {
@@ -277,6 +312,7 @@ impl Fleet {
             self.block_bytes as f64,
             self.targets.first_token_seconds * UNREPORTED_BACKLOG_TARGETS,
         );
+        let decode_worker_count = self.count_workers(Role::Decode);
         self.update_worker(now, worker, |view, lengths| {
             let load = &report.load;
             let counters = WorkCounters {
@@ -315,7 +351,8 @@ impl Fleet {
                         .decode_context_token_steps
                         .saturating_sub(previous.decode_context_token_steps),
                 );
-                view.decode.reconcile_report(report_time, report, lengths);
+                view.decode
+                    .reconcile_report(report_time, report, lengths, decode_worker_count);
             }
         });
     }

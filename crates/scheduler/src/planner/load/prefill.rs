@@ -4,6 +4,7 @@ use kvfleet_protocol::{AttemptId, AttemptUpdate, WorkerReport};
 
 use super::UNCLAIMED_TIMEOUT_SECONDS;
 use super::speed::PrefillSpeed;
+use crate::prefetch::prefetch_value;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PrefillJob {
@@ -40,6 +41,11 @@ impl PrefillQueue {
             jobs: Vec::new(),
             unreported_jobs: Vec::new(),
         }
+    }
+
+    pub fn prefetch_arrays(&self) {
+        prefetch_value(&self.jobs[..]);
+        prefetch_value(&self.unreported_jobs[..]);
     }
 
     pub fn get_free_time(&self, now: f64) -> f64 {
