@@ -3,7 +3,7 @@
 //! Everything is derived from the plan, so a standby books a shared plan as its author did.
 
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{Assignment, FetchStep, Plan, PlanRequest, Tier};
+use kvfleet_protocol::{Assignment, FetchStep, NodeId, Plan, PlanRequest, Tier};
 use smallvec::SmallVec;
 
 use super::Planner;
@@ -12,6 +12,7 @@ use super::context::Delays;
 use super::load::{BookedSequence, PrefillJob, Transfer};
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
+use crate::workers::WorkerTable;
 
 /// An admitted booking that no report ends expires this long after twice its predicted time.
 const EXPIRY_SLACK_SECONDS: f64 = 2.0;
@@ -28,6 +29,7 @@ struct PlanBooking<'a> {
     request: &'a PlanRequest,
     plan: &'a Plan,
     index: &'a BlockIndex,
+    workers: &'a WorkerTable,
     /// When the workers receive their reservations, from which the plan's times count.
     origin_time: f64,
     /// When the workers begin.
@@ -81,6 +83,7 @@ impl Planner {
         request: &PlanRequest,
         plan: &Plan,
         index: &BlockIndex,
+        workers: &WorkerTable,
         is_admitted: bool,
     ) {
         let delays = Delays::new(request, self.forwarding_seconds);
@@ -90,6 +93,7 @@ impl Planner {
             request,
             plan,
             index,
+            workers,
             origin_time: decision_time + delays.get_reservation_seconds(),
             start_time: decision_time + delays.get_start_seconds(),
             participants: SmallVec::new(),
@@ -99,7 +103,7 @@ impl Planner {
         };
         let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
         for (position, assignment) in plan.prefill.iter().chain([&plan.decode]).enumerate() {
-            let Some(worker) = self.fleet.find_worker(assignment.worker) else {
+            let Some(worker) = self.find_worker(workers, assignment.worker) else {
                 continue;
             };
             let missing_blocks = self.book_fetches(&mut booking, worker, assignment);
@@ -137,6 +141,11 @@ impl Planner {
             prediction: None,
         };
         self.bookings.insert(now, booking);
+    }
+
+    /// Another scheduler's plan can name a worker that has not reported to this one.
+    fn find_worker(&self, workers: &WorkerTable, id: NodeId) -> Option<WorkerIndex> {
+        (workers.find_index(id)).filter(|&worker| self.fleet.get_worker(worker).is_some())
     }
 
     /// Books the compute of the segment at `position`.
@@ -199,7 +208,8 @@ impl Planner {
         let mut missing_blocks = assignment.block_count - held_blocks;
         let mut received = booking.create_transfer(assignment, 0);
         for step in &assignment.fetches {
-            let source = (step.sources.first()).and_then(|&id| self.fleet.find_worker(id));
+            let source =
+                (step.sources.first()).and_then(|&id| self.find_worker(booking.workers, id));
             let Some(source) = source.filter(|&source| source != worker) else {
                 continue;
             };

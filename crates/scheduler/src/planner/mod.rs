@@ -270,22 +270,16 @@ impl Planner {
             .plan(&context, &mut self.rng, &mut explanation)
             .map(|mut plan| {
                 if let Some(prices) = self.policy.forecast_prices() {
-                    let participants =
-                        [&plan.prefill[plan.prefill.len() - 1], &plan.decode].map(|assignment| {
-                            workers
-                                .find_index(assignment.worker)
-                                .expect("a plan names known workers")
-                        });
                     pool.prepare_plan(
                         now,
                         request,
                         &self.sources.lookup,
                         &prices,
-                        participants,
+                        workers,
                         &mut plan,
                     );
                 }
-                self.book_plan(now.as_secs_f64(), request, &plan, index, false);
+                self.book_plan(now.as_secs_f64(), request, &plan, index, workers, false);
                 if let Some(booking) = self.bookings.get_mut(request.attempt) {
                     let (now, budget_seconds) =
                         (now.as_secs_f64(), explanation.first_token_budget_seconds);
@@ -319,7 +313,7 @@ impl Planner {
         pool: &mut Pool,
     ) {
         self.prepare_attempt(now, request, index, workers);
-        self.book_plan(now.as_secs_f64(), request, plan, index, true);
+        self.book_plan(now.as_secs_f64(), request, plan, index, workers, true);
         if self.is_pool_managed {
             pool.handle_shared(now, request, &self.sources.lookup);
         }

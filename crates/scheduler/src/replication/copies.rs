@@ -18,6 +18,7 @@ use super::homes::ChainRange;
 use super::{HOT_SURPLUS_KEEP_FOR, Pool};
 use crate::WorkerIndex;
 use crate::index::BlockIndex;
+use crate::workers::WorkerTable;
 
 /// A prefix is hot from this many recent requests, if they would also fill `LINK_SHARE_PER_COPY`.
 const MIN_RECENT_REQUESTS: f64 = 8.0;
@@ -106,7 +107,12 @@ impl Pool {
         (now < prefix.last_hot_at + COOLING_TIME).then_some(prefix.target_copy_count)
     }
 
-    pub(super) fn check_next_hot_prefix(&mut self, now: Timestamp, index: &BlockIndex) {
+    pub(super) fn check_next_hot_prefix(
+        &mut self,
+        now: Timestamp,
+        index: &BlockIndex,
+        workers: &WorkerTable,
+    ) {
         let replicator = &mut self.replicator;
         if replicator.poll_timeout().is_none_or(|due_at| now < due_at) {
             return;
@@ -119,8 +125,8 @@ impl Pool {
         index.find_holdings(&prefix.chain, replicator.rng.random(), &mut self.lookup);
         let idle_time = now - prefix.last_hot_at;
         let next_check_after = if idle_time < COOLING_TIME {
-            self.order_replicas(now, &mut prefix, index)
-        } else if idle_time < DROP_TIMEOUT && self.order_drops(&prefix.chain, index) {
+            self.order_replicas(now, &mut prefix, index, workers)
+        } else if idle_time < DROP_TIMEOUT && self.order_drops(&prefix.chain, index, workers) {
             DROP_INTERVAL
         } else {
             return;
@@ -138,17 +144,14 @@ impl Pool {
         now: Timestamp,
         prefix: &mut HotPrefix,
         index: &BlockIndex,
+        workers: &WorkerTable,
     ) -> Duration {
         let block_count = prefix.chain.len() as u32;
         let mut holders = FxHashSet::<NodeId>::default();
         // The home of the last block has only its stripe; other holders have the whole prefix.
         let mut sources = Vec::new();
         index.visit_block_holders(&self.lookup, block_count - 1, |worker, tier, is_home| {
-            if let Some(id) = self
-                .placement
-                .get_active_id(worker)
-                .filter(|_| tier == Tier::Dram)
-            {
+            if let Some(id) = workers.get_active_id(worker).filter(|_| tier == Tier::Dram) {
                 holders.insert(id);
                 sources.extend((!is_home).then_some(id));
             }
@@ -157,7 +160,7 @@ impl Pool {
             .ordered_copies
             .retain(|&(_, ordered_at)| now < ordered_at + ORDER_TIMEOUT);
         for &(worker, _) in &prefix.ordered_copies {
-            let id = self.placement.get_active_id(worker);
+            let id = workers.get_active_id(worker);
             sources.extend(id.filter(|&id| holders.insert(id)));
         }
         let missing_count = (prefix.target_copy_count as usize).saturating_sub(holders.len());
@@ -173,7 +176,7 @@ impl Pool {
             .visit_ranges(now, &prefix.chain, &self.lookup, &self.placement, |range| {
                 let (blocks, home) = match range {
                     ChainRange::Assigned(stripe) => {
-                        (stripe.blocks, self.placement.get_active_id(stripe.worker))
+                        (stripe.blocks, workers.get_active_id(stripe.worker))
                     }
                     ChainRange::Unassigned(blocks) => (blocks, None),
                 };
@@ -195,11 +198,11 @@ impl Pool {
             let key = self.replicator.rng.random();
             let Some(worker) = self
                 .placement
-                .select_worker(key, |id| !holders.contains(&id))
+                .select_worker(key, |worker| !holders.contains(&workers[worker].id))
             else {
                 return CHECK_INTERVAL;
             };
-            holders.extend(self.placement.get_active_id(worker));
+            holders.extend(workers.get_active_id(worker));
             prefix.ordered_copies.push((worker, now));
             let steps = match sources.pop() {
                 Some(source) => vec![FetchStep {
@@ -223,7 +226,7 @@ impl Pool {
 
     /// Orders the removal of every surplus copy and of duplicate homes, and returns whether there
     /// were any. Every scheduler does this, so it does not depend on which one is active.
-    fn order_drops(&mut self, chain: &Chain, index: &BlockIndex) -> bool {
+    fn order_drops(&mut self, chain: &Chain, index: &BlockIndex, workers: &WorkerTable) -> bool {
         let order_count = self.orders.0.len();
         let block_count = chain.len() as u32;
         let mut surplus_holders = Vec::new();
@@ -239,7 +242,7 @@ impl Pool {
         }
         // Of two homes, one that is not draining stays, and then the lower id, so that schedulers agree.
         let get_rank = |worker| {
-            let id = self.placement.get_active_id(worker)?;
+            let id = workers.get_active_id(worker)?;
             Some((!self.placement.accepts_copies(worker), id))
         };
         let homes = self

@@ -28,6 +28,7 @@ use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup};
 use crate::prices::PriceForecast;
 use crate::table::{ShardedTable, hash_identifier};
+use crate::workers::{WorkerState, WorkerTable};
 use copies::Replicator;
 use demand::DemandTracker;
 use homes::{HomeDirectory, Stripe, StripeState, Stripes};
@@ -148,64 +149,49 @@ impl Pool {
         }
     }
 
-    /// Also for a worker that starts a new stream of reports, which may have lost its blocks.
-    pub fn add_worker(
-        &mut self,
-        now: Timestamp,
-        worker: WorkerIndex,
-        id: NodeId,
-        profile: &WorkerProfile,
-    ) {
-        self.remove_worker(now, worker);
-        self.placement.add_worker(worker, id, profile);
+    pub fn add_worker(&mut self, worker: WorkerIndex, profile: &WorkerProfile) {
+        self.placement.add_worker(worker, profile);
         self.demand.set_link_rate(profile.link_bytes_per_second);
     }
 
-    pub fn remove_worker(&mut self, now: Timestamp, worker: WorkerIndex) {
-        self.set_suspended(now, worker, true);
-    }
-
-    pub fn set_suspended(&mut self, now: Timestamp, worker: WorkerIndex, is_suspended: bool) {
-        if is_suspended && self.placement.get_active_id(worker).is_some() {
-            self.repair.record_loss(now, worker);
-        }
-        self.placement.set_active(worker, !is_suspended);
-    }
-
-    pub fn get_active_id(&self, worker: WorkerIndex) -> Option<NodeId> {
-        self.placement.get_active_id(worker)
+    /// Replaces the homes of a worker that was active and is now suspended.
+    pub fn handle_suspension(&mut self, now: Timestamp, worker: WorkerIndex) {
+        self.repair.record_loss(now, worker);
+        self.placement.clear_weight(worker);
     }
 
     /// Depends on `first_key` alone, so that concurrent and successive puts of one stripe go to one
     /// worker before any report has mentioned it.
-    pub fn select_home(&self, first_key: BlockKey) -> Option<NodeId> {
+    pub fn select_home(&self, first_key: BlockKey) -> Option<WorkerIndex> {
         let key = first_key.to_head_fingerprint();
-        self.get_active_id(self.placement.select_worker(key, |_| true)?)
+        self.placement.select_worker(key, |_| true)
     }
 
-    /// `usability`, from 0 to 1, scales the worker's share of new homes.
     pub fn handle_report(
         &mut self,
         now: Timestamp,
         worker: WorkerIndex,
         report: &WorkerReport,
-        usability: f64,
+        state: &WorkerState,
     ) {
         self.placement
-            .handle_report(now.as_secs_f64(), worker, report, usability);
+            .handle_report(now.as_secs_f64(), worker, report, state);
     }
 
-    /// Sets the retention of the plan's assignments. `lookup` is that of the request's chain, and
-    /// `participants` are the plan's last prefill worker and its decode worker.
+    /// Sets the retention of the plan's assignments. `lookup` is that of the request's chain.
     pub fn prepare_plan(
         &mut self,
         now: Timestamp,
         request: &PlanRequest,
         lookup: &ChainLookup,
         prices: &PriceForecast,
-        participants: [WorkerIndex; 2],
+        workers: &WorkerTable,
         plan: &mut Plan,
     ) {
+        let participants =
+            [&plan.prefill[plan.prefill.len() - 1], &plan.decode].map(|assignment| {
+                (workers.find_index(assignment.worker)).expect("a plan names known workers")
+            });
         let demand = self.demand.record_request(now, &request.chain, lookup);
         let is_hot = self.replicator.observe_demand(now, request, &demand, true);
         let keep_for = if is_hot {
@@ -226,7 +212,7 @@ impl Pool {
             state,
         } in &stripes
         {
-            let Some(home) = self.placement.get_active_id(*worker) else {
+            let Some(home) = workers.get_active_id(*worker) else {
                 continue;
             };
             match state {
@@ -365,8 +351,8 @@ impl Pool {
     }
 
     /// Does a bounded amount of work.
-    pub fn handle_timeout(&mut self, now: Timestamp, index: &BlockIndex) {
-        self.check_next_hot_prefix(now, index);
+    pub fn handle_timeout(&mut self, now: Timestamp, index: &BlockIndex, workers: &WorkerTable) {
+        self.check_next_hot_prefix(now, index, workers);
         self.repair_next_chains(now, index);
     }
 

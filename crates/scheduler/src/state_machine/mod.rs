@@ -185,14 +185,9 @@ impl Scheduler {
     pub(crate) fn poll_order(&mut self) -> Option<(NodeId, PoolOrder)> {
         loop {
             let (worker, order) = self.fleet.pool.poll_order()?;
-            if let Some(state) = self
-                .fleet
-                .workers
-                .get(worker)
-                .filter(|state| state.is_active())
-            {
+            if let Some(id) = self.fleet.workers.get_active_id(worker) {
                 self.telemetry.totals.pool_order_count += 1;
-                return Some((state.id, order));
+                return Some((id, order));
             }
         }
     }

@@ -86,14 +86,15 @@ fn place_blocks(
     let mut is_complete = true;
     visit_subranges(lookup.get_holdings(), blocks, |mut subrange, holdings| {
         let home = holdings.iter().find_map(|holding| {
-            let worker = &fleet.workers[holding.worker];
-            (holding.is_home && !worker.is_draining).then_some(worker.id)
+            (holding.is_home && !fleet.workers[holding.worker].is_draining)
+                .then_some(holding.worker)
         });
         while !subrange.is_empty() {
             let stripe_start = subrange.start - subrange.start % stripe_blocks;
             let end = subrange.end.min(stripe_start.saturating_add(stripe_blocks));
             match home.or_else(|| fleet.pool.select_home(chain[stripe_start as usize])) {
-                Some(id) => {
+                Some(worker) => {
+                    let id = fleet.workers[worker].id;
                     let (blocks, sources) = (subrange.start..end, smallvec![id]);
                     append_fetch_step(&mut steps, FetchStep { blocks, sources });
                 }

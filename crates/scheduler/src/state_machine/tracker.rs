@@ -74,13 +74,13 @@ impl FleetTracker {
         telemetry
             .switch_log
             .remove_worker(&self.sessions[worker].name);
+        self.suspend_worker(now, worker, Suspension::Disconnected);
         self.workers.remove(worker);
         self.sessions.remove(worker);
         self.silence.remove_worker(worker);
         self.health.remove_worker(worker);
         self.index_feed.remove_worker(worker);
         self.planner.remove_worker(worker);
-        self.pool.remove_worker(now, worker);
     }
 
     /// The same process has connected again, and will start a new stream.
@@ -160,9 +160,8 @@ impl FleetTracker {
         (self.index_feed).submit_events(worker, session.stream.get_live_number(), events);
         // A report that changes the role can end attempts of the old one, so its load applies first.
         (self.planner).handle_report(now, worker, session.stream.get_report_age(), report);
-        let weight = self.workers[worker].get_weight(now.as_secs_f64());
-        self.pool.handle_report(now, worker, report, weight);
         self.update_state(now, worker, report);
+        (self.pool).handle_report(now, worker, report, &self.workers[worker]);
     }
 
     fn update_state(&mut self, now: Timestamp, worker: WorkerIndex, report: &WorkerReport) {
@@ -190,6 +189,7 @@ impl FleetTracker {
         let (0, Some(profile)) = (report.sequence_number, &report.profile) else {
             return;
         };
+        self.suspend_worker(now, worker, Suspension::Unsynchronized);
         let (session, state) = (&mut self.sessions[worker], &self.workers[worker]);
         session.set_profile(now, &self.config.model, profile, report);
         session.stream.restart(self.index_feed.start_stream(worker));
@@ -199,11 +199,9 @@ impl FleetTracker {
             .map_or(state.role, |status| status.role);
         self.planner
             .add_worker(now, worker, state.id, role, profile);
-        self.pool.add_worker(now, worker, state.id, profile);
+        self.pool.add_worker(worker, profile);
         self.health
             .add_worker(now, worker, profile, &report.counters);
-        self.workers.update_state(worker, |state| state.role = role);
-        self.apply_state(now, worker);
     }
 
     /// Suspends silent workers, and degrades or restores others. Returns the number of quiet
@@ -251,7 +249,7 @@ impl FleetTracker {
     /// Does a bounded amount of work.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         if self.pool.poll_timeout().is_some_and(|due| due <= now) {
-            (self.pool).handle_timeout(now, &self.index_feed.get_index().read());
+            (self.pool).handle_timeout(now, &self.index_feed.get_index().read(), &self.workers);
         }
         self.index_feed.handle_timeout(now);
     }
@@ -264,22 +262,18 @@ impl FleetTracker {
     fn suspend_worker(&mut self, now: Timestamp, worker: WorkerIndex, cause: Suspension) {
         if self.workers[worker].is_active() {
             tracing::info!(worker = ?self.sessions[worker].name, ?cause, "suspending a worker");
+            self.pool.handle_suspension(now, worker);
         }
         (self.workers).update_state(worker, |state| state.suspension = Some(cause));
         self.apply_changes(now);
     }
 
+    /// Updates the filter of index lookups and the planner's rankings, which derive from the table.
     fn apply_changes(&mut self, now: Timestamp) {
         while let Some(worker) = self.workers.poll_change() {
-            self.apply_state(now, worker);
+            let state = &self.workers[worker];
+            (self.index_feed.get_index().write()).set_suspended(worker, !state.is_active());
+            self.planner.apply_state(now, worker, state);
         }
-    }
-
-    /// Updates every structure that is derived from the worker's state.
-    fn apply_state(&mut self, now: Timestamp, worker: WorkerIndex) {
-        let state = &self.workers[worker];
-        (self.index_feed.get_index().write()).set_suspended(worker, !state.is_active());
-        self.pool.set_suspended(now, worker, !state.is_active());
-        self.planner.apply_state(now, worker, state);
     }
 }

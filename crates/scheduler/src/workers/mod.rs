@@ -81,8 +81,12 @@ impl WorkerState {
         self.is_active() && self.degradation != Some(Severity::Unusable)
     }
 
+    pub fn can_take_copies(&self) -> bool {
+        self.can_serve_fetches() && !self.is_draining
+    }
+
     pub fn can_take_attempts(&self) -> bool {
-        self.can_serve_fetches() && !self.is_draining && !self.is_switching
+        self.can_take_copies() && !self.is_switching
     }
 
     /// Returns the share of decisions in which the worker is a candidate, from 0 to 1. It also
@@ -220,6 +224,10 @@ impl WorkerTable {
 
     pub fn get(&self, worker: WorkerIndex) -> Option<&WorkerState> {
         self.states.get(worker as usize)
+    }
+
+    pub fn get_active_id(&self, worker: WorkerIndex) -> Option<NodeId> {
+        Some(self.get(worker).filter(|state| state.is_active())?.id)
     }
 
     pub fn find_index(&self, id: NodeId) -> Option<WorkerIndex> {

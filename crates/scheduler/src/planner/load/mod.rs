@@ -18,7 +18,6 @@ use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{NodeId, Role, Tier, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use rustc_hash::FxHashMap;
 
 pub use average::{DecayingRate, RecentSamples};
 pub use calendar::{Calendar, Transfer};
@@ -151,7 +150,6 @@ pub struct Fleet {
     /// Whether the decode ranking is by forecast memory. The baselines use committed memory.
     is_ranked_by_forecast: bool,
     workers: WorkerMap<WorkerView>,
-    indices: FxHashMap<NodeId, WorkerIndex>,
     next_generation: u64,
     rng: Xoshiro256PlusPlus,
     /// Available prefill workers, the earliest free first.
@@ -191,7 +189,6 @@ impl Fleet {
             is_ranked_by_forecast: config.policy.name == PolicyName::Kvfleet,
             prefill_usage: DecayingRate::new(targets.first_token_seconds),
             workers: WorkerMap::default(),
-            indices: FxHashMap::default(),
             next_generation: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             prefill_ranking: Ranking::default(),
@@ -211,10 +208,6 @@ impl Fleet {
             Role::Decode => &self.decode_ranking,
             Role::Auto | Role::Gateway | Role::Scheduler => unreachable!("{role:?} has no pool"),
         }
-    }
-
-    pub fn find_worker(&self, id: NodeId) -> Option<WorkerIndex> {
-        self.indices.get(&id).copied()
     }
 
     pub fn count_workers(&self, role: Role) -> f64 {
@@ -260,7 +253,6 @@ impl Fleet {
             window_seconds,
         );
         self.next_generation += 1;
-        self.indices.insert(id, worker);
         let view = WorkerView {
             id,
             role,
@@ -281,11 +273,7 @@ impl Fleet {
 
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
         self.update_worker(0.0, worker, |view, _| view.is_ranked = false);
-        if let Some(view) = self.workers.remove(worker)
-            && self.indices.get(&view.id) == Some(&worker)
-        {
-            self.indices.remove(&view.id);
-        }
+        self.workers.remove(worker);
     }
 
     /// A worker whose role has changed has no attempt left in the old one.

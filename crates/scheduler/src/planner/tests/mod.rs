@@ -105,7 +105,7 @@ impl Harness {
         let worker = self.workers.insert(id, role);
         self.index.add_worker(worker);
         self.planner.add_worker(self.now, worker, id, role, profile);
-        self.pool.add_worker(self.now, worker, id, profile);
+        self.pool.add_worker(worker, profile);
         self.update_state(worker, |state| state.suspension = None);
     }
 

@@ -37,7 +37,7 @@ fn report_counters(fixture: &mut Fixture, worker: WorkerIndex, counters: WorkerC
             ..WorkerReport::default()
         };
         report.load.ssd_usable_bytes = fixture.profile.ssd_bytes;
-        (fixture.pool).handle_report(fixture.now, worker, &report, 1.0);
+        (fixture.pool).handle_report(fixture.now, worker, &report, &fixture.workers[worker]);
     }
 }
 

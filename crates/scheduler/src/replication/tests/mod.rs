@@ -59,6 +59,7 @@ fn create_prices(link_rate: f64, link_price: f64) -> PriceForecast {
 struct Fixture {
     pool: Pool,
     index: BlockIndex,
+    workers: WorkerTable,
     profile: WorkerProfile,
     now: Timestamp,
     request_count: u64,
@@ -78,6 +79,7 @@ impl Fixture {
         let mut fixture = Self {
             pool: Pool::new(&config, 1),
             index: BlockIndex::default(),
+            workers: WorkerTable::default(),
             profile: config.hardware.scale_to(&config.model),
             now: Timestamp::ZERO,
             request_count: 0,
@@ -86,19 +88,27 @@ impl Fixture {
         };
         for worker in 0..worker_count {
             fixture.index.add_worker(worker);
-            fixture
-                .pool
-                .add_worker(fixture.now, worker, get_node_id(worker), &fixture.profile);
+            fixture.pool.add_worker(worker, &fixture.profile);
+            (fixture.workers).insert(get_node_id(worker), kvfleet_protocol::Role::Decode);
+            (fixture.workers).update_state(worker, |state| state.suspension = None);
         }
         fixture
     }
 
+    fn suspend_worker(&mut self, worker: WorkerIndex) {
+        let cause = crate::workers::Suspension::Silent;
+        (self.workers).update_state(worker, |state| state.suspension = Some(cause));
+        self.pool.handle_suspension(self.now, worker);
+    }
+
     fn report_load(&mut self, worker: WorkerIndex, load: &WorkerLoad) {
+        (self.workers).update_state(worker, |state| state.is_draining = load.is_draining);
         let report = WorkerReport {
             load: load.clone(),
             ..WorkerReport::default()
         };
-        self.pool.handle_report(self.now, worker, &report, 1.0);
+        self.pool
+            .handle_report(self.now, worker, &report, &self.workers[worker]);
     }
 
     fn report_copy(
@@ -179,7 +189,7 @@ impl Fixture {
             &request,
             &lookup,
             &self.prices,
-            [PREFILL, DECODE],
+            &self.workers,
             &mut plan,
         );
         self.last_plan = Some(plan);
@@ -219,7 +229,8 @@ impl Fixture {
         let end = self.now + Duration::from_millis(milliseconds);
         while let Some(due_at) = self.pool.poll_timeout().filter(|&due_at| due_at <= end) {
             self.now = self.now.max(due_at);
-            self.pool.handle_timeout(self.now, &self.index);
+            self.pool
+                .handle_timeout(self.now, &self.index, &self.workers);
         }
         self.now = end;
         self.take_orders()
@@ -280,7 +291,7 @@ fn homes_are_spread_in_proportion_to_capacity() {
             ..half_load
         },
     );
-    fixture.pool.set_suspended(fixture.now, 9, true);
+    fixture.suspend_worker(9);
     let mut stripe_counts = [0; 10];
     for seed in 0..5000 {
         let homes = fixture.assign_homes(&extend_chain(&[], seed, 25));
@@ -384,7 +395,7 @@ fn surplus_copy_is_promoted_once_when_its_home_disappears() {
     fixture.admit_request(&chain);
     fixture.admit_request(&chain);
     fixture.index.remove_worker(60);
-    fixture.pool.remove_worker(fixture.now, 60);
+    fixture.suspend_worker(60);
     assert_eq!(fixture.advance_time(100), [create_promotion(70, 10..20)]);
     assert_eq!(fixture.pool.poll_timeout(), None);
 }
@@ -458,7 +469,7 @@ fn another_surplus_copy_is_promoted_when_a_promoted_home_disappears() {
         (60, create_promotion(70, 0..8)),
     ] {
         fixture.index.remove_worker(lost);
-        fixture.pool.remove_worker(fixture.now, lost);
+        fixture.suspend_worker(lost);
         assert_eq!(fixture.advance_time(100), [promotion]);
     }
 }
@@ -488,10 +499,10 @@ fn of_two_homes_the_draining_one_is_dropped() {
 fn puts_are_spread_in_proportion_to_capacity_and_find_the_last_worker() {
     let mut fixture = Fixture::new(300);
     let keys = extend_chain(&[], 1, 3000);
-    (1..300).for_each(|worker| fixture.pool.set_suspended(fixture.now, worker, true));
+    (1..300).for_each(|worker| fixture.suspend_worker(worker));
     assert!(
         keys.iter()
-            .all(|&key| fixture.pool.select_home(key) == Some(get_node_id(0)))
+            .all(|&key| fixture.pool.select_home(key) == Some(0))
     );
 
     let mut fixture = Fixture::new(2);
@@ -501,7 +512,7 @@ fn puts_are_spread_in_proportion_to_capacity_and_find_the_last_worker() {
     };
     fixture.report_load(0, &half_load);
     let homes = keys.iter().map(|&key| fixture.pool.select_home(key));
-    let count = homes.filter(|&home| home == Some(get_node_id(0))).count();
+    let count = homes.filter(|&home| home == Some(0)).count();
     assert!((900..1100).contains(&count), "{count}");
 }
 
