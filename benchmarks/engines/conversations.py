@@ -5,7 +5,6 @@ workers are killed and paused while they stream, and blocks are corrupted on SSD
 """
 
 import argparse
-import functools
 import itertools
 import json
 import os
@@ -27,8 +26,8 @@ from harness import (
     LOG_PROBABILITY_TOLERANCE,
     MODEL,
     Cluster,
+    create_reference_tokenizer,
     divide_cores,
-    download_model,
     get_text,
     is_healthy,
     open_directory,
@@ -41,7 +40,6 @@ from harness import (
     use_cores,
     wait_until,
 )
-from transformers import PreTrainedTokenizerFast
 
 QUESTIONS = [
     "What is this text about?",
@@ -63,7 +61,7 @@ class Answer:
     text: str = ""
     token_ids: list[int] = field(default_factory=list)
     finish_reasons: list[str] = field(default_factory=list)
-    prompt_tokens: int = 0
+    prompt_token_ids: list[int] = field(default_factory=list)
     cached_tokens: int = 0
 
 
@@ -90,6 +88,7 @@ def stream_answer(
             extra_headers={"x-request-timeout-ms": str(deadline_seconds * 1000)},
         ):
             fields = chunk.model_dump()
+            answer.prompt_token_ids += fields.get("prompt_token_ids") or []
             for choice in fields["choices"]:
                 answer.text += choice["delta"]["content"] or ""
                 answer.token_ids += choice.get("token_ids") or []
@@ -97,34 +96,24 @@ def stream_answer(
                 if answer.token_ids:
                     on_token()
             if usage := fields["usage"]:
-                answer.prompt_tokens = usage["prompt_tokens"]
                 answer.cached_tokens = usage["prompt_tokens_details"]["cached_tokens"]
     return answer
 
 
-@functools.cache
-def load_tokenizer() -> Any:
-    """Follow `tokenizer.json`. vLLM's tokenizer class drops this model's rule for digits."""
-    return PreTrainedTokenizerFast.from_pretrained(download_model())
-
-
 def compare_answer(engine_url: str, answer: Answer, **options: Any) -> str:
     """Return `equal`, `near tie`, or a verdict that starts with `VIOLATION`."""
-    prompt = load_tokenizer().apply_chat_template(
-        answer.messages, add_generation_prompt=True, return_dict=False
-    )
-    if len(prompt) != answer.prompt_tokens:
-        return f"VIOLATION P1: {answer.prompt_tokens} prompt tokens, not {len(prompt)}"
-    body = {"prompt": prompt, "max_tokens": MAX_TOKENS, "temperature": 0, "logprobs": 2}
-    body |= {"return_token_ids": True, "return_tokens_as_token_ids": True, **options}
-    (choice,) = post_json(f"{engine_url}/v1/completions", body)["choices"]
+    body = {"messages": answer.messages, "max_tokens": MAX_TOKENS, "temperature": 0}
+    body |= {"logprobs": True, "top_logprobs": 2, "return_token_ids": True, **options}
+    response = post_json(f"{engine_url}/v1/chat/completions", body)
+    if answer.prompt_token_ids != response["prompt_token_ids"]:
+        return "VIOLATION P1: the prompt's tokens differ"
+    (choice,) = response["choices"]
     for index, (token, expected) in enumerate(
         zip(answer.token_ids, choice["token_ids"], strict=False)
     ):
         if token != expected:
-            *_, second, first = sorted(
-                choice["logprobs"]["top_logprobs"][index].values()
-            )
+            top = choice["logprobs"]["content"][index]["top_logprobs"]
+            *_, second, first = sorted(entry["logprob"] for entry in top)
             gap = first - second
             return (
                 "near tie"
@@ -132,7 +121,11 @@ def compare_answer(engine_url: str, answer: Answer, **options: Any) -> str:
                 else f"VIOLATION P1: gap {gap}"
             )
     actual = (answer.token_ids, answer.text, answer.finish_reasons)
-    reference = (choice["token_ids"], choice["text"], [choice["finish_reason"]])
+    reference = (
+        choice["token_ids"],
+        choice["message"]["content"] or "",
+        [choice["finish_reason"]],
+    )
     return (
         "equal" if actual == reference else f"VIOLATION P1: {actual} is not {reference}"
     )
@@ -271,7 +264,6 @@ def run_conversations(
             verdicts.append(checkers.submit(compare_answer, reference_url, answer))
             messages.append({"role": "assistant", "content": answer.text})
 
-    load_tokenizer()
     is_finished = threading.Event()
     with (
         ThreadPoolExecutor(8) as checkers,
@@ -299,7 +291,7 @@ def run_conversations(
         "outcomes": Counter(outcomes),
         "answers": Counter(verdict.result() for verdict in verdicts),
         "output_tokens": sum(len(answer.token_ids) for answer in answers),
-        "prompt_tokens": sum(answer.prompt_tokens for answer in answers),
+        "prompt_tokens": sum(len(answer.prompt_token_ids) for answer in answers),
         "cached_tokens": sum(answer.cached_tokens for answer in answers),
         "faults": Counter(injected),
         "migrations": read_metric(
@@ -329,7 +321,11 @@ def main() -> None:
                 directory,
                 [None],
                 [reference_cores],
-                flags=["--no-enable-prefix-caching"],
+                flags=[
+                    "--no-enable-prefix-caching",
+                    "--tokenizer",
+                    create_reference_tokenizer(directory),
+                ],
             )
         )
         # The small DRAM tier sends blocks to SSD.

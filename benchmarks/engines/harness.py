@@ -7,6 +7,7 @@ benchmark's logs.
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -20,7 +21,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from huggingface_hub import hf_hub_download
+from huggingface_hub import hf_hub_download, try_to_load_from_cache
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = os.environ.get("KVFLEET_BINARY", str(REPOSITORY / "target/debug/kvfleet"))
@@ -40,10 +41,30 @@ ENGINE_FLAGS = ["--served-model-name", MODEL, "--dtype", "float32", "--enforce-e
 START_TIMEOUT_SECONDS = 600
 
 
-def download_model() -> Path:
+def download_model(model: str = MODEL, files: Sequence[str] = MODEL_FILES) -> Path:
     """Name each file, because some mirrors of the hub cannot list a repository."""
-    paths = [hf_hub_download(MODEL, name) for name in MODEL_FILES]
+    paths = [
+        try_to_load_from_cache(model, name) or hf_hub_download(model, name)
+        for name in files
+    ]
     return Path(paths[0]).parent
+
+
+def create_reference_tokenizer(directory: Path, model: Path | None = None) -> Path:
+    """Copy the tokenizer's files, so that vLLM follows `tokenizer.json` as the gateway does.
+
+    A model's own class in `transformers` 5 replaces some of that file's rules.
+    """
+    path = directory / "tokenizer"
+    ignored_files = shutil.ignore_patterns(
+        "*.safetensors", "config.json", "generation*"
+    )
+    shutil.copytree(model or download_model(), path, ignore=ignored_files)
+    config_path = path / "tokenizer_config.json"
+    config = json.loads(config_path.read_text())
+    config["tokenizer_class"] = "PreTrainedTokenizerFast"
+    config_path.write_text(json.dumps(config))
+    return path
 
 
 def wait_until(

@@ -3,8 +3,8 @@
 use std::net::Ipv4Addr;
 
 use anyhow::{Context, bail};
-use kvfleet_config::Config;
-use kvfleet_worker::driver::vllm::{CONNECTOR_CONFIG, VllmServer, derive_config};
+use kvfleet_config::{Config, ConfigArgs};
+use kvfleet_worker::driver::vllm::{CONNECTOR_CONFIG, MIDDLEWARE, VllmServer};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
 use tokio::process::Child;
@@ -45,6 +45,7 @@ impl LocalEngines {
         cluster: &mut LocalCluster,
         model: &str,
         flags: &[String],
+        overrides: &ConfigArgs,
     ) -> anyhow::Result<Config> {
         let manifest = &mut cluster.layout.manifest;
         let worker_count = manifest.get_workers().count();
@@ -70,6 +71,7 @@ impl LocalEngines {
                 .map(String::from),
             );
             argv.extend(["--kv-transfer-config", CONNECTOR_CONFIG].map(String::from));
+            argv.extend(["--middleware", MIDDLEWARE].map(String::from));
             argv.push("--disable-uvicorn-access-log".to_owned());
             argv.extend_from_slice(flags);
             manifest.engines.push(EngineEntry {
@@ -94,7 +96,9 @@ impl LocalEngines {
                 sleep(READINESS_INTERVAL).await;
             }
         }
-        derive_config(&servers[0]).await
+        // A server warms up for its first description, which must not disturb the measurements.
+        futures::future::try_join_all(servers.iter().map(VllmServer::describe_engine)).await?;
+        super::load_engine_config(&servers[0], overrides).await
     }
 
     fn spawn_engine(&mut self, cluster: &mut LocalCluster, index: usize) -> anyhow::Result<()> {
@@ -125,7 +129,12 @@ impl LocalEngines {
             let status = group.as_mut()?.leader.try_wait().ok()??;
             *group = None;
             let name = &cluster.get_manifest().engines[index].name;
-            Some((index, cluster.describe_process_exit(name, status)))
+            let mut message = cluster.describe_process_exit(name, status);
+            let log = std::fs::read_to_string(cluster.state_directory.get_log_path(name));
+            if let Some(line) = find_first_exception(&log.unwrap_or_default()) {
+                message += &format!("\nits first exception is:\n  {line}");
+            }
+            Some((index, message))
         };
         (self.groups.iter_mut().enumerate())
             .filter_map(collect_exit)
@@ -140,4 +149,10 @@ impl LocalEngines {
         });
         futures::future::join_all(exits).await;
     }
+}
+
+/// The last lines of vLLM's log only say that another of its processes has failed.
+fn find_first_exception(log: &str) -> Option<&str> {
+    let (_, traceback) = log.split_once("Traceback (most recent call last)")?;
+    (traceback.lines()).find(|line| line.contains("Error: ") || line.contains("Exception: "))
 }

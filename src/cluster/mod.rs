@@ -2,6 +2,7 @@
 
 mod addresses;
 mod devices;
+mod engine_config;
 mod engines;
 mod large_fleet;
 mod layout;
@@ -25,6 +26,7 @@ use nix::unistd::Pid;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout_at};
 
+pub use engine_config::load_engine_config;
 pub use engines::LocalEngines;
 pub use layout::{CONFIG_FILE_NAME, ClusterArgs, LayoutOptions, get_audit_log_path};
 use layout::{Layout, build_layout};

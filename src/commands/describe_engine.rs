@@ -1,7 +1,9 @@
 //! `kvfleet describe-engine`: the config file of a cluster of engines like a running one.
 
 use kvfleet_config::ConfigArgs;
-use kvfleet_worker::driver::vllm::{VllmServer, derive_config};
+use kvfleet_worker::driver::vllm::VllmServer;
+
+use crate::cluster::load_engine_config;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -14,7 +16,7 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let defaults = derive_config(&VllmServer::new(&args.engine_url)?).await?;
-    print!("{}", args.config.load_config_over(&defaults)?.to_toml()?);
+    let config = load_engine_config(&VllmServer::new(&args.engine_url)?, &args.config).await?;
+    print!("{}", config.to_toml()?);
     Ok(())
 }

@@ -81,8 +81,10 @@ async fn supervise_cluster(
             "starting vLLM with {model}; its logs are in {}",
             logs.display()
         );
-        let defaults = engines.start(cluster, model, &args.engine_flags).await?;
-        cluster.replace_config(&args.config.load_config_over(&defaults)?)?;
+        let config = engines
+            .start(cluster, model, &args.engine_flags, &args.config)
+            .await?;
+        cluster.replace_config(&config)?;
     }
     cluster.launch().await?;
     print_summary(cluster);

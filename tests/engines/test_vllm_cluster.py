@@ -1,9 +1,12 @@
 """`kvfleet up --engine vllm`: the gateway, the scheduler, the pool and real engines."""
 
 import os
+import re
 import signal
+import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
+from pathlib import Path
 
 import openai
 import pytest
@@ -17,15 +20,34 @@ from conversations import (
 from harness import (
     BLOCK_TOKENS,
     Cluster,
+    create_reference_tokenizer,
     is_healthy,
     pause_processes,
+    post_json,
     read_documents,
     read_metric,
     start_vllm_cluster,
     wait_until,
 )
+from tool_calls import WEATHER_TOOL, is_equal, request_choice
 
 MATCHES = ("equal", "near tie")
+MAX_NEW_TOKENS = 600
+CHAT_TEMPLATE = (
+    "<|im_start|>system\n{{ persona }}{% if tools %}{{ tools | tojson }}{% endif %}<|im_end|>\n"
+    "{% for message in messages %}<|im_start|>{{ message.role }}\n{{ message.content }}<|im_end|>\n"
+    "{% endfor %}<|im_start|>assistant\n"
+    "{{ '<think>' + reasoning_effort if enable_thinking else '</think>' }}"
+)
+
+
+def create_reasoning_tokenizer(directory: Path) -> Path:
+    """Rename two unused tokens, because a reasoning parser needs these."""
+    tokenizer = create_reference_tokenizer(directory)
+    for path in tokenizer.glob("tokenizer*.json"):
+        text = path.read_text().replace("<repo_name>", "<think>")
+        path.write_text(text.replace("<reponame>", "</think>"))
+    return tokenizer
 
 
 @pytest.fixture(scope="module")
@@ -40,12 +62,28 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         "--dram-capacity",
         "400MB",
     ]
+    directory = tmp_path_factory.mktemp("vllm")
+    settings = {
+        "--max-model-len": 1024,
+        "--max-num-batched-tokens": BLOCK_TOKENS,
+        "--tokenizer": create_reasoning_tokenizer(directory),
+        "--chat-template": CHAT_TEMPLATE,
+        "--default-chat-template-kwargs": '{"persona": "Be brief.", "enable_thinking": false}',
+        "--reasoning-effort-map": '{"high": "low"}',
+        "--override-generation-config": f'{{"max_new_tokens": {MAX_NEW_TOKENS}}}',
+        "--tool-call-parser": "hermes",
+        "--reasoning-parser": "qwen3",
+    }
     with start_vllm_cluster(
-        tmp_path_factory.mktemp("vllm"),
+        directory,
         *flags,
         *("--set", "requests.first_token_target=60s"),
+        *("--set", "requests.base_timeout=5m"),
         cache_blocks=32,
-        engine_flags=["--max-model-len", 1024],
+        engine_flags=[
+            "--enable-auto-tool-choice",
+            *(f"{flag}={value}" for flag, value in settings.items()),
+        ],
     ) as started:
         yield started
 
@@ -55,11 +93,14 @@ def build_messages(document_index: int) -> list[dict[str, str]]:
     return [{"role": "user", "content": f"{document}\n\nSummarize this."}]
 
 
+def get_plain_url(cluster: Cluster) -> str:
+    return get_engine(cluster, cluster.get_nodes("prefill")[0])["url"]
+
+
 def compare_with_plain_request(cluster: Cluster, answer, **options) -> str:
     """A request with its own salt and no job shares no block with the cluster."""
-    engine = get_engine(cluster, cluster.get_nodes("prefill")[0])
     return compare_answer(
-        engine["url"], answer, cache_salt=os.urandom(8).hex(), **options
+        get_plain_url(cluster), answer, cache_salt=os.urandom(8).hex(), **options
     )
 
 
@@ -77,13 +118,14 @@ def test_a_conversation_reuses_its_prompts_and_answers(cluster: Cluster) -> None
     first = stream_answer(cluster.get_url(), messages, **options)
     assert first.cached_tokens == 0
     assert compare_with_plain_request(cluster, first, **options) in MATCHES
-    prompt_blocks = first.prompt_tokens // BLOCK_TOKENS
+    prompt_blocks = len(first.prompt_token_ids) // BLOCK_TOKENS
     wait_until(
         "the answer's block is indexed",
         lambda: cluster.count_blocks() > 2 * prompt_blocks,
     )
     messages += [
-        {"role": "assistant", "content": first.text},
+        # The gateway keeps a special token in a message as text, unlike the engine.
+        {"role": "assistant", "content": first.text.replace("<", "")},
         {"role": "user", "content": "Why?"},
     ]
     second = stream_answer(cluster.get_url(), messages, max_tokens=8)
@@ -112,6 +154,82 @@ def test_sampling_parameters_reach_the_engine(cluster: Cluster, options) -> None
     assert (
         compare_with_plain_request(cluster, answer, max_tokens=12, **options) in MATCHES
     )
+
+
+@pytest.mark.parametrize("is_streaming", [False, True])
+@pytest.mark.parametrize(
+    ("field", "options"),
+    [
+        ("tool_calls", {"tools": [WEATHER_TOOL], "tool_choice": "required"}),
+        (
+            "reasoning",
+            {"reasoning_effort": "high", "logit_bias": {"683": 100}, "max_tokens": 4},
+        ),
+        ("logprobs", {"logprobs": True, "top_logprobs": 2, "max_tokens": 4}),
+    ],
+)
+def test_chat_answers_have_the_engines_format(
+    cluster: Cluster, is_streaming: bool, field: str, options
+) -> None:
+    actual, expected = (
+        request_choice(
+            openai.OpenAI(base_url=f"{url}/v1", api_key="unused", max_retries=0),
+            is_streaming,
+            messages=[{"role": "user", "content": "Is Paris sunny?"}],
+            **{"max_tokens": 32} | options,
+        )
+        for url in (cluster.get_url(), get_plain_url(cluster))
+    )
+    assert actual[field]
+    assert is_equal(actual, expected), f"{actual} is not {expected}"
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"logprobs": 1, "structured_outputs": {"regex": "[0-9]{9}"}}]
+)
+def test_completions_equal_the_engines(cluster: Cluster, options) -> None:
+    body = {"prompt": "Once upon a", "temperature": 0, "max_tokens": 4} | options
+    (actual,), (expected,) = (
+        post_json(f"{url}/v1/completions", body)["choices"]
+        for url in (cluster.get_url(), get_plain_url(cluster))
+    )
+    for field in ("text", "logprobs", "finish_reason"):
+        assert is_equal(actual[field], expected[field])
+
+
+def test_an_engines_rejection_is_final_and_has_its_cause(cluster: Cluster) -> None:
+    with pytest.raises(openai.BadRequestError, match="logprobs of 1000"):
+        stream_answer(
+            cluster.get_url(), build_messages(0), logprobs=True, top_logprobs=1000
+        )
+
+
+def test_the_engines_settings_bind_gateways_and_workers(cluster: Cluster) -> None:
+    with pytest.raises(openai.BadRequestError, match=f"which is {MAX_NEW_TOKENS}"):
+        stream_answer(
+            cluster.get_url(), build_messages(0), max_tokens=700, min_tokens=700
+        )
+    argv = [*cluster.get_nodes("prefill")[0]["argv"], "--set", "api.max_tokens_limit=9"]
+    worker = subprocess.run(argv, capture_output=True, timeout=60, check=False)
+    assert b"api.max_tokens_limit is 9, but the engine has" in worker.stderr
+
+
+def test_a_grammar_and_a_parser_continue_on_another_worker(cluster: Cluster) -> None:
+    pattern = "The 🙂 is [a-z]{30} and [0-9]{20}"
+    options = {"structured_outputs": {"regex": pattern}, "max_tokens": 80}
+    victims = []
+    with ExitStack() as stack:
+
+        def pause_worker() -> None:
+            if not victims:
+                victims.append(find_decoding_worker(cluster))
+                stack.enter_context(pause_processes([victims[0]["pid"]]))
+
+        answer = stream_answer(
+            cluster.get_url(), build_messages(0), pause_worker, **options
+        )
+    assert re.fullmatch(pattern, answer.text)
+    assert compare_with_plain_request(cluster, answer, **options) in MATCHES
 
 
 def test_a_disconnection_cancels_the_engines_request(cluster: Cluster) -> None:

@@ -1,5 +1,6 @@
 //! The TOML configuration. `docs/configuration.md` documents every key.
 
+mod api;
 mod arguments;
 mod gateway;
 mod model;
@@ -17,6 +18,7 @@ mod worker;
 use kvfleet_model::{HardwareProfile, ModelConfig};
 use serde::{Deserialize, Serialize};
 
+pub use api::*;
 pub use arguments::*;
 pub use gateway::*;
 pub use node::*;
@@ -36,6 +38,7 @@ pub use worker::*;
 pub struct Config {
     pub model: ModelConfig,
     pub hardware: HardwareProfile,
+    pub api: ApiConfig,
     pub gateway: GatewayConfig,
     pub requests: RequestsConfig,
     pub scheduler: SchedulerConfig,

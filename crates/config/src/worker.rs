@@ -26,7 +26,8 @@ pub struct WorkerConfig {
     /// The longest silence towards a gateway that has attempts on the worker.
     #[serde(with = "kvfleet_model::duration")]
     pub heartbeat_interval: Duration,
-    /// The most tokens that prefill computes without a queue decision.
+    /// The most tokens that prefill computes without a queue decision. A vLLM worker takes it from its
+    /// engine's `--max-num-batched-tokens`.
     pub prefill_chunk_tokens: u32,
     /// The link time of one slice of a transfer. Larger slices make large simulations faster, at
     /// nearly the same transfer times, but on real sockets they are bursts above the link rate.

@@ -6,19 +6,20 @@ use std::time::{Duration, Instant};
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Clock, DeletionRequest, FinishReason, NetworkEvent, OutputLimits, Prompt, RequestId, TenantId,
-    Timestamp,
+    Clock, DeletionRequest, FinishReason, Message, NetworkEvent, OutputLimits, Prompt, RequestId,
+    TenantId, Timestamp,
 };
 use kvfleet_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::answer_deltas::DeltaQueue;
 use crate::answer_text::AnswerText;
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
 use crate::monitoring::{GatewayStatus, REPORT_INTERVAL, Reporter};
-use crate::requests::{DeletionOutcome, Output, RequestEvent, RequestManager, Submission};
+use crate::requests::{DeletionOutcome, Failure, Output, RequestEvent, RequestManager, Submission};
 use crate::tokenizer::Tokenizer;
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
@@ -63,6 +64,7 @@ enum Destination {
 struct RequestContext {
     destination: Destination,
     stop_filter: Option<Box<StopFilter>>,
+    deltas: Option<Arc<DeltaQueue>>,
 }
 
 /// Ends an answer at the client's stop condition. It runs in the driver, so that the work ends
@@ -102,12 +104,14 @@ impl Submitter {
             .unwrap_or_else(|_| DeletionOutcome::Unavailable("the gateway is stopping".to_owned()))
     }
 
-    /// `stop_text` is needed if the request has a stop condition.
+    /// `stop_text` is needed if the gateway applies a stop condition, and `deltas` if the engine
+    /// formats the answer.
     pub fn submit(
         &self,
         submission: Submission,
         estimated_tokens: Option<u32>,
         stop_text: Option<AnswerText>,
+        deltas: Option<Arc<DeltaQueue>>,
     ) -> OpenRequest {
         let progress = Arc::new(Mutex::new(Progress {
             is_streaming: submission.is_streaming,
@@ -123,6 +127,7 @@ impl Submitter {
             estimated_tokens,
             RequestContext {
                 destination: Destination::Progress(request.progress.clone()),
+                deltas,
                 stop_filter: stop_text.map(|text| {
                     Box::new(StopFilter {
                         text,
@@ -207,7 +212,7 @@ fn append_update(mut progress: MutexGuard<'_, Progress>, tokens: &[u32], outcome
 }
 
 impl RequestContext {
-    /// Returns whether `event` met a stop condition, so that the work must end.
+    /// Returns whether the work must end, because `event` met a stop condition or lacks its deltas.
     fn deliver_event(&mut self, now: Timestamp, id: RequestId, event: RequestEvent<'_>) -> bool {
         let (tokens, outcome) = match event {
             RequestEvent::Admitted { after } => {
@@ -233,6 +238,13 @@ impl RequestContext {
             RequestEvent::Refused(refusal) => (&[][..], Some(Err(refusal.into()))),
             RequestEvent::Failed(failure) => (&[][..], Some(Err(failure.into()))),
         };
+        if (self.deltas.as_ref()).is_some_and(|deltas| !deltas.record_tokens(tokens.len())) {
+            if outcome.is_some() {
+                let failure = Some(Err(Failure::EngineFailed.into()));
+                self.destination.deliver_update(now, id, &[], failure);
+            }
+            return outcome.is_none();
+        }
         if let Some(filter) = &mut self.stop_filter {
             let token_count = filter.text.append_tokens(tokens);
             if filter.text.get_stop_reason().is_some() {
@@ -397,6 +409,13 @@ impl Driver {
     }
 
     fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
+        if let NetworkEvent::Received(_, Message::AnswerDeltas(message)) = event {
+            let context = self.manager.find_context(message.attempt);
+            if let Some(queue) = context.and_then(|context| context.deltas.as_ref()) {
+                queue.insert_deltas(message.first_index, message.deltas);
+            }
+            return;
+        }
         self.reporter.observe_event(now, &event, &mut self.endpoint);
         self.manager.handle_network_event(now, event);
     }

@@ -3,6 +3,7 @@
 //! A request passes through `http` (limits and authentication), `preparation` (parsing, tokenizing
 //! and hashing, on `cpu_pool`) and `driver`, which runs the state machine in [`requests`].
 
+mod answer_deltas;
 mod answer_text;
 mod cpu_pool;
 mod credentials;
@@ -21,3 +22,4 @@ pub mod requests;
 mod tokenizer;
 
 pub use node::run_gateway;
+pub use preparation::tokenize_requests;

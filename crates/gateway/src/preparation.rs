@@ -5,14 +5,16 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use kvfleet_model::{EngineKind, ModelConfig, derive_namespace};
+use kvfleet_config::Config;
+use kvfleet_model::{EngineKind, derive_namespace};
 use kvfleet_protocol::{EngineInput, OutputLimits, Prompt};
+use serde_json::Value;
 
 use crate::error::ApiError;
 use crate::json::write_token_ids;
 use crate::parsing::{
-    Api, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids, parse_request,
-    reject_empty,
+    Api, BodyScanner, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids,
+    parse_request, reject_empty,
 };
 use crate::tokenizer::{TextKind, TextPrompt, Tokenizer};
 
@@ -111,7 +113,7 @@ type Step = Result<ControlFlow<PreparedRequest, Stage>, ApiError>;
 pub(crate) struct Preparer<'a> {
     pub api: Api,
     pub tenant: &'a str,
-    pub model: &'a ModelConfig,
+    pub config: &'a Config,
     /// The most tokens in a prompt and its answer.
     pub context_limit: u32,
     pub tokenizer: &'a Tokenizer,
@@ -121,7 +123,7 @@ impl Preparer<'_> {
     pub fn run_step(&self, stage: Stage) -> Step {
         match stage {
             Stage::Parse(body) => {
-                let request = parse_request(body, self.api, self.model, self.context_limit)?;
+                let request = parse_request(body, self.api, self.config, self.context_limit)?;
                 Ok(ControlFlow::Continue(Stage::Render(Box::new(request))))
             }
             Stage::Render(request) => self.render_prompt(*request),
@@ -130,10 +132,10 @@ impl Preparer<'_> {
     }
 
     fn render_prompt(&self, request: ParsedRequest) -> Step {
-        let options = request.options.clone();
-        let namespace = derive_namespace(self.model, self.tenant, request.get_cache_salt());
+        let namespace = derive_namespace(&self.config.model, self.tenant, request.get_cache_salt());
         let adds_special_tokens = request.adds_special_tokens();
-        let (text, kind) = match request.into_input(self.model)? {
+        let (options, input) = request.into_input(self.config)?;
+        let (text, kind) = match input {
             PromptInput::TokenIds(token_ids) => {
                 let prompt = token_ids.hasher.into_prompt(namespace);
                 return self.finish_request(options, prompt, || token_ids.ids, None);
@@ -197,19 +199,20 @@ impl Preparer<'_> {
     ) -> Step {
         let (field, token_count) = (
             self.api.get_prompt_field(),
-            prompt.get_token_count(self.model.block_tokens),
+            prompt.get_token_count(self.config.model.block_tokens),
         );
         if token_count == 0 {
             return Err(reject_empty(field));
         }
         options.check_prompt_length(token_count as usize, true)?;
-        if self.model.engine != EngineKind::Simulated {
+        if self.config.model.engine != EngineKind::Simulated {
             let token_ids = get_token_ids();
-            check_token_ids(field, &token_ids, self.model)?;
+            check_token_ids(field, &token_ids, &self.config.model)?;
             prompt.engine_input = Some(Box::new(EngineInput {
                 token_ids,
                 prompt_token_count: token_count,
                 sampling: options.sampling.clone(),
+                answer_format: options.answer_format.clone(),
             }));
         }
         Ok(ControlFlow::Break(PreparedRequest {
@@ -221,38 +224,64 @@ impl Preparer<'_> {
     }
 }
 
+/// Returns the prompt ids that a gateway with `config`, whose engine is real, gives each of `bodies`.
+/// Blocks while it loads the tokenizer.
+pub fn tokenize_requests(config: &Config, bodies: &[Value]) -> anyhow::Result<Vec<Vec<u32>>> {
+    let tokenizer = Tokenizer::load(config)?;
+    let tokenize_request = |body| {
+        let step = run_steps_while(config, &tokenizer, body, |_| true)
+            .map_err(|error| anyhow::anyhow!(error.message))?;
+        let input = step
+            .break_value()
+            .and_then(|request| request.prompt.engine_input.clone());
+        Ok(input.unwrap_or_default().token_ids)
+    };
+    bodies.iter().map(tokenize_request).collect()
+}
+
+/// Runs the steps of `body` while `is_running` accepts them.
+fn run_steps_while(
+    config: &Config,
+    tokenizer: &Tokenizer,
+    body: &Value,
+    is_running: impl Fn(&Stage) -> bool,
+) -> Step {
+    let preparer = Preparer {
+        api: if body["prompt"].is_null() {
+            Api::Chat
+        } else {
+            Api::Completions
+        },
+        tenant: "",
+        config,
+        context_limit: config.model.context_limit,
+        tokenizer,
+    };
+    let mut scanner = BodyScanner::new(&config.model, 0);
+    scanner.scan_frame(body.to_string().as_bytes())?;
+    let mut step = ControlFlow::Continue(Stage::Parse(scanner.finish()));
+    loop {
+        match step {
+            ControlFlow::Continue(stage) if is_running(&stage) => {
+                step = preparer.run_step(stage)?
+            }
+            _ => return Ok(step),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use serde_json::{Value, json};
+    use kvfleet_model::ModelConfig;
+    use serde_json::json;
 
     use super::*;
-    use crate::parsing::BodyScanner;
     use crate::tokenizer::tests::BUILT_IN;
 
-    /// Runs the steps of `body` while `is_running` accepts them.
     fn run_steps(model: &ModelConfig, body: Value, is_running: impl Fn(&Stage) -> bool) -> Step {
-        let preparer = Preparer {
-            api: if body["prompt"].is_null() {
-                Api::Chat
-            } else {
-                Api::Completions
-            },
-            tenant: "tenant",
-            model,
-            context_limit: model.context_limit,
-            tokenizer: &BUILT_IN,
-        };
-        let mut scanner = BodyScanner::new(model, 0);
-        scanner.scan_frame(body.to_string().as_bytes())?;
-        let mut step = ControlFlow::Continue(Stage::Parse(scanner.finish()));
-        loop {
-            match step {
-                ControlFlow::Continue(stage) if is_running(&stage) => {
-                    step = preparer.run_step(stage)?
-                }
-                _ => return Ok(step),
-            }
-        }
+        let mut config = Config::default();
+        (config.model, config.api.eos_token_ids) = (model.clone(), vec![0]);
+        run_steps_while(&config, &BUILT_IN, &body, is_running)
     }
 
     fn prepare_request(model: &ModelConfig, body: Value) -> Result<PreparedRequest, ApiError> {
@@ -321,6 +350,29 @@ mod tests {
                 message.contains("maximum context length is 2048"),
                 "{message}"
             );
+        }
+    }
+
+    #[test]
+    fn token_lists_that_would_crash_a_real_engine_are_rejected() {
+        let model = ModelConfig {
+            engine: EngineKind::Vllm,
+            ..ModelConfig::default()
+        };
+        for (field, max_count) in [
+            ("logit_bias", 1024),
+            ("allowed_token_ids", 1024),
+            ("stop_token_ids", 127),
+        ] {
+            let get_error = |count| {
+                let ids: Value = match field {
+                    "logit_bias" => (1..=count).map(|id: u32| (id.to_string(), 1)).collect(),
+                    _ => (1..=count).collect(),
+                };
+                prepare_request(&model, json!({"prompt": "a", "min_tokens": 1, field: ids})).err()
+            };
+            assert_eq!(get_error(max_count), None);
+            assert!(get_error(max_count + 1).unwrap().message.contains(field));
         }
     }
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortReason, AdmissionCredit, AttemptId, DeletionMessage, GatewayReport, HandoverMessage,
-    LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest, PoolOrder,
-    RejectionReason, Reservation, RoleProposal, SchedulerHeartbeat, TokenBatch, TrafficSummary,
-    WorkerReport,
+    AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, GatewayReport,
+    HandoverMessage, LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest,
+    PoolOrder, RejectionReason, Reservation, RoleProposal, SchedulerHeartbeat, TokenBatch,
+    TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -65,6 +65,7 @@ pub enum Message {
         computed_tokens: u32,
     },
     Tokens(TokenBatch),
+    AnswerDeltas(Box<AnswerDeltas>),
     /// The worker has dropped the attempt. Tokens that it sent earlier remain valid.
     Aborted(AttemptId, AbortReason),
     /// The engine found the request invalid, so no other worker would serve it. `Aborted` follows.

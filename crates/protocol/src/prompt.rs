@@ -36,9 +36,12 @@ pub struct Prompt {
 pub struct EngineInput {
     /// The client's prompt and, after a migration, the answer so far.
     pub token_ids: Vec<u32>,
-    /// The length of the client's prompt. Penalties treat the later tokens as output.
+    /// The length of the client's prompt.
     pub prompt_token_count: u32,
     pub sampling: SamplingParameters,
+    /// A JSON object with further fields of the request, such as its tools. With it, the engine formats
+    /// the answer, and the worker sends [`crate::AnswerDeltas`].
+    pub answer_format: Option<String>,
 }
 
 /// The request fields of these names, validated by the gateway. `None` selects the model's default.

@@ -74,3 +74,13 @@ pub struct TokenBatch {
     pub runs: Vec<TokenRun>,
     pub tokens: Vec<u32>,
 }
+
+/// What consecutive tokens add to an answer that the engine formats. It precedes those tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnswerDeltas {
+    pub attempt: AttemptId,
+    /// The index of the first token in the answer, which includes the tokens of earlier attempts.
+    pub first_index: u32,
+    /// For each token, a JSON object with fields of an OpenAI choice.
+    pub deltas: Vec<String>,
+}

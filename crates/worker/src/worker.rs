@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AttemptId, CacheScope, Chain, DataDirectory, FetchReply, FetchRequest, HandoverMessage,
-    Message, NetworkCommand, NetworkEvent, NodeId, Role, Timestamp, WorkerCounters, WorkerLoad,
-    WorkerState,
+    AbortReason, AttemptId, CacheScope, Chain, DataDirectory, FetchReply, FetchRequest,
+    HandoverMessage, Message, NetworkCommand, NetworkEvent, NodeId, Role, Timestamp,
+    WorkerCounters, WorkerLoad, WorkerState,
 };
 use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
@@ -402,14 +402,15 @@ impl<E: Engine> Worker<E> {
                 reason,
                 "the engine is unavailable, so the worker takes no requests"
             );
-            self.return_requests(now);
+            let (requests, mut context) = self.borrow_requests(now);
+            requests.return_requests(&mut context, AbortReason::EngineFailed);
             self.send_reports(now, ALL_STREAMS);
         }
     }
 
     fn return_requests(&mut self, now: Timestamp) {
         let (requests, mut context) = self.borrow_requests(now);
-        requests.return_requests(&mut context);
+        requests.return_requests(&mut context, AbortReason::Draining);
     }
 
     fn add_scheduler(&mut self, now: Timestamp, scheduler: NodeId, rank: Option<u32>) {

@@ -25,10 +25,11 @@ from vllm.v1.request import Request
 
 from kvfleet._paged_cache import BlockView
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
+from kvfleet.vllm.grammar import GrammarResumer
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
-_PROTOCOL_VERSION = 1
+_PROTOCOL_VERSION = 2
 # The job's secret, whether to save, the rank and the block's index.
 _MESSAGE = struct.Struct("<16sIII")
 _SUCCESS = b"\1"
@@ -93,6 +94,13 @@ class KvfleetWorkerConnector(BlockConnector):
         super().__init__(vllm_config, role, kv_cache_config)
         self._stripe_executor = create_executor("stripe", _LOAD_STRIPES)
         self._idle_memory: queue.SimpleQueue[_SharedBlock] = queue.SimpleQueue()
+        self._grammar_resumer = GrammarResumer(vllm_config)
+
+    def get_num_new_matched_tokens(
+        self, request: Request, num_computed_tokens: int
+    ) -> tuple[int | None, bool]:
+        self._grammar_resumer.resume_grammar(request)
+        return super().get_num_new_matched_tokens(request, num_computed_tokens)
 
     def reset_cache(self) -> bool:
         logger.error(

@@ -8,9 +8,11 @@ use serde_json::{Map, Value};
 use super::messages::Message;
 use crate::error::ApiError;
 
-/// The known fields that would change the prompt or the answer, each with the JSON of its values
-/// that change nothing. Null is always such a value.
-const UNSUPPORTED_FIELDS: &[(&str, &[&str])] = &[
+/// Fields, each with the JSON of its values that change nothing. Null is always such a value.
+pub(super) type FieldTable = &'static [(&'static str, &'static [&'static str])];
+
+/// The known fields that would change the prompt or the answer.
+const UNSUPPORTED_FIELDS: FieldTable = &[
     ("audio", &[]),
     ("bad_words", &["[]"]),
     ("best_of", &["1"]),
@@ -23,27 +25,21 @@ const UNSUPPORTED_FIELDS: &[(&str, &[&str])] = &[
     ("guided_grammar", &[]),
     ("guided_json", &[]),
     ("guided_regex", &[]),
-    ("include_reasoning", &["true"]),
     ("kv_transfer_params", &["{}"]),
     ("length_penalty", &["1", "1.0"]),
     ("logits_processors", &["[]"]),
     ("logprob_token_ids", &["[]"]),
-    ("logprobs", &["false"]),
     ("mm_payload", &[]),
     ("modalities", &["[\"text\"]"]),
     ("n", &["1"]),
     ("prompt_embeds", &[]),
     ("prompt_logprobs", &[]),
     ("repetition_detection", &[]),
-    ("response_format", &["{\"type\":\"text\"}"]),
     ("return_prompt_text", &["false"]),
     ("return_token_offsets", &["false"]),
     ("structural_tag", &[]),
-    ("structured_outputs", &["{}"]),
     ("suffix", &["\"\""]),
     ("thinking_token_budget", &[]),
-    ("tool_choice", &["\"auto\"", "\"none\""]),
-    ("top_logprobs", &["0"]),
     ("truncate_prompt_tokens", &[]),
     ("use_beam_search", &["false"]),
     ("verbosity", &["\"medium\""]),
@@ -94,28 +90,34 @@ pub(super) struct Fields {
     pub return_token_ids: Option<bool>,
 
     #[serde(flatten)]
-    other_fields: Map<String, Value>,
+    pub other_fields: Map<String, Value>,
 }
 
 impl Fields {
     /// Unknown fields pass.
     pub fn check_support(&self) -> Result<(), ApiError> {
-        for (name, value) in self
-            .other_fields
-            .iter()
-            .filter(|(_, value)| !value.is_null())
-        {
-            if let Some((_, neutral_values)) =
-                UNSUPPORTED_FIELDS.iter().find(|(known, _)| known == name)
-                && !neutral_values.contains(&value.to_string().as_str())
-            {
-                return Err(ApiError::reject_unsupported(format!(
-                    "`{name}` must be {}: other values are not supported",
-                    [neutral_values, &["omitted"][..]].concat().join(" or ")
-                )));
-            }
+        self.reject_fields(UNSUPPORTED_FIELDS, "other values are not supported")
+    }
+
+    /// Returns the entries of `table` whose field has a value that changes something.
+    pub fn list_effective_fields(
+        &self,
+        table: FieldTable,
+    ) -> impl Iterator<Item = (&str, &[&str])> {
+        self.other_fields.iter().filter_map(move |(name, value)| {
+            let entry = table.iter().find(|(known, _)| known == name)?;
+            (!value.is_null() && !entry.1.contains(&value.to_string().as_str())).then_some(*entry)
+        })
+    }
+
+    pub fn reject_fields(&self, table: FieldTable, cause: &str) -> Result<(), ApiError> {
+        match self.list_effective_fields(table).next() {
+            Some((name, neutral_values)) => Err(ApiError::reject_unsupported(format!(
+                "`{name}` must be {}: {cause}",
+                [neutral_values, &["omitted"][..]].concat().join(" or ")
+            ))),
+            None => Ok(()),
         }
-        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! Turns a request body into validated options and a prompt.
 
+mod answer_format;
 mod bulk;
 mod fields;
 mod masks;
@@ -12,6 +13,7 @@ mod token_ids;
 
 use std::sync::Arc;
 
+use kvfleet_config::{ApiConfig, Config};
 use kvfleet_model::ModelConfig;
 use serde_json::Value;
 
@@ -39,10 +41,10 @@ impl Api {
         }
     }
 
-    fn get_default_max_tokens(self) -> u32 {
+    fn get_default_max_tokens(self, config: &ApiConfig) -> u32 {
         match self {
             Self::Completions => 16,
-            Self::Chat => 2048,
+            Self::Chat => config.default_max_tokens.map_or(2048, u32::from),
         }
     }
 }
@@ -64,15 +66,21 @@ pub(crate) struct ParsedRequest {
 pub(crate) fn parse_request(
     body: ScannedBody,
     api: Api,
-    model: &ModelConfig,
+    config: &Config,
     context_limit: u32,
 ) -> Result<ParsedRequest, ApiError> {
+    let model = &config.model;
     let mut fields = parse_fields(&body.structure)?;
     if let Some(name) = fields.model.as_ref().filter(|&name| *name != model.name) {
         return Err(ApiError::reject_model(name, &model.name));
     }
     fields.check_support()?;
-    let options = Arc::new(RequestOptions::new(&mut fields, api, model, context_limit)?);
+    let options = Arc::new(RequestOptions::new(
+        &mut fields,
+        api,
+        config,
+        context_limit,
+    )?);
     if let Some(length) = fields.cache_salt.as_ref().map(|salt| salt.chars().count())
         && !(1..=MAX_CACHE_SALT_CHARACTERS).contains(&length)
     {
@@ -97,13 +105,23 @@ impl ParsedRequest {
         (self.fields.add_special_tokens).unwrap_or(self.options.api == Api::Completions)
     }
 
-    pub fn into_input(self, model: &ModelConfig) -> Result<PromptInput, ApiError> {
+    /// Also returns the options with their `answer_format`.
+    pub fn into_input(
+        self,
+        config: &Config,
+    ) -> Result<(Arc<RequestOptions>, PromptInput), ApiError> {
         let Self {
-            options,
+            mut options,
             body,
             mut fields,
         } = self;
-        let maps = (fields.messages.iter_mut().flatten()).chain(&mut fields.chat_template_kwargs);
+        let maps = (fields.messages.iter_mut().flatten())
+            .chain(&mut fields.chat_template_kwargs)
+            .chain(
+                options
+                    .is_engine_formatted
+                    .then_some(&mut fields.other_fields),
+            );
         let values = (maps.flat_map(Message::values_mut))
             .chain(&mut fields.prompt)
             .chain(
@@ -116,19 +134,38 @@ impl ParsedRequest {
         for value in values {
             body.strings.restore_strings(value)?;
         }
-        if options.api == Api::Completions {
-            return validate_prompt(fields.prompt, body.token_ids, model);
+        if options.is_engine_formatted {
+            let format = answer_format::build_answer_format(&fields, &options)?;
+            Arc::make_mut(&mut options).answer_format = Some(format);
         }
+        if options.api == Api::Completions {
+            return Ok((
+                options,
+                validate_prompt(fields.prompt, body.token_ids, &config.model)?,
+            ));
+        }
+        let tool_choice = fields.other_fields.get("tool_choice");
+        if config.api.exclude_unused_tools && tool_choice.is_some_and(|choice| choice == "none") {
+            fields.tools = None;
+        }
+        let map_effort = |effort| {
+            config
+                .api
+                .reasoning_effort_map
+                .get(&effort)
+                .cloned()
+                .unwrap_or(effort)
+        };
         let chat_fields = ChatFields {
             messages: fields.messages.unwrap_or_default(),
             tools: fields.tools,
             documents: fields.documents,
             template_variables: fields.chat_template_kwargs.unwrap_or_default(),
-            reasoning_effort: fields.reasoning_effort,
+            reasoning_effort: fields.reasoning_effort.map(map_effort),
             adds_generation_prompt: fields.add_generation_prompt,
             continues_final_message: fields.continue_final_message == Some(true),
         };
-        build_conversation(chat_fields).map(PromptInput::Chat)
+        Ok((options, PromptInput::Chat(build_conversation(chat_fields)?)))
     }
 }
 

@@ -3,10 +3,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use kvfleet_config::{ApiConfig, Config};
 use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::{CacheScope, OutputLimits, SamplingParameters, TenantId};
 
 use super::Api;
+use super::answer_format::needs_engine_format;
 use super::fields::{Fields, StopStrings};
 use crate::error::ApiError;
 
@@ -14,6 +16,10 @@ use crate::error::ApiError;
 const MAX_STOP_STRING_COUNT: usize = 32;
 /// Up to this much of an answer is held back while it could be the start of a stop string.
 const MAX_STOP_STRING_BYTES: usize = 512;
+/// vLLM's GPU runner raises, and its engine exits, on a longer `logit_bias` or `allowed_token_ids`.
+const MAX_ENGINE_TOKEN_IDS: usize = 1024;
+/// The same for the stop and end-of-sequence tokens of a request with `min_tokens`.
+const MAX_ENGINE_STOP_TOKEN_IDS: usize = 128;
 
 /// How the tokens of an answer become text, and where the client wants it to end.
 #[derive(Debug, Default, PartialEq)]
@@ -34,7 +40,7 @@ impl TextOptions {
     }
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct RequestOptions {
     /// As requested. See [`Self::get_limits`].
     limits: OutputLimits,
@@ -53,21 +59,26 @@ pub(crate) struct RequestOptions {
     /// Every chunk of a stream carries the usage so far.
     pub has_continuous_usage: bool,
     pub returns_token_ids: bool,
+    /// The engine applies `text`, and sends the fields of the answer with its tokens.
+    pub is_engine_formatted: bool,
+    /// What the engine needs for that, once the body's long strings are decoded.
+    pub answer_format: Option<String>,
 }
 
 impl RequestOptions {
     pub(super) fn new(
         fields: &mut Fields,
         api: Api,
-        model: &ModelConfig,
+        config: &Config,
         context_limit: u32,
     ) -> Result<Self, ApiError> {
         let (max_tokens_field, max_tokens) = match (fields.max_completion_tokens, fields.max_tokens)
         {
             (Some(max_tokens), _) => (Some("max_completion_tokens"), max_tokens),
             (None, Some(max_tokens)) => (Some("max_tokens"), max_tokens),
-            (None, None) => (None, api.get_default_max_tokens()),
+            (None, None) => (None, api.get_default_max_tokens(&config.api)),
         };
+        let max_tokens = max_tokens.min(config.api.max_tokens_limit.map_or(u32::MAX, u32::from));
         let (field, min_tokens) = (
             max_tokens_field.unwrap_or("max_tokens"),
             fields.min_tokens.unwrap_or(0),
@@ -84,7 +95,7 @@ impl RequestOptions {
         }
         let stream_options = fields.stream_options.take().unwrap_or_default();
         let includes_usage = stream_options.include_usage == Some(true);
-        let text = validate_text_options(fields)?;
+        let text = validate_text_options(fields, &config.api)?;
         let options = Self {
             limits: OutputLimits {
                 max_tokens,
@@ -95,7 +106,9 @@ impl RequestOptions {
             context_limit,
             salt: CacheScope::hash_salt(fields.cache_salt.as_deref()),
             api,
-            sampling: validate_sampling(fields, &text.stop_token_ids, model)?,
+            sampling: validate_sampling(fields, &text.stop_token_ids, config)?,
+            is_engine_formatted: needs_engine_format(fields, api, config)?,
+            answer_format: None,
             text: Arc::new(text),
             priority: fields.priority.unwrap_or(0),
             is_streaming: fields.stream == Some(true),
@@ -157,7 +170,7 @@ impl RequestOptions {
     }
 }
 
-fn validate_text_options(fields: &mut Fields) -> Result<TextOptions, ApiError> {
+fn validate_text_options(fields: &mut Fields, config: &ApiConfig) -> Result<TextOptions, ApiError> {
     let mut stop_strings = match fields.stop.take() {
         Some(StopStrings::One(stop)) => vec![stop],
         Some(StopStrings::Many(stop_strings)) => stop_strings,
@@ -180,7 +193,9 @@ fn validate_text_options(fields: &mut Fields) -> Result<TextOptions, ApiError> {
         stop_token_ids,
         min_tokens: fields.min_tokens.unwrap_or(0),
         includes_stop_text: fields.include_stop_str_in_output == Some(true),
-        skips_special_tokens: fields.skip_special_tokens != Some(false),
+        skips_special_tokens: fields
+            .skip_special_tokens
+            .unwrap_or(config.skip_special_tokens),
     })
 }
 
@@ -188,8 +203,9 @@ fn validate_text_options(fields: &mut Fields) -> Result<TextOptions, ApiError> {
 fn validate_sampling(
     fields: &mut Fields,
     stop_token_ids: &[u32],
-    model: &ModelConfig,
+    config: &Config,
 ) -> Result<SamplingParameters, ApiError> {
+    let model = &config.model;
     let check_range =
         |field, value: Option<f32>, range: RangeInclusive<f32>, requirement| match value {
             Some(value) if !range.contains(&value) => Err(ApiError::reject_value(format!(
@@ -218,7 +234,17 @@ fn validate_sampling(
                 "`{field}` must be empty or omitted: the simulated engine has no logits"
             )));
         }
+        check_id_count(field, ids, MAX_ENGINE_TOKEN_IDS, "")?;
         check_token_ids(field, ids, model)?;
+    }
+    if model.engine != EngineKind::Simulated && fields.min_tokens > Some(0) {
+        let max_count = MAX_ENGINE_STOP_TOKEN_IDS.saturating_sub(config.api.eos_token_ids.len());
+        check_id_count(
+            "stop_token_ids",
+            stop_token_ids,
+            max_count,
+            " with `min_tokens`",
+        )?;
     }
     check_token_ids("stop_token_ids", stop_token_ids, model)?;
     let positive_range = |max| f32::MIN_POSITIVE..=max;
@@ -255,6 +281,20 @@ fn validate_sampling(
         allowed_token_ids,
         stop_token_ids: stop_token_ids.to_vec(),
     })
+}
+
+fn check_id_count(
+    field: &str,
+    ids: &[u32],
+    max_count: usize,
+    condition: &str,
+) -> Result<(), ApiError> {
+    match ids.len() {
+        count if count > max_count => Err(ApiError::reject_value(format!(
+            "`{field}` has {count} token ids, but must have at most {max_count}{condition}"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// The simulated engine takes any id.

@@ -29,17 +29,17 @@ fn scan_frames(frames: &[&[u8]], model: &ModelConfig) -> Result<ScannedBody, Api
 }
 
 fn parse_frames(frames: &[&[u8]], api: Api) -> Result<ParsedRequest, ApiError> {
-    let model = ModelConfig::default();
+    let config = Config::default();
     parse_request(
-        scan_frames(frames, &model)?,
+        scan_frames(frames, &config.model)?,
         api,
-        &model,
-        model.context_limit,
+        &config,
+        config.model.context_limit,
     )
 }
 
 fn parse_input(frames: &[&[u8]], api: Api) -> Result<PromptInput, ApiError> {
-    parse_frames(frames, api)?.into_input(&ModelConfig::default())
+    Ok(parse_frames(frames, api)?.into_input(&Config::default())?.1)
 }
 
 fn parse_prompt(frames: &[&[u8]]) -> Result<PromptInput, ApiError> {

@@ -10,6 +10,13 @@ use super::table::QueuedEvent;
 const INITIAL_OUTPUT_CAPACITY: u32 = 512;
 
 impl<C> RequestManager<C> {
+    /// Returns the context of the request whose started attempt is `attempt`.
+    pub fn find_context(&self, attempt: AttemptId) -> Option<&C> {
+        let mut phases = [Phase::Streaming, Phase::Prefilling].into_iter();
+        let slot = phases.find_map(|phase| self.requests.find_attempt(attempt, phase))?;
+        Some(&self.requests[slot].context)
+    }
+
     pub(super) fn handle_prefill_finished(
         &mut self,
         now: Timestamp,

@@ -40,7 +40,12 @@ impl Tokenizer {
     pub fn load(config: &Config) -> anyhow::Result<Self> {
         let source = config.gateway.tokenizer.as_deref();
         TokenizerFiles::load(source)
-            .and_then(|files| Self::from_files(&files, config))
+            .and_then(|mut files| {
+                if let Some(template) = &config.api.chat_template {
+                    (files.default_template, files.tool_template) = (Some(template.clone()), None);
+                }
+                Self::from_files(&files, config)
+            })
             .with_context(|| {
                 format!(
                     "cannot load gateway.tokenizer {:?}",
@@ -70,7 +75,7 @@ impl Tokenizer {
         let encoder = Encoder::new(encoding_tokenizer, control_tokens.clone());
         let decoder = Decoder::new(tokenizer)?;
         Ok(Self {
-            chat_template: ChatTemplate::new(files)?,
+            chat_template: ChatTemplate::new(files, &config.api)?,
             control_tokens,
             length_bound: (encoder.preserves_ascii_text())
                 .then(|| LengthBound::new(decoder.list_token_texts().iter().map(String::as_str))),

@@ -11,7 +11,8 @@ pub mod vllm;
 use std::sync::Arc;
 
 use kvfleet_protocol::{
-    BlockOwner, BlockRange, Chain, FinishReason, Payload, Reservation, Role, Timestamp,
+    AnswerDeltas, BlockOwner, BlockRange, Chain, FinishReason, Payload, Reservation, Role,
+    Timestamp,
 };
 
 pub use profile::{ComputeCost, EngineLoad, EngineProfile, PrefillWork};
@@ -54,11 +55,14 @@ pub struct DecodeInput<'a> {
     pub is_activated: bool,
 }
 
+/// The engine's message, if a request has failed because the engine found it invalid.
+pub type Rejection = Option<Box<str>>;
+
 /// The worker ignores an event of a request that it has cancelled.
 #[derive(Debug)]
 pub enum EngineEvent<P> {
-    /// The engine has been computing a chunk with these `blocks` since `started_at`. One chunk runs
-    /// at a time, and may be of any size.
+    /// The engine has been computing a chunk with these `blocks` since `started_at`. A request has one
+    /// chunk at a time, which may be of any size and may finish with fewer blocks.
     ChunkStarted {
         id: PrefillId,
         blocks: BlockRange,
@@ -78,7 +82,7 @@ pub enum EngineEvent<P> {
         blocks: Vec<P>,
     },
     /// The engine has dropped the request, which may succeed on another worker.
-    PrefillFailed(PrefillId),
+    PrefillFailed { id: PrefillId, rejection: Rejection },
     /// The sequence has joined the batch at `EngineLoad::decode_steps` of `at_step`. Its KV is in
     /// device memory, so the worker unpins its blocks.
     DecodeStarted { id: DecodeId, at_step: u64 },
@@ -89,6 +93,8 @@ pub enum EngineEvent<P> {
         tokens: Vec<u32>,
         finish_reason: Option<FinishReason>,
     },
+    /// The worker sends them at once. Their tokens follow.
+    AnswerDeltas(Box<AnswerDeltas>),
     /// [`Engine::take_tokens`] has new tokens. An engine may omit this if tokens are sent on the
     /// worker's ticks, which `WorkerConfig::get_ticks_per_flush` tells.
     StepFinished,
@@ -106,7 +112,11 @@ pub enum EngineEvent<P> {
     MemoryShort { is_batch_too_large: bool },
     /// The engine has dropped the sequence after these last
     /// valid `tokens`. It may continue on another worker.
-    DecodeFailed { id: DecodeId, tokens: Vec<u32> },
+    DecodeFailed {
+        id: DecodeId,
+        tokens: Vec<u32>,
+        rejection: Rejection,
+    },
     /// The engine can take the work of the role of [`Engine::switch_role`].
     RoleSwitched,
     /// The engine has died or failed, for the given reason. The worker returns its requests,

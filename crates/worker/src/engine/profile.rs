@@ -120,6 +120,12 @@ impl PrefillWork {
         );
     }
 
+    /// As in a worker's counters, `context_products` wraps around.
+    pub fn add_work(&mut self, work: Self) {
+        self.tokens += work.tokens;
+        self.context_products = self.context_products.wrapping_add(work.context_products);
+    }
+
     /// Includes the overhead of a prompt that `segment_count` workers share.
     pub fn add_split_overhead(self, segment_count: usize) -> Self {
         let scale = |value: u64| (value as f64 * SPLIT_OVERHEAD).round() as u64;

@@ -84,6 +84,10 @@ impl DecodeRequests {
         self.owners.get(acquisition).copied()
     }
 
+    pub fn get_attempt_id(&self, id: DecodeId) -> Option<AttemptId> {
+        Some(self.requests.get(id)?.attempt_id)
+    }
+
     pub fn get_reserved_tokens(&self) -> u64 {
         self.reserved_tokens
     }

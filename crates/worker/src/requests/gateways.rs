@@ -10,7 +10,7 @@ use kvfleet_protocol::{
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
-use crate::engine::{DecodeId, PrefillId};
+use crate::engine::{DecodeId, PrefillId, Rejection};
 
 /// The silence after which a gateway's attempts are freed.
 const GATEWAY_TIMEOUT: Duration =
@@ -155,6 +155,24 @@ impl Gateways {
         let gateway = &mut self.entries[id];
         gateway.last_sent_at = now;
         (self.outputs).push_back(RequestOutput::Send(gateway.node, message));
+    }
+
+    /// Does nothing if `attempt` has ended.
+    pub fn send_attempt_message(&mut self, now: Timestamp, attempt: AttemptId, message: Message) {
+        if let Some(&(gateway, _)) = self.attempts.get(&attempt) {
+            self.send_message(now, gateway, message);
+        }
+    }
+
+    pub fn send_rejection(
+        &mut self,
+        now: Timestamp,
+        attempt: Option<AttemptId>,
+        rejection: Rejection,
+    ) {
+        if let Some((attempt, cause)) = attempt.zip(rejection) {
+            self.send_attempt_message(now, attempt, Message::EngineRejected { attempt, cause });
+        }
     }
 
     /// Adds `run` and its `tokens` to the gateway's next batch.

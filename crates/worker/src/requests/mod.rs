@@ -204,8 +204,8 @@ impl Requests {
     }
 
     /// Returns every attempt to its gateway, and ends the work that has outlived its attempt.
-    pub fn return_requests<E: Engine>(&mut self, context: &mut Context<E>) {
-        let end = AttemptEnd::Aborted(AbortReason::Draining);
+    pub fn return_requests<E: Engine>(&mut self, context: &mut Context<E>, reason: AbortReason) {
+        let end = AttemptEnd::Aborted(reason);
         for key in self.gateways.list_attempts(|_| true) {
             self.cancel_request(context, key, end);
         }
@@ -245,7 +245,7 @@ impl Requests {
         event: EngineEvent<E::Payload>,
     ) {
         let (now, gateways) = (context.now, &mut self.gateways);
-        let failure = AttemptEnd::Aborted(AbortReason::OutOfMemory);
+        let failure = AttemptEnd::Aborted(AbortReason::EngineFailed);
         match event {
             EngineEvent::ChunkStarted {
                 id,
@@ -262,7 +262,8 @@ impl Requests {
                 first_index,
                 blocks,
             } => self.prefill.store_blocks(context, id, first_index, &blocks),
-            EngineEvent::PrefillFailed(id) => {
+            EngineEvent::PrefillFailed { id, rejection } => {
+                gateways.send_rejection(now, self.prefill.get_attempt_id(id), rejection);
                 self.prefill.end_request(context, gateways, id, failure)
             }
             EngineEvent::DecodeStarted { id, at_step } => {
@@ -286,7 +287,8 @@ impl Requests {
             EngineEvent::MemoryShort { is_batch_too_large } => {
                 let step_count = context.engine.get_load().decode_steps;
                 if let Some(id) = self.decode.select_victim(step_count, is_batch_too_large) {
-                    self.decode.cancel_request(context, gateways, id, failure);
+                    let end = AttemptEnd::Aborted(AbortReason::OutOfMemory);
+                    self.decode.cancel_request(context, gateways, id, end);
                 }
             }
             EngineEvent::StepFinished => {
@@ -303,7 +305,15 @@ impl Requests {
                 first_index,
                 blocks,
             } => (context.blocks).store_home_blocks(now, owner, &chain, first_index, &blocks),
-            EngineEvent::DecodeFailed { id, tokens } => {
+            EngineEvent::AnswerDeltas(deltas) => {
+                gateways.send_attempt_message(now, deltas.attempt, Message::AnswerDeltas(deltas))
+            }
+            EngineEvent::DecodeFailed {
+                id,
+                tokens,
+                rejection,
+            } => {
+                gateways.send_rejection(now, self.decode.get_attempt_id(id), rejection);
                 (self.decode).end_request(context, gateways, id, &tokens, failure);
             }
             EngineEvent::RoleSwitched | EngineEvent::Unavailable(_) | EngineEvent::Available => {}

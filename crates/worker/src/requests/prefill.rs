@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AbortReason, AttemptUpdate, BlockRange, Message, QueuedPrefill, RejectionReason, Timestamp,
+    AbortReason, AttemptId, AttemptUpdate, BlockRange, Message, QueuedPrefill, RejectionReason,
+    Timestamp,
 };
 use slotmap::{SecondaryMap, SlotMap};
 
@@ -44,6 +45,10 @@ impl PrefillRequests {
 
     pub fn find_owner(&self, acquisition: AcquisitionId) -> Option<PrefillId> {
         self.owners.get(acquisition).copied()
+    }
+
+    pub fn get_attempt_id(&self, id: PrefillId) -> Option<AttemptId> {
+        Some(self.requests.get(id)?.attempt.get_id())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -350,7 +355,9 @@ impl PrefillRequests {
         let may_continue = request.attempt.phase == Phase::Started
             && !matches!(
                 end,
-                AttemptEnd::Aborted(AbortReason::OutOfMemory | AbortReason::Draining)
+                AttemptEnd::Aborted(
+                    AbortReason::OutOfMemory | AbortReason::Draining | AbortReason::EngineFailed
+                )
             );
         if !may_continue {
             return self.remove_request(context, id);

@@ -48,7 +48,7 @@ fn hung_engine_loses_its_requests_and_the_worker_returns_with_it() {
     let record = cluster.wait_for_outcome(attempt);
     assert_eq!(
         (record.abort, record.tokens.len()),
-        (Some(AbortReason::Draining), 1024)
+        (Some(AbortReason::EngineFailed), 1024)
     );
     let stalled_at = record.submitted_at + *record.run_times.last().unwrap();
     assert_milliseconds(cluster.now - stalled_at, 5000..5200);

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kvfleet_model::{EngineKind, ModelConfig};
 use kvfleet_protocol::{FinishReason, RequestId};
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::memory::MemoryCharge;
+use crate::answer_deltas::DeltaQueue;
 use crate::answer_text::{AnswerText, StopReason};
 use crate::driver::Completion;
 use crate::error::ApiError;
@@ -51,6 +52,10 @@ pub(super) struct AnswerWriter {
     text: AnswerText,
     /// When the engine stops by itself, its last token marks the end and is not text.
     ends_with_eos_token: bool,
+    /// Takes the place of `text` if the engine formats the answer.
+    deltas: Option<Arc<DeltaQueue>>,
+    /// From the last delta, if the engine has a reasoning parser.
+    reasoning_tokens: Option<Value>,
 }
 
 impl AnswerWriter {
@@ -60,6 +65,7 @@ impl AnswerWriter {
         model: &ModelConfig,
         request: PreparedRequest,
         charge: MemoryCharge,
+        deltas: Option<Arc<DeltaQueue>>,
     ) -> Self {
         let (id_prefix, object) = match (request.options.api, request.options.is_streaming) {
             (Api::Completions, _) => ("cmpl", "text_completion"),
@@ -69,6 +75,8 @@ impl AnswerWriter {
         Self {
             text: AnswerText::new(tokenizer, request.options.text.clone()),
             ends_with_eos_token: model.engine != EngineKind::Simulated && !request.options.text.includes_stop_text,
+            deltas,
+            reasoning_tokens: None,
             options: request.options,
             usage: Usage {
                 prompt_tokens: request.prompt.get_token_count(model.block_tokens),
@@ -116,6 +124,17 @@ impl AnswerWriter {
         completion: Option<Completion>,
         output: &mut Vec<u8>,
     ) -> Option<MemoryCharge> {
+        // The deltas of a stream cannot be joined without knowing their meaning.
+        if self.deltas.is_some() && tokens.len() > 1 {
+            let charges = tokens.iter().enumerate().map(|(index, &token)| {
+                self.write_chunk(
+                    &[token],
+                    completion.filter(|_| index + 1 == tokens.len()),
+                    output,
+                )
+            });
+            return charges.fold(None, Option::or);
+        }
         output.extend_from_slice(b"data: ");
         let charge = self.write_choices(tokens, completion, output);
         if self.options.has_continuous_usage {
@@ -142,6 +161,60 @@ impl AnswerWriter {
     ) -> Option<MemoryCharge> {
         let is_first = self.usage.completion_tokens == 0;
         self.usage.completion_tokens += tokens.len() as u32;
+        output.extend_from_slice(&self.envelope);
+        match &self.deltas {
+            Some(deltas) => {
+                self.write_engine_choice(deltas.take_fields(tokens.len()), is_first, output)
+            }
+            None => self.write_text_choice(tokens, completion, is_first, output),
+        }
+        if self.options.returns_token_ids {
+            output.extend_from_slice(br#","token_ids":"#);
+            write_token_ids(tokens.iter().copied(), output);
+        }
+        // vLLM puts the prompt's ids inside the choice for completions, and after it for chat.
+        let (before_prompt, after_prompt) = match self.options.api {
+            Api::Completions => ("", "}]"),
+            Api::Chat => ("}]", ""),
+        };
+        output.extend_from_slice(before_prompt.as_bytes());
+        let charge = self.prompt_token_ids.take().map(|(json, charge)| {
+            output.extend_from_slice(br#","prompt_token_ids":"#);
+            output.extend_from_slice(&json);
+            charge
+        });
+        output.extend_from_slice(after_prompt.as_bytes());
+        charge
+    }
+
+    /// Leaves the choice open.
+    fn write_engine_choice(
+        &mut self,
+        mut fields: Map<String, Value>,
+        is_first: bool,
+        output: &mut Vec<u8>,
+    ) {
+        self.reasoning_tokens = fields.remove("reasoning_tokens");
+        fields.shift_insert(0, "index".into(), 0.into());
+        fields.entry("finish_reason").or_insert(Value::Null);
+        if is_first && let Some(Value::Object(delta)) = fields.get_mut("delta") {
+            delta.shift_insert(0, "role".into(), "assistant".into());
+            if delta.get("content").is_none_or(Value::is_null) {
+                delta.insert("content".into(), "".into());
+            }
+        }
+        serde_json::to_writer(&mut *output, &fields).expect("a Vec accepts every write");
+        output.pop();
+    }
+
+    /// Leaves the choice open.
+    fn write_text_choice(
+        &mut self,
+        tokens: &[u32],
+        completion: Option<Completion>,
+        is_first: bool,
+        output: &mut Vec<u8>,
+    ) {
         let (text_start, text_end) = match (self.options.api, self.options.is_streaming) {
             (Api::Completions, _) => (r#"{"index":0,"text":"#, ""),
             (Api::Chat, false) => (
@@ -153,14 +226,9 @@ impl AnswerWriter {
             }
             (Api::Chat, true) => (r#"{"index":0,"delta":{"content":"#, "}"),
         };
-        output.extend_from_slice(&self.envelope);
         output.extend_from_slice(text_start.as_bytes());
         self.write_text(tokens, completion, output);
         output.extend_from_slice(text_end.as_bytes());
-        if self.options.returns_token_ids {
-            output.extend_from_slice(br#","token_ids":"#);
-            write_token_ids(tokens.iter().copied(), output);
-        }
         output.extend_from_slice(br#","logprobs":null,"finish_reason":"#);
         match completion {
             Some(Completion { finish_reason, .. }) => {
@@ -177,19 +245,6 @@ impl AnswerWriter {
             };
             output.extend_from_slice(format!(r#","stop_reason":{reason}"#).as_bytes());
         }
-        // vLLM puts the prompt's ids inside the choice for completions, and after it for chat.
-        let (before_prompt, after_prompt) = match self.options.api {
-            Api::Completions => ("", "}]"),
-            Api::Chat => ("}]", ""),
-        };
-        output.extend_from_slice(before_prompt.as_bytes());
-        let charge = self.prompt_token_ids.take().map(|(json, charge)| {
-            output.extend_from_slice(br#","prompt_token_ids":"#);
-            output.extend_from_slice(&json);
-            charge
-        });
-        output.extend_from_slice(after_prompt.as_bytes());
-        charge
     }
 
     /// Appends the new text as a JSON string.
@@ -217,6 +272,10 @@ impl AnswerWriter {
         ] {
             output.extend_from_slice(key.as_bytes());
             write_integer(value, output);
+        }
+        if let Some(count) = &self.reasoning_tokens {
+            let details = format!(r#","completion_tokens_details":{{"reasoning_tokens":{count}}}"#);
+            output.extend_from_slice(details.as_bytes());
         }
         if let Some(completion) = completion {
             output.extend_from_slice(br#","prompt_tokens_details":{"cached_tokens":"#);

@@ -7,14 +7,14 @@ mod upload;
 
 use std::future::poll_fn;
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http_body_util::{Either, Full};
 use kvfleet_config::Config;
 use kvfleet_model::build_prompt;
-use kvfleet_protocol::{Namespace, OutputLimits, Prompt, RequestId, TenantId};
+use kvfleet_protocol::{Namespace, OutputLimits, Prompt, TenantId};
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 
@@ -27,6 +27,7 @@ use super::body::{RequestBody, discard_body};
 use super::record::RequestRecord;
 use super::response::{build_json_response, insert_duration_header};
 use super::socket::SocketActivity;
+use crate::answer_deltas::DeltaQueue;
 use crate::answer_text::AnswerText;
 use crate::cpu_pool::{CpuPool, Job};
 use crate::driver::{OpenRequest, Submitter};
@@ -129,6 +130,14 @@ impl CompletionHandler {
 
         let (id, arrived_at) = (record.id, record.arrived_at);
         let (timeout, tenant_name) = (head.timeout, head.tenant.clone());
+        let deltas = LazyLock::<Arc<DeltaQueue>>::default();
+        let get_deltas =
+            |options: &RequestOptions| options.is_engine_formatted.then(|| deltas.clone());
+        let create_writer = |prepared: PreparedRequest, mut charge: MemoryCharge| {
+            charge.resize(prepared.prompt_token_ids.as_ref().map_or(0, Vec::len));
+            let (tokenizer, deltas) = (self.tokenizer.clone(), get_deltas(&prepared.options));
+            AnswerWriter::new(id, tokenizer, &config.model, prepared, charge, deltas)
+        };
         let submit = |options: &RequestOptions,
                       limits: OutputLimits,
                       prompt: Arc<Prompt>,
@@ -143,10 +152,10 @@ impl CompletionHandler {
                 is_streaming: options.is_streaming,
                 timeout: timeout.unwrap_or(config.requests.get_default_timeout(limits.max_tokens)),
             };
-            let stop_text = (options.text.has_stop_condition())
+            let stop_text = (options.text.has_stop_condition() && !options.is_engine_formatted)
                 .then(|| AnswerText::new(self.tokenizer.clone(), options.text.clone()));
             self.submitter
-                .submit(submission, estimated_tokens, stop_text)
+                .submit(submission, estimated_tokens, stop_text, get_deltas(options))
         };
         let submit_prepared = |(prepared, charge): (PreparedRequest, _)| {
             let request = submit(
@@ -155,7 +164,7 @@ impl CompletionHandler {
                 prepared.prompt.clone(),
                 None,
             );
-            (request, Some(self.create_writer(id, prepared, charge)))
+            (request, Some(create_writer(prepared, charge)))
         };
         let mut stage = Stage::Parse(body);
         let is_busy = arrived_at.elapsed() > BUSY_WAIT || self.cpu_pool.has_waiting_jobs();
@@ -202,7 +211,7 @@ impl CompletionHandler {
             result = preparation => {
                 let (prepared, charge) = unwrap_preparation(result)?;
                 request.provide_prompt(prepared.prompt.clone(), prepared.limits);
-                Some(self.create_writer(id, prepared, charge))
+                Some(create_writer(prepared, charge))
             }
             // Without its prompt, a request can only be refused or fail.
             () = poll_fn(|context| request.poll_progress(context, |_| ())) => None,
@@ -236,26 +245,10 @@ impl CompletionHandler {
         Preparer {
             api: head.api,
             tenant: &head.tenant,
-            model: &self.config.model,
+            config: &self.config,
             context_limit: self.get_context_limit(),
             tokenizer: &self.tokenizer,
         }
-    }
-
-    fn create_writer(
-        &self,
-        id: RequestId,
-        prepared: PreparedRequest,
-        mut charge: MemoryCharge,
-    ) -> AnswerWriter {
-        charge.resize(prepared.prompt_token_ids.as_ref().map_or(0, Vec::len));
-        AnswerWriter::new(
-            id,
-            self.tokenizer.clone(),
-            &self.config.model,
-            prepared,
-            charge,
-        )
     }
 
     /// Holds the status line until the first token of a stream, or the outcome otherwise.

@@ -8,8 +8,9 @@ mod python_operators;
 mod values;
 
 use anyhow::Context;
+use kvfleet_config::{ApiConfig, ContentFormat};
 use minijinja::Environment;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 pub(super) use self::environment::remove_comments;
 use self::python_operators::CompiledTemplate;
@@ -43,10 +44,11 @@ pub(crate) struct ChatTemplate {
     default_template: NamedTemplate,
     /// Takes the place of the default in a request with `tools`.
     tool_template: Option<NamedTemplate>,
+    default_variables: Map<String, Value>,
 }
 
 impl ChatTemplate {
-    pub(super) fn new(files: &TokenizerFiles) -> anyhow::Result<Self> {
+    pub(super) fn new(files: &TokenizerFiles, config: &ApiConfig) -> anyhow::Result<Self> {
         let mut environment = environment::build_environment()?;
         for (name, token) in &files.named_tokens {
             environment.add_global(name.clone(), token.clone());
@@ -59,7 +61,10 @@ impl ChatTemplate {
                     environment::adapt_source(source),
                 )
                 .with_context(|| format!("the chat template {name:?} is not valid"))?,
-                reads_content_parts: content_format::reads_content_parts(source),
+                reads_content_parts: match config.content_format {
+                    ContentFormat::Auto => content_format::reads_content_parts(source),
+                    format => format == ContentFormat::Openai,
+                },
                 has_developer_role: source.contains("\"developer\"")
                     || source.contains("'developer'"),
             })
@@ -76,6 +81,8 @@ impl ChatTemplate {
             environment,
             default_template,
             tool_template,
+            default_variables: serde_json::from_str(&config.template_variables)
+                .context("api.template_variables is not a JSON object")?,
         })
     }
 
@@ -112,6 +119,11 @@ impl ChatTemplate {
         variables
             .values_mut()
             .for_each(|value| control_tokens.mark_value(value));
+        for (name, default) in &self.default_variables {
+            if variables.get(name).is_none_or(Value::is_null) {
+                variables.insert(name.clone(), default.clone());
+            }
+        }
         let continued_text = match continues_final_message {
             true => Some(tag_final_message(&mut messages)?),
             false => None,

@@ -1,4 +1,4 @@
-//! Runs one prefill chunk or one answer on the server.
+//! Runs one prefill or one answer on the server.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use http::StatusCode;
 use kvfleet_model::extend_prompt;
-use kvfleet_protocol::{Block, EngineInput, OutputLimits, Prompt};
+use kvfleet_protocol::{AnswerDeltas, AttemptId, Block, EngineInput, OutputLimits, Prompt};
 use serde_json::{Map, Value, json};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::VllmServer;
 use super::exchange::{BlockExchange, Grant};
+use super::server::{StatusError, Step, VllmServer};
 use crate::engine::DecodeId;
 use crate::engine::vllm::{Completion, CompletionId, JobResult};
 
@@ -68,8 +69,17 @@ impl CompletionRunner {
     pub async fn run_completion(&self, completion: Completion) {
         let (id, attempt) = (completion.id, completion.reservation.attempt);
         if let Err(error) = self.try_completion(completion).await {
-            tracing::warn!(?attempt, "the engine failed a request: {error:#}");
-            self.send_result(JobResult::Failed(id));
+            // The message of a rejection may quote the request, so it is not logged.
+            let rejection = (error.downcast_ref::<StatusError>())
+                .filter(|error| {
+                    [StatusCode::BAD_REQUEST, StatusCode::UNPROCESSABLE_ENTITY]
+                        .contains(&error.status)
+                })
+                .map(|error| error.message.as_str().into());
+            if rejection.is_none() {
+                tracing::warn!(?attempt, "the engine failed a request: {error:#}");
+            }
+            self.send_result(JobResult::Failed(id, rejection));
         }
     }
 
@@ -90,12 +100,14 @@ impl CompletionRunner {
             .context("the request has no token ids")?;
         let first_index = completion.stored_blocks.len() as u32;
         let (mut request, savable_count) = match completion.id {
-            CompletionId::Chunk(_) => {
-                let token_count = (first_index + completion.chunk_block_count) * self.block_tokens;
+            CompletionId::Prefill(_) => {
+                let token_count =
+                    (first_index + completion.prefill_block_count) * self.block_tokens;
                 let tokens = input.token_ids.get(..token_count as usize);
                 let tokens = tokens.context("the request has fewer token ids than blocks")?;
-                let request = json!({"prompt": tokens, "max_tokens": 1, "temperature": 0});
-                (request, completion.chunk_block_count)
+                let request =
+                    json!({"token_ids": tokens, "fields": {"max_tokens": 1, "temperature": 0}});
+                (request, completion.prefill_block_count)
             }
             CompletionId::Answer(_) => (
                 build_answer_request(input, limits),
@@ -108,60 +120,89 @@ impl CompletionRunner {
             .first()
             .map_or_else(rand::random, |key| u128::from_le_bytes(key.0));
         request["cache_salt"] = format!("{salt:032x}").into();
-        let mut saved = SavedBlocks {
+        let saved = SavedBlocks {
             grant: self
                 .exchange
                 .grant_access(completion.stored_blocks, savable_count),
             next_index: first_index,
             received: BTreeMap::new(),
         };
-        request["kv_transfer_params"] = saved.grant.to_parameters();
-        if let CompletionId::Answer(id) = completion.id {
-            return self
-                .stream_answer(id, request, Prompt::clone(prompt), saved)
-                .await;
+        request["fields"]["kv_transfer_params"] = saved.grant.to_parameters();
+        match completion.id {
+            CompletionId::Prefill(_) => {
+                let end_index = first_index + savable_count;
+                self.stream_prefill(completion.id, request, prompt, saved, end_index)
+                    .await
+            }
+            CompletionId::Answer(id) => {
+                let attempt = completion.reservation.attempt;
+                self.stream_answer(id, attempt, request, Prompt::clone(prompt), saved)
+                    .await
+            }
         }
-        let mut stream = self.server.open_stream(request).await?;
-        stream.read_tokens().await?;
-        let mut blocks = Vec::new();
-        for _ in 0..savable_count {
-            blocks.push(saved.wait_for_next_block(prompt).await?);
-        }
-        self.send_result(JobResult::Blocks {
-            id: completion.id,
+    }
+
+    fn send_block(&self, id: CompletionId, prompt: &Prompt, saved: &SavedBlocks, block: Block) {
+        self.send_result(JobResult::Block {
+            id,
             owner: prompt.owner,
             chain: prompt.chain.clone(),
-            first_index,
-            blocks,
+            index: saved.next_index - 1,
+            block,
         });
+    }
+
+    /// Returns the blocks up to `end_index` as the engine saves them, also before its only token.
+    async fn stream_prefill(
+        &self,
+        id: CompletionId,
+        request: Value,
+        prompt: &Prompt,
+        mut saved: SavedBlocks,
+        end_index: u32,
+    ) -> Result<()> {
+        let mut response = std::pin::pin!(self.server.open_stream(request));
+        loop {
+            tokio::select! {
+                () = saved.receive_block() => {}
+                stream = &mut response => break stream.map(drop)?,
+            }
+            while let Some(block) = saved.seal_next_block(prompt) {
+                self.send_block(id, prompt, &saved, block);
+            }
+        }
+        while saved.next_index < end_index {
+            let block = saved.wait_for_next_block(prompt).await?;
+            self.send_block(id, prompt, &saved, block);
+        }
         Ok(())
     }
 
     async fn stream_answer(
         &self,
         id: DecodeId,
+        attempt: AttemptId,
         request: Value,
         mut context: Prompt,
         mut saved: SavedBlocks,
     ) -> Result<()> {
         let mut stream = self.server.open_stream(request).await?;
-        context.engine_input = None;
-        let publish_block = |context: &Prompt, saved: &SavedBlocks, block| {
-            self.send_result(JobResult::Blocks {
-                id: CompletionId::Answer(id),
-                owner: context.owner,
-                chain: context.chain.clone(),
-                first_index: saved.next_index - 1,
-                blocks: vec![block],
-            });
-        };
+        let mut answer_length = context
+            .engine_input
+            .take()
+            .map_or(0, |input| get_answer_length(&input));
         // The generated tokens that `context` lacks.
         let mut unhashed = Vec::new();
         loop {
             tokio::select! {
                 () = saved.receive_block() => {}
-                step = stream.read_tokens() => {
-                    let (tokens, finish_reason) = step?;
+                step = stream.read_step() => {
+                    let Step { tokens, deltas, finish_reason } = step?;
+                    if !deltas.is_empty() {
+                        let deltas = AnswerDeltas { attempt, first_index: answer_length, deltas };
+                        self.send_result(JobResult::Deltas(deltas.into()));
+                    }
+                    answer_length += tokens.len() as u32;
                     saved.grant.release_stored_blocks();
                     unhashed.extend(&tokens);
                     self.send_result(JobResult::Tokens { id, tokens, finish_reason });
@@ -175,7 +216,7 @@ impl CompletionRunner {
                     extend_prompt(&context, &std::mem::take(&mut unhashed), self.block_tokens);
             }
             while let Some(block) = saved.seal_next_block(&context) {
-                publish_block(&context, &saved, block);
+                self.send_block(CompletionId::Answer(id), &context, &saved, block);
             }
         }
         // No forward pass has had the last token as its input.
@@ -184,20 +225,23 @@ impl CompletionRunner {
         while saved.next_index < context.get_block_count()
             && let Ok(block) = saved.wait_for_next_block(&context).await
         {
-            publish_block(&context, &saved, block);
+            self.send_block(CompletionId::Answer(id), &context, &saved, block);
         }
         Ok(())
     }
 }
 
+/// Returns the number of tokens that earlier attempts have generated.
+fn get_answer_length(input: &EngineInput) -> u32 {
+    (input.token_ids.len() as u32).saturating_sub(input.prompt_token_count)
+}
+
 fn build_answer_request(input: &EngineInput, limits: OutputLimits) -> Value {
     let sampling = &input.sampling;
-    // A migrated answer must not reuse the random numbers of its first tokens.
-    let generated_count = (input.token_ids.len() as i64) - i64::from(input.prompt_token_count);
+    let answer_length = get_answer_length(input);
     let logit_bias =
         (sampling.logit_bias.iter()).map(|(token, bias)| (token.to_string(), json!(bias)));
-    let mut request = json!({
-        "prompt": input.token_ids,
+    let mut fields = json!({
         "max_tokens": limits.max_tokens,
         "min_tokens": limits.min_tokens,
         "ignore_eos": limits.ignore_eos,
@@ -205,7 +249,8 @@ fn build_answer_request(input: &EngineInput, limits: OutputLimits) -> Value {
         "top_p": sampling.top_p,
         "top_k": sampling.top_k,
         "min_p": sampling.min_p,
-        "seed": sampling.seed.map(|seed| seed.wrapping_add(generated_count)),
+        // A migrated answer must not reuse the random numbers of its first tokens.
+        "seed": sampling.seed.map(|seed| seed.wrapping_add(answer_length.into())),
         "presence_penalty": sampling.presence_penalty,
         "frequency_penalty": sampling.frequency_penalty,
         "repetition_penalty": sampling.repetition_penalty,
@@ -213,8 +258,13 @@ fn build_answer_request(input: &EngineInput, limits: OutputLimits) -> Value {
         "allowed_token_ids": Some(&sampling.allowed_token_ids).filter(|ids| !ids.is_empty()),
         "stop_token_ids": sampling.stop_token_ids,
     });
-    if let Value::Object(fields) = &mut request {
+    if let Value::Object(fields) = &mut fields {
         fields.retain(|_, value| !value.is_null());
     }
-    request
+    json!({
+        "token_ids": input.token_ids,
+        "answer_length": answer_length,
+        "answer_format": input.answer_format,
+        "fields": fields,
+    })
 }

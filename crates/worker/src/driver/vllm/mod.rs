@@ -28,6 +28,9 @@ pub use settings::derive_config;
 /// The value of vLLM's `--kv-transfer-config`.
 pub const CONNECTOR_CONFIG: &str = r#"{"kv_connector": "KvfleetWorkerConnector", "kv_connector_module_path": "kvfleet.vllm", "kv_role": "kv_both", "kv_load_failure_policy": "recompute"}"#;
 
+/// The value of vLLM's `--middleware`.
+pub const MIDDLEWARE: &str = "kvfleet.vllm.frontend.Frontend";
+
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 /// The time between log lines of a worker that waits for its engine to start.
 const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -52,7 +55,8 @@ pub async fn run_vllm_worker(
         .thread_name("vllm")
         .enable_all()
         .build()?;
-    let (engine, engine_timeout) = (VllmEngine::new(&config), config.worker.engine_timeout);
+    let engine = VllmEngine::new(&config, description.settings.max_sequences);
+    let engine_timeout = config.worker.engine_timeout;
     let create_engine = |resources: EngineResources<JobResult>| {
         let _context = runtime.enter();
         let runner = Arc::new(CompletionRunner {

@@ -1,13 +1,14 @@
-//! The HTTP API of one vLLM server.
+//! The HTTP API of one vLLM server, with the routes of `python/kvfleet/vllm/frontend.py`.
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use http::{Method, Request, Response, Uri, header};
+use http::{Method, Request, Response, StatusCode, Uri, header};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
+use kvfleet_config::ApiConfig;
 use kvfleet_protocol::FinishReason;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -15,11 +16,13 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, Lines};
 use tokio_util::io::StreamReader;
 
-/// The version of the messages between this crate and `python/kvfleet/vllm/sidecar.py`.
-const PROTOCOL_VERSION: u32 = 1;
+/// The version of the messages between this crate and `python/kvfleet/vllm`.
+const PROTOCOL_VERSION: u32 = 2;
+/// An error message may quote much of its request.
+const MAX_ERROR_BYTES: usize = 1024;
 
 /// What kvfleet's connector says about its engine.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct EngineDescription {
     protocol_version: u32,
     /// The name under which the server offers the model.
@@ -36,6 +39,25 @@ pub struct EngineDescription {
     pub block_count: u32,
     pub vocab_size: u32,
     pub context_limit: u32,
+    #[serde(default)]
+    pub settings: ServerSettings,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+pub struct ServerSettings {
+    pub max_sequences: u32,
+    /// The most tokens in one step.
+    pub step_tokens: u32,
+    pub api: ApiConfig,
+}
+
+/// The server has answered with an error status.
+#[derive(Debug, thiserror::Error)]
+#[error("{url} answered {status}: {message}")]
+pub(super) struct StatusError {
+    url: String,
+    pub status: StatusCode,
+    pub message: String,
 }
 
 #[derive(Clone)]
@@ -49,14 +71,12 @@ pub struct VllmServer {
 pub(super) struct TokenStream(Lines<Box<dyn AsyncBufRead + Send + Unpin>>);
 
 #[derive(Deserialize)]
-struct StreamChunk {
-    choices: [Choice; 1],
-}
-
-#[derive(Deserialize)]
-struct Choice {
-    token_ids: Option<Vec<u32>>,
-    finish_reason: Option<String>,
+pub(super) struct Step {
+    pub tokens: Vec<u32>,
+    /// Empty unless the engine formats the answer.
+    #[serde(default)]
+    pub deltas: Vec<String>,
+    pub finish_reason: Option<FinishReason>,
 }
 
 impl VllmServer {
@@ -103,17 +123,34 @@ impl VllmServer {
         let model = models["data"][0]["id"]
             .as_str()
             .context("/v1/models lists no model")?;
+        let settings = self.call("/v1/kvfleet/settings", None).await;
+        let error = settings
+            .as_ref()
+            .err()
+            .and_then(|error| error.downcast_ref::<StatusError>());
+        ensure!(
+            error.is_none_or(|error| error.status != StatusCode::NOT_FOUND),
+            "the server at {url} lacks kvfleet's routes; start it with --middleware {}",
+            super::MIDDLEWARE
+        );
         Ok(EngineDescription {
             model: model.to_owned(),
+            settings: settings?,
             ..serde_json::from_value(parameters)?
         })
     }
 
-    /// `request` is a completion request without its output options.
-    pub(super) async fn open_stream(&self, mut request: Value) -> Result<TokenStream> {
-        request["stream"] = true.into();
-        request["return_token_ids"] = true.into();
-        let response = self.send_request("/v1/completions", Some(&request)).await?;
+    /// Returns the ids that the server's own API would give the prompt or the chat in `request`.
+    pub async fn tokenize_request(&self, request: &Value) -> Result<Vec<u32>> {
+        let mut response: Value = self.call("/tokenize", Some(request)).await?;
+        Ok(serde_json::from_value(response["tokens"].take())?)
+    }
+
+    /// Returns with the first token.
+    pub(super) async fn open_stream(&self, request: Value) -> Result<TokenStream> {
+        let response = self
+            .send_request("/v1/kvfleet/generate", Some(&request))
+            .await?;
         let body = response.into_body().into_data_stream();
         let reader: Box<dyn AsyncBufRead + Send + Unpin> =
             Box::new(StreamReader::new(body.map_err(std::io::Error::other)));
@@ -141,41 +178,30 @@ impl VllmServer {
         let status = response.status();
         if !status.is_success() {
             let body = response.collect().await?.to_bytes();
-            bail!(
-                "{url} answered {status}: {}",
-                String::from_utf8_lossy(&body)
-            );
+            let json: Value = serde_json::from_slice(&body).unwrap_or_default();
+            let mut message = (json["error"]["message"].as_str())
+                .map_or_else(|| String::from_utf8_lossy(&body).into_owned(), String::from);
+            message.truncate(message.floor_char_boundary(MAX_ERROR_BYTES));
+            bail!(StatusError {
+                url,
+                status,
+                message
+            });
         }
         Ok(response)
     }
 }
 
 impl TokenStream {
-    /// Returns at least one token. An end without `stop` or `length` is an error. Cancel safe.
-    pub async fn read_tokens(&mut self) -> Result<(Vec<u32>, Option<FinishReason>)> {
-        loop {
-            let line = self
-                .0
-                .next_line()
-                .await?
-                .context("the stream ended without a finish reason")?;
-            let Some(data) = line.strip_prefix("data: ") else {
-                continue;
-            };
-            let Ok(StreamChunk { choices: [choice] }) = serde_json::from_str(data) else {
-                bail!("the stream ended with {data:.500}");
-            };
-            let tokens = choice.token_ids.unwrap_or_default();
-            match (choice.finish_reason.as_deref(), tokens.is_empty()) {
-                (None, true) => {}
-                (None, false) => return Ok((tokens, None)),
-                (Some("stop"), false) => return Ok((tokens, Some(FinishReason::Stop))),
-                (Some("length"), false) => return Ok((tokens, Some(FinishReason::Length))),
-                (Some(reason), _) => bail!(
-                    "the stream ended with {} tokens and the reason {reason}",
-                    tokens.len()
-                ),
-            }
-        }
+    /// Returns at least one token. Cancel safe.
+    pub async fn read_step(&mut self) -> Result<Step> {
+        let line = self.0.next_line().await?;
+        let step: Step =
+            serde_json::from_str(&line.context("the stream ended without a finish reason")?)?;
+        ensure!(
+            !step.tokens.is_empty(),
+            "the stream has a step without tokens"
+        );
+        Ok(step)
     }
 }

@@ -8,15 +8,13 @@ use kvfleet_config::{Config, SplitMode};
 use kvfleet_model::{EngineKind, ModelConfig};
 use serde_json::json;
 
-use super::{EngineDescription, VllmServer};
+use super::server::{EngineDescription, Step, VllmServer};
 use crate::engine::{EngineProfile, PrefillWork};
 
 /// The measured prompt doubles in length until its new half takes this long.
 const MEASUREMENT_TIME: Duration = Duration::from_millis(1500);
 const FIRST_MEASURED_TOKENS: u32 = 256;
 const MEASURED_STEP_COUNT: u32 = 12;
-/// A short request waits for at most one chunk, and each chunk costs one HTTP request.
-const CHUNK_TIME: Duration = Duration::from_millis(400);
 /// As in the default configuration.
 const TIMEOUT_TO_TARGET_RATIO: u32 = 5;
 /// The default capacity of a worker's DRAM tier holds at least this many of the longest prompts.
@@ -43,7 +41,7 @@ impl EngineDescription {
     }
 }
 
-/// Checks that the engine computes the cluster's blocks, and takes its memory size.
+/// Checks that the engine computes the cluster's blocks and answers, and takes its memory and step sizes.
 pub(super) fn adopt_engine(config: &mut Config, engine: &EngineDescription) -> Result<()> {
     let expected = ModelConfig {
         context_limit: engine.context_limit.min(config.model.context_limit),
@@ -55,7 +53,17 @@ pub(super) fn adopt_engine(config: &mut Config, engine: &EngineDescription) -> R
          matching config file",
         config.model
     );
+    let [actual, expected] = [&config.api, &engine.settings.api].map(|api| json!(api));
+    for (key, expected) in expected.as_object().into_iter().flatten() {
+        ensure!(
+            actual[key] == *expected,
+            "api.{key} is {}, but the engine has {expected}; `kvfleet describe-engine` writes a \
+             matching config file",
+            actual[key]
+        );
+    }
     config.hardware.decode_memory_tokens = engine.get_memory_tokens();
+    config.worker.prefill_chunk_tokens = engine.settings.step_tokens;
     Ok(())
 }
 
@@ -64,6 +72,7 @@ pub async fn derive_config(server: &VllmServer) -> Result<Config> {
     let engine = server.describe_engine().await?;
     let mut config = Config::default();
     config.model = engine.to_model_config(&config.model);
+    config.api = engine.settings.api.clone();
     config.gateway.tokenizer = Some(engine.tokenizer.clone());
     // A segment could not start before the previous one has ended.
     config.policy.split_mode = SplitMode::Never;
@@ -88,10 +97,13 @@ pub async fn derive_config(server: &VllmServer) -> Result<Config> {
     requests.token_interval_target = requests.token_interval_target.max(2 * step_time);
     requests.base_timeout = TIMEOUT_TO_TARGET_RATIO * requests.first_token_target;
     requests.timeout_per_token = requests.token_interval_target;
-    let chunk_tokens = CHUNK_TIME.as_secs_f64() / cost.prefill_seconds_per_token;
-    config.worker.prefill_chunk_tokens = (chunk_tokens as u32)
-        .max(1)
-        .next_multiple_of(engine.block_tokens);
+    config.worker.prefill_chunk_tokens = engine.settings.step_tokens;
+    // vLLM finishes the step of a cancelled request, of which the worker no longer knows.
+    let step_tokens = engine.settings.step_tokens.min(engine.context_limit);
+    let mut longest_step = PrefillWork::default();
+    longest_step.add_tokens(engine.context_limit - step_tokens, step_tokens);
+    config.worker.engine_timeout +=
+        Duration::from_secs(cost.get_prefill_time(longest_step).as_secs());
     Ok(config)
 }
 
@@ -113,13 +125,17 @@ async fn measure_engine(
         let prompt: Vec<_> = (0..token_count)
             .map(|index| index % engine.vocab_size)
             .collect();
-        let request = json!({"prompt": prompt, "cache_salt": salt, "temperature": 0,
-            "max_tokens": MEASURED_STEP_COUNT + 1, "ignore_eos": true});
+        let request = json!({"token_ids": prompt, "cache_salt": salt, "fields":
+            {"temperature": 0, "max_tokens": MEASURED_STEP_COUNT + 1, "ignore_eos": true}});
         let mut last_token_at = Instant::now();
         let mut stream = server.open_stream(request).await?;
         let mut delays = Vec::new();
         loop {
-            let (tokens, finish_reason) = stream.read_tokens().await?;
+            let Step {
+                tokens,
+                finish_reason,
+                ..
+            } = stream.read_step().await?;
             let delay = std::mem::replace(&mut last_token_at, Instant::now()).elapsed();
             delays.extend(tokens.iter().map(|_| delay / tokens.len() as u32));
             if finish_reason.is_some() {

@@ -4,7 +4,7 @@ use kvfleet_protocol::{Block, BlockRange, FinishReason, Timestamp};
 use slotmap::SparseSecondaryMap;
 
 use super::{Completion, CompletionId, Job, Outbox};
-use crate::engine::{DecodeId, DecodeInput, EngineEvent};
+use crate::engine::{DecodeId, DecodeInput, EngineEvent, Rejection};
 
 struct Sequence {
     context_tokens: u64,
@@ -49,7 +49,7 @@ impl DecodeBatch {
             id: CompletionId::Answer(id),
             reservation: input.reservation.clone(),
             stored_blocks: read_blocks(0..prompt.get_block_count()),
-            chunk_block_count: 0,
+            prefill_block_count: 0,
         }));
     }
 
@@ -112,11 +112,13 @@ impl DecodeBatch {
         }
     }
 
-    pub fn fail_sequence(&mut self, id: DecodeId, outbox: &mut Outbox) {
+    pub fn fail_sequence(&mut self, id: DecodeId, rejection: Rejection, outbox: &mut Outbox) {
         if let Some(tokens) = self.remove_sequence(id, outbox) {
-            outbox
-                .events
-                .push_back(EngineEvent::DecodeFailed { id, tokens });
+            outbox.events.push_back(EngineEvent::DecodeFailed {
+                id,
+                tokens,
+                rejection,
+            });
         }
     }
 

@@ -1,4 +1,4 @@
-//! A vLLM server as an engine. Each prefill chunk and each answer is one completion request, which
+//! A vLLM server as an engine. Each prefill and each answer is one completion request, which
 //! `driver::vllm` executes.
 
 mod decode;
@@ -11,19 +11,21 @@ use std::sync::Arc;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    Block, BlockOwner, BlockRange, Chain, FinishReason, Reservation, Role, Timestamp,
+    AnswerDeltas, Block, BlockOwner, BlockRange, Chain, EngineCapabilities, FinishReason,
+    Reservation, Role, Timestamp,
 };
 
 use super::{
     DecodeId, DecodeInput, Engine, EngineEvent, EngineLoad, EngineProfile, PrefillId, PrefillInput,
+    Rejection,
 };
 use decode::DecodeBatch;
 use prefill::PrefillQueue;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum CompletionId {
-    /// Chunks are numbered in the order of their starts.
-    Chunk(u64),
+    /// Numbered, because a preempted request has several.
+    Prefill(u64),
     Answer(DecodeId),
 }
 
@@ -33,8 +35,8 @@ pub struct Completion {
     pub reservation: Arc<Reservation>,
     /// The leading blocks of the prompt. vLLM loads those that its own cache lacks.
     pub stored_blocks: Vec<Block>,
-    /// The blocks that a chunk computes, which follow `stored_blocks`. Zero for an answer.
-    pub chunk_block_count: u32,
+    /// The blocks that a prefill computes, which follow `stored_blocks`. Zero for an answer.
+    pub prefill_block_count: u32,
 }
 
 #[derive(Debug)]
@@ -47,21 +49,22 @@ pub enum Job {
 
 #[derive(Debug)]
 pub enum JobResult {
-    /// All blocks of a chunk, or the next blocks of an answer.
-    Blocks {
+    /// A completion's blocks come in order.
+    Block {
         id: CompletionId,
         owner: BlockOwner,
         chain: Chain,
-        first_index: u32,
-        blocks: Vec<Block>,
+        index: u32,
+        block: Block,
     },
+    Deltas(Box<AnswerDeltas>),
     /// `tokens` is not empty.
     Tokens {
         id: DecodeId,
         tokens: Vec<u32>,
         finish_reason: Option<FinishReason>,
     },
-    Failed(CompletionId),
+    Failed(CompletionId, Rejection),
     Unavailable(String),
     Available,
 }
@@ -81,9 +84,15 @@ pub struct VllmEngine {
 }
 
 impl VllmEngine {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, max_sequences: u32) -> Self {
         Self {
-            profile: EngineProfile::from_config(config),
+            profile: EngineProfile {
+                capabilities: EngineCapabilities {
+                    max_sequences: Some(max_sequences),
+                    can_preempt: false,
+                },
+                ..EngineProfile::from_config(config)
+            },
             prefill: PrefillQueue::new(config),
             decode: DecodeBatch::new(config.model.block_tokens),
             outbox: Outbox::default(),
@@ -115,7 +124,7 @@ impl Engine for VllmEngine {
     }
 
     fn cancel_prefill(&mut self, id: PrefillId) {
-        self.prefill.cancel_request(id);
+        self.prefill.cancel_request(id, &mut self.outbox);
     }
 
     fn submit_decode(
@@ -142,41 +151,42 @@ impl Engine for VllmEngine {
     }
 
     fn probe_health(&mut self) {
-        self.prefill.abandon_chunk(&mut self.outbox);
         self.outbox.jobs.push_back(Job::Probe);
     }
 
     fn handle_job_result(&mut self, now: Timestamp, result: JobResult) {
         let outbox = &mut self.outbox;
         match result {
-            JobResult::Blocks {
-                id: CompletionId::Chunk(number),
-                blocks,
+            JobResult::Block {
+                id: CompletionId::Prefill(number),
+                block,
                 ..
-            } => self.prefill.finish_chunk(now, number, blocks, outbox),
-            JobResult::Blocks {
+            } => self.prefill.append_block(now, number, block, outbox),
+            JobResult::Block {
                 id: CompletionId::Answer(_),
                 owner,
                 chain,
-                first_index,
-                blocks,
+                index,
+                block,
             } => outbox.events.push_back(EngineEvent::AnswerBlocks {
                 owner,
                 chain,
-                first_index,
-                blocks,
+                first_index: index,
+                blocks: vec![block],
             }),
+            JobResult::Deltas(deltas) => outbox.events.push_back(EngineEvent::AnswerDeltas(deltas)),
             JobResult::Tokens {
                 id,
                 tokens,
                 finish_reason,
             } => (self.decode).append_tokens(now, id, tokens, finish_reason, outbox),
-            JobResult::Failed(CompletionId::Chunk(number)) => {
-                self.prefill.fail_chunk(number, outbox)
+            JobResult::Failed(CompletionId::Prefill(number), rejection) => {
+                self.prefill.fail_completion(number, rejection, outbox)
             }
-            JobResult::Failed(CompletionId::Answer(id)) => self.decode.fail_sequence(id, outbox),
+            JobResult::Failed(CompletionId::Answer(id), rejection) => {
+                self.decode.fail_sequence(id, rejection, outbox)
+            }
             JobResult::Unavailable(reason) => {
-                self.prefill.abandon_chunk(outbox);
                 outbox.events.push_back(EngineEvent::Unavailable(reason));
             }
             JobResult::Available => outbox.events.push_back(EngineEvent::Available),
@@ -186,7 +196,7 @@ impl Engine for VllmEngine {
     fn poll_event(&mut self, now: Timestamp) -> Option<EngineEvent<Block>> {
         // The worker's reactions to earlier events may change which request is next.
         if self.outbox.events.is_empty() {
-            self.prefill.start_chunk(now, &mut self.outbox);
+            self.prefill.schedule_completions(now, &mut self.outbox);
         }
         self.outbox.events.pop_front()
     }

@@ -1,7 +1,9 @@
-//! Chunked prefill, earliest due first, among the requests that hold every earlier block.
+//! Prefill, earliest due first, among the requests that hold every earlier block.
 //!
-//! A chunk is a completion whose prompt ends with the chunk. vLLM finds the earlier chunks in its own
-//! prefix cache. The tokens after the last full block are left to the decode engine.
+//! One completion computes all of a request's blocks, and returns them after each of vLLM's steps. The
+//! tokens after the last full block are left to the decode engine. vLLM serves completions in the order
+//! of their arrival, so it gets only enough work to fill its next step, and a completion that would delay
+//! a more urgent request is cancelled. vLLM's prefix cache keeps what that one has computed.
 
 use std::sync::Arc;
 
@@ -10,7 +12,7 @@ use kvfleet_protocol::{Block, BlockRange, Reservation, Timestamp};
 use slotmap::SparseSecondaryMap;
 
 use super::{Completion, CompletionId, Job, Outbox};
-use crate::engine::{EngineEvent, PrefillId, PrefillInput, PrefillWork};
+use crate::engine::{EngineEvent, PrefillId, PrefillInput, PrefillWork, Rejection};
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
 
@@ -23,21 +25,28 @@ struct PrefillRequest {
     assigned: RangeSet,
 }
 
-struct Chunk {
+struct RunningCompletion {
     number: u64,
     id: PrefillId,
+    /// Those that vLLM has not returned yet.
     blocks: BlockRange,
-    segment_count: usize,
-    started_at: Timestamp,
+    has_returned_blocks: bool,
+    /// The worker has a `ChunkStarted` without its `ChunkFinished`.
+    has_open_chunk: bool,
 }
 
 pub(super) struct PrefillQueue {
     block_tokens: u32,
-    chunk_blocks: u32,
+    /// What vLLM computes in one step.
+    step_blocks: usize,
     requests: SparseSecondaryMap<PrefillId, PrefillRequest>,
-    /// It outlives its request, because vLLM cannot interrupt a forward pass.
-    running: Option<Chunk>,
-    chunk_count: u64,
+    /// In the order of their starts. Each has its request in `requests`.
+    running: Vec<RunningCompletion>,
+    completion_count: u64,
+    /// The work since `charged_at`. A step's blocks come in a burst, so only a step's worth of them
+    /// shows the speed.
+    uncharged_work: PrefillWork,
+    charged_at: Timestamp,
 }
 
 impl PrefillQueue {
@@ -45,10 +54,12 @@ impl PrefillQueue {
         let block_tokens = config.model.block_tokens;
         Self {
             block_tokens,
-            chunk_blocks: (config.worker.prefill_chunk_tokens / block_tokens).max(1),
+            step_blocks: (config.worker.prefill_chunk_tokens / block_tokens).max(1) as usize,
             requests: SparseSecondaryMap::new(),
-            running: None,
-            chunk_count: 0,
+            running: Vec::new(),
+            completion_count: 0,
+            uncharged_work: PrefillWork::default(),
+            charged_at: Timestamp::ZERO,
         }
     }
 
@@ -88,105 +99,160 @@ impl PrefillQueue {
         request.priority = input.priority;
     }
 
-    pub fn cancel_request(&mut self, id: PrefillId) {
+    pub fn cancel_request(&mut self, id: PrefillId, outbox: &mut Outbox) {
         self.requests.remove(id);
+        for completion in self
+            .running
+            .extract_if(.., |completion| completion.id == id)
+        {
+            (outbox.jobs).push_back(Job::Cancel(CompletionId::Prefill(completion.number)));
+        }
     }
 
-    pub fn start_chunk(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        if self.running.is_some() {
-            return;
+    pub fn schedule_completions(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        if self.running.is_empty() {
+            (self.uncharged_work, self.charged_at) = (PrefillWork::default(), now);
         }
+        while let Some((priority, id, blocks)) = self.find_next_request() {
+            self.preempt_completions(priority, outbox);
+            if !self.can_start_completion(blocks.len()) {
+                break;
+            }
+            self.start_completion(id, blocks, outbox);
+        }
+        let mut earlier_count = 0;
+        for completion in &mut self.running {
+            let (start, count) = (
+                completion.blocks.start,
+                completion.blocks.len().min(self.step_blocks),
+            );
+            if earlier_count < self.step_blocks
+                && !std::mem::replace(&mut completion.has_open_chunk, true)
+            {
+                outbox.events.push_back(EngineEvent::ChunkStarted {
+                    id: completion.id,
+                    blocks: start..start + count as u32,
+                    started_at: now,
+                });
+            }
+            earlier_count += count;
+        }
+    }
+
+    /// Returns the most urgent request that could start, and the blocks to compute.
+    fn find_next_request(&self) -> Option<(Priority, PrefillId, BlockRange)> {
         let runnable = self.requests.iter().filter_map(|(id, request)| {
-            let blocks = request.assigned.get_front(self.chunk_blocks)?;
-            (blocks.start as usize == request.prefix.len()).then_some((id, request, blocks))
+            let blocks = request.assigned.iter().next()?;
+            let is_waiting = self.running.iter().all(|completion| completion.id != id);
+            (is_waiting && blocks.start as usize == request.prefix.len()).then_some((
+                request.priority,
+                id,
+                blocks,
+            ))
         });
-        let Some((id, request, blocks)) =
-            runnable.min_by_key(|(id, request, _)| (request.priority, *id))
+        runnable.min_by_key(|&(priority, id, _)| (priority, id))
+    }
+
+    /// Cancels the completions after `priority` that need more than the current step.
+    fn preempt_completions(&mut self, priority: Priority, outbox: &mut Outbox) {
+        let mut block_count = 0;
+        for completion in self.running.extract_if(.., |completion| {
+            block_count += completion.blocks.len();
+            block_count > self.step_blocks && self.requests[completion.id].priority > priority
+        }) {
+            (outbox.jobs).push_back(Job::Cancel(CompletionId::Prefill(completion.number)));
+        }
+    }
+
+    fn can_start_completion(&self, block_count: usize) -> bool {
+        let queued_count: usize = self
+            .running
+            .iter()
+            .map(|completion| completion.blocks.len())
+            .sum();
+        // A long completion could pass one that is still loading, and keep vLLM to itself until its end.
+        queued_count <= self.step_blocks
+            && (block_count <= self.step_blocks
+                || self
+                    .running
+                    .iter()
+                    .all(|completion| completion.has_returned_blocks))
+    }
+
+    fn start_completion(&mut self, id: PrefillId, blocks: BlockRange, outbox: &mut Outbox) {
+        let request = &self.requests[id];
+        self.completion_count += 1;
+        outbox.jobs.push_back(Job::Start(Completion {
+            id: CompletionId::Prefill(self.completion_count),
+            reservation: request.reservation.clone(),
+            stored_blocks: request.prefix.clone(),
+            prefill_block_count: blocks.len() as u32,
+        }));
+        self.running.push(RunningCompletion {
+            number: self.completion_count,
+            id,
+            blocks,
+            has_returned_blocks: false,
+            has_open_chunk: false,
+        });
+    }
+
+    /// Takes the next block of the completion `number`.
+    pub fn append_block(&mut self, now: Timestamp, number: u64, block: Block, outbox: &mut Outbox) {
+        let Some(completion) = self
+            .running
+            .iter_mut()
+            .find(|completion| completion.number == number)
         else {
             return;
         };
-        self.chunk_count += 1;
-        outbox.jobs.push_back(Job::Start(Completion {
-            id: CompletionId::Chunk(self.chunk_count),
-            reservation: request.reservation.clone(),
-            stored_blocks: request.prefix.clone(),
-            chunk_block_count: blocks.len() as u32,
-        }));
-        outbox.events.push_back(EngineEvent::ChunkStarted {
-            id,
-            blocks: blocks.clone(),
-            started_at: now,
-        });
-        self.running = Some(Chunk {
-            number: self.chunk_count,
-            id,
-            blocks,
-            segment_count: request.reservation.plan.prefill.len(),
-            started_at: now,
-        });
-    }
+        let (id, index) = (completion.id, completion.blocks.start);
+        completion.blocks.start += 1;
+        (completion.has_returned_blocks, completion.has_open_chunk) = (true, false);
+        self.running
+            .retain(|completion| !completion.blocks.is_empty());
 
-    pub fn finish_chunk(
-        &mut self,
-        now: Timestamp,
-        number: u64,
-        blocks: Vec<Block>,
-        outbox: &mut Outbox,
-    ) {
-        let Some(chunk) = self.running.take_if(|chunk| chunk.number == number) else {
-            return;
-        };
+        let request = &mut self.requests[id];
+        // The block may have arrived from elsewhere in the meantime.
+        if request.prefix.len() == index as usize {
+            request.prefix.push(block.clone());
+        }
+        request.assigned.remove(index..index + 1);
+        outbox.events.extend([
+            EngineEvent::ChunkFinished {
+                id,
+                blocks: index..index + 1,
+                tail_tokens: 0,
+            },
+            EngineEvent::PromptBlocks {
+                id,
+                first_index: index,
+                blocks: vec![block],
+            },
+        ]);
         let mut work = PrefillWork::default();
-        work.add_blocks(chunk.blocks.clone(), self.block_tokens);
-        let (charged, load) = (
-            work.add_split_overhead(chunk.segment_count),
-            &mut outbox.load,
-        );
-        load.busy_time += now - chunk.started_at;
-        load.prefill_tokens += work.tokens;
-        load.charged_prefill.tokens += charged.tokens;
-        load.charged_prefill.context_products =
-            (load.charged_prefill.context_products).wrapping_add(charged.context_products);
-        let (id, first_index) = (chunk.id, chunk.blocks.start);
-        if let Some(request) = self.requests.get_mut(id) {
-            // Some of the blocks may have arrived from elsewhere in the meantime.
-            let held_count = request.prefix.len() - first_index as usize;
-            request
-                .prefix
-                .extend(blocks.iter().skip(held_count).cloned());
-            request.assigned.remove(chunk.blocks.clone());
-            outbox.events.extend([
-                EngineEvent::ChunkFinished {
-                    id,
-                    blocks: chunk.blocks,
-                    tail_tokens: 0,
-                },
-                EngineEvent::PromptBlocks {
-                    id,
-                    first_index,
-                    blocks,
-                },
-            ]);
+        work.add_blocks(index..index + 1, self.block_tokens);
+        outbox.load.prefill_tokens += work.tokens;
+        (self.uncharged_work)
+            .add_work(work.add_split_overhead(request.reservation.plan.prefill.len()));
+        if self.running.is_empty()
+            || self.uncharged_work.tokens >= self.step_blocks as u64 * work.tokens
+        {
+            outbox.load.busy_time += now - std::mem::replace(&mut self.charged_at, now);
+            (outbox.load.charged_prefill).add_work(std::mem::take(&mut self.uncharged_work));
         }
     }
 
-    pub fn fail_chunk(&mut self, number: u64, outbox: &mut Outbox) {
-        if let Some(chunk) = self.running.take_if(|chunk| chunk.number == number)
-            && self.requests.remove(chunk.id).is_some()
+    pub fn fail_completion(&mut self, number: u64, rejection: Rejection, outbox: &mut Outbox) {
+        for RunningCompletion { id, .. } in self
+            .running
+            .extract_if(.., |completion| completion.number == number)
         {
+            self.requests.remove(id);
+            let rejection = rejection.clone();
             outbox
                 .events
-                .push_back(EngineEvent::PrefillFailed(chunk.id));
-        }
-    }
-
-    /// Stops waiting for the chunk of an engine that has failed.
-    pub fn abandon_chunk(&mut self, outbox: &mut Outbox) {
-        if let Some(number) = self.running.as_ref().map(|chunk| chunk.number) {
-            outbox
-                .jobs
-                .push_back(Job::Cancel(CompletionId::Chunk(number)));
-            self.fail_chunk(number, outbox);
+                .push_back(EngineEvent::PrefillFailed { id, rejection });
         }
     }
 }

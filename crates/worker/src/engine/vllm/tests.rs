@@ -15,7 +15,7 @@ fn create_engine() -> VllmEngine {
     let mut config = Config::default();
     config.model.block_tokens = BLOCK_TOKENS;
     config.worker.prefill_chunk_tokens = 2 * BLOCK_TOKENS;
-    VllmEngine::new(&config)
+    VllmEngine::new(&config, 8)
 }
 
 fn create_reservation() -> Arc<Reservation> {
@@ -69,10 +69,11 @@ fn submit_prefill(
     id: PrefillId,
     missing: BlockRange,
     assigned: BlockRange,
+    due_seconds: u64,
 ) {
     let input = PrefillInput {
         reservation: &create_reservation(),
-        priority: Priority::new(START, Some(Duration::ZERO)),
+        priority: Priority::new(START, Some(Duration::from_secs(due_seconds))),
         missing: &missing.into(),
         assigned: &assigned.into(),
         tail_tokens: 0,
@@ -85,57 +86,73 @@ fn take_events(engine: &mut VllmEngine) -> Vec<EngineEvent<Block>> {
     std::iter::from_fn(|| engine.poll_event(START)).collect()
 }
 
-/// Returns the completion that starts next, after checking that it has the whole prefix in order.
-fn expect_chunk(engine: &mut VllmEngine, blocks: BlockRange) -> CompletionId {
+fn poll_job(engine: &mut VllmEngine) -> Option<Job> {
     take_events(engine);
-    let Some(Job::Start(completion)) = engine.poll_job() else {
-        panic!("expected a chunk with the blocks {blocks:?}");
+    engine.poll_job()
+}
+
+/// Returns the completion that starts next, after checking that it has the whole prefix in order.
+fn expect_completion(engine: &mut VllmEngine, blocks: BlockRange) -> CompletionId {
+    let Some(Job::Start(completion)) = poll_job(engine) else {
+        panic!("expected a completion with the blocks {blocks:?}");
     };
     assert_eq!(completion.stored_blocks, create_blocks(0..blocks.start));
-    assert_eq!(completion.chunk_block_count as usize, blocks.len());
+    assert_eq!(completion.prefill_block_count as usize, blocks.len());
     completion.id
 }
 
-fn finish_chunk(engine: &mut VllmEngine, id: CompletionId, blocks: BlockRange) {
+fn return_blocks(engine: &mut VllmEngine, id: CompletionId, blocks: BlockRange) {
     let prompt = &create_reservation().prompt;
-    let result = JobResult::Blocks {
-        id,
-        owner: prompt.owner,
-        chain: prompt.chain.clone(),
-        first_index: blocks.start,
-        blocks: create_blocks(blocks),
-    };
-    engine.handle_job_result(START, result);
+    for (index, block) in blocks.clone().zip(create_blocks(blocks)) {
+        let result = JobResult::Block {
+            id,
+            owner: prompt.owner,
+            chain: prompt.chain.clone(),
+            index,
+            block,
+        };
+        engine.handle_job_result(START, result);
+    }
 }
 
 #[test]
-fn a_chunk_starts_only_with_every_earlier_block() {
-    let (mut engine, id) = (create_engine(), SlotMap::with_key().insert(()));
-    submit_prefill(&mut engine, id, 0..6, 1..6);
-    assert!(take_events(&mut engine).is_empty() && engine.poll_job().is_none());
-    submit_prefill(&mut engine, id, 1..6, 1..6);
-    let chunk = expect_chunk(&mut engine, 1..3);
-    // Block 1 arrives from another request while the chunk runs.
-    submit_prefill(&mut engine, id, 2..6, 2..6);
-    finish_chunk(&mut engine, chunk, 1..3);
-    expect_chunk(&mut engine, 3..5);
-}
-
-#[test]
-fn the_late_result_of_an_abandoned_chunk_is_ignored() {
+fn a_prompt_is_sent_once_and_the_next_before_its_last_step() {
     let (mut engine, mut ids) = (create_engine(), SlotMap::with_key());
-    submit_prefill(&mut engine, ids.insert(()), 0..6, 0..6);
-    let abandoned = expect_chunk(&mut engine, 0..2);
-    engine.handle_job_result(START, JobResult::Unavailable("killed".to_owned()));
-    assert!(matches!(engine.poll_job(), Some(Job::Cancel(id)) if id == abandoned));
-    assert!(matches!(
-        take_events(&mut engine)[..],
-        [EngineEvent::PrefillFailed(_), EngineEvent::Unavailable(_)]
-    ));
-    submit_prefill(&mut engine, ids.insert(()), 4..6, 4..6);
-    expect_chunk(&mut engine, 4..6);
-    finish_chunk(&mut engine, abandoned, 0..2);
-    assert!(take_events(&mut engine).is_empty());
+    let id = ids.insert(());
+    submit_prefill(&mut engine, id, 0..6, 1..6, 1);
+    assert!(poll_job(&mut engine).is_none());
+    submit_prefill(&mut engine, id, 1..6, 1..6, 1);
+    submit_prefill(&mut engine, ids.insert(()), 0..6, 0..6, 2);
+    let first = expect_completion(&mut engine, 1..6);
+    return_blocks(&mut engine, first, 1..3);
+    assert!(poll_job(&mut engine).is_none());
+    return_blocks(&mut engine, first, 3..5);
+    let second = expect_completion(&mut engine, 0..6);
+    return_blocks(&mut engine, first, 5..6);
+    return_blocks(&mut engine, second, 0..6);
+    assert!(poll_job(&mut engine).is_none());
+    assert_eq!(
+        engine.get_load().charged_prefill.tokens,
+        u64::from(11 * BLOCK_TOKENS)
+    );
+}
+
+#[test]
+fn an_urgent_request_preempts_a_long_one_whose_late_blocks_are_ignored() {
+    let (mut engine, mut ids) = (create_engine(), SlotMap::with_key());
+    let id = ids.insert(());
+    submit_prefill(&mut engine, id, 0..6, 0..6, 2);
+    let preempted = expect_completion(&mut engine, 0..6);
+    // Block 0 arrives from another request while the engine computes it.
+    submit_prefill(&mut engine, id, 1..6, 1..6, 2);
+    return_blocks(&mut engine, preempted, 0..2);
+    submit_prefill(&mut engine, ids.insert(()), 5..6, 5..6, 1);
+    assert!(matches!(poll_job(&mut engine), Some(Job::Cancel(id)) if id == preempted));
+    let urgent = expect_completion(&mut engine, 5..6);
+    return_blocks(&mut engine, preempted, 2..4);
+    assert!(take_events(&mut engine).is_empty() && engine.poll_job().is_none());
+    return_blocks(&mut engine, urgent, 5..6);
+    expect_completion(&mut engine, 2..6);
 }
 
 #[test]
@@ -173,7 +190,7 @@ fn steps_are_counted_once_for_the_batch_and_a_failure_keeps_its_tokens() {
     // Its first token is still queued, so the later ones must not be sent.
     assert!(engine.cancel_decode(ids[0]).is_empty());
     take_events(&mut engine);
-    engine.handle_job_result(START, JobResult::Failed(CompletionId::Answer(ids[1])));
+    engine.handle_job_result(START, JobResult::Failed(CompletionId::Answer(ids[1]), None));
     assert!(
         matches!(&take_events(&mut engine)[..], [EngineEvent::DecodeFailed { tokens, .. }] if *tokens == [1, 2])
     );

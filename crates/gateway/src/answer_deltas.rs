@@ -1,0 +1,95 @@
+//! The parts of an answer that an engine has formatted, on their way from the driver to the HTTP task.
+//!
+//! Each token has one delta, which arrives before it. The tokens alone decide what the client gets, so
+//! a delta whose token was lost with its worker is replaced by that of the next attempt.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use serde_json::{Map, Value};
+
+#[derive(Default)]
+pub(crate) struct DeltaQueue(Mutex<QueueState>);
+
+#[derive(Default)]
+struct QueueState {
+    /// The index in the answer of the first of `deltas`.
+    taken_count: usize,
+    /// The tokens that the driver has passed on.
+    token_count: usize,
+    deltas: VecDeque<String>,
+}
+
+impl DeltaQueue {
+    pub fn insert_deltas(&self, first_index: u32, deltas: Vec<String>) {
+        let (state, first_index) = (&mut *self.0.lock(), first_index as usize);
+        if (state.token_count..=state.taken_count + state.deltas.len()).contains(&first_index) {
+            state.deltas.truncate(first_index - state.taken_count);
+            state.deltas.extend(deltas);
+        }
+    }
+
+    /// Returns whether every token so far has its delta. A worker of release 0.2.0 sends none.
+    pub fn record_tokens(&self, token_count: usize) -> bool {
+        let state = &mut *self.0.lock();
+        state.token_count += token_count;
+        state.token_count <= state.taken_count + state.deltas.len()
+    }
+
+    /// Returns the fields of a choice with the next `token_count` recorded tokens. Their log
+    /// probabilities are joined, and of any other field the last value counts.
+    pub fn take_fields(&self, token_count: usize) -> Map<String, Value> {
+        let deltas: Vec<_> = {
+            let state = &mut *self.0.lock();
+            state.taken_count += token_count;
+            state.deltas.drain(..token_count).collect()
+        };
+        let (mut fields, mut logprobs) = (Map::new(), Map::new());
+        for delta in deltas {
+            let mut delta: Map<_, _> = serde_json::from_str(&delta).unwrap_or_default();
+            if let Some(Value::Object(lists)) = delta.remove("logprobs") {
+                for (name, list) in lists {
+                    match (logprobs.entry(name).or_insert(Value::Null), list) {
+                        (Value::Array(joined), Value::Array(list)) => joined.extend(list),
+                        (joined, list) => *joined = list,
+                    }
+                }
+            }
+            fields.extend(delta);
+        }
+        fields.insert(
+            "logprobs".into(),
+            Some(logprobs).filter(|map| !map.is_empty()).into(),
+        );
+        fields
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn next_attempt_replaces_the_deltas_of_lost_tokens() {
+        let create_deltas = |texts: &[&str]| {
+            let create_delta =
+                |text| json!({"text": text, "logprobs": {"tokens": [text]}}).to_string();
+            texts.iter().map(create_delta).collect()
+        };
+        let queue = DeltaQueue::default();
+        queue.insert_deltas(0, create_deltas(&["a", "b", "lost"]));
+        assert!(queue.record_tokens(2));
+        assert_eq!(queue.take_fields(1)["text"], "a");
+        queue.insert_deltas(2, create_deltas(&["c"]));
+        assert!(queue.record_tokens(1));
+        assert_eq!(
+            Value::from(queue.take_fields(2)),
+            json!({"text": "c", "logprobs": {"tokens": ["b", "c"]}})
+        );
+        assert!(!queue.record_tokens(1));
+        queue.insert_deltas(3, create_deltas(&["late"]));
+        assert!(!queue.record_tokens(0));
+    }
+}

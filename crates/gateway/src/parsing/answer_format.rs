@@ -1,0 +1,95 @@
+//! The requests whose answers a real engine formats: those with tool calls, reasoning, a grammar or
+//! log probabilities. vLLM validates and interprets their fields, so the gateway only forwards them.
+
+use kvfleet_config::Config;
+use kvfleet_model::EngineKind;
+use serde_json::{Value, json};
+
+use super::fields::{FieldTable, Fields};
+use super::{Api, RequestOptions};
+use crate::error::ApiError;
+
+/// The fields travel in each reservation, on connections whose queues are bounded.
+const MAX_FORMAT_BYTES: usize = 1 << 20;
+
+const FORCED_TOOL_CHOICE: FieldTable = &[("tool_choice", &["\"auto\"", "\"none\""])];
+const ENGINE_FIELDS: FieldTable = &[
+    ("include_reasoning", &["true"]),
+    ("logprobs", &["false"]),
+    ("response_format", &["{\"type\":\"text\"}"]),
+    ("structured_outputs", &["{}"]),
+    ("top_logprobs", &["0"]),
+];
+/// These matter only in an answer that an engine formats for another reason.
+const DEPENDENT_FIELDS: FieldTable = &[
+    ("parallel_tool_calls", &[]),
+    ("return_tokens_as_token_ids", &[]),
+    ("spaces_between_special_tokens", &[]),
+    ("tool_choice", &[]),
+];
+
+/// Returns whether an engine must format the answer. Fails if the cluster's engines cannot.
+pub(super) fn needs_engine_format(
+    fields: &Fields,
+    api: Api,
+    config: &Config,
+) -> Result<bool, ApiError> {
+    let is_simulated = config.model.engine == EngineKind::Simulated;
+    if is_simulated || !config.api.parsers.contains_key("tool_calls") {
+        let cause = "other values need vLLM with --enable-auto-tool-choice and --tool-call-parser";
+        fields.reject_fields(FORCED_TOOL_CHOICE, cause)?;
+    }
+    if is_simulated {
+        fields.reject_fields(
+            ENGINE_FIELDS,
+            "the simulated engine supports no other value",
+        )?;
+        return Ok(false);
+    }
+    Ok(fields.list_effective_fields(ENGINE_FIELDS).next().is_some()
+        || (api == Api::Chat && !config.api.parsers.is_empty()))
+}
+
+/// Returns [`kvfleet_protocol::EngineInput::answer_format`]. `fields` have their long strings restored.
+pub(super) fn build_answer_format(
+    fields: &Fields,
+    options: &RequestOptions,
+) -> Result<String, ApiError> {
+    let mut format = json!({});
+    if options.api == Api::Chat {
+        // Some parsers number a call's id after those of the conversation.
+        let earlier_call_count: usize = (fields.messages.iter().flatten())
+            .filter_map(|message| Some(message.get("tool_calls")?.as_array()?.len()))
+            .sum();
+        let continues_message = fields.continue_final_message == Some(true);
+        format = json!({
+            "earlier_call_count": earlier_call_count,
+            "tools": fields.tools.as_ref().filter(|tools| !tools.is_empty()),
+            "chat_template_kwargs": fields.chat_template_kwargs,
+            "reasoning_effort": fields.reasoning_effort,
+            "add_generation_prompt": fields.add_generation_prompt.unwrap_or(!continues_message),
+            "continue_final_message": continues_message,
+        });
+    }
+    format["stream"] = options.is_streaming.into();
+    format["stop"] = options.text.stop_strings.clone().into();
+    format["include_stop_str_in_output"] = options.text.includes_stop_text.into();
+    format["skip_special_tokens"] = options.text.skips_special_tokens.into();
+    for table in [ENGINE_FIELDS, DEPENDENT_FIELDS] {
+        for (name, _) in fields.list_effective_fields(table) {
+            format[name] = fields.other_fields[name].clone();
+        }
+    }
+    if let Value::Object(map) = &mut format {
+        map.retain(|_, value| !value.is_null());
+    }
+    let format = format.to_string();
+    if format.len() > MAX_FORMAT_BYTES {
+        return Err(ApiError::reject_value(format!(
+            "`tools`, `response_format`, `structured_outputs` and `chat_template_kwargs` have {} \
+             bytes together, but must have at most {MAX_FORMAT_BYTES}",
+            format.len()
+        )));
+    }
+    Ok(format)
+}

@@ -1,0 +1,211 @@
+"""Turns tokens into the fields of an OpenAI choice, with vLLM's own detokenizer and parsers.
+
+A formatter takes one token at a time, so its state depends only on the tokens so far. The engine that
+continues an answer reaches the same state by formatting the earlier tokens again.
+"""
+
+import asyncio
+import json
+from abc import ABC, abstractmethod
+from types import SimpleNamespace
+from typing import Any
+
+from starlette.datastructures import State
+from vllm.entrypoints.openai.chat_completion.message_assembly import (
+    assemble_chat_message_fields,
+)
+from vllm.entrypoints.openai.chat_completion.protocol import (
+    ChatCompletionRequest,
+    ChatMessage,
+)
+from vllm.entrypoints.openai.chat_completion.stream_processor import ChatStreamProcessor
+from vllm.entrypoints.openai.completion.protocol import CompletionRequest
+from vllm.entrypoints.serve.engine.protocol import ErrorResponse
+from vllm.entrypoints.serve.utils.tool_calls_utils import resolve_finish_reason
+from vllm.outputs import CompletionOutput
+from vllm.v1.engine.detokenizer import IncrementalDetokenizer
+
+Json = dict[str, Any]
+
+
+class AnswerFormatter(ABC):
+    def __init__(self, serving: Any, request: Any, prompt: list[int]) -> None:
+        self._serving, self._request, self._prompt = serving, request, prompt
+        self._tokenizer = serving.renderer.tokenizer
+        self.parameters = request.to_sampling_params(
+            request.max_tokens, serving.default_sampling_params
+        )
+        self._detokenizer = IncrementalDetokenizer.from_new_request(
+            self._tokenizer,
+            SimpleNamespace(
+                request_id=request.request_id,
+                sampling_params=self.parameters,
+                prompt_token_ids=prompt,
+                prompt_embeds=None,
+            ),
+        )
+
+    def get_reasoning_options(self) -> Json:
+        """Return the arguments of `generate` that tell a grammar where to start."""
+        return {}
+
+    @abstractmethod
+    def _format_text(self, text: str, finish_reason: str | None) -> Json:
+        """`text` is that of the last token in a stream, and else that of the whole answer."""
+
+    @abstractmethod
+    def _format_logprobs(self, token: int, logprobs: Any) -> Any:
+        """Return vLLM's `logprobs` object of one token."""
+
+    async def replay_tokens(self, tokens: list[int]) -> None:
+        self._detokenizer.min_tokens += len(tokens)
+        for token in tokens:
+            self._format_token(token, None, None, None)
+            # A long answer must not stall the other streams.
+            await asyncio.sleep(0)
+
+    def format_output(self, output: CompletionOutput) -> Json:
+        """Return the tokens up to a stop string, each with its delta as JSON text."""
+        deltas, finish_reason = [], None
+        for index, token in enumerate(output.token_ids):
+            delta = self._format_token(
+                token,
+                output.logprobs[index] if output.logprobs else None,
+                output.finish_reason if index == len(output.token_ids) - 1 else None,
+                output.stop_reason,
+            )
+            deltas.append(json.dumps(delta, separators=(",", ":")))
+            if reason := delta.get("finish_reason"):
+                finish_reason = "length" if reason == "length" else "stop"
+                break
+        tokens = output.token_ids[: len(deltas)]
+        return {"tokens": tokens, "deltas": deltas, "finish_reason": finish_reason}
+
+    def _format_token(
+        self,
+        token: int,
+        logprobs: Any,
+        finish_reason: str | None,
+        stop_reason: int | str | None,
+    ) -> Json:
+        if stop_string := self._detokenizer.update([token], finish_reason == "stop"):
+            finish_reason, stop_reason = "stop", stop_string
+        delta: Json = {}
+        if finish_reason:
+            delta = {"finish_reason": finish_reason, "stop_reason": stop_reason}
+        if self.parameters.logprobs is not None:
+            delta["logprobs"] = self._format_logprobs(token, logprobs).model_dump()
+        if self._request.stream or finish_reason:
+            text = self._detokenizer.get_next_output_text(
+                finished=finish_reason is not None, delta=True
+            )
+            delta |= self._format_text(text, finish_reason)
+        return delta
+
+
+class _CompletionFormatter(AnswerFormatter):
+    _text_offset = 0
+
+    def _format_text(self, text: str, finish_reason: str | None) -> Json:
+        return {"text": text}
+
+    def _format_logprobs(self, token: int, logprobs: Any) -> Any:
+        result = self._serving._create_completion_logprobs(
+            [token],
+            [logprobs],
+            self._request.logprobs,
+            self._tokenizer,
+            initial_text_offset=self._text_offset,
+            return_as_token_id=self._request.return_tokens_as_token_ids,
+        )
+        self._text_offset += len(result.tokens[0])
+        return result
+
+
+class _ChatFormatter(AnswerFormatter):
+    def __init__(self, serving: Any, request: Any, prompt: list[int]) -> None:
+        super().__init__(serving, request, prompt)
+        self._variables = serving._effective_chat_template_kwargs(request)
+        self._parser = serving.parser_cls and serving._make_parser(
+            request, self._tokenizer, self._variables
+        )
+        self._tool_options = {
+            "enable_auto_tools": serving.enable_auto_tools,
+            "parser_cls": serving.parser_cls,
+        }
+        self._stream = ChatStreamProcessor(request, self._parser, **self._tool_options)
+
+    def get_reasoning_options(self) -> Json:
+        return dict(
+            self._serving._engine_reasoning_kwargs(
+                self._request, self._parser, self._variables, self._prompt
+            )
+        )
+
+    def _format_text(self, text: str, finish_reason: str | None) -> Json:
+        tokens = self._detokenizer.output_token_ids
+        if self._request.stream:
+            message, finish_reason = self._stream.step(
+                text, tokens[-1:], finish_reason, self._prompt
+            )
+            delta = {"delta": message.model_dump(exclude_unset=True) if message else {}}
+        else:
+            message = self._parse_message(text, tokens)
+            finish_reason = resolve_finish_reason(
+                finish_reason, self._request, bool(message.tool_calls)
+            )
+            delta = {"message": message.model_dump()}
+        if finish_reason:
+            delta["finish_reason"] = finish_reason
+            if self._parser and self._parser.reasoning_parser:
+                delta["reasoning_tokens"] = self._parser.count_reasoning_tokens(tokens)
+        return delta
+
+    def _parse_message(self, text: str, tokens: list[int]) -> ChatMessage:
+        parts = (None, text, None)
+        if self._parser:
+            self._parser.set_prompt_token_ids(self._prompt)
+            parts = self._parser.parse(
+                text,
+                self._request,
+                enable_auto_tools=self._serving.enable_auto_tools,
+                model_output_token_ids=tokens,
+            )
+        fields = assemble_chat_message_fields(
+            self._request, *parts, **self._tool_options
+        )
+        return ChatMessage(role="assistant", **fields._asdict())
+
+    def _format_logprobs(self, token: int, logprobs: Any) -> Any:
+        return self._serving._create_chat_logprobs(
+            [token],
+            [logprobs],
+            self._tokenizer,
+            self._request.top_logprobs,
+            return_as_token_id=self._request.return_tokens_as_token_ids,
+        )
+
+
+async def create_formatter(
+    state: State, fields: Json, token_ids: list[int], answer_length: int
+) -> AnswerFormatter:
+    """`fields` are those of a chat if they have `earlier_call_count` in place of `messages`."""
+    prompt = token_ids[: len(token_ids) - answer_length]
+    formatter: AnswerFormatter
+    if "earlier_call_count" in fields:
+        earlier_calls: list[Json] = [{}] * fields.pop("earlier_call_count")
+        request = ChatCompletionRequest(messages=[], **fields)
+        request.messages = [{"role": "assistant", "tool_calls": earlier_calls}]
+        # With these ids vLLM renders nothing, but its parsers still add their grammar to `request`.
+        request.kv_transfer_params["prompt_token_ids"] = prompt
+        result = await state.openai_serving_chat.render_chat_request(request)
+        if isinstance(result, ErrorResponse):
+            raise ValueError(result.error.message)
+        formatter = _ChatFormatter(state.openai_serving_chat, request, prompt)
+    else:
+        request = CompletionRequest(prompt=[0], **fields)
+        formatter = _CompletionFormatter(
+            state.openai_serving_completion, request, prompt
+        )
+    await formatter.replay_tokens(token_ids[len(prompt) :])
+    return formatter
