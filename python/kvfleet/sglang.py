@@ -4,8 +4,9 @@ import ctypes
 import json
 import logging
 import uuid
-from collections.abc import Callable
-from typing import Any, NoReturn
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any, NoReturn, TypeAlias
 
 import torch
 from sglang.srt.mem_cache.hicache_storage import (
@@ -14,11 +15,14 @@ from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorageExtraInfo,
 )
 
-from kvfleet import PoolClient, PoolError
+from kvfleet import PoolError
 from kvfleet._lazy_client import LazyClient
 from kvfleet._threads import TransferExecutor, count_leading_successes
 
 logger = logging.getLogger(__name__)
+
+# The ranges of a host pool that hold one page.
+_Page: TypeAlias = "list[ctypes.Array[ctypes.c_char]]"
 
 _CONCURRENT_CALLS = 16
 # The random id of each namespace's last `clear`. It is global because a decode server has a second
@@ -40,9 +44,10 @@ _LAYOUT_ATTRIBUTES = (
 
 
 class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
-    """Stores each page, with all its layers, as a chain of one key.
+    """Stores each page, with all its layers, as one value in the chain of its sequence.
 
-    SGLang's keys already cover the prefix, and a decode server offloads pages without the earlier keys.
+    A decode server offloads pages without the earlier keys. Each such page is stored as a chain of
+    one key, which needs a call of its own, and its first reader copies it into the sequence's chain.
 
     `extra_config["kvfleet"]` holds the arguments of `PoolClient` and `namespace`, which must
     identify the model's revision and quantization, because SGLang does not pass those on.
@@ -85,12 +90,22 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     def batch_exists(
         self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None = None
     ) -> int:
-        def has_page(client: PoolClient, chain: list[str], _: int) -> bool:
-            return client.lookup(chain) == 1
+        chain = self._build_chain(keys, extra_info)
+        with _log_failure("look up", keys):
+            client = self._pool.get_client()
+            count = max(0, client.lookup(chain) - (len(chain) - len(keys)))
 
-        return count_leading_successes(
-            self._run_batch(self._read_executor, keys, has_page)
-        )
+            def has_single_page(offset: int) -> bool:
+                return client.lookup(self._build_chain([keys[count + offset]])) == 1
+
+            if count < len(keys) and has_single_page(0):
+                count += count_leading_successes(
+                    self._read_executor.run_until_failure(
+                        has_single_page, len(keys) - count
+                    )
+                )
+            return count
+        return 0
 
     def batch_get_v1(
         self,
@@ -98,12 +113,33 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         host_indices: torch.Tensor,
         extra_info: HiCacheStorageExtraInfo | None = None,
     ) -> list[bool]:
-        pages = self._view_pages(host_indices)
+        chain, pages = (
+            self._build_chain(keys, extra_info),
+            self._view_pages(host_indices),
+        )
+        first_index = len(chain) - len(keys)
+        count = 0
+        with _log_failure("read", keys):
+            count = chained_count = self._get_pages(chain, first_index, pages)
 
-        def get_page(client: PoolClient, chain: list[str], index: int) -> bool:
-            return client.get(chain, 0, [pages[index]]) == [sum(map(len, pages[index]))]
+            def get_single_page(offset: int) -> bool:
+                index = chained_count + offset
+                return (
+                    self._get_pages(self._build_chain([keys[index]]), 0, [pages[index]])
+                    == 1
+                )
 
-        return self._run_batch(self._read_executor, keys, get_page)
+            count += count_leading_successes(
+                self._read_executor.run_until_failure(
+                    get_single_page, len(keys) - count
+                )
+            )
+            # A lookup ends at a gap in the chain, and would miss the pages that follow these.
+            if _has_prefix_keys(extra_info):
+                self._pool.get_client().put(
+                    chain, first_index + chained_count, pages[chained_count:count]
+                )
+        return [index < count for index in range(len(keys))]
 
     def batch_set_v1(
         self,
@@ -112,12 +148,19 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         extra_info: HiCacheStorageExtraInfo | None = None,
     ) -> list[bool]:
         pages = self._view_pages(host_indices)
+        with _log_failure("store", keys):
+            client = self._pool.get_client()
+            if _has_prefix_keys(extra_info):
+                chain = self._build_chain(keys, extra_info)
+                client.put(chain, len(chain) - len(keys), pages)
+                return [True] * len(keys)
 
-        def put_page(client: PoolClient, chain: list[str], index: int) -> bool:
-            client.put(chain, 0, [pages[index]])
-            return True
+            def put_single_page(index: int) -> bool:
+                client.put(self._build_chain([keys[index]]), 0, [pages[index]])
+                return True
 
-        return self._run_batch(self._write_executor, keys, put_page)
+            return self._write_executor.run_until_failure(put_single_page, len(keys))
+        return [False] * len(keys)
 
     def clear(self) -> None:
         """Change every key. A counter would repeat in a server with other new weights."""
@@ -140,28 +183,24 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
 
     get = set = exists = batch_get = batch_set = _reject_call
 
-    def _run_batch(
-        self,
-        executor: TransferExecutor,
-        keys: list[str],
-        call: Callable[[PoolClient, list[str], int], bool],
-    ) -> list[bool]:
-        """An exception would end one of SGLang's storage threads, so a failure counts as a miss."""
-        prefix = f"{self._key_prefix}{_clear_ids.get(self._namespace, '')}:"
-        try:
-            client = self._pool.get_client()
-            return executor.run_until_failure(
-                lambda index: call(client, [prefix + keys[index]], index), len(keys)
-            )
-        except (PoolError, ValueError) as error:
-            logger.warning(
-                "%s failed for %d pages: %s", call.__name__, len(keys), error
-            )
-            return [False] * len(keys)
+    def _build_chain(
+        self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None = None
+    ) -> list[str]:
+        chain = [*(extra_info and extra_info.prefix_keys or ()), *keys]
+        prefix = _clear_ids.get(self._namespace, "") + self._key_prefix
+        return [prefix + key for key in chain[:1]] + chain[1:]
 
-    def _view_pages(
-        self, host_indices: torch.Tensor
-    ) -> list[list[ctypes.Array[ctypes.c_char]]]:
+    def _get_pages(self, chain: list[str], first_index: int, pages: list[_Page]) -> int:
+        """Fill `pages`, and return how many leading ones are valid."""
+        lengths = self._pool.get_client().get(chain, first_index, pages)
+        return count_leading_successes(
+            [
+                length == sum(map(len, page))
+                for length, page in zip(lengths, pages, strict=True)
+            ]
+        )
+
+    def _view_pages(self, host_indices: torch.Tensor) -> list[_Page]:
         addresses, lengths = self.mem_pool_host.get_page_buffer_meta(host_indices)
         segments = [
             (ctypes.c_char * length).from_address(address)
@@ -172,3 +211,16 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         return [
             segments[index * step : (index + 1) * step] for index in range(page_count)
         ]
+
+
+def _has_prefix_keys(extra_info: HiCacheStorageExtraInfo | None) -> bool:
+    return extra_info is not None and extra_info.prefix_keys is not None
+
+
+@contextmanager
+def _log_failure(action: str, keys: list[str]) -> Iterator[None]:
+    """Suppress the pool's exceptions, which would end one of SGLang's storage threads."""
+    try:
+        yield
+    except (PoolError, ValueError) as error:
+        logger.warning("Cannot %s %d pages: %s", action, len(keys), error)

@@ -99,14 +99,34 @@ def test_pages_round_trip_between_host_pools(pool: Cluster, layout: str) -> None
 
 
 def test_pages_that_decode_offloads_are_hits(pool: Cluster) -> None:
-    prefill, decode = (create_backend(pool, namespace="offload")[0] for _ in range(2))
-    prefill.batch_set_v1(["prompt"], get_token_indices(0), HiCacheStorageExtraInfo([]))
-    decode.batch_set_v1(["answer"], get_token_indices(1), HiCacheStorageExtraInfo(None))
-    keys, at_root = ["prompt", "answer"], HiCacheStorageExtraInfo([])
-    wait_until(
-        "both pages are hits", lambda: prefill.batch_exists(keys, at_root) == 2, 20
+    (prefill, destination), (decode, source) = (
+        create_backend(pool, namespace="offload") for _ in range(2)
     )
-    assert prefill.batch_get_v1(keys, get_token_indices(2, 3), at_root) == [True] * 2
+    source.kv_buffer.normal_()
+    at_root = HiCacheStorageExtraInfo([])
+    prefill.batch_set_v1(["a"], get_token_indices(0), at_root)
+    decode.batch_set_v1(
+        ["b", "c"], get_token_indices(1, 2), HiCacheStorageExtraInfo(None)
+    )
+    wait_until(
+        "the answer is a hit", lambda: prefill.batch_exists(list("abcd"), at_root) == 3
+    )
+    results = prefill.batch_get_v1(
+        list("bcd"), get_token_indices(5, 6, 7), HiCacheStorageExtraInfo(["a"])
+    )
+    assert results == [True, True, False]
+    for page in [1, 2]:
+        assert torch.equal(
+            destination.get_data_page((page + 4) * PAGE_TOKENS),
+            source.get_data_page(page * PAGE_TOKENS),
+        )
+    prefill.batch_set_v1(
+        ["d"], get_token_indices(7), HiCacheStorageExtraInfo(list("abc"))
+    )
+    wait_until(
+        "the next turn is a hit",
+        lambda: decode.batch_exists(list("abcd"), at_root) == 4,
+    )
 
 
 def test_clear_hides_the_pages_from_every_back_end_of_the_process(
