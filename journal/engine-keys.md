@@ -1,0 +1,66 @@
+# Keys of real engines' blocks
+
+The problem: a review found ways in which the adapters returned blocks of other weights, or damaged
+blocks. A checksum detects neither. Each case was first reproduced on 65b9c36, with vLLM 0.33.0, LMCache
+0.5.7.post1 and SGLang 1.0.1.
+
+| Case | Reproduced with | Before | After |
+| --- | --- | --- | --- |
+| Layouts `LHBNC` and `BHLNC` | vLLM's `create_kv_cache_views` | Wrong bytes after a copy | Refused; the other four are exact |
+| `RSWASpec`, sink, hidden-state, compressed and non-causal caches; `--prefix-match-unit` | vLLM's spec classes | Accepted | Refused |
+| `tensorizer`, weight transfer, a branch name as the revision | vLLM's config classes | Accepted | Refused |
+| `quantization_config` and five other settings | The same | One fingerprint | Two |
+| Weights in a subdirectory, behind a link or in `.pth`; remote code | The same | One fingerprint | Two |
+| A LoRA adapter replaced at the same path | Two servers | Wrong tokens | Equal to an uncached answer |
+| A LoRA request after a base request, through LMCache | vLLM and an LMCache server | Wrong tokens | Equal to an uncached answer |
+| vLLM's `reset_cache` | The connector; afterwards a server | `None`, which vLLM takes for success | No old block hits |
+| SGLang's `clear()` | Its factory and host pool | The page hits | It misses |
+
+## Settings
+
+A list of the settings that matter had missed six. vLLM's own `ModelConfig.compute_hash` covers the
+model's path and context limit, so equal models would not share. The fingerprint now takes every setting
+of the model and its loader, except a list of those known to be harmless: an omission costs a miss. Files
+are treated alike.
+
+## Resets
+
+| Option | Result |
+| --- | --- |
+| Report failure | vLLM's `/pause` and sleep mode raise. SGLang ignores the result and reports success. Chosen only beside a worker, whose keys belong to the whole cluster. |
+| Delete the blocks | An engine that still has the old weights stores them again. Not built. |
+| Count resets in the key | After a restart, or in another training run, the same count means other weights. Not built. |
+| A random id in the key | Chosen. It is always right, but the engine shares nothing until it restarts. |
+
+## LoRA
+
+Hashing an adapter at its first request is not enough: vLLM may have loaded the files before they changed,
+and tells a connector nothing about loads. Files whose status is older than the engine are the ones that
+any load read, so only those are shared. Other adapters get keys of their own engine.
+
+LMCache's L2 adapter runs in another process, and its keys carry no trace of the adapter. LMCache's own L1
+tier has the same fault. The fix therefore has to be in the engine, as a subclass of LMCache's connector
+that changes the salt. The L2 adapter cannot tell whether an engine uses it.
+
+## Latent attention
+
+A three-layer DeepSeek-V3 with random weights gave other tokens after a load than from scratch, which
+looked like a fault in the copy. It is not. Decoding over 256 loaded tokens gave exactly the log
+probabilities of decoding over the engine's own 256, while vLLM's prefill of the same 257 tokens, with
+nothing loaded, chose another token. vLLM turns its own prefix cache off for this CPU back end, and the
+connector now refuses it. On GPUs, where vLLM uses its prefix cache with these models, it is accepted.
+
+## SGLang's pages without a prefix
+
+A decode server offloads pages without `prefix_keys`, so they started a chain that no reader asked for.
+The table has the ranges of three medians, for 128 pages of 1 MiB on 5 cores of a busy machine. Each new
+option alternated with the first.
+
+| Option | `batch_exists`, ms | `batch_get_v1`, ms | Offloaded pages |
+| --- | --- | --- | --- |
+| Chains only | 0.9-1.6 | 18-23 | Miss |
+| Every page alone, 16 calls at a time | 26-42 | 38-73 | Hit |
+| Chains, and single pages only without a prefix (chosen) | 1.2-1.3 | 20-22 | Hit |
+
+The first reader copies a single page into the chain, because a lookup would otherwise end at the gap and
+miss the next turn's pages.
