@@ -9,10 +9,10 @@ use crate::requests::REFUSAL_CUTOFF;
 /// A shorter wait is no sign of a queue. It is also the longest wait in overload, where a queue as
 /// long as the cutoff would leave no request the time for a plan.
 const MIN_QUEUE_WAIT: Duration = Duration::from_millis(5);
-/// A queue that lasts longer than this is overload and not a burst.
-const MAX_BURST_TIME: Duration = Duration::from_millis(50);
+/// A queue that lasts longer than this is overload: a burst would reach the cutoff.
+const MAX_BURST_TIME: Duration = REFUSAL_CUTOFF.saturating_sub(MIN_QUEUE_WAIT);
 /// An overload ends once no request has queued for this long.
-const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(500);
+const OVERLOAD_HOLD_TIME: Duration = Duration::from_millis(100);
 /// A thread that takes no request for this long has stalled or was idle, so its next queue is new.
 const MIN_STALL_TIME: Duration = Duration::from_millis(20);
 
@@ -49,8 +49,10 @@ impl Backlog {
         if wait < MIN_QUEUE_WAIT || gap >= MIN_STALL_TIME {
             self.queue_started_at = now;
         }
-        let is_standing = wait >= MIN_QUEUE_WAIT
-            && (now < self.overloaded_until || now - self.queue_started_at >= MAX_BURST_TIME);
+        let queue_age = now - self.queue_started_at;
+        // A request that is much older than the queue waited for a stall.
+        let is_standing = (MIN_QUEUE_WAIT..queue_age + MIN_STALL_TIME).contains(&wait)
+            && (now < self.overloaded_until || queue_age >= MAX_BURST_TIME);
         if is_standing {
             self.overloaded_until = now + OVERLOAD_HOLD_TIME;
         }
@@ -79,9 +81,17 @@ mod tests {
 
     #[test]
     fn a_request_that_a_stall_has_made_late_needs_credit() {
-        let requests = [(0, 1), (80, 70), (81, 40), (95, 29), (170, 90), (185, 20)];
+        let requests = [
+            (0, 1),
+            (80, 70),
+            (81, 40),
+            (95, 29),
+            (110, 60),
+            (170, 90),
+            (185, 20),
+        ];
         assert!(list_shed_times(&requests, true).is_empty());
-        assert_eq!(list_shed_times(&requests, false), [80, 81, 170]);
+        assert_eq!(list_shed_times(&requests, false), [80, 81, 110, 170]);
     }
 
     #[test]
@@ -96,7 +106,7 @@ mod tests {
             (2000, 8),
         ];
         for has_credit in [false, true] {
-            assert_eq!(list_shed_times(&requests, has_credit), [60, 150]);
+            assert_eq!(list_shed_times(&requests, has_credit), [30, 45, 60, 150]);
         }
     }
 }
