@@ -37,7 +37,7 @@ pub struct WorkerConfig {
     /// expected time, is hung. Its requests move to other workers, until it responds again.
     #[serde(with = "kvfleet_model::duration")]
     pub engine_timeout: Duration,
-    /// After a role switch, an elastic worker accepts no other for this long.
+    /// After a role switch, an elastic worker accepts no other for this long, unless a pool is empty.
     #[serde(with = "kvfleet_model::duration")]
     pub min_role_time: Duration,
     /// On SIGTERM, how long a worker finishes requests and writes home copies to SSD before it
