@@ -25,7 +25,7 @@ thread_local! {
 pub(super) fn should_shed_request(now: Instant, wait: Duration, has_credit: bool) -> bool {
     // Credit can admit a request after the cutoff.
     BACKLOG.with_borrow_mut(|backlog| backlog.record_wait(now, wait))
-        || wait >= REFUSAL_CUTOFF && !has_credit
+        || wait >= MAX_BURST_TIME && !has_credit
 }
 
 struct Backlog {
@@ -47,7 +47,12 @@ impl Backlog {
     fn record_wait(&mut self, now: Instant, wait: Duration) -> bool {
         let gap = now - std::mem::replace(&mut self.last_request_at, now);
         if wait < MIN_QUEUE_WAIT || gap >= MIN_STALL_TIME {
-            self.queue_started_at = now;
+            // The time of a stall is not part of the queue's age.
+            self.queue_started_at = if wait < MIN_STALL_TIME {
+                now - wait
+            } else {
+                now
+            };
         }
         let queue_age = now - self.queue_started_at;
         // A request that is much older than the queue waited for a stall.
@@ -85,7 +90,7 @@ mod tests {
             (0, 1),
             (80, 70),
             (81, 40),
-            (95, 29),
+            (95, 24),
             (110, 60),
             (170, 90),
             (185, 20),
