@@ -80,10 +80,16 @@ impl Default for HardwareProfile {
 }
 
 impl HardwareProfile {
+    /// Returns the real bytes that stand for one full-size byte.
+    #[inline]
+    pub fn get_scale(&self, model: &ModelConfig) -> f64 {
+        f64::from(model.bytes_per_token) / f64::from(self.full_bytes_per_token)
+    }
+
     /// Returns the profile in real bytes at `model.bytes_per_token`, which keeps every transfer
     /// time and retention time as at full size.
     pub fn scale_to(&self, model: &ModelConfig) -> WorkerProfile {
-        let scale = f64::from(model.bytes_per_token) / f64::from(self.full_bytes_per_token);
+        let scale = self.get_scale(model);
         let scale_size = |size: ByteSize| size.as_u64() as f64 * scale;
         let scale_rate = |rate: ByteSize| self.rate_limiters.then(|| scale_size(rate));
         WorkerProfile {

@@ -3,6 +3,7 @@
 
 mod block;
 mod config;
+mod device;
 pub mod duration;
 mod hardware;
 mod prompt;
@@ -10,6 +11,7 @@ mod sequence;
 
 pub use block::{DigestHasher, compute_digest, derive_digest, fill_block, fill_block_part, mix};
 pub use config::{EngineKind, MAX_CONTEXT_TOKENS, ModelConfig};
+pub use device::FifoDevice;
 pub use hardware::{HardwareProfile, SPLIT_OVERHEAD, serialize_exact_size};
 pub use prompt::{PrefixHasher, build_prompt, derive_namespace, extend_prompt, split_blocks};
 pub use sequence::{PrefixState, Sequence, generate_answer, generate_reference};

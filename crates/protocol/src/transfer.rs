@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Block, BlockRange, Chain, NodeId, Tier};
+use crate::{Block, BlockRange, Chain, NodeId, Payload, Tier};
 
 /// The largest probe.
 pub const MAX_PROBE_BYTES: u32 = 256 << 10;
@@ -44,6 +44,20 @@ pub enum FetchReply<P> {
     Pending { hop_count: u32 },
     /// The answer to a probe. It loads the link like blocks of this size.
     Padding { byte_count: u32 },
+}
+
+impl<P: Payload> FetchReply<P> {
+    /// Returns the size of its blocks or its padding.
+    #[inline]
+    pub fn count_bytes(&self, block_bytes: u64) -> u64 {
+        match self {
+            Self::Blocks { blocks, .. } => (blocks.iter())
+                .map(|block| block.get_byte_count(block_bytes))
+                .sum(),
+            Self::Padding { byte_count } => (*byte_count).into(),
+            Self::Missing(_) | Self::Pending { .. } => 0,
+        }
+    }
 }
 
 /// Names a stream among those that one side of a shared connection has opened.

@@ -13,7 +13,6 @@ use kvfleet_worker::engine::simulated::JobResult;
 use kvfleet_worker::{FetchId, OutboundId, SsdReadJob};
 
 use crate::clients::ClientEvent;
-use crate::degradation::Direction;
 use crate::topology::NodeIndex;
 
 /// Names a fetch stream among those of one reader, across its restarts.
@@ -52,6 +51,8 @@ pub(crate) enum Event<P> {
     Packet {
         sender: u16,
         receiver: u16,
+        /// It has waited for its sender's link, so it is out of order with other packets.
+        was_queued: bool,
         packet: Packet<P>,
     },
     /// The packets that `receiver` holds from `sender` may pass.
@@ -59,10 +60,11 @@ pub(crate) enum Event<P> {
         sender: NodeIndex,
         receiver: NodeIndex,
     },
-    /// One direction of a slow link has ended a transmission.
-    Transmit {
-        node: NodeIndex,
-        direction: Direction,
+    /// The packet has passed its receiver's link.
+    IngressEnd {
+        sender: u16,
+        receiver: u16,
+        packet: Packet<P>,
     },
     Retransmit {
         sender: NodeIndex,

@@ -5,6 +5,7 @@
 
 mod clients;
 mod degradation;
+mod devices;
 mod event;
 mod faults;
 mod monitor;

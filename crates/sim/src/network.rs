@@ -1,6 +1,4 @@
 //! A node's connections: latency, FIFO order, and the faults that hold or break them.
-//!
-//! The bandwidth of a healthy link is not modelled here: the workers' own limiters pace every block.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +7,7 @@ use kvfleet_protocol::{NetworkCommand, NetworkEvent, NodeInfo, RedialSchedule, R
 use rand::Rng;
 
 use crate::FaultKind;
-use crate::degradation::{Degradation, Direction};
+use crate::degradation::Degradation;
 use crate::event::{ConnectionId, Event, Input, Packet};
 use crate::node::Process;
 use crate::payload_mode::PayloadMode;
@@ -163,19 +161,7 @@ impl<E: PayloadMode> Shard<E> {
         }
     }
 
-    #[inline]
-    pub(crate) fn send_packet(
-        &mut self,
-        sender: NodeIndex,
-        receiver: NodeIndex,
-        packet: Packet<E::Payload>,
-    ) {
-        if let Some(packet) = self.queue_on_link(sender, Direction::Egress, receiver, packet) {
-            self.send_over_lossy_link(sender, receiver, packet);
-        }
-    }
-
-    /// Schedules the arrival of a packet that has left `sender`.
+    /// Schedules the arrival of a packet that is not lost.
     #[inline]
     pub(crate) fn post_packet(
         &mut self,
@@ -184,7 +170,8 @@ impl<E: PayloadMode> Shard<E> {
         packet: Packet<E::Payload>,
     ) {
         let (conditions, topology) = (self.setup.scenario.network, self.setup.scenario.topology);
-        let mut at = self.now + conditions.get_least_delay(topology, sender, receiver);
+        let sent_at = self.queue_on_egress(sender, &packet);
+        let mut at = sent_at + conditions.get_least_delay(topology, sender, receiver);
         let host = self.get_node_mut(sender);
         if !conditions.latency_jitter.is_zero() {
             // The cube keeps most packets quick and a few slow.
@@ -202,21 +189,10 @@ impl<E: PayloadMode> Shard<E> {
             Event::Packet {
                 sender: sender as u16,
                 receiver: receiver as u16,
+                was_queued: sent_at > self.now,
                 packet,
             },
         );
-    }
-
-    #[inline]
-    pub(crate) fn receive_packet(
-        &mut self,
-        sender: NodeIndex,
-        node: NodeIndex,
-        packet: Packet<E::Payload>,
-    ) {
-        if let Some(packet) = self.queue_on_link(node, Direction::Ingress, sender, packet) {
-            self.hold_or_deliver_packet(sender, node, packet);
-        }
     }
 
     #[inline]

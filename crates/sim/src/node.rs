@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::clients::GatewayStatus;
+use crate::devices::Devices;
 use crate::event::{ClientInput, Event, Input, Packet};
 use crate::network::PeerLink;
 use crate::payload_mode::PayloadMode;
@@ -47,6 +48,7 @@ pub(crate) struct Node<E: PayloadMode> {
     pub incarnation: u32,
     pub dial_count: u32,
     pub keys: KeySource,
+    pub devices: Devices,
     /// By peer index.
     pub links: Vec<PeerLink>,
     /// By sender: what has arrived while the node was paused or cut off.
@@ -81,6 +83,7 @@ impl<E: PayloadMode> Node<E> {
             incarnation: 0,
             dial_count: 0,
             keys: KeySource::new(node),
+            devices: Devices::default(),
             links: Vec::new(),
             held_packets: BTreeMap::new(),
             is_corrupting: false,

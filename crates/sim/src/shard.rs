@@ -139,6 +139,12 @@ impl<E: PayloadMode> Shard<E> {
 
     #[inline]
     fn queue_packet(&mut self, entry: Entry<Event<E::Payload>>) {
+        if let Event::Packet {
+            was_queued: true, ..
+        } = entry.event
+        {
+            return self.queue.push(entry.key, entry.event);
+        }
         let is_far = entry.key.at >= self.now + 4 * self.setup.scenario.network.latency;
         self.queue.push_to_lane(is_far, entry);
     }
@@ -204,9 +210,14 @@ impl<E: PayloadMode> Shard<E> {
                 sender,
                 receiver,
                 packet,
-            } => self.receive_packet(sender.into(), receiver.into(), packet),
+                ..
+            } => self.queue_on_ingress(sender.into(), receiver.into(), packet),
             Event::ReleasePackets { sender, receiver } => self.release_packets(sender, receiver),
-            Event::Transmit { node, direction } => self.handle_transmission_end(node, direction),
+            Event::IngressEnd {
+                sender,
+                receiver,
+                packet,
+            } => self.finish_ingress(sender.into(), receiver.into(), packet),
             Event::Retransmit { sender, receiver } => self.retransmit_packets(sender, receiver),
             Event::DialTimeout {
                 node,

@@ -11,6 +11,7 @@ use rand::Rng;
 use slotmap::SecondaryMap;
 
 use crate::PlantedBug;
+use crate::devices::SsdAccess;
 use crate::event::{Event, Input, Packet, StreamId};
 use crate::node::Process;
 use crate::payload_mode::PayloadMode;
@@ -228,8 +229,12 @@ impl<E: PayloadMode> Shard<E> {
     ) {
         let max_delay = self.setup.scenario.max_job_delay;
         let disk_delay = match &input {
-            Input::SsdRead(job) => self.queue_disk_access(node, job.read.get_byte_count()),
-            Input::SsdWrite(job) => self.queue_disk_access(node, job.get_byte_count()),
+            Input::SsdRead(job) => {
+                self.queue_ssd_access(node, SsdAccess::Read, job.read.get_byte_count())
+            }
+            Input::SsdWrite(job) => {
+                self.queue_ssd_access(node, SsdAccess::Write, job.get_byte_count())
+            }
             _ => Default::default(),
         };
         if max_delay.is_zero() && disk_delay.is_zero() {

@@ -1,0 +1,50 @@
+//! Emulated links and SSDs, for the drivers of worker processes and of the simulator.
+
+use std::time::Duration;
+
+use kvfleet_protocol::Timestamp;
+
+/// The transmission time that an idle link's token bucket holds.
+const LINK_BURST: Duration = Duration::from_micros(2500);
+
+/// One direction of a link or of an SSD. It serves transfers in FIFO order and drops none.
+///
+/// Each method takes a transfer's `duration` at the device's rate, and returns when it ends.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FifoDevice {
+    busy_until: Timestamp,
+}
+
+impl FifoDevice {
+    #[inline]
+    pub fn queue_ssd_access(&mut self, now: Timestamp, duration: Duration) -> Timestamp {
+        self.queue_transfer(now, duration)
+    }
+
+    #[inline]
+    pub fn queue_egress(&mut self, now: Timestamp, duration: Duration) -> Timestamp {
+        self.queue_transfer(now - LINK_BURST, duration).max(now)
+    }
+
+    /// The transfer's last byte arrives at `now`, and its first did `sender_duration` earlier.
+    #[inline]
+    pub fn queue_ingress(
+        &mut self,
+        now: Timestamp,
+        duration: Duration,
+        sender_duration: Duration,
+    ) -> Timestamp {
+        (self.queue_transfer(now - sender_duration.max(LINK_BURST), duration)).max(now)
+    }
+
+    /// Ends all queued transfers by `time`, as when a slow device recovers then.
+    pub fn limit_backlog(&mut self, time: Timestamp) {
+        self.busy_until = self.busy_until.min(time);
+    }
+
+    #[inline]
+    fn queue_transfer(&mut self, earliest_start: Timestamp, duration: Duration) -> Timestamp {
+        self.busy_until = self.busy_until.max(earliest_start) + duration;
+        self.busy_until
+    }
+}

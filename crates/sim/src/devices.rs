@@ -1,0 +1,136 @@
+//! Each node's link and SSD: FIFO queues at the hardware profile's rates, or at a fault's share of them.
+//!
+//! Only blocks and probes take time on a link, but every packet waits for those ahead of it.
+
+use std::time::Duration;
+
+use kvfleet_model::FifoDevice;
+use kvfleet_protocol::Timestamp;
+
+use crate::FaultKind;
+use crate::event::{Event, Packet};
+use crate::payload_mode::PayloadMode;
+use crate::shard::Shard;
+use crate::topology::NodeIndex;
+
+#[derive(Default)]
+pub(crate) struct Devices {
+    egress: FifoDevice,
+    ingress: FifoDevice,
+    /// The packets in `ingress`. A packet that arrives as one of them leaves must not overtake it.
+    ingress_packet_count: u32,
+    ssd_reads: FifoDevice,
+    ssd_writes: FifoDevice,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum SsdAccess {
+    Read,
+    Write,
+}
+
+impl<E: PayloadMode> Shard<E> {
+    /// Returns when `packet` has left the link of `sender`.
+    #[inline]
+    pub(crate) fn queue_on_egress(
+        &mut self,
+        sender: NodeIndex,
+        packet: &Packet<E::Payload>,
+    ) -> Timestamp {
+        let (now, duration) = (self.now, self.compute_link_time(sender, packet));
+        (self.get_node_mut(sender).devices.egress).queue_egress(now, duration)
+    }
+
+    /// Delivers `packet` once it has passed the link of `receiver`.
+    #[inline]
+    pub(crate) fn queue_on_ingress(
+        &mut self,
+        sender: NodeIndex,
+        receiver: NodeIndex,
+        packet: Packet<E::Payload>,
+    ) {
+        let now = self.now;
+        let [duration, sender_duration] =
+            [receiver, sender].map(|node| self.compute_link_time(node, &packet));
+        let devices = &mut self.get_node_mut(receiver).devices;
+        let ends_at = (devices.ingress).queue_ingress(now, duration, sender_duration);
+        if ends_at == now && devices.ingress_packet_count == 0 {
+            return self.hold_or_deliver_packet(sender, receiver, packet);
+        }
+        devices.ingress_packet_count += 1;
+        let event = Event::IngressEnd {
+            sender: sender as u16,
+            receiver: receiver as u16,
+            packet,
+        };
+        self.schedule_event(receiver, ends_at - now, event);
+    }
+
+    pub(crate) fn finish_ingress(
+        &mut self,
+        sender: NodeIndex,
+        receiver: NodeIndex,
+        packet: Packet<E::Payload>,
+    ) {
+        self.get_node_mut(receiver).devices.ingress_packet_count -= 1;
+        self.hold_or_deliver_packet(sender, receiver, packet);
+    }
+
+    /// Returns the time until the access ends. On a slow disk, reads and writes share one queue,
+    /// which is complete by the end of the fault.
+    pub(crate) fn queue_ssd_access(
+        &mut self,
+        node: NodeIndex,
+        access: SsdAccess,
+        byte_count: u64,
+    ) -> Duration {
+        let (now, hardware) = (self.now, &self.setup.config.hardware);
+        let fault = self.faults.find_degradation(node, FaultKind::SlowDisk);
+        let access = fault.map_or(access, |_| SsdAccess::Read);
+        let rate = match access {
+            SsdAccess::Read => hardware.ssd_read_rate,
+            SsdAccess::Write => hardware.ssd_write_rate,
+        };
+        let share = fault.map(|fault| fault.share);
+        let duration = self.compute_device_time(byte_count, rate.as_u64(), share);
+        let devices = &mut self.get_node_mut(node).devices;
+        let device = match access {
+            SsdAccess::Read => &mut devices.ssd_reads,
+            SsdAccess::Write => &mut devices.ssd_writes,
+        };
+        let latest_end = fault.map_or(Timestamp::MAX, |fault| fault.ends_at);
+        let ends_at = device.queue_ssd_access(now, duration).min(latest_end);
+        device.limit_backlog(latest_end);
+        ends_at - now
+    }
+
+    #[inline]
+    fn compute_link_time(&self, node: NodeIndex, packet: &Packet<E::Payload>) -> Duration {
+        let Packet::FetchReply(_, reply) = packet else {
+            return Duration::ZERO;
+        };
+        let config = &self.setup.config;
+        let fault = self.faults.find_degradation(node, FaultKind::SlowLink);
+        self.compute_device_time(
+            reply.count_bytes(config.model.get_block_bytes()),
+            config.hardware.link_rate.as_u64(),
+            fault.map(|fault| fault.share),
+        )
+    }
+
+    /// Without `hardware.rate_limiters`, only a device with a `fault_share` takes time.
+    #[inline]
+    fn compute_device_time(
+        &self,
+        byte_count: u64,
+        full_size_rate: u64,
+        fault_share: Option<f64>,
+    ) -> Duration {
+        let (hardware, model) = (&self.setup.config.hardware, &self.setup.config.model);
+        let share = fault_share.or(hardware.rate_limiters.then_some(1.0));
+        share.map_or(Duration::ZERO, |share| {
+            let rate = share * full_size_rate as f64 * hardware.get_scale(model);
+            Duration::from_nanos((1e9 * byte_count as f64 / rate) as u64)
+        })
+    }
+}
