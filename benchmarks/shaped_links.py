@@ -216,6 +216,7 @@ class Cluster:
         self.output_directory = output_directory
         self.secret = secrets.token_hex(16)
         self.admin_urls: dict[str, str] = {}
+        self.worker_process_ids: list[int] = []
         certificates = state_directory / "certificates"
         subprocess.run(
             [self.binary, "certs", certificates, "--gateway-names", CONTROL_HOST],
@@ -268,7 +269,7 @@ class Cluster:
         admin_address = f"{host}:{9000 + port_offset}"
         self.admin_urls[name] = f"http://{admin_address}"
         with (self.output_directory / f"{name}.log").open("w") as log:
-            subprocess.Popen(
+            process = subprocess.Popen(
                 [
                     *(["ip", "netns", "exec", namespace] if namespace else []),
                     self.binary,
@@ -281,6 +282,15 @@ class Cluster:
                 ],
                 stderr=log,
             )
+        if namespace:
+            self.worker_process_ids.append(process.pid)
+
+    def sum_worker_cpu_seconds(self) -> float:
+        tick_count = 0
+        for process_id in self.worker_process_ids:
+            fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")")[-1].split()
+            tick_count += int(fields[11]) + int(fields[12])
+        return tick_count / os.sysconf("SC_CLK_TCK")
 
     def read_page(self, name: str, path: str) -> bytes:
         headers = {"authorization": f"Bearer {self.secret}"}
@@ -394,6 +404,7 @@ def main() -> None:
             summary = {
                 **summarize_counts([report["total"]]),
                 "p99_completed_ttft": report["total"]["completed_ttft"]["p99"],
+                "worker_cpu_seconds": cluster.sum_worker_cpu_seconds(),
                 **probe.summarize_delays(),
                 "changes": [
                     summarize_change(report, second)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvfleet_protocol::Timestamp;
 
 /// The transmission time that an idle link's token bucket holds.
-const LINK_BURST: Duration = Duration::from_micros(2500);
+const LINK_BURST: Duration = Duration::from_millis(5);
 
 /// One direction of a link or of an SSD. It serves transfers in FIFO order and drops none.
 ///

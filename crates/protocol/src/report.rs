@@ -80,7 +80,7 @@ pub struct WorkerCounters {
     pub remote_ssd_hit_blocks: u64,
     pub checksum_failures: u64,
     pub failed_fetches: u64,
-    /// The time for which the real disk had a read outstanding, without the rate limiter's delays.
+    /// The time for which the disk had a read outstanding.
     pub disk_read_time: Duration,
 }
 
@@ -92,6 +92,18 @@ pub struct QueuedPrefill {
     pub remaining_tokens: u32,
     /// Zero when overdue.
     pub due_after: Duration,
+}
+
+/// What a worker has measured of its devices, in bytes per second. It is in every report, so its
+/// keys are short.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RateEstimates {
+    #[serde(rename = "e")]
+    pub egress: u64,
+    #[serde(rename = "i")]
+    pub ingress: u64,
+    #[serde(rename = "s")]
+    pub ssd_read: u64,
 }
 
 /// A worker's load when it wrote the report.
@@ -108,6 +120,7 @@ pub struct WorkerLoad {
     pub egress_backlog_bytes: u64,
     pub ingress_backlog_bytes: u64,
     pub ssd_read_backlog_bytes: u64,
+    pub rates: Option<RateEstimates>,
     /// Home bytes in DRAM that have no SSD copy.
     pub dram_dirty_bytes: u64,
     pub dram_used_bytes: u64,

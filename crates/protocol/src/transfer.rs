@@ -2,6 +2,9 @@
 //!
 //! A stream carries one [`FetchRequest`] and its replies, in order. Either side may close it at
 //! any time; the holder closes it after it has answered for every block.
+//!
+//! Between workers, the block bytes of a stream are a flow. [`FlowMessage`]s pace it, on the
+//! connection that the two share, whichever connection the stream uses.
 
 use std::time::Duration;
 
@@ -20,9 +23,55 @@ pub struct FetchRequest {
     pub blocks: BlockRange,
     /// `None` is background priority, which yields the link to requests.
     pub due_after: Option<Duration>,
-    /// Makes the request a probe, which one `Padding` of this size answers.
+    /// Makes the request a probe, which `Padding` of this size in all answers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub probe_bytes: Option<u32>,
+    /// Without it the reader sends no grants, and only TCP paces the holder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flow: Option<Box<FlowOpening>>,
+}
+
+/// Names a flow among those of all workers. Each reader counts up from a random value.
+pub type FlowId = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowOpening {
+    pub flow: FlowId,
+    pub reader: NodeId,
+    /// The first grant.
+    pub granted_bytes: u64,
+}
+
+/// From the holder. Sent and ready bytes count from the start of the flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowDemand {
+    #[serde(rename = "f")]
+    pub flow: FlowId,
+    #[serde(rename = "s")]
+    pub sent_bytes: u64,
+    /// What the holder has in memory, sent or not.
+    #[serde(rename = "r")]
+    pub ready_bytes: u64,
+    /// The most that the holder would keep in flight. Zero while more urgent flows fill its link.
+    #[serde(rename = "w")]
+    pub window_bytes: u64,
+}
+
+/// From the reader. It replaces the previous grant. Bytes count from the start of the flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowGrant {
+    #[serde(rename = "f")]
+    pub flow: FlowId,
+    #[serde(rename = "r")]
+    pub received_bytes: u64,
+    #[serde(rename = "g")]
+    pub granted_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FlowMessage {
+    Demand(FlowDemand),
+    Grant(FlowGrant),
 }
 
 /// Each requested block appears in exactly one `Blocks` or `Missing`, in any order.
@@ -42,7 +91,8 @@ pub enum FetchReply<P> {
     /// More blocks are queued, being computed, or `hop_count` fetches away from a worker where
     /// that is so. Waits that form a cycle originate no such reply, so they time out.
     Pending { hop_count: u32 },
-    /// The answer to a probe. It loads the link like blocks of this size.
+    /// The answer to a probe, or a part of it if the probe has a flow.
+    /// It loads the link like blocks of this size.
     Padding { byte_count: u32 },
 }
 
@@ -71,7 +121,9 @@ pub enum SharedFetchFrame {
         request: FetchRequest,
     },
     /// From the reader. The holder answers with `Abort`, unless the stream has ended.
-    Cancel { stream: StreamId },
+    Cancel {
+        stream: StreamId,
+    },
     Reply {
         stream: StreamId,
         reply: FetchReply<Block>,
@@ -80,7 +132,10 @@ pub enum SharedFetchFrame {
         padding: Bytes,
     },
     /// From the holder: no more replies follow.
-    Abort { stream: StreamId },
+    Abort {
+        stream: StreamId,
+    },
+    Flow(FlowMessage),
 }
 
 /// A [`FetchReply`] on a connection that carries one stream at a time, as for large blocks.
@@ -143,7 +198,7 @@ impl FetchSample {
     }
 
     /// Returns the longest time that the request and one reply together spent between the two
-    /// workers. It excludes the source's waits for its engine, its SSD and its rate limiter.
+    /// workers. It excludes the source's waits for its engine, its SSD and its turn on the link.
     pub fn get_network_delay(&self) -> Duration {
         Duration::from_micros(self.network_delay_microseconds.into())
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use kvfleet_gateway::requests::Submission;
 use kvfleet_protocol::{
-    BlockKey, CacheScope, FetchReply, FetchRequest, Message, NetworkEvent, OutputLimits, Prompt,
-    RequestId,
+    BlockKey, CacheScope, FetchReply, FetchRequest, FlowMessage, Message, NetworkEvent,
+    OutputLimits, Prompt, RequestId,
 };
 use kvfleet_scheduler::deletion::SchedulerMetadata;
 use kvfleet_store::{LogWrite, SsdErasure, SsdWrite};
@@ -39,6 +39,7 @@ pub(crate) enum Packet<P> {
     CloseControl(ConnectionId),
     FetchRequest(StreamId, FetchRequest),
     FetchReply(StreamId, FetchReply<P>),
+    Flow(FlowMessage),
     /// From the reader.
     CloseFetch(StreamId),
     /// From the holder.
@@ -99,6 +100,7 @@ pub(crate) enum Input<P> {
     Client(ClientInput),
     FetchReply(FetchId, FetchReply<P>),
     FetchClosed(FetchId),
+    Flow(FlowMessage),
     OutboundRequest(NodeIndex, StreamId, FetchRequest),
     OutboundClosed(OutboundId),
     /// A fault has ended, so readers that were blocked may take their replies.

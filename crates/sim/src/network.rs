@@ -272,6 +272,7 @@ impl<E: PayloadMode> Shard<E> {
             Packet::FetchReply(stream, reply) if stream.reader_incarnation == own_incarnation => {
                 self.dispatch_input(node, Input::FetchReply(stream.fetch, reply));
             }
+            Packet::Flow(message) => self.dispatch_input(node, Input::Flow(message)),
             Packet::FetchRequest(stream, request) if is_listening => {
                 self.dispatch_input(node, Input::OutboundRequest(peer, stream, request));
             }

@@ -201,6 +201,10 @@ impl<E: PayloadMode> Shard<E> {
                     self.send_reply(node, end, reply);
                 }
             }
+            BlockCommand::SetSendLimit(..) => {}
+            BlockCommand::SendFlowMessage(peer, message) => {
+                self.send_packet(node, to_node_index(peer), Packet::Flow(message))
+            }
             BlockCommand::FinishOutbound(outbound) => {
                 drop(process.outbound_streams.remove(outbound))
             }
@@ -264,6 +268,7 @@ impl<E: PayloadMode> Shard<E> {
             Input::FetchReply(fetch, reply) => {
                 self.receive_fetch_reply(node, process, fetch, reply)
             }
+            Input::Flow(message) => worker.handle_flow_message(now, message),
             Input::FetchClosed(fetch) => worker.handle_fetch_closed(now, fetch),
             Input::OutboundRequest(reader, stream, request) => {
                 let end = OutboundEnd {

@@ -13,6 +13,11 @@ const LISTEN_BACKLOG: i32 = 65_535;
 /// The kernel drops a connection that stays unacknowledged for this long. Retransmissions
 /// back off to 0.2, 0.6, 1.4 and 3.0 s, so this bounds the wait after a partition heals to 1.1 s.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A lost packet that no other follows is sent again after this time, instead of Linux's 200 ms. It
+/// exceeds the 40 ms by which a peer may delay its acknowledgement.
+const MIN_RETRANSMISSION_MICROSECONDS: i32 = 45_000;
+/// The socket option for that time, from Linux 6.15.
+const TCP_RTO_MIN_US: i32 = 45;
 
 fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(
@@ -68,12 +73,19 @@ pub(crate) fn connect_socket(
     }
 }
 
-/// Makes the kernel end the connection when the peer's machine is unreachable or has rebooted.
+/// Makes the kernel repair a loss soon, and end the connection when the peer's machine is
+/// unreachable or has rebooted.
 pub(crate) fn enable_failure_detection(
     stream: &TcpStream,
     keepalive_interval: Duration,
 ) -> io::Result<()> {
     let socket = SockRef::from(stream);
+    let _ = set_option(
+        stream,
+        libc::IPPROTO_TCP,
+        TCP_RTO_MIN_US,
+        MIN_RETRANSMISSION_MICROSECONDS,
+    );
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
     let keepalive = TcpKeepalive::new()
         .with_time(keepalive_interval)

@@ -3,7 +3,8 @@
 //! | Module | Job | Uses |
 //! | --- | --- | --- |
 //! | [`engine`] | Batching, device memory and compute, behind a trait | |
-//! | `blocks` | The store, and transfers into and out of it | |
+//! | `link` | The order and pace of the bytes on the link, and its rate | |
+//! | `blocks` | The store, and transfers into and out of it | `link` |
 //! | `requests` | Admission, time limits and gateways | `engine`, `blocks` |
 //! | `reports`, `lifecycle`, `role`, `ticks` | Report streams, drain and engine health, role switches, the periodic timer | |
 //! | `deletion_sync`, `decommission` | The deletion log, and the handover of blocks before a worker leaves | |
@@ -16,6 +17,7 @@ mod deletion_sync;
 pub mod driver;
 pub mod engine;
 mod lifecycle;
+mod link;
 mod priority;
 mod range_set;
 mod reports;

@@ -12,6 +12,11 @@ pub struct Priority {
 }
 
 impl Priority {
+    pub const HIGHEST: Self = Self {
+        is_background: false,
+        due_at: Timestamp::ZERO,
+    };
+
     /// `None` is background priority, in FIFO order.
     pub fn new(now: Timestamp, due_after: Option<Duration>) -> Self {
         Self {

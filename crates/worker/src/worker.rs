@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     AbortReason, AttemptId, CacheScope, Chain, DataDirectory, FetchReply, FetchRequest,
-    HandoverMessage, Message, NetworkCommand, NetworkEvent, NodeId, Role, Timestamp,
+    FlowMessage, HandoverMessage, Message, NetworkCommand, NetworkEvent, NodeId, Role, Timestamp,
     WorkerCounters, WorkerLoad, WorkerState,
 };
 use kvfleet_store::{SsdErasure, SsdWrite, Store};
@@ -178,9 +178,17 @@ impl<E: Engine> Worker<E> {
         });
     }
 
-    /// Part of a large block has arrived, so the source is not silent.
-    pub fn handle_fetch_progress(&mut self, now: Timestamp, fetch: FetchId) {
-        self.blocks.handle_fetch_progress(now, fetch);
+    /// Another `byte_count` block bytes of the stream's next reply have arrived.
+    pub fn handle_fetch_progress(&mut self, now: Timestamp, fetch: FetchId, byte_count: u64) {
+        self.apply_input(now, |worker| {
+            worker.blocks.handle_fetch_progress(now, fetch, byte_count)
+        });
+    }
+
+    pub fn handle_flow_message(&mut self, now: Timestamp, message: FlowMessage) {
+        self.apply_input(now, |worker| {
+            worker.blocks.handle_flow_message(now, message)
+        });
     }
 
     /// Opens a stream to another worker.
@@ -353,7 +361,7 @@ impl<E: Engine> Worker<E> {
         let result = input(self);
         self.route_events(now);
         self.requests.send_tokens(now, &mut self.engine);
-        self.blocks.run_limiters(now);
+        self.blocks.schedule_transfers(now);
         result
     }
 

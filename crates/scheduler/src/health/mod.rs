@@ -14,7 +14,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{FetchSample, Timestamp, WorkerCounters, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{FetchSample, Timestamp, WorkerProfile, WorkerReport};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -73,8 +73,7 @@ pub(crate) enum HealthAction {
 
 pub(crate) struct HealthMonitor {
     evidence: WorkerMap<Evidence>,
-    /// With the time of the worker's last report.
-    rates: WorkerMap<(DeviceRates, Timestamp)>,
+    rates: WorkerMap<DeviceRates>,
     fleet: FleetEvidence,
     /// The suspects of the last evaluation, and the workers with a bad fetch since. Only these can
     /// be outliers.
@@ -104,15 +103,8 @@ impl HealthMonitor {
     }
 
     /// Call it at the start of each stream of reports. A known worker keeps its evidence.
-    pub fn add_worker(
-        &mut self,
-        now: Timestamp,
-        worker: WorkerIndex,
-        profile: &WorkerProfile,
-        counters: &WorkerCounters,
-    ) {
-        self.rates
-            .insert(worker, (DeviceRates::new(profile, counters), now));
+    pub fn add_worker(&mut self, worker: WorkerIndex, profile: &WorkerProfile) {
+        self.rates.insert(worker, DeviceRates::new(profile));
         if self.evidence.get(worker).is_none() {
             self.evidence.insert(worker, Evidence::default());
             self.joining_workers.insert(worker, MAX_JOIN_PROBES);
@@ -143,18 +135,14 @@ impl HealthMonitor {
                 self.record_fetch(to_slot(now), reader, source, sample, workers);
             }
         }
-        let (rates, reported_at) = &mut self.rates[reader];
-        let elapsed = now - std::mem::replace(reported_at, now);
-        if workers[reader].can_serve_fetches() {
-            rates.relax_rates(elapsed);
-        }
-        rates.record_counters(&report.counters);
+        let rates = &mut self.rates[reader];
+        let changed_rates = rates.record_estimates(report.load.rates?)?;
         let ssd_share = rates
             .get_ssd_share()
             .filter(|share| *share < MAX_DEGRADED_SSD_SHARE);
         let percent = ssd_share.map(|share| (100.0 * share).round() as u8);
         workers.update_state(reader, |state| state.slow_ssd_percent = percent);
-        rates.take_changed_rates()
+        Some(changed_rates)
     }
 
     /// A fetch says nothing about one of its ends while the other is degraded or suspended.
@@ -167,7 +155,6 @@ impl HealthMonitor {
         workers: &WorkerTable,
     ) {
         let (outcome, byte_count) = (self.classify_fetch(sample), u64::from(sample.byte_count));
-        let rate = byte_count as f64 / sample.get_duration().as_secs_f64().max(1e-6);
         for (worker, peer, end) in [
             (source, reader, FetchEnd::Source),
             (reader, source, FetchEnd::Reader),
@@ -176,7 +163,6 @@ impl HealthMonitor {
                 continue;
             }
             self.evidence[worker].record_fetch(slot, end, outcome, byte_count);
-            self.rates[worker].0.record_fetch_rate(end, rate);
             let (is_healthy, is_failed) = (workers[worker].is_healthy(), sample.is_failed);
             if is_healthy {
                 (self.fleet.totals).record_fetch(slot, end, outcome, byte_count);
@@ -282,9 +268,6 @@ impl HealthMonitor {
         if severity == Severity::Unusable && 2 * summary.failed_count < summary.get_bad_count() {
             let end = summary.get_worse_end();
             let byte_count = summary.byte_counts[end as usize];
-            let window = SLOT_DURATION * SHORT_WINDOW_SLOTS as u32;
-            (self.rates[worker].0)
-                .record_saturated_link(end, byte_count as f64 / window.as_secs_f64());
             if byte_count > MIN_BUSY_THROUGHPUT_FACTOR * baseline.get_mean_byte_count() {
                 self.evidence[worker] = Evidence::default();
                 return;

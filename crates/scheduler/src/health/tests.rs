@@ -52,7 +52,7 @@ impl Fleet {
     fn add_worker(&mut self, worker: WorkerIndex) {
         self.workers.insert(get_id(worker), get_role(worker));
         (self.workers).update_state(worker, |state| state.suspension = None);
-        (self.monitor).add_worker(self.now, worker, &get_profile(), &WorkerCounters::default());
+        (self.monitor).add_worker(worker, &get_profile());
         self.rates.push(MeasuredRates::default());
     }
 
@@ -199,32 +199,20 @@ fn faults_of_the_whole_fleet_and_single_pauses_degrade_nobody() {
 }
 
 #[test]
-fn a_slow_ssd_is_learned_and_then_tried_again() {
+fn an_ssd_rate_changes_only_with_its_workers_estimate() {
     let mut fleet = Fleet::new(4);
     let nominal_rate = get_profile().ssd_read_bytes_per_second.unwrap();
-    let counters = WorkerCounters {
-        disk_read_time: Duration::from_secs(1),
-        ssd_read_bytes: (nominal_rate / 20.0) as u64,
-        ..WorkerCounters::default()
-    };
-    fleet.send_report(
-        1,
-        &WorkerReport {
-            counters,
-            ..WorkerReport::default()
-        },
-    );
-    fleet.run_for(0.1, |_, _, _| Some(NORMAL_DELAY));
-    let share = fleet.rates[1].ssd_read.unwrap() / nominal_rate;
-    assert!((0.05..0.06).contains(&share), "{share}");
-    assert!(
-        fleet
-            .workers
-            .describe_degradation(1)
-            .unwrap()
-            .contains("SSD reads at 5%")
-    );
-    fleet.run_for(10.0, |_, _, _| Some(NORMAL_DELAY));
-    assert_eq!(fleet.rates[1].ssd_read, Some(nominal_rate));
-    assert_eq!(fleet.workers.describe_degradation(1), None);
+    for (rate, is_degraded) in [(nominal_rate / 20.0, true), (nominal_rate, false)] {
+        let mut report = WorkerReport::default();
+        report.load.rates = Some(kvfleet_protocol::RateEstimates {
+            egress: 1,
+            ingress: 1,
+            ssd_read: rate as u64,
+        });
+        fleet.send_report(1, &report);
+        fleet.run_for(10.0, |_, _, _| Some(NORMAL_DELAY));
+        assert_eq!(fleet.rates[1].ssd_read, Some(rate));
+        let description = fleet.workers.describe_degradation(1).unwrap_or_default();
+        assert_eq!(description.contains("SSD reads at 5%"), is_degraded);
+    }
 }

@@ -200,8 +200,7 @@ impl FleetTracker {
         self.planner
             .add_worker(now, worker, state.id, role, profile);
         self.pool.add_worker(worker, profile);
-        self.health
-            .add_worker(now, worker, profile, &report.counters);
+        self.health.add_worker(worker, profile);
     }
 
     /// Suspends silent workers, and degrades or restores others. Returns the number of quiet

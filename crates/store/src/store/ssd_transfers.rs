@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvfleet_protocol::{BlockKey, BlockRange, Payload, Timestamp};
 
 use super::Store;
-use crate::extent::{SsdState, count_blocks};
+use crate::extent::{Span, SsdState, count_blocks};
 use crate::jobs::{SsdRead, SsdWrite};
 use crate::pin::Pin;
 use crate::queues::Queue;
@@ -57,22 +57,44 @@ impl<P: Payload> Store<P> {
             })
             .last()
             .map_or(first_blocks.end, |(blocks, _)| blocks.end);
-        let blocks = blocks.start..end;
+        let extent_range = ExtentRange {
+            blocks: blocks.start..end,
+            ..*extent_range
+        };
+        Some(self.create_ssd_read(now, extent_range, *first_span))
+    }
+
+    /// Starts to read up to `max_blocks` of any blocks on SSD, to measure it. That is no use of them.
+    pub fn begin_probe_read(&mut self, now: Timestamp, max_blocks: u32) -> Option<SsdRead> {
+        let candidate = self
+            .peek_queue(Queue::Ssd)
+            .filter(|candidate| candidate.span.is_on_ssd())?;
+        let span = candidate.span;
+        let block_count = u64::from(max_blocks) * self.options.block_bytes
+            / u64::from(self.ssd_space.get_slot_bytes(span.slot_class_index));
+        Some(self.create_ssd_read(now, candidate.take_tail(block_count.max(1)), span))
+    }
+
+    /// The blocks of `extent_range` are in consecutive slots, from one of `first_span`.
+    fn create_ssd_read(
+        &mut self,
+        now: Timestamp,
+        extent_range: ExtentRange,
+        first_span: Span,
+    ) -> SsdRead {
         let slot_bytes = self.ssd_space.get_slot_bytes(first_span.slot_class_index);
+        let blocks = &extent_range.blocks;
         let mut job = SsdRead {
             slot_bytes,
             started_at: now,
-            keys: extent.get_keys(&blocks).to_vec(),
+            keys: self.table.get(extent_range.id).get_keys(blocks).to_vec(),
             first_slot: first_span.get_slot(blocks.start),
-            byte_count: u64::from(count_blocks(&blocks)) * u64::from(slot_bytes),
-            extent_range: ExtentRange {
-                blocks,
-                ..*extent_range
-            },
+            byte_count: u64::from(count_blocks(blocks)) * u64::from(slot_bytes),
+            extent_range,
             pin: Pin::default(),
         };
         self.pin_extent_range(job.extent_range.clone(), &mut job.pin);
-        Some(job)
+        job
     }
 
     /// Ends a read whose first `verified_count` blocks passed their checksums. The others leave

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use kvfleet_protocol::{NodeId, NodeInfo, RedialSchedule};
+use kvfleet_protocol::{FlowMessage, NodeId, NodeInfo, RedialSchedule};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use rand::seq::SliceRandom;
@@ -45,6 +45,7 @@ pub struct FetchMesh {
     is_address_verified: AtomicBool,
     next_stream_id: AtomicU64,
     fetch_handler: OnceLock<Box<dyn Fn(IncomingFetch) + Send + Sync>>,
+    flow_handler: OnceLock<Box<dyn Fn(FlowMessage) + Send + Sync>>,
     preconnect_queue: mpsc::UnboundedSender<Vec<NodeId>>,
     connection_count: Gauge,
     runtime: Handle,
@@ -71,6 +72,7 @@ impl FetchMesh {
             is_address_verified: AtomicBool::new(false),
             next_stream_id: AtomicU64::new(0),
             fetch_handler: OnceLock::new(),
+            flow_handler: OnceLock::new(),
             preconnect_queue,
             connection_count,
             runtime: Handle::current(),
@@ -83,6 +85,17 @@ impl FetchMesh {
     /// Passes the peers' fetches to `handler`, which must not block. Later calls have no effect.
     pub fn set_fetch_handler(&self, handler: impl Fn(IncomingFetch) + Send + Sync + 'static) {
         let _ = self.fetch_handler.set(Box::new(handler));
+    }
+
+    /// Like [`Self::set_fetch_handler`], for the peers' flow messages.
+    pub fn set_flow_handler(&self, handler: impl Fn(FlowMessage) + Send + Sync + 'static) {
+        let _ = self.flow_handler.set(Box::new(handler));
+    }
+
+    /// The message is lost if the connection fails.
+    pub fn send_flow_message(self: &Arc<Self>, peer: NodeId, message: FlowMessage) {
+        let commands = (self.find_connection(peer)).unwrap_or_else(|| self.dial_peer(peer));
+        let _ = commands.send(Command::Flow(message));
     }
 
     /// Connects to `peers` one by one, so that later fetches need no handshake.

@@ -24,6 +24,7 @@ pub struct OutgoingFetch {
     replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
     /// Kept until the first reply on a connection that was already open, which may be dead.
     repeatable_request: Option<FetchRequest>,
+    /// In blocks, or in bytes for a probe.
     unanswered_count: usize,
 }
 
@@ -33,8 +34,9 @@ impl FetchMesh {
         let repeatable_request = connection.as_ref().map(|_| request.clone());
         let commands = connection.unwrap_or_else(|| self.dial_peer(source));
         let id = self.next_stream_id.fetch_add(1, Ordering::Relaxed);
-        // Padding answers for one block.
-        let unanswered_count = request.blocks.len().max(1);
+        let unanswered_count = (request.probe_bytes)
+            .map_or(request.blocks.len(), |byte_count| byte_count as usize)
+            .max(1);
         let (sender, replies) = mpsc::unbounded_channel();
         let _ = commands.send(Command::Open(id, Box::new(request), sender));
         OutgoingFetch {
@@ -72,7 +74,7 @@ impl OutgoingFetch {
         self.unanswered_count = self.unanswered_count.saturating_sub(match &reply {
             FetchReply::Blocks { blocks, .. } => blocks.len(),
             FetchReply::Missing(blocks) => blocks.len().max(1),
-            FetchReply::Padding { .. } => 1,
+            FetchReply::Padding { byte_count } => (*byte_count as usize).max(1),
             FetchReply::Pending { .. } => 0,
         });
         Ok(reply)

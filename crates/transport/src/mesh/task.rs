@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kvfleet_protocol::{
-    Block, FetchReply, FetchRequest, MAX_FRAME_BYTES, SharedFetchFrame, StreamId,
+    Block, FetchReply, FetchRequest, FlowMessage, MAX_FRAME_BYTES, SharedFetchFrame, StreamId,
 };
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
@@ -37,6 +37,7 @@ pub(super) enum Command {
     EndOutgoing { id: StreamId, is_complete: bool },
     Write(StreamId, VecDeque<FetchReply<Block>>, oneshot::Sender<()>),
     EndIncoming { id: StreamId, is_complete: bool },
+    Flow(FlowMessage),
     CloseWhenIdle,
 }
 
@@ -148,6 +149,11 @@ impl ConnectionTask {
                     let _ = replies.send(reply);
                 }
             }
+            SharedFetchFrame::Flow(message) => {
+                if let Some(handler) = self.mesh.flow_handler.get() {
+                    handler(message);
+                }
+            }
             SharedFetchFrame::Abort { stream } => drop(self.outgoing.remove(&stream)),
         }
         Ok(())
@@ -179,6 +185,9 @@ impl ConnectionTask {
             Command::Write(..) => {}
             Command::EndIncoming { id, is_complete } => {
                 self.end_incoming_stream(id, is_complete)?
+            }
+            Command::Flow(message) => {
+                (self.connection).queue_frame(&SharedFetchFrame::Flow(message))?
             }
             Command::CloseWhenIdle => self.is_closing = true,
         }

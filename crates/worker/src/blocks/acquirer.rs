@@ -39,13 +39,13 @@ pub(super) struct Acquirer<P> {
 }
 
 impl<P: Payload> Acquirer<P> {
-    pub fn new(link_bytes_per_second: Option<f64>) -> Self {
+    pub fn new(settings: &Settings, seed: u64) -> Self {
         Self {
             entries: SlotMap::default(),
             incomplete: RootIndex::default(),
             updates: VecDeque::new(),
             changed_chains: Vec::new(),
-            streams: InboundStreams::new(link_bytes_per_second),
+            streams: InboundStreams::new(settings, seed),
             failed_fetch_count: 0,
         }
     }
@@ -184,12 +184,11 @@ impl<P: Payload> Acquirer<P> {
         let used_at = entry.options.get_use_time(now);
         if !entry.missing.is_empty() {
             self.incomplete.remove(id);
-            self.streams.discard_slices(now, id);
             self.notify_waiters_of_loss(entry.options.chain);
         }
         storage.store.unpin(used_at, entry.pin);
         storage.store.release(entry.reserved_bytes);
-        storage.cancel_reads(now, SsdReader::Acquisition(id), &entry.ssd_reads);
+        storage.cancel_reads(SsdReader::Acquisition(id), &entry.ssd_reads);
     }
 
     /// Tells the waiters for `chain` that an acquisition no longer brings in some blocks.
@@ -351,6 +350,9 @@ impl<P: Payload> Acquirer<P> {
             if priority < other.options.priority {
                 let previous = std::mem::replace(&mut other.options.priority, priority);
                 other.needs_sources = true;
+                for &fetch in &other.fetches {
+                    self.streams.raise_priority(fetch, priority);
+                }
                 if previous.is_background && !priority.is_background {
                     // The source serves a stream at the priority that it was opened with.
                     self.close_fetches(other_id);
@@ -397,8 +399,14 @@ impl<P: Payload> Acquirer<P> {
             }
             for range in candidates.iter() {
                 for range in InboundStreams::<P>::split_range(settings, range) {
-                    let fetch =
-                        (self.streams).open_stream(now, id, source, chain.clone(), range, priority);
+                    let fetch = (self.streams).open_stream(
+                        now,
+                        settings,
+                        id,
+                        source,
+                        (chain.clone(), range),
+                        priority,
+                    );
                     entry.fetches.push(fetch);
                 }
             }
@@ -459,11 +467,14 @@ impl<P: Payload> Acquirer<P> {
         reply: FetchReply<P>,
     ) {
         let Some(&InboundStream { owner, source, .. }) = self.streams.get_stream(fetch) else {
-            return self.streams.handle_probe_reply(now, fetch);
+            return self.streams.handle_probe_reply(
+                now,
+                fetch,
+                reply.count_bytes(settings.block_bytes),
+            );
         };
         let entry = &mut self.entries[owner];
-        let effect =
-            (self.streams).handle_reply(now, settings, fetch, entry.options.priority, reply);
+        let effect = (self.streams).handle_reply(now, settings, fetch, reply);
         if self.streams.get_stream(fetch).is_none() {
             entry.fetches.retain(|other| *other != fetch);
         }

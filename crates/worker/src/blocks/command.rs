@@ -1,6 +1,6 @@
 //! What the block manager asks of the driver.
 
-use kvfleet_protocol::{FetchReply, FetchRequest, NodeId};
+use kvfleet_protocol::{FetchReply, FetchRequest, FlowMessage, NodeId};
 use kvfleet_store::{SsdErasure, SsdRead, SsdWrite};
 
 slotmap::new_key_type! {
@@ -26,6 +26,11 @@ pub enum BlockCommand<P> {
     CloseFetch(FetchId),
     /// After each `Blocks` reply has left the process, the driver calls `handle_outbound_flushed`.
     SendReply(OutboundId, FetchReply<P>),
+    /// The driver sends no block bytes of the stream beyond this many, which starts unlimited. This
+    /// divides large blocks. A driver that cannot do that may ignore it.
+    SetSendLimit(OutboundId, u64),
+    /// The driver of that worker passes the message to `handle_flow_message`.
+    SendFlowMessage(NodeId, FlowMessage),
     /// Every block was answered and flushed. The id is free, and needs no further call.
     FinishOutbound(OutboundId),
     /// The reader has stalled. The driver closes the stream, then calls `handle_outbound_closed`,
@@ -43,6 +48,8 @@ pub enum BlockCommand<P> {
 pub(super) enum SsdReader {
     Acquisition(AcquisitionId),
     Outbound(OutboundId),
+    /// Only measures the disk.
+    Probe,
 }
 
 /// A read of the SSD tier, with its reader.

@@ -1,4 +1,4 @@
-//! Measures each fetch for the schedulers, and runs their probes.
+//! Measures each fetch for the schedulers.
 
 use std::time::Duration;
 
@@ -9,14 +9,10 @@ use super::command::FetchId;
 
 /// A stream with this network delay is reported at this interval, without waiting for its end.
 const SLOW_STREAM_INTERVAL: Duration = Duration::from_millis(200);
-/// A probe that is unanswered for this long has failed.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 
 struct FetchMeter {
     source: NodeId,
     opened_at: Timestamp,
-    /// The size of a probe, or `None` for a fetch of blocks.
-    probe_bytes: Option<u32>,
     // Since the stream's previous sample, if any.
     started_at: Timestamp,
     last_received_at: Timestamp,
@@ -44,16 +40,10 @@ pub(super) struct FetchMeters {
 }
 
 impl FetchMeters {
-    pub fn open_meter(
-        &mut self,
-        now: Timestamp,
-        source: NodeId,
-        probe_bytes: Option<u32>,
-    ) -> FetchId {
+    pub fn open_meter(&mut self, now: Timestamp, source: NodeId) -> FetchId {
         self.meters.insert(FetchMeter {
             source,
             opened_at: now,
-            probe_bytes,
             started_at: now,
             last_received_at: now,
             byte_count: 0,
@@ -81,14 +71,6 @@ impl FetchMeters {
         }
     }
 
-    /// Ends the meter `id` if it is a probe's.
-    pub fn record_probe_reply(&mut self, now: Timestamp, id: FetchId) {
-        if let Some(byte_count) = self.meters.get(id).and_then(|meter| meter.probe_bytes) {
-            self.record_bytes(now, id, byte_count.into(), Duration::ZERO);
-            self.close_meter(id, false);
-        }
-    }
-
     /// A stream that brought no bytes and did not fail says nothing about the network.
     pub fn close_meter(&mut self, id: FetchId, is_failed: bool) {
         if let Some(mut meter) = self.meters.remove(id)
@@ -96,18 +78,6 @@ impl FetchMeters {
         {
             self.samples.push(meter.take_sample(is_failed));
         }
-    }
-
-    /// Fails the probes that have timed out, and returns them.
-    pub fn expire_probes(&mut self, now: Timestamp) -> Vec<FetchId> {
-        let expired: Vec<_> = (self.meters.iter())
-            .filter(|(_, meter)| {
-                meter.probe_bytes.is_some() && now - meter.opened_at >= PROBE_TIMEOUT
-            })
-            .map(|(id, _)| id)
-            .collect();
-        expired.iter().for_each(|id| self.close_meter(*id, true));
-        expired
     }
 
     pub fn take_samples(&mut self) -> Vec<FetchSample> {

@@ -1,18 +1,18 @@
-//! The reading side of fetch streams, and the ingress limiter.
+//! The reading side of fetch streams.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockRange, Chain, FetchReply, FetchRequest, FetchSample, MAX_PROBE_BYTES, NodeId, Payload,
-    Tier, Timestamp,
+    BlockRange, Chain, FetchReply, FetchRequest, FetchSample, FlowDemand, FlowId, FlowMessage,
+    MAX_PROBE_BYTES, NodeId, Payload, Tier, Timestamp,
 };
 use slotmap::SecondaryMap;
 
 use super::command::{AcquisitionId, BlockCommand, FetchId};
 use super::fetch_meters::FetchMeters;
-use super::limiter::Limiter;
 use super::settings::Settings;
+use crate::link::Ingress;
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
 
@@ -28,6 +28,8 @@ const MIN_STREAM_BYTES: u64 = 32 << 20;
 const MAX_PARALLEL_STREAMS: u64 = 8;
 /// A probe has the size of this many blocks, like a usual fetch.
 const PROBE_BLOCKS: u32 = 24;
+/// A probe that is unanswered for this long has failed.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What it would take to compute blocks instead of fetching them.
 #[derive(Clone, Copy)]
@@ -50,13 +52,24 @@ pub(super) struct InboundStream {
     pub unanswered: RangeSet,
     /// The source's last `Pending` value.
     pub hop_count: u32,
+    flow: FlowId,
+    /// The bytes of its complete replies, and of the one that is arriving.
+    replied_bytes: u64,
+    partial_bytes: u64,
     last_received_at: Timestamp,
     /// The start of the interval over which the source's throughput is measured.
     measured_since: Timestamp,
     measured_blocks: u32,
 }
 
-/// Verified blocks that wait for the ingress limiter.
+struct Probe {
+    flow: FlowId,
+    byte_count: u64,
+    received_bytes: u64,
+    expires_at: Timestamp,
+}
+
+/// Verified blocks that are not stored yet.
 pub(super) struct ReceivedSlice<P> {
     pub owner: AcquisitionId,
     pub first_index: u32,
@@ -76,18 +89,22 @@ pub(super) enum ReplyEffect {
 
 pub(super) struct InboundStreams<P> {
     streams: SecondaryMap<FetchId, InboundStream>,
+    probes: Vec<(FetchId, Probe)>,
     /// Has an entry for each stream and each probe.
     meters: FetchMeters,
-    limiter: Limiter<ReceivedSlice<P>>,
+    link: Ingress<FetchId>,
+    received_slices: VecDeque<ReceivedSlice<P>>,
     commands: VecDeque<BlockCommand<P>>,
 }
 
 impl<P: Payload> InboundStreams<P> {
-    pub fn new(bytes_per_second: Option<f64>) -> Self {
+    pub fn new(settings: &Settings, seed: u64) -> Self {
         Self {
             streams: SecondaryMap::new(),
+            probes: Vec::new(),
             meters: FetchMeters::default(),
-            limiter: Limiter::new(bytes_per_second),
+            link: Ingress::new(settings.link, settings.id, seed),
+            received_slices: VecDeque::new(),
             commands: VecDeque::new(),
         }
     }
@@ -100,8 +117,16 @@ impl<P: Payload> InboundStreams<P> {
         self.streams.get(id)
     }
 
-    pub fn get_backlog_bytes(&self) -> u64 {
-        self.limiter.get_foreground_bytes()
+    pub fn count_backlog_bytes(&mut self) -> u64 {
+        self.link.count_backlog_bytes()
+    }
+
+    pub fn get_link_rate(&self) -> f64 {
+        self.link.get_rate()
+    }
+
+    pub fn raise_priority(&mut self, id: FetchId, priority: Priority) {
+        self.link.raise_priority(self.streams[id].flow, priority);
     }
 
     /// Returns the ranges of the streams that fetch `blocks` from one source.
@@ -120,13 +145,16 @@ impl<P: Payload> InboundStreams<P> {
     pub fn open_stream(
         &mut self,
         now: Timestamp,
+        settings: &Settings,
         owner: AcquisitionId,
         source: NodeId,
-        chain: Chain,
-        blocks: BlockRange,
+        (chain, blocks): (Chain, BlockRange),
         priority: Priority,
     ) -> FetchId {
-        let fetch = self.meters.open_meter(now, source, None);
+        let fetch = self.meters.open_meter(now, source);
+        let link_priority =
+            settings.get_link_priority(priority, blocks.len() as u32, self.link.get_rate());
+        let opening = self.link.open_flow(now, fetch, source, link_priority);
         self.streams.insert(
             fetch,
             InboundStream {
@@ -134,6 +162,9 @@ impl<P: Payload> InboundStreams<P> {
                 source,
                 unanswered: blocks.clone().into(),
                 hop_count: 0,
+                flow: opening.flow,
+                replied_bytes: 0,
+                partial_bytes: 0,
                 last_received_at: now,
                 measured_since: now,
                 measured_blocks: 0,
@@ -144,6 +175,7 @@ impl<P: Payload> InboundStreams<P> {
             blocks,
             due_after: priority.get_due_after(now),
             probe_bytes: None,
+            flow: Some(Box::new(opening)),
         };
         self.commands.push_back(BlockCommand::OpenFetch {
             fetch,
@@ -154,31 +186,65 @@ impl<P: Payload> InboundStreams<P> {
     }
 
     pub fn open_probe(&mut self, now: Timestamp, settings: &Settings, source: NodeId) {
-        let byte_count = settings.get_byte_count(PROBE_BLOCKS);
-        let probe_bytes = Some(byte_count.min(MAX_PROBE_BYTES.into()) as u32);
+        let byte_count = (settings.get_byte_count(PROBE_BLOCKS)).min(MAX_PROBE_BYTES.into());
+        let fetch = self.meters.open_meter(now, source);
+        let opening = self.link.open_flow(now, fetch, source, Priority::HIGHEST);
+        let probe = Probe {
+            flow: opening.flow,
+            byte_count,
+            received_bytes: 0,
+            expires_at: now + PROBE_TIMEOUT,
+        };
+        self.probes.push((fetch, probe));
+        let request = FetchRequest {
+            probe_bytes: Some(byte_count as u32),
+            flow: Some(Box::new(opening)),
+            ..FetchRequest::default()
+        };
         self.commands.push_back(BlockCommand::OpenFetch {
-            fetch: self.meters.open_meter(now, source, probe_bytes),
+            fetch,
             source,
-            request: FetchRequest {
-                probe_bytes,
-                ..FetchRequest::default()
-            },
+            request,
         });
     }
 
     /// Ignores an `id` that is not an open probe's.
-    pub fn handle_probe_reply(&mut self, now: Timestamp, id: FetchId) {
-        self.meters.record_probe_reply(now, id);
+    pub fn handle_probe_reply(&mut self, now: Timestamp, id: FetchId, byte_count: u64) {
+        if let Some((_, probe)) = self.probes.iter_mut().find(|entry| entry.0 == id) {
+            probe.received_bytes += byte_count;
+            self.meters
+                .record_bytes(now, id, byte_count, Duration::ZERO);
+            self.link
+                .record_arrival(now, probe.flow, probe.received_bytes, true);
+            if probe.received_bytes >= probe.byte_count {
+                self.close_probe(id, false);
+            }
+        }
     }
 
-    pub fn expire_probes(&mut self, now: Timestamp) {
-        let expired = self.meters.expire_probes(now).into_iter();
-        self.commands.extend(expired.map(BlockCommand::CloseFetch));
+    /// Ends the meter `id`, and its probe if it has one.
+    fn close_probe(&mut self, id: FetchId, is_failed: bool) {
+        self.meters.close_meter(id, is_failed);
+        for (_, probe) in self.probes.extract_if(.., |entry| entry.0 == id) {
+            self.link.close_flow(probe.flow);
+        }
+    }
+
+    pub fn run_tick(&mut self, now: Timestamp) {
+        self.link.run_tick(now);
+        while let Some(&(id, _)) = self
+            .probes
+            .first()
+            .filter(|entry| entry.1.expires_at <= now)
+        {
+            self.close_probe(id, true);
+            self.commands.push_back(BlockCommand::CloseFetch(id));
+        }
     }
 
     /// Reports that the network or the source has failed the stream or probe `id`.
     pub fn report_failure(&mut self, id: FetchId) {
-        self.meters.close_meter(id, true);
+        self.close_probe(id, true);
     }
 
     pub fn take_samples(&mut self) -> Vec<FetchSample> {
@@ -186,19 +252,32 @@ impl<P: Payload> InboundStreams<P> {
     }
 
     pub fn close_stream(&mut self, id: FetchId) -> Option<InboundStream> {
-        let stream = self.streams.remove(id)?;
-        self.meters.close_meter(id, false);
+        let stream = self.remove_stream(id)?;
         self.commands.push_back(BlockCommand::CloseFetch(id));
         Some(stream)
     }
 
-    /// Drops the owner's slices that wait for the limiter.
-    pub fn discard_slices(&mut self, now: Timestamp, owner: AcquisitionId) {
-        self.limiter.cancel(now, |slice| slice.owner == owner);
+    fn remove_stream(&mut self, id: FetchId) -> Option<InboundStream> {
+        let stream = self.streams.remove(id)?;
+        self.meters.close_meter(id, false);
+        self.link.close_flow(stream.flow);
+        Some(stream)
     }
 
-    pub fn record_progress(&mut self, now: Timestamp, id: FetchId) {
+    /// Another `byte_count` bytes of a reply have arrived.
+    pub fn record_progress(&mut self, now: Timestamp, id: FetchId, byte_count: u64) {
         if let Some(stream) = self.streams.get_mut(id) {
+            stream.last_received_at = now;
+            stream.partial_bytes += byte_count;
+            let received_bytes = stream.replied_bytes + stream.partial_bytes;
+            (self.link).record_arrival(now, stream.flow, received_bytes, false);
+        }
+    }
+
+    pub fn handle_demand(&mut self, now: Timestamp, demand: FlowDemand) {
+        if let Some(id) = self.link.handle_demand(now, demand)
+            && let Some(stream) = self.streams.get_mut(id)
+        {
             stream.last_received_at = now;
         }
     }
@@ -209,7 +288,6 @@ impl<P: Payload> InboundStreams<P> {
         now: Timestamp,
         settings: &Settings,
         id: FetchId,
-        priority: Priority,
         reply: FetchReply<P>,
     ) -> ReplyEffect {
         let stream = &mut self.streams[id];
@@ -236,7 +314,10 @@ impl<P: Payload> InboundStreams<P> {
                     byte_count,
                     tier,
                 };
-                (self.limiter).push_streamed(now, Timestamp::ZERO, priority, byte_count, slice);
+                self.received_slices.push_back(slice);
+                (stream.replied_bytes, stream.partial_bytes) =
+                    (stream.replied_bytes + byte_count, 0);
+                (self.link).record_arrival(now, stream.flow, stream.replied_bytes, true);
                 ReplyEffect::None
             }
             FetchReply::Padding { .. } => return ReplyEffect::StreamFailed,
@@ -256,8 +337,7 @@ impl<P: Payload> InboundStreams<P> {
             }
         };
         if stream.unanswered.is_empty() {
-            self.streams.remove(id);
-            self.meters.close_meter(id, false);
+            self.remove_stream(id);
         }
         effect
     }
@@ -315,12 +395,20 @@ impl<P: Payload> InboundStreams<P> {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
-        self.limiter.get_ready_time()
+        self.link.poll_timeout()
     }
 
     #[inline]
-    pub fn poll_slice(&mut self, now: Timestamp) -> Option<ReceivedSlice<P>> {
-        self.limiter.pop_ready(now)
+    pub fn poll_slice(&mut self) -> Option<ReceivedSlice<P>> {
+        self.received_slices.pop_front()
+    }
+
+    #[inline]
+    pub fn send_grants(&mut self, now: Timestamp) {
+        while let Some((holder, grant)) = self.link.poll_grant(now) {
+            let message = FlowMessage::Grant(grant);
+            (self.commands).push_back(BlockCommand::SendFlowMessage(holder, message));
+        }
     }
 
     #[inline]

@@ -10,12 +10,12 @@ mod command;
 mod copies;
 mod fetch_meters;
 mod inbound;
-mod limiter;
 mod outbound;
 mod outbound_stream;
 mod put;
 mod root_index;
 mod settings;
+mod ssd_reads;
 mod storage;
 
 use std::time::Duration;
@@ -23,8 +23,8 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     AbortReason, BlockOwner, BlockRange, CacheScope, Chain, FetchReply, FetchRequest, FetchSample,
-    HandoverOffer, NetworkCommand, NodeId, Payload, PoolOrder, Role, Tier, Timestamp,
-    WorkerCounters, WorkerLoad, WorkerState,
+    FlowMessage, HandoverOffer, NetworkCommand, NodeId, Payload, PoolOrder, RateEstimates, Role,
+    Tier, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
 use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
@@ -38,7 +38,6 @@ pub use command::{BlockCommand, FetchId, OutboundId, SsdReadJob};
 use copies::Copies;
 pub(crate) use inbound::RecomputeTime;
 use outbound::OutboundStreams;
-use outbound_stream::BlockOrigin;
 pub use put::{Put, PutError};
 pub(crate) use root_index::is_within_chain;
 use settings::Settings;
@@ -129,7 +128,7 @@ impl<P: Payload> BlockManager<P> {
         first_index: u32,
         blocks: &[P],
     ) {
-        self.store_acquired_blocks(now, id, first_index, blocks, BlockOrigin::Dram);
+        self.store_acquired_blocks(now, id, first_index, blocks);
     }
 
     /// Stores blocks that no acquisition has asked for as home copies, if DRAM can take them.
@@ -179,14 +178,13 @@ impl<P: Payload> BlockManager<P> {
         id: AcquisitionId,
         first_index: u32,
         blocks: &[P],
-        origin: BlockOrigin,
     ) {
         let Some(entry) = self.acquirer.get_entry_mut(id) else {
             return;
         };
         if (entry.insert_blocks(now, &mut self.storage.store, first_index, blocks)).is_ok() {
             let chain = entry.options.chain.clone();
-            self.distribute_blocks(now, &chain, first_index, blocks, origin);
+            self.distribute_blocks(now, &chain, first_index, blocks);
         } else {
             entry.failure = Some(AbortReason::OutOfMemory);
             self.acquirer.queue_update(id);
@@ -202,23 +200,16 @@ impl<P: Payload> BlockManager<P> {
         blocks: &[P],
     ) -> Result<(), PutError> {
         put.insert_blocks(now, &mut self.storage.store, chain, first_index, blocks)?;
-        self.distribute_blocks(now, chain, first_index, blocks, BlockOrigin::Dram);
+        self.distribute_blocks(now, chain, first_index, blocks);
         Ok(())
     }
 
     /// Pins `blocks`, which have just entered DRAM, for every acquisition and stream that waits.
-    fn distribute_blocks(
-        &mut self,
-        now: Timestamp,
-        chain: &Chain,
-        first_index: u32,
-        blocks: &[P],
-        origin: BlockOrigin,
-    ) {
+    fn distribute_blocks(&mut self, now: Timestamp, chain: &Chain, first_index: u32, blocks: &[P]) {
         let (settings, storage) = (&self.settings, &mut self.storage);
         let range = first_index..first_index + blocks.len() as u32;
         (self.acquirer).distribute_blocks(now, storage, chain, range.clone());
-        (self.outbound).forward_blocks(now, settings, storage, chain, range, origin);
+        (self.outbound).forward_blocks(now, settings, storage, chain, range);
     }
 }
 
@@ -242,8 +233,15 @@ impl<P: Payload> BlockManager<P> {
         self.acquirer.streams.take_samples()
     }
 
-    pub fn handle_fetch_progress(&mut self, now: Timestamp, fetch: FetchId) {
-        self.acquirer.streams.record_progress(now, fetch);
+    pub fn handle_fetch_progress(&mut self, now: Timestamp, fetch: FetchId, byte_count: u64) {
+        (self.acquirer.streams).record_progress(now, fetch, byte_count);
+    }
+
+    pub fn handle_flow_message(&mut self, now: Timestamp, message: FlowMessage) {
+        match message {
+            FlowMessage::Demand(demand) => self.acquirer.streams.handle_demand(now, demand),
+            FlowMessage::Grant(grant) => self.outbound.handle_grant(now, grant),
+        }
     }
 
     pub fn open_outbound(
@@ -293,8 +291,9 @@ impl<P: Payload> BlockManager<P> {
                     self.counters.ssd_hit_blocks += blocks.len() as u64;
                 }
                 self.acquirer.queue_update(id);
-                self.store_acquired_blocks(now, id, first_index, &blocks, BlockOrigin::Forwarded);
+                self.store_acquired_blocks(now, id, first_index, &blocks);
             }
+            SsdReader::Probe => {}
             SsdReader::Outbound(id) => {
                 let (settings, storage) = (&self.settings, &mut self.storage);
                 let verified = (first_index, blocks);
@@ -364,16 +363,13 @@ impl<P: Payload> BlockManager<P> {
 /// The life cycle, the event loop and the load.
 impl<P: Payload> BlockManager<P> {
     pub fn new(config: &Config, id: NodeId, role: Role, seed: u64, store: Store<P>) -> Self {
-        let link_rate = config
-            .hardware
-            .scale_to(&config.model)
-            .link_bytes_per_second;
         let block_bytes = config.model.get_block_bytes();
+        let settings = Settings::new(config, id, role, block_bytes, seed);
         Self {
-            settings: Settings::new(config, id, role, block_bytes, seed),
+            settings,
             storage: Storage::new(config, block_bytes, store),
-            acquirer: Acquirer::new(link_rate),
-            outbound: OutboundStreams::new(link_rate),
+            acquirer: Acquirer::new(&settings, seed),
+            outbound: OutboundStreams::new(&settings),
             copies: Copies::default(),
             counters: WorkerCounters::default(),
         }
@@ -421,7 +417,7 @@ impl<P: Payload> BlockManager<P> {
             let recompute = estimate_recompute_time();
             self.acquirer.check_fetches(now, pause, recompute);
         }
-        self.acquirer.streams.expire_probes(now);
+        self.acquirer.streams.run_tick(now);
         (self.outbound).check_streams(now, pause, &self.settings, &self.acquirer);
         while let Some(id) = self.copies.find_expired(now) {
             self.end_copy(now, id);
@@ -439,9 +435,7 @@ impl<P: Payload> BlockManager<P> {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
-        (self.outbound.poll_timeout())
-            .min(self.acquirer.streams.poll_timeout())
-            .min(self.storage.poll_timeout())
+        (self.outbound.poll_timeout()).min(self.acquirer.streams.poll_timeout())
     }
 
     /// Does the work that has become possible, up to the next event. Other calls only queue
@@ -457,7 +451,7 @@ impl<P: Payload> BlockManager<P> {
             } else if let Some(chain) = self.acquirer.poll_changed_chain() {
                 self.outbound.queue_related_updates(&chain);
             } else if !(self.outbound).run_update(now, settings, storage, &self.acquirer) {
-                let slice = self.acquirer.streams.poll_slice(now)?;
+                let slice = self.acquirer.streams.poll_slice()?;
                 let (id, block_count) = (slice.owner, slice.blocks.len() as u64);
                 self.counters.received_bytes += slice.byte_count;
                 if (self.acquirer.get_entry(id))
@@ -468,8 +462,7 @@ impl<P: Payload> BlockManager<P> {
                         Tier::Ssd => &mut self.counters.remote_ssd_hit_blocks,
                     } += block_count;
                 }
-                let origin = BlockOrigin::Forwarded;
-                self.store_acquired_blocks(now, id, slice.first_index, &slice.blocks, origin);
+                self.store_acquired_blocks(now, id, slice.first_index, &slice.blocks);
             }
         }
     }
@@ -493,13 +486,14 @@ impl<P: Payload> BlockManager<P> {
         None
     }
 
-    /// Releases what the egress and SSD limiters allow. It comes after all events of an input, so
+    /// Starts what the link and the SSD have capacity for. It comes after all events of an input, so
     /// that the most urgent of the input's transfers goes first.
     #[inline]
-    pub fn run_limiters(&mut self, now: Timestamp) {
-        self.outbound.send_ready_slices(now);
+    pub fn schedule_transfers(&mut self, now: Timestamp) {
+        self.acquirer.streams.send_grants(now);
+        self.outbound.send_ready_bytes(now, &self.settings);
         self.copies.release_replies(now, &self.storage);
-        self.storage.run_limiters(now);
+        self.storage.start_reads(now);
     }
 
     #[inline]
@@ -540,6 +534,14 @@ impl<P: Payload> BlockManager<P> {
         counters
     }
 
+    pub fn get_rates(&self) -> RateEstimates {
+        RateEstimates {
+            egress: self.outbound.get_link_rate() as u64,
+            ingress: self.acquirer.streams.get_link_rate() as u64,
+            ssd_read: self.storage.get_read_rate() as u64,
+        }
+    }
+
     pub fn fill_load(&mut self, now: Timestamp, load: &mut WorkerLoad) {
         let (egress_bytes, mut ssd_blocks) = self.outbound.measure_backlogs();
         for entry in self.acquirer.list_incomplete() {
@@ -548,9 +550,10 @@ impl<P: Payload> BlockManager<P> {
             }
         }
         load.egress_backlog_bytes = egress_bytes;
-        load.ingress_backlog_bytes = self.acquirer.streams.get_backlog_bytes();
+        load.ingress_backlog_bytes = self.acquirer.streams.count_backlog_bytes();
         load.ssd_read_backlog_bytes =
             self.storage.get_read_backlog_bytes() + self.settings.get_byte_count(ssd_blocks);
+        load.rates = Some(self.get_rates());
         self.storage.store.fill_load(now, load);
     }
 
@@ -562,9 +565,8 @@ impl<P: Payload> BlockManager<P> {
             acquisition_count + outbound_count == 0 && store.get_reserved_bytes() > 0;
         WorkerState {
             reservation_count: acquisition_count as u64 + u64::from(has_leaked_bytes),
-            // Demotion continues on an idle worker.
-            pin_count: store.get_pin_count()
-                - u64::from(self.storage.get_outstanding_write_count()),
+            // Demotions and probes continue on an idle worker.
+            pin_count: store.get_pin_count() - u64::from(self.storage.count_own_jobs()),
             transfer_count: (self.acquirer.streams.count_streams() + outbound_count) as u64,
             pin_violation_count: store.get_counters().pin_violation_count,
             store: store.get_digest(),

@@ -1,4 +1,4 @@
-//! The sending side of fetch streams, and the egress limiter.
+//! The sending side of fetch streams.
 //!
 //! A block that is not in DRAM is read from SSD, forwarded when an acquisition brings it in, or
 //! answered with `Missing`.
@@ -7,17 +7,18 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockRange, Chain, FetchReply, FetchRequest, MAX_PROBE_BYTES, Payload, Tier, Timestamp,
+    BlockRange, Chain, FetchReply, FetchRequest, FlowGrant, FlowMessage, MAX_PROBE_BYTES, Payload,
+    Tier, Timestamp,
 };
 use slotmap::SlotMap;
 
 use super::acquirer::Acquirer;
 use super::command::{BlockCommand, OutboundId, SsdReader};
-use super::limiter::Limiter;
-use super::outbound_stream::{BlockOrigin, MIN_WINDOW_SLICES, OutboundStream, Slice};
+use super::outbound_stream::{MAX_WAITING_READS, OutboundStream, get_pending_interval};
 use super::root_index::{RootIndex, find_shared_blocks, is_within_chain};
 use super::settings::Settings;
 use super::storage::{MAX_OUTSTANDING_READS, Storage};
+use crate::link::{Egress, EgressAction};
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
 
@@ -33,19 +34,19 @@ pub(super) struct OutboundStreams<P> {
     updates: Vec<OutboundId>,
     /// The earliest `grace_until` that delays a `Missing`.
     grace_timeout_at: Timestamp,
-    limiter: Limiter<Slice<P>>,
+    link: Egress<OutboundId>,
     commands: VecDeque<BlockCommand<P>>,
     sent_bytes: u64,
 }
 
 impl<P: Payload> OutboundStreams<P> {
-    pub fn new(bytes_per_second: Option<f64>) -> Self {
+    pub fn new(settings: &Settings) -> Self {
         Self {
             streams: SlotMap::default(),
             awaiting: RootIndex::default(),
             updates: Vec::new(),
             grace_timeout_at: Timestamp::MAX,
-            limiter: Limiter::new(bytes_per_second),
+            link: Egress::new(settings.link),
             commands: VecDeque::new(),
             sent_bytes: 0,
         }
@@ -57,6 +58,10 @@ impl<P: Payload> OutboundStreams<P> {
 
     pub fn get_sent_bytes(&self) -> u64 {
         self.sent_bytes
+    }
+
+    pub fn get_link_rate(&self) -> f64 {
+        self.link.get_rate()
     }
 
     fn list_foreground_streams(&self) -> impl Iterator<Item = &OutboundStream<P>> {
@@ -71,7 +76,7 @@ impl<P: Payload> OutboundStreams<P> {
 
     /// Returns the foreground bytes that wait for the link, and the blocks that wait for the SSD.
     pub fn measure_backlogs(&self) -> (u64, u32) {
-        let (mut link_bytes, mut ssd_blocks) = (self.limiter.get_foreground_bytes(), 0);
+        let (mut link_bytes, mut ssd_blocks) = (0, 0);
         for stream in self.list_foreground_streams() {
             link_bytes += stream.count_waiting_bytes();
             ssd_blocks += stream.ssd_reads.pending.count_blocks();
@@ -105,18 +110,33 @@ impl<P: Payload> OutboundStreams<P> {
             blocks,
             due_after,
             probe_bytes,
+            flow,
         } = request;
-        let mut priority = Priority::new(now, due_after);
-        if settings.get_byte_count(blocks.len() as u32) <= settings.small_fetch_bytes {
-            // A small fetch delays a bulk transfer far less than the reverse.
-            priority.due_at = Timestamp::ZERO;
-        }
+        let priority = match probe_bytes {
+            Some(_) => Priority::HIGHEST,
+            None => settings.get_link_priority(
+                Priority::new(now, due_after),
+                blocks.len() as u32,
+                self.link.get_rate(),
+            ),
+        };
         let is_valid = is_within_chain(&blocks, &chain);
-        let id = (self.streams)
-            .insert_with_key(|id| OutboundStream::new(now, id, chain, priority, grace));
+        let id = self
+            .streams
+            .insert(OutboundStream::new(now, chain, priority, grace));
+        if let Some(opening) = flow
+            && self.link.open_flow(now, id, *opening, priority)
+        {
+            self.streams[id].flow = Some(opening.flow);
+        }
         if let Some(byte_count) = probe_bytes.map(|bytes| bytes.min(MAX_PROBE_BYTES)) {
-            let reply = FetchReply::Padding { byte_count };
-            self.commands.push_back(BlockCommand::SendReply(id, reply));
+            match self.streams[id].flow {
+                Some(_) => self.streams[id].queue_padding(byte_count),
+                None => {
+                    let reply = FetchReply::Padding { byte_count };
+                    self.commands.push_back(BlockCommand::SendReply(id, reply));
+                }
+            }
         } else if is_valid {
             self.streams[id].on_ssd = self.locate_blocks(now, settings, storage, id, blocks);
         } else {
@@ -136,11 +156,13 @@ impl<P: Payload> OutboundStreams<P> {
         let stream = self.streams.remove(id)?;
         if !stream.is_finished() {
             self.awaiting.remove(id);
-            self.limiter.cancel(now, |slice| slice.stream == id);
+        }
+        if let Some(flow) = stream.flow {
+            self.link.close_flow(flow, stream.is_finished());
         }
         storage.store.unpin(now, stream.pin);
         storage.store.release(stream.reserved_bytes);
-        storage.cancel_reads(now, SsdReader::Outbound(id), &stream.ssd_reads);
+        storage.cancel_reads(SsdReader::Outbound(id), &stream.ssd_reads);
         Some(stream.chain)
     }
 
@@ -156,6 +178,12 @@ impl<P: Payload> OutboundStreams<P> {
         }
     }
 
+    pub fn handle_grant(&mut self, now: Timestamp, grant: FlowGrant) {
+        if let Some(id) = self.link.handle_grant(now, grant) {
+            self.streams[id].record_reader_activity(now);
+        }
+    }
+
     /// `blocks` start at `first_index` and passed their checksums, and `failed` did not.
     pub fn handle_ssd_read(
         &mut self,
@@ -168,7 +196,7 @@ impl<P: Payload> OutboundStreams<P> {
     ) {
         if let Some(stream) = self.streams.get_mut(id) {
             stream.ssd_reads.outstanding_count -= 1;
-            stream.queue_blocks(settings, first_index, blocks, BlockOrigin::Ssd);
+            stream.queue_blocks(now, settings, first_index, blocks, Tier::Ssd);
             self.relocate_blocks(now, settings, storage, id, failed);
             self.advance_stream(now, settings, storage, id);
         }
@@ -189,13 +217,7 @@ impl<P: Payload> OutboundStreams<P> {
             match location.tier {
                 Tier::Dram => {
                     awaited.remove(location.blocks.clone());
-                    queue_dram_blocks(
-                        settings,
-                        storage,
-                        stream,
-                        location.blocks,
-                        BlockOrigin::Dram,
-                    );
+                    queue_dram_blocks(now, settings, storage, stream, location.blocks);
                 }
                 Tier::Ssd => on_ssd.insert(location.blocks),
             }
@@ -233,7 +255,6 @@ impl<P: Payload> OutboundStreams<P> {
         storage: &mut Storage<P>,
         chain: &Chain,
         blocks: BlockRange,
-        origin: BlockOrigin,
     ) {
         for id in self.awaiting.find_related(chain) {
             let stream = &mut self.streams[id];
@@ -249,13 +270,13 @@ impl<P: Payload> OutboundStreams<P> {
                 storage
                     .store
                     .pin(now, chain, range.clone(), &mut stream.pin);
-                queue_dram_blocks(settings, storage, stream, range, origin);
+                queue_dram_blocks(now, settings, storage, stream, range);
             }
             self.advance_stream(now, settings, storage, id);
         }
     }
 
-    /// Fills the stream's window, and ends the stream once everything is answered and flushed.
+    /// Offers the stream's blocks to the link, and ends the stream once everything is answered and flushed.
     fn advance_stream(
         &mut self,
         now: Timestamp,
@@ -264,10 +285,19 @@ impl<P: Payload> OutboundStreams<P> {
         id: OutboundId,
     ) {
         let stream = &mut self.streams[id];
-        if stream.is_aborted || !stream.fill_window(now, &mut self.limiter) {
+        if stream.is_aborted {
             return;
         }
-        if !stream.ssd_reads.is_finished() {
+        match stream.flow {
+            Some(flow) => self.link.set_ready_bytes(flow, stream.get_ready_bytes()),
+            None => {
+                while let Some(reply) = stream.take_unpaced_reply(now, settings) {
+                    self.sent_bytes += reply.count_bytes(settings.block_bytes);
+                    self.commands.push_back(BlockCommand::SendReply(id, reply));
+                }
+            }
+        }
+        if !stream.ssd_reads.is_finished() && stream.can_begin_reads() {
             let (reader, reads) = (SsdReader::Outbound(id), &mut stream.ssd_reads);
             let unreadable =
                 storage.queue_reads(now, reader, &stream.chain, stream.priority, reads);
@@ -352,6 +382,7 @@ impl<P: Payload> OutboundStreams<P> {
         settings: &Settings,
         acquirer: &Acquirer<P>,
     ) {
+        self.link.run_tick(now, get_pending_interval);
         let stream_count = self.streams.len();
         for (id, stream) in self.streams.iter_mut().take(stream_count) {
             if stream.is_aborted {
@@ -361,7 +392,9 @@ impl<P: Payload> OutboundStreams<P> {
                 stream.is_aborted = true;
                 stream.awaited = RangeSet::default();
                 self.awaiting.remove(id);
-                self.limiter.cancel(now, |slice| slice.stream == id);
+                if let Some(flow) = stream.flow.take() {
+                    self.link.close_flow(flow, false);
+                }
                 self.commands.push_back(BlockCommand::AbortOutbound(id));
             } else if stream.is_pending_due(now) {
                 let (hop_count, _) = measure_hop_count(settings, acquirer, stream);
@@ -381,26 +414,36 @@ impl<P: Payload> OutboundStreams<P> {
 
     #[inline]
     pub fn poll_timeout(&self) -> Timestamp {
-        self.grace_timeout_at.min(self.limiter.get_ready_time())
+        self.grace_timeout_at.min(self.link.poll_timeout())
     }
 
-    /// Sends the slices whose time on the link is paid for.
+    /// Sends what the link has capacity and grants for.
     #[inline]
-    pub fn send_ready_slices(&mut self, now: Timestamp) {
-        while let Some(slice) = self.limiter.pop_ready(now) {
-            self.streams[slice.stream].record_sent_slice(now);
-            self.sent_bytes += slice.byte_count;
-            let reply = FetchReply::Blocks {
-                first_index: slice.first_index,
-                blocks: slice.blocks,
-                tier: match slice.origin {
-                    BlockOrigin::Ssd => Tier::Ssd,
-                    _ => Tier::Dram,
-                },
-                elapsed: now - self.streams[slice.stream].opened_at,
-            };
-            (self.commands).push_back(BlockCommand::SendReply(slice.stream, reply));
+    pub fn send_ready_bytes(&mut self, now: Timestamp, settings: &Settings) {
+        while let Some(action) = self.link.poll_action(now) {
+            match action {
+                EgressAction::Send { stream, end_offset } => {
+                    self.send_bytes(now, settings, stream, end_offset)
+                }
+                EgressAction::Announce(reader, demand) => {
+                    let message = FlowMessage::Demand(demand);
+                    (self.commands).push_back(BlockCommand::SendFlowMessage(reader, message));
+                }
+            }
         }
+    }
+
+    fn send_bytes(&mut self, now: Timestamp, settings: &Settings, id: OutboundId, end_offset: u64) {
+        let (stream, first_index) = (&mut self.streams[id], self.commands.len());
+        while let Some(reply) = stream.take_reply_before(now, settings, end_offset) {
+            self.sent_bytes += reply.count_bytes(settings.block_bytes);
+            self.commands.push_back(BlockCommand::SendReply(id, reply));
+        }
+        if let Some(limit) = stream.update_send_limit(end_offset) {
+            (self.commands).insert(first_index, BlockCommand::SetSendLimit(id, limit));
+        }
+        // No flush follows the padding of a probe.
+        self.updates.extend(stream.is_finished().then_some(id));
     }
 
     #[inline]
@@ -410,15 +453,15 @@ impl<P: Payload> OutboundStreams<P> {
 }
 
 fn queue_dram_blocks<P: Payload>(
+    now: Timestamp,
     settings: &Settings,
     storage: &Storage<P>,
     stream: &mut OutboundStream<P>,
     range: BlockRange,
-    origin: BlockOrigin,
 ) {
     let blocks = storage.store.get_blocks(&stream.chain, range.clone());
     debug_assert_eq!(blocks.len(), range.len(), "pinned blocks stay in DRAM");
-    stream.queue_blocks(settings, range.start, blocks, origin);
+    stream.queue_blocks(now, settings, range.start, blocks, Tier::Dram);
 }
 
 /// Reads the awaited blocks that are on SSD, except those that a request will read anyway.
@@ -439,7 +482,7 @@ fn claim_ssd_blocks<P: Payload>(
             blocks.remove_all(&read_by_request);
         }
     }
-    let buffered_reads = MAX_OUTSTANDING_READS + MIN_WINDOW_SLICES as u32;
+    let buffered_reads = MAX_OUTSTANDING_READS + MAX_WAITING_READS;
     let buffer_blocks = (blocks.count_blocks()).min(buffered_reads * storage.get_read_blocks());
     let shortfall = (settings.get_byte_count(buffer_blocks))
         .saturating_sub(stream.reserved_bytes.get_byte_count());

@@ -1,13 +1,11 @@
-//! One fetch stream on which this worker sends: its slices and its window.
+//! One fetch stream on which this worker sends: the blocks that wait, and its replies.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kvfleet_protocol::{Chain, Payload, Timestamp};
+use kvfleet_protocol::{Chain, FetchReply, FlowId, Payload, Tier, Timestamp};
 use kvfleet_store::{Pin, ReservedBytes};
 
-use super::command::OutboundId;
-use super::limiter::Limiter;
 use super::settings::Settings;
 use super::storage::SsdReads;
 use crate::priority::Priority;
@@ -17,37 +15,35 @@ use crate::range_set::RangeSet;
 const PENDING_INTERVAL: Duration = Duration::from_millis(70);
 /// The silence before a `Pending` on a background stream, whose reader has a longer timeout.
 const BACKGROUND_PENDING_INTERVAL: Duration = Duration::from_millis(500);
-/// A reader that takes no slice for this long, plus the slice's time at
+/// A reader that takes no reply and sends no grant for this long, plus the reply's time at
 /// `MIN_READER_BYTES_PER_SECOND`, is disconnected.
 const READER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The slowest reader that stays connected.
+/// The slowest reader without a flow that stays connected.
 const MIN_READER_BYTES_PER_SECOND: u64 = 10_000_000;
-/// The slices that a stream may always have under way, and the most from SSD.
-pub(super) const MIN_WINDOW_SLICES: usize = 2;
-/// Further slices from DRAM start while fewer bytes than this are under way.
-const WINDOW_BYTES: u64 = 12 << 20;
-/// The most slices of a stream that are under way.
-const MAX_WINDOW_SLICES: usize = 16;
+/// No SSD read begins while the blocks of more reads than this wait for the link.
+pub(super) const MAX_WAITING_READS: u32 = 2;
+/// Without a flow, a stream keeps the bytes of this many full replies in the driver.
+const UNFLUSHED_SLICES: u64 = 3;
+/// The bounds on the number of those replies.
+const UNFLUSHED_REPLIES: std::ops::Range<usize> = 2..16;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum BlockOrigin {
-    Dram,
-    /// The blocks have just entered DRAM from the link or the SSD.
-    Forwarded,
-    Ssd,
+/// Returns the longest silence of a holder whose reader waits.
+pub(super) fn get_pending_interval(priority: Priority) -> Duration {
+    match priority.is_background {
+        true => BACKGROUND_PENDING_INTERVAL,
+        false => PENDING_INTERVAL,
+    }
 }
 
-/// Consecutive blocks that travel in one reply.
-pub(super) struct Slice<P> {
-    pub stream: OutboundId,
-    pub first_index: u32,
-    pub blocks: Vec<P>,
-    pub byte_count: u64,
-    pub origin: BlockOrigin,
+/// Consecutive blocks that wait for the link.
+struct Run<P> {
+    first_index: u32,
+    blocks: std::vec::IntoIter<P>,
+    tier: Tier,
 }
 
 pub(super) struct OutboundStream<P> {
-    id: OutboundId,
+    pub flow: Option<FlowId>,
     pub chain: Chain,
     pub priority: Priority,
     pub ssd_reads: SsdReads,
@@ -64,26 +60,27 @@ pub(super) struct OutboundStream<P> {
     pub sent_hop_count: u32,
     pub has_unsent_hop_count: bool,
     pub is_aborted: bool,
-    pub opened_at: Timestamp,
-    ready: VecDeque<Slice<P>>,
-    /// The sizes of the slices in the egress limiter and the driver, oldest first.
-    window: VecDeque<u64>,
-    /// How many of those are in the driver.
-    unflushed_count: usize,
-    last_flushed_at: Timestamp,
+    opened_at: Timestamp,
+    waiting: VecDeque<Run<P>>,
+    /// What remains of the answer to a probe.
+    padding_bytes: u32,
+    /// The bytes of all blocks that were ever queued.
+    ready_bytes: u64,
+    /// The part of those that is in replies.
+    replied_bytes: u64,
+    /// What the driver may send of the replies, if that is not all.
+    send_limit: u64,
+    /// The sizes of the replies in the driver, oldest first.
+    unflushed: VecDeque<u64>,
+    /// When the reader last showed that it is alive, or got a reason to.
+    reader_active_at: Timestamp,
     last_sent_at: Timestamp,
 }
 
 impl<P: Payload> OutboundStream<P> {
-    pub fn new(
-        now: Timestamp,
-        id: OutboundId,
-        chain: Chain,
-        priority: Priority,
-        grace: Duration,
-    ) -> Self {
+    pub fn new(now: Timestamp, chain: Chain, priority: Priority, grace: Duration) -> Self {
         Self {
-            id,
+            flow: None,
             chain,
             priority,
             ssd_reads: SsdReads::default(),
@@ -96,80 +93,136 @@ impl<P: Payload> OutboundStream<P> {
             has_unsent_hop_count: false,
             is_aborted: false,
             opened_at: now,
-            ready: VecDeque::new(),
-            window: VecDeque::new(),
-            unflushed_count: 0,
-            last_flushed_at: now,
+            waiting: VecDeque::new(),
+            padding_bytes: 0,
+            ready_bytes: 0,
+            replied_bytes: 0,
+            send_limit: u64::MAX,
+            unflushed: VecDeque::new(),
+            reader_active_at: now,
             last_sent_at: now,
         }
     }
 
-    /// Divides `blocks` into slices, which wait for the window.
     pub fn queue_blocks(
         &mut self,
+        now: Timestamp,
         settings: &Settings,
-        mut first_index: u32,
+        first_index: u32,
         blocks: Vec<P>,
-        origin: BlockOrigin,
+        tier: Tier,
     ) {
-        let mut remaining = blocks.into_iter();
-        while !remaining.as_slice().is_empty() {
-            let (mut block_count, mut byte_count) = (0, 0);
-            for block in remaining.as_slice() {
-                let block_bytes = block.get_byte_count(settings.block_bytes);
-                if block_count > 0 && byte_count + block_bytes > settings.slice_bytes {
-                    break;
-                }
-                block_count += 1;
-                byte_count += block_bytes;
-            }
-            self.ready.push_back(Slice {
-                stream: self.id,
-                first_index,
-                blocks: remaining.by_ref().take(block_count).collect(),
-                byte_count,
-                origin,
-            });
-            first_index += block_count as u32;
+        if blocks.is_empty() {
+            return;
         }
+        if !self.has_unsent_bytes() {
+            self.reader_active_at = now;
+        }
+        self.ready_bytes += settings.count_payload_bytes(&blocks);
+        self.waiting.push_back(Run {
+            first_index,
+            blocks: blocks.into_iter(),
+            tier,
+        });
     }
 
-    /// Moves slices to `limiter`, and returns whether none is left waiting for the window.
-    pub fn fill_window(&mut self, now: Timestamp, limiter: &mut Limiter<Slice<P>>) -> bool {
-        while let Some(slice) = self.ready.pop_front_if(|slice| {
-            self.window.len() < MIN_WINDOW_SLICES
-                || (slice.origin != BlockOrigin::Ssd
-                    && self.window.len() < MAX_WINDOW_SLICES
-                    && self.window.iter().sum::<u64>() < WINDOW_BYTES)
-        }) {
-            self.window.push_back(slice.byte_count);
-            let requested_at = match slice.origin {
-                BlockOrigin::Dram => now,
-                _ => self.opened_at,
-            };
-            limiter.push_streamed(now, requested_at, self.priority, slice.byte_count, slice);
-        }
-        self.ready.is_empty()
+    pub fn queue_padding(&mut self, byte_count: u32) {
+        (self.padding_bytes, self.ready_bytes) = (byte_count, byte_count.into());
+    }
+
+    pub fn get_ready_bytes(&self) -> u64 {
+        self.ready_bytes
     }
 
     pub fn count_waiting_bytes(&self) -> u64 {
-        self.ready.iter().map(|slice| slice.byte_count).sum()
+        self.ready_bytes - self.replied_bytes.min(self.send_limit)
+    }
+
+    /// Returns the next reply that has bytes before `end_offset`.
+    pub fn take_reply_before(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        end_offset: u64,
+    ) -> Option<FetchReply<P>> {
+        let max_bytes = (end_offset.checked_sub(self.replied_bytes)).filter(|&count| count > 0)?;
+        if self.padding_bytes > 0 {
+            let byte_count = max_bytes.min(self.padding_bytes.into()) as u32;
+            self.padding_bytes -= byte_count;
+            self.replied_bytes += u64::from(byte_count);
+            self.last_sent_at = now;
+            return Some(FetchReply::Padding { byte_count });
+        }
+        self.take_reply(now, settings, max_bytes)
+    }
+
+    /// Lets the driver send the bytes before `end_offset`. Returns its limit if that has changed.
+    pub fn update_send_limit(&mut self, end_offset: u64) -> Option<u64> {
+        let limit = match end_offset < self.replied_bytes {
+            true => end_offset,
+            false => u64::MAX,
+        };
+        (std::mem::replace(&mut self.send_limit, limit) != limit).then_some(limit)
+    }
+
+    /// Returns the next reply of a stream without a flow, unless the driver has enough.
+    pub fn take_unpaced_reply(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+    ) -> Option<FetchReply<P>> {
+        let has_capacity = self.unflushed.len() < UNFLUSHED_REPLIES.start
+            || (self.waiting.front()?.tier == Tier::Dram
+                && self.unflushed.len() < UNFLUSHED_REPLIES.end
+                && self.unflushed.iter().sum::<u64>() < UNFLUSHED_SLICES * settings.slice_bytes);
+        has_capacity.then(|| self.take_reply(now, settings, settings.slice_bytes))?
+    }
+
+    /// Returns a reply of at most `max_bytes`, or of one block.
+    fn take_reply(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        max_bytes: u64,
+    ) -> Option<FetchReply<P>> {
+        let run = self.waiting.front_mut()?;
+        let (mut block_count, mut byte_count) = (0, 0);
+        for block in run.blocks.as_slice() {
+            let block_bytes = block.get_byte_count(settings.block_bytes);
+            if block_count > 0 && byte_count + block_bytes > max_bytes {
+                break;
+            }
+            block_count += 1;
+            byte_count += block_bytes;
+        }
+        let (first_index, tier) = (run.first_index, run.tier);
+        run.first_index += block_count as u32;
+        let blocks = match block_count < run.blocks.len() {
+            true => run.blocks.by_ref().take(block_count).collect(),
+            false => self.waiting.pop_front()?.blocks.collect(),
+        };
+        self.replied_bytes += byte_count;
+        self.unflushed.push_back(byte_count);
+        (self.last_sent_at, self.has_unsent_hop_count) = (now, false);
+        Some(FetchReply::Blocks {
+            first_index,
+            blocks,
+            tier,
+            elapsed: now - self.opened_at,
+        })
+    }
+
+    pub fn can_begin_reads(&self) -> bool {
+        self.waiting.len() + self.unflushed.len() <= MAX_WAITING_READS as usize
+    }
+
+    fn has_unsent_bytes(&self) -> bool {
+        !self.waiting.is_empty() || !self.unflushed.is_empty() || self.padding_bytes > 0
     }
 
     /// Returns whether every block is answered and flushed.
     pub fn is_finished(&self) -> bool {
-        self.window.is_empty()
-            && self.ready.is_empty()
-            && self.awaited.is_empty()
-            && self.ssd_reads.is_finished()
-    }
-
-    pub fn record_sent_slice(&mut self, now: Timestamp) {
-        if self.unflushed_count == 0 {
-            self.last_flushed_at = now;
-        }
-        self.unflushed_count += 1;
-        (self.last_sent_at, self.has_unsent_hop_count) = (now, false);
+        !self.has_unsent_bytes() && self.awaited.is_empty() && self.ssd_reads.is_finished()
     }
 
     pub fn record_sent_hop_count(&mut self, now: Timestamp, hop_count: u32) {
@@ -177,32 +230,29 @@ impl<P: Payload> OutboundStream<P> {
         self.sent_hop_count = hop_count;
     }
 
-    /// Returns false if the driver has no slice of the stream.
+    pub fn record_reader_activity(&mut self, now: Timestamp) {
+        self.reader_active_at = now;
+    }
+
+    /// Returns false if the driver has no reply of the stream.
     pub fn record_flush(&mut self, now: Timestamp) -> bool {
-        let has_slice = self.unflushed_count > 0;
-        if has_slice {
-            self.unflushed_count -= 1;
-            self.window.pop_front();
-            self.last_flushed_at = now;
-        }
-        has_slice
+        self.record_reader_activity(now);
+        self.unflushed.pop_front().is_some()
     }
 
     pub fn is_pending_due(&self, now: Timestamp) -> bool {
-        let interval = match self.priority.is_background {
-            true => BACKGROUND_PENDING_INTERVAL,
-            false => PENDING_INTERVAL,
-        };
-        self.unflushed_count == 0
-            && (now - self.last_sent_at >= interval || self.has_unsent_hop_count)
+        self.unflushed.is_empty()
+            && (now - self.last_sent_at >= get_pending_interval(self.priority)
+                || self.has_unsent_hop_count)
     }
 
     /// `pause` is the time for which this process has not run, which does not count against the reader.
     pub fn check_reader_stall(&mut self, now: Timestamp, pause: Duration) -> bool {
-        self.last_flushed_at = now.min(self.last_flushed_at + pause);
-        self.unflushed_count > 0
-            && now - self.last_flushed_at
+        self.reader_active_at = now.min(self.reader_active_at + pause);
+        let reply_bytes = self.unflushed.front().unwrap_or(&0);
+        self.has_unsent_bytes()
+            && now - self.reader_active_at
                 > READER_TIMEOUT
-                    + Duration::from_millis(self.window[0] * 1000 / MIN_READER_BYTES_PER_SECOND)
+                    + Duration::from_millis(reply_bytes * 1000 / MIN_READER_BYTES_PER_SECOND)
     }
 }

@@ -1,11 +1,17 @@
 //! The constants of a worker's transfers.
 
+use std::time::Duration;
+
 use kvfleet_config::Config;
 use kvfleet_model::mix;
-use kvfleet_protocol::{NodeId, Payload, Role};
+use kvfleet_protocol::{NodeId, Payload, Role, Timestamp};
 
-use super::limiter::BURST;
+use crate::link::LinkSettings;
+use crate::priority::Priority;
 
+/// A fetch of at most this link time and `MAX_SMALL_FETCH_BYTES`, or of one block, is small.
+const SMALL_FETCH_TIME: Duration = Duration::from_millis(5);
+const MAX_SMALL_FETCH_BYTES: u64 = 4 << 20;
 /// On a decode worker, a longer chain of waiting workers is taken for a cycle and answered with
 /// `Missing`. It is below the limit of prefill workers, so that decode workers keep their last source.
 const MAX_DECODE_HOP_COUNT: u32 = 32;
@@ -22,9 +28,9 @@ pub(super) struct Settings {
     /// Whether the worker has the prefill role, and so can compute a block instead of waiting.
     pub can_compute: bool,
     pub block_bytes: u64,
+    /// The size of a reply on a stream that has no flow.
     pub slice_bytes: u64,
-    /// A fetch of at most this size goes before larger ones.
-    pub small_fetch_bytes: u64,
+    pub link: LinkSettings,
     extra_hop_count: u32,
 }
 
@@ -35,7 +41,7 @@ impl Settings {
             can_compute: role == Role::Prefill,
             block_bytes,
             slice_bytes: config.get_slice_bytes(config.worker.transfer_quantum),
-            small_fetch_bytes: config.get_slice_bytes(BURST).max(block_bytes),
+            link: LinkSettings::new(config),
             extra_hop_count: (mix(!seed) % HOP_COUNT_SPREAD) as u32,
         }
     }
@@ -46,6 +52,22 @@ impl Settings {
                 true => MAX_PREFILL_HOP_COUNT,
                 false => MAX_DECODE_HOP_COUNT,
             }
+    }
+
+    /// A small fetch goes first, because it delays a bulk transfer far less than the reverse.
+    pub fn get_link_priority(
+        &self,
+        mut priority: Priority,
+        block_count: u32,
+        link_rate: f64,
+    ) -> Priority {
+        let small_bytes = (link_rate * SMALL_FETCH_TIME.as_secs_f64()) as u64;
+        if block_count == 1
+            || self.get_byte_count(block_count) <= small_bytes.min(MAX_SMALL_FETCH_BYTES)
+        {
+            priority.due_at = Timestamp::ZERO;
+        }
+        priority
     }
 
     pub fn get_byte_count(&self, block_count: u32) -> u64 {

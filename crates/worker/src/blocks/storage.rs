@@ -1,14 +1,13 @@
-//! The store and its SSD jobs, with reads and writes paced at the device's rates.
+//! The store and its SSD jobs.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{BlockKey, Payload, Timestamp, WorkerCounters};
 use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
 use super::command::{BlockCommand, SsdReadJob, SsdReader};
-use super::limiter::Limiter;
+use super::ssd_reads::{ReadQueue, count_job_blocks};
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
 
@@ -16,8 +15,6 @@ use crate::range_set::RangeSet;
 const MAX_OUTSTANDING_WRITES: u32 = 2;
 /// Outstanding SSD reads of one reader.
 pub(super) const MAX_OUTSTANDING_READS: u32 = 3;
-/// The most bytes of one SSD job, unless one block is larger.
-const MAX_JOB_BYTES: u64 = 16 << 20;
 
 /// The SSD reads of one reader.
 #[derive(Default)]
@@ -33,31 +30,11 @@ impl SsdReads {
     }
 }
 
-/// The time for which the real disk has had a read outstanding.
-#[derive(Default)]
-struct DiskMeter {
-    outstanding_count: u32,
-    measured_until: Timestamp,
-    busy_time: Duration,
-}
-
-impl DiskMeter {
-    /// Each tick calls it too, so that a read that hangs counts before it ends.
-    pub fn advance(&mut self, now: Timestamp) {
-        let elapsed = now - std::mem::replace(&mut self.measured_until, now);
-        if self.outstanding_count > 0 {
-            self.busy_time += elapsed;
-        }
-    }
-}
-
 pub(super) struct Storage<P: Payload> {
     pub store: Store<P>,
-    disk_meter: DiskMeter,
-    reads: Limiter<SsdReadJob>,
-    writes: Limiter<SsdWrite<P>>,
+    reads: ReadQueue,
     outstanding_write_count: u32,
-    read_blocks: u32,
+    outstanding_probe_count: u32,
     write_blocks: u32,
     read_bytes: u64,
     written_bytes: u64,
@@ -72,16 +49,13 @@ pub(super) struct Storage<P: Payload> {
 impl<P: Payload> Storage<P> {
     pub fn new(config: &Config, block_bytes: u64, store: Store<P>) -> Self {
         let profile = config.hardware.scale_to(&config.model);
-        let count_job_blocks = |bytes: u64| (bytes.min(MAX_JOB_BYTES) / block_bytes).max(1) as u32;
         Self {
             store,
-            disk_meter: DiskMeter::default(),
-            reads: Limiter::new(profile.ssd_read_bytes_per_second),
-            writes: Limiter::new(profile.ssd_write_bytes_per_second),
+            reads: ReadQueue::new(config),
             outstanding_write_count: 0,
-            // A read fills one slice of the link, or one job where no limiter applies.
-            read_blocks: count_job_blocks(config.get_link_bytes(config.worker.transfer_quantum)),
-            write_blocks: count_job_blocks(profile.dram_bytes / 32).min(config.pool.stripe_blocks),
+            outstanding_probe_count: 0,
+            write_blocks: count_job_blocks(profile.dram_bytes / 32, block_bytes)
+                .min(config.pool.stripe_blocks),
             read_bytes: 0,
             written_bytes: 0,
             checksum_failures: 0,
@@ -93,15 +67,20 @@ impl<P: Payload> Storage<P> {
 
     /// Returns the most blocks of one read.
     pub fn get_read_blocks(&self) -> u32 {
-        self.read_blocks
+        self.reads.get_read_blocks()
     }
 
-    pub fn get_outstanding_write_count(&self) -> u32 {
-        self.outstanding_write_count
+    pub fn get_read_rate(&self) -> f64 {
+        self.reads.get_rate()
+    }
+
+    /// Returns the unfinished writes and probes, each of which holds a pin.
+    pub fn count_own_jobs(&self) -> u32 {
+        self.outstanding_write_count + self.outstanding_probe_count
     }
 
     pub fn get_read_backlog_bytes(&self) -> u64 {
-        self.reads.get_foreground_bytes()
+        self.reads.count_foreground_bytes()
     }
 
     pub fn fill_counters(&self, counters: &mut WorkerCounters) {
@@ -111,7 +90,7 @@ impl<P: Payload> Storage<P> {
         counters.unwritten_evicted_bytes = store_counters.unwritten_evicted_bytes;
         counters.marginal_hit_bytes = store_counters.marginal_hit_bytes;
         counters.ssd_read_bytes = self.read_bytes;
-        counters.disk_read_time = self.disk_meter.busy_time;
+        counters.disk_read_time = self.reads.get_busy_time();
         counters.ssd_written_bytes = self.written_bytes;
         counters.checksum_failures += self.checksum_failures;
     }
@@ -127,13 +106,12 @@ impl<P: Payload> Storage<P> {
     ) -> RangeSet {
         let mut unreadable = RangeSet::default();
         while reads.outstanding_count < MAX_OUTSTANDING_READS
-            && let Some(range) = reads.pending.get_front(self.read_blocks)
+            && let Some(range) = reads.pending.get_front(self.reads.get_read_blocks())
         {
             if let Some(read) = self.store.begin_ssd_read(now, chain, range.clone()) {
                 reads.pending.remove(read.get_blocks());
                 reads.outstanding_count += 1;
-                let byte_count = read.get_byte_count();
-                (self.reads).push(now, priority, byte_count, SsdReadJob { read, reader });
+                self.reads.push(priority, SsdReadJob { read, reader });
             } else {
                 unreadable.insert_all(&reads.pending.take_range(range.start..range.start + 1));
             }
@@ -142,9 +120,9 @@ impl<P: Payload> Storage<P> {
     }
 
     /// Cancels the reader's reads that the driver has not received.
-    pub fn cancel_reads(&mut self, now: Timestamp, reader: SsdReader, reads: &SsdReads) {
+    pub fn cancel_reads(&mut self, reader: SsdReader, reads: &SsdReads) {
         if reads.outstanding_count > 0 {
-            for job in self.reads.cancel(now, |job| job.reader == reader) {
+            for job in self.reads.cancel_reads(reader) {
                 self.store.cancel_ssd_read(job.read);
             }
         }
@@ -157,11 +135,13 @@ impl<P: Payload> Storage<P> {
         job: SsdReadJob,
         verified_count: u32,
     ) -> RangeSet {
-        self.disk_meter.advance(now);
-        self.disk_meter.outstanding_count -= 1;
+        self.reads.finish_read(now, &job);
         let range = job.read.get_blocks();
         let failed = RangeSet::from(range.start + verified_count..range.end);
-        self.read_bytes += job.read.get_byte_count();
+        match job.reader {
+            SsdReader::Probe => self.outstanding_probe_count -= 1,
+            _ => self.read_bytes += job.read.get_byte_count(),
+        }
         self.checksum_failures += u64::from(!failed.is_empty());
         self.store.finish_ssd_read(job.read, verified_count);
         failed
@@ -172,7 +152,7 @@ impl<P: Payload> Storage<P> {
             && let Some(job) = (self.store).begin_demotion(now, self.write_blocks, self.is_draining)
         {
             self.outstanding_write_count += 1;
-            (self.writes).push(now, Priority::new(now, None), job.get_byte_count(), job);
+            self.commands.push_back(BlockCommand::WriteSsd(job));
         }
     }
 
@@ -192,12 +172,28 @@ impl<P: Payload> Storage<P> {
 
     /// Removes covered and idle blocks, and begins the erasure and the demotions that are due.
     pub fn run_tick(&mut self, now: Timestamp) {
-        self.disk_meter.advance(now);
+        self.reads.record_busy_time(now);
         self.store.apply_deletions();
         self.store.expire_blocks(now);
         let erasure = self.store.begin_erasure(now).map(Box::new);
         self.commands.extend(erasure.map(BlockCommand::EraseSsd));
         self.queue_demotions(now);
+        if self.reads.is_probe_due(now) && !self.is_closed {
+            self.queue_probes(now);
+        }
+    }
+
+    fn queue_probes(&mut self, now: Timestamp) {
+        while self.outstanding_probe_count < MAX_OUTSTANDING_READS
+            && let Some(read) = self
+                .store
+                .begin_probe_read(now, self.reads.get_read_blocks())
+        {
+            self.outstanding_probe_count += 1;
+            let reader = SsdReader::Probe;
+            self.reads
+                .push(Priority::new(now, None), SsdReadJob { read, reader });
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -219,32 +215,14 @@ impl<P: Payload> Storage<P> {
     }
 
     #[inline]
-    pub fn poll_timeout(&self) -> Timestamp {
-        self.reads
-            .get_ready_time()
-            .min(self.writes.get_ready_time())
-    }
-
-    #[inline]
-    pub fn run_limiters(&mut self, now: Timestamp) {
-        while let Some(command) = self.pop_ready_job(now) {
-            self.commands.push_back(command);
+    pub fn start_reads(&mut self, now: Timestamp) {
+        while let Some(job) = self.reads.start_next_read(now) {
+            self.commands.push_back(BlockCommand::ReadSsd(job));
         }
     }
 
     #[inline]
     pub fn poll_command(&mut self) -> Option<BlockCommand<P>> {
         self.commands.pop_front()
-    }
-
-    #[inline]
-    fn pop_ready_job(&mut self, now: Timestamp) -> Option<BlockCommand<P>> {
-        let read = self.reads.pop_ready(now);
-        if read.is_some() {
-            self.disk_meter.advance(now);
-            self.disk_meter.outstanding_count += 1;
-        }
-        (read.map(BlockCommand::ReadSsd))
-            .or_else(|| self.writes.pop_ready(now).map(BlockCommand::WriteSsd))
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kvfleet_protocol::{FetchReply, FetchRequest, MAX_POOL_VALUE_BYTES, NodeId, ReplyFrame};
 use kvfleet_transport::FetchStream;
@@ -14,9 +14,6 @@ use super::executors::TransferClass;
 use super::node::Node;
 use super::shared_fetches::read_shared_stream;
 use crate::FetchId;
-
-/// The interval of progress notifications for a large block that is still arriving.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(40);
 
 pub(super) enum FetchError {
     Io(io::Error),
@@ -70,11 +67,15 @@ pub(super) fn spawn_fetch_task(
             Ok(()) => (node.fetch_durations).observe(start_time.elapsed().as_secs_f64()),
             Err(FetchError::Io(error)) => {
                 tracing::debug!(%source, %error, "a fetch failed");
-                node.apply_input(|worker, now| worker.handle_fetch_closed(now, fetch));
+                node.receive_from_link(0, move |worker, now| {
+                    worker.handle_fetch_closed(now, fetch)
+                });
             }
             Err(FetchError::Checksum { block_index }) => {
                 tracing::warn!(%source, block_index, "a fetched block failed its checksum");
-                node.apply_input(|worker, now| worker.handle_fetch_corrupted(now, fetch));
+                node.receive_from_link(0, move |worker, now| {
+                    worker.handle_fetch_corrupted(now, fetch)
+                });
             }
         }
     })
@@ -94,16 +95,18 @@ async fn read_dedicated_stream(
         TransferClass::Bulk => &node.bulk_fetch_client,
         _ => &node.fetch_client,
     };
-    let mut last_progress_time = Instant::now();
     let mut stream = FetchStream::open(client, source, &request, blocks).await?;
-    let mut report_progress = |_| {
-        if last_progress_time.elapsed() >= PROGRESS_INTERVAL {
-            last_progress_time = Instant::now();
-            node.apply_input(|worker, now| worker.handle_fetch_progress(now, fetch));
-        }
+    let mut report_progress = |byte_count: usize| {
+        let byte_count = byte_count as u64;
+        node.receive_from_link(byte_count, move |worker, now| {
+            worker.handle_fetch_progress(now, fetch, byte_count)
+        });
     };
-    let deliver =
-        |reply| node.apply_input(|worker, now| worker.handle_fetch_reply(now, fetch, reply));
+    let deliver = |reply| {
+        node.receive_from_link(0, move |worker, now| {
+            worker.handle_fetch_reply(now, fetch, reply)
+        })
+    };
     loop {
         let reply = match stream.read_frame().await? {
             ReplyFrame::Missing(blocks) => FetchReply::Missing(blocks),

@@ -103,6 +103,7 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
             "Time in prefill chunks or decode steps",
             busy_seconds,
         )?;
+        let rates = load.rates.unwrap_or_default();
         #[rustfmt::skip]
         let gauges = [
             ("prefill_queue_tokens", "Prompt tokens that wait for compute", queued_tokens),
@@ -110,6 +111,9 @@ impl<E: ProcessEngine> Collector for WorkerCollector<E> {
             ("running_context_tokens", "Context tokens in the decode batch", load.running_context_tokens),
             ("egress_backlog_bytes", "Block bytes that wait to be sent", load.egress_backlog_bytes),
             ("ingress_backlog_bytes", "Block bytes that wait to be received", load.ingress_backlog_bytes),
+            ("estimated_egress_bytes_per_second", "The measured rate of the link, outwards", rates.egress),
+            ("estimated_ingress_bytes_per_second", "The measured rate of the link, inwards", rates.ingress),
+            ("estimated_ssd_read_bytes_per_second", "The measured read rate of the SSD", rates.ssd_read),
             ("dram_used_bytes", "Block bytes in DRAM", load.dram_used_bytes),
             ("dram_home_bytes", "Bytes of home copies in DRAM", load.dram_home_bytes),
             ("dram_pinned_bytes", "Pinned bytes in DRAM", load.dram_pinned_bytes),

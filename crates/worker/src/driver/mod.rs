@@ -5,6 +5,7 @@
 //! runtime keeps only control messages and timers.
 
 mod clock_file;
+mod emulation;
 mod engine;
 mod executors;
 mod inbound;

@@ -23,6 +23,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, yield_now};
 use tokio_util::sync::CancellationToken;
 
+use super::emulation::EmulatedDevices;
 use super::engine::{EngineResources, JobRunner, ProcessEngine};
 use super::executors::Executors;
 use super::options::DriverOptions;
@@ -54,11 +55,14 @@ pub(super) struct Node<E: ProcessEngine> {
     pub stopped: CancellationToken,
 }
 
+type DelayedInput<E> = Box<dyn FnOnce(&mut Worker<E>, Timestamp) + Send>;
+
 struct Core<E: ProcessEngine> {
     worker: Worker<E>,
     /// `None` once the node is closed.
     endpoint: Option<Endpoint>,
     timer: Timer,
+    devices: EmulatedDevices<DelayedInput<E>>,
     run_job: JobRunner<E>,
     job_results: mpsc::UnboundedReceiver<E::JobResult>,
     /// The task of each fetch. An entry of a finished fetch stays until its slot is reused.
@@ -68,6 +72,7 @@ struct Core<E: ProcessEngine> {
 
 struct OutboundSender {
     replies: mpsc::UnboundedSender<FetchReply<Block>>,
+    send_limit: watch::Sender<u64>,
     abort: oneshot::Sender<()>,
 }
 
@@ -75,6 +80,8 @@ pub(super) struct OutboundReceiver {
     pub id: OutboundId,
     /// Bounded by the state machine's window, and closed when the stream is finished.
     pub replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
+    /// The block bytes of the stream that may be sent.
+    pub send_limit: watch::Receiver<u64>,
     pub abort: oneshot::Receiver<()>,
 }
 
@@ -117,7 +124,14 @@ impl<E: ProcessEngine> Node<E> {
         let bulk_fetch_client = endpoint.create_fetch_client(config);
         let mesh = endpoint.start_fetch_mesh(config);
         Ok(Arc::new_cyclic(|node: &std::sync::Weak<Self>| {
-            let (node, mesh_node) = (node.clone(), node.clone());
+            let (node, mesh_node, flow_node) = (node.clone(), node.clone(), node.clone());
+            mesh.set_flow_handler(move |message| {
+                if let Some(node) = flow_node.upgrade() {
+                    node.receive_from_link(0, move |worker, now| {
+                        worker.handle_flow_message(now, message)
+                    });
+                }
+            });
             mesh.set_fetch_handler(move |fetch| {
                 if let Some(node) = mesh_node.upgrade() {
                     shared_fetches::spawn_shared_outbound(&node, fetch);
@@ -133,6 +147,7 @@ impl<E: ProcessEngine> Node<E> {
                     worker: Worker::new(clock.now(), config, worker_options, store, engine),
                     endpoint: Some(endpoint),
                     timer,
+                    devices: EmulatedDevices::new(config),
                     run_job,
                     job_results,
                     fetches: SecondaryMap::new(),
@@ -170,22 +185,44 @@ impl<E: ProcessEngine> Node<E> {
         self.update_core(|core, now| input(&mut core.worker, now))
     }
 
+    /// Like [`Self::apply_input`] for what a fetch has brought, which passes the emulated link first.
+    pub fn receive_from_link(
+        self: &Arc<Self>,
+        byte_count: u64,
+        input: impl FnOnce(&mut Worker<E>, Timestamp) + Send + 'static,
+    ) {
+        self.update_core(
+            |core, now| match core.devices.queue_arrival(now, byte_count) {
+                Some(ends_at) => core.devices.delay_input(ends_at, Box::new(input)),
+                None => input(&mut core.worker, now),
+            },
+        );
+    }
+
     /// Like [`Self::apply_input`] for an input that opens an outbound stream.
     pub fn open_outbound(
         self: &Arc<Self>,
         input: impl FnOnce(&mut Worker<E>, Timestamp) -> OutboundId,
     ) -> OutboundReceiver {
         let (replies, reply_receiver) = mpsc::unbounded_channel();
+        let (send_limit, limit_receiver) = watch::channel(u64::MAX);
         let (abort, abort_receiver) = oneshot::channel();
         let id = self.update_core(|core, now| {
             let id = input(&mut core.worker, now);
-            core.outbound_streams
-                .insert(id, OutboundSender { replies, abort });
+            core.outbound_streams.insert(
+                id,
+                OutboundSender {
+                    replies,
+                    send_limit,
+                    abort,
+                },
+            );
             id
         });
         OutboundReceiver {
             id,
             replies: reply_receiver,
+            send_limit: limit_receiver,
             abort: abort_receiver,
         }
     }
@@ -200,7 +237,7 @@ impl<E: ProcessEngine> Node<E> {
                 yield_now().await;
                 poll_fn(|context| Poll::Ready(self.poll_events(context).is_ready())).await;
             }
-            self.apply_input(|worker, now| worker.handle_timeout(now));
+            self.update_core(|core, now| self.handle_timeout(core, now));
             // A timer that is always due must not keep the sockets from being polled.
             tokio::task::coop::consume_budget().await;
         }
@@ -250,6 +287,16 @@ impl<E: ProcessEngine> Node<E> {
         core.timer.poll_expiry(context).map(Some)
     }
 
+    fn handle_timeout(self: &Arc<Self>, core: &mut Core<E>, now: Timestamp) {
+        while let Some(input) = core.devices.poll_input(now) {
+            input(&mut core.worker, now);
+        }
+        core.worker.handle_timeout(now);
+        while let Some(command) = core.devices.poll_command(now) {
+            self.execute_block_command(core, command);
+        }
+    }
+
     fn update_core<T>(self: &Arc<Self>, update: impl FnOnce(&mut Core<E>, Timestamp) -> T) -> T {
         let core = &mut *self.core.lock();
         let result = update(core, self.clock.now());
@@ -264,7 +311,11 @@ impl<E: ProcessEngine> Node<E> {
             };
             match output {
                 Output::Network(command) => endpoint.execute(command),
-                Output::Blocks(command) => self.execute_block_command(core, command),
+                Output::Blocks(command) => {
+                    if let Some(command) = core.devices.queue_command(self.clock.now(), command) {
+                        self.execute_block_command(core, command);
+                    }
+                }
                 Output::EngineJob(job) => {
                     if let Some(result) = (core.run_job)(job) {
                         core.worker.handle_engine_result(self.clock.now(), result);
@@ -275,8 +326,8 @@ impl<E: ProcessEngine> Node<E> {
                 Output::Drained => self.drained.notify_one(),
             }
         }
-        core.timer
-            .set_deadline(core.worker.poll_timeout().unwrap_or(Timestamp::MAX));
+        let timeout = core.worker.poll_timeout().unwrap_or(Timestamp::MAX);
+        (core.timer).set_deadline(timeout.min(core.devices.poll_timeout()));
     }
 
     fn execute_block_command(self: &Arc<Self>, core: &mut Core<E>, command: BlockCommand<Block>) {
@@ -299,6 +350,14 @@ impl<E: ProcessEngine> Node<E> {
                 if let Some(sender) = core.outbound_streams.get(id) {
                     let _ = sender.replies.send(reply);
                 }
+            }
+            BlockCommand::SetSendLimit(id, limit) => {
+                if let Some(sender) = core.outbound_streams.get(id) {
+                    sender.send_limit.send_replace(limit);
+                }
+            }
+            BlockCommand::SendFlowMessage(peer, message) => {
+                self.mesh.send_flow_message(peer, message)
             }
             BlockCommand::FinishOutbound(id) => drop(core.outbound_streams.remove(id)),
             BlockCommand::AbortOutbound(id) => {

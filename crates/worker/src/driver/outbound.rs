@@ -134,7 +134,7 @@ async fn serve_requests(
                         chain,
                         blocks,
                         due_after: Some(Duration::ZERO),
-                        probe_bytes: None,
+                        ..FetchRequest::default()
                     };
                     node.open_outbound(|worker, now| worker.handle_get(now, request))
                 }
@@ -152,8 +152,10 @@ async fn serve_requests(
         let OutboundReceiver {
             id,
             replies,
+            send_limit,
             mut abort,
         } = receiver;
+        connection.set_send_limit(send_limit);
         let outbound = open_outbound.insert(OpenOutbound {
             id,
             unconfirmed: VecDeque::new(),

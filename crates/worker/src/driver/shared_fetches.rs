@@ -19,8 +19,11 @@ pub(super) async fn read_shared_stream(
 ) -> Result<(), FetchError> {
     let chain = request.chain.clone();
     let mut stream = node.mesh.open_fetch(source, request);
-    let deliver =
-        |reply| node.apply_input(|worker, now| worker.handle_fetch_reply(now, fetch, reply));
+    let deliver = |reply: FetchReply<Block>| {
+        node.receive_from_link(reply.count_bytes(node.block_bytes), move |worker, now| {
+            worker.handle_fetch_reply(now, fetch, reply)
+        })
+    };
     let mut undelivered = None;
     while !stream.is_complete() {
         let mut reply = stream.read_reply().await?;
@@ -89,6 +92,7 @@ pub(super) fn spawn_shared_outbound(
         id,
         mut replies,
         mut abort,
+        ..
     } = node.open_outbound(|worker, now| worker.handle_fetch_request(now, request));
     let task_node = node.clone();
     let task = async move {

@@ -41,6 +41,8 @@ pub struct PrefillInput<'a> {
     pub tail_tokens: u32,
     /// The request has ended and continues for other workers, so no finished block is held back.
     pub is_detached: bool,
+    /// The measured rate of the link over which finished blocks leave.
+    pub link_bytes_per_second: u64,
 }
 
 /// The current state of one decode request.

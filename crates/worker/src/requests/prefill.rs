@@ -190,6 +190,7 @@ impl PrefillRequests {
             assigned: status.to_compute,
             tail_tokens: request.pending_tail_tokens,
             is_detached: request.gateway.is_none(),
+            link_bytes_per_second: blocks.get_rates().egress,
         };
         let read_blocks = |range| blocks.read_blocks(acquisition, range);
         (context.engine).submit_prefill(context.now, id, input, read_blocks);

@@ -37,7 +37,7 @@ fn order_copy(cluster: &mut Cluster, worker: usize, blocks: BlockRange, source: 
 }
 
 #[test]
-fn link_limiters_pace_both_directions() {
+fn transfers_use_the_whole_link_in_both_directions() {
     let mut cluster = Cluster::new(Config::default(), 3, 1);
     cluster.complete_request(create_reader(0, &[], 3));
     // The document takes 36.7 ms on a link, of which 5 ms are the burst. A step takes 12.2 ms.
@@ -256,20 +256,14 @@ fn flipped_byte_changes_the_answer_unless_checksums_are_verified() {
 }
 
 #[test]
-fn larger_slices_keep_the_times_of_a_forwarding_chain() {
-    let [fine, coarse] = [5, 50].map(|quantum| {
-        let mut config = Config::default();
-        config.worker.transfer_quantum = milliseconds(quantum);
-        let mut cluster = Cluster::new(config, 6, 6);
-        let upload_time = cluster.complete_request(create_reader(0, &[], 6)).run_times[0];
-        let readers: Vec<_> = (1..6)
-            .map(|prefill| cluster.submit_request(create_reader(prefill, &[prefill - 1], 11)))
-            .collect();
-        [upload_time, cluster.expect_answer(readers[4]).run_times[0]]
-    });
-    for (fine_time, coarse_time) in fine.into_iter().zip(coarse) {
-        assert_milliseconds(fine_time.abs_diff(coarse_time), 0..5);
-    }
+fn a_forwarding_chain_adds_one_slice_for_each_hop() {
+    let mut cluster = Cluster::new(Config::default(), 6, 6);
+    cluster.complete_request(create_reader(0, &[], 6));
+    let readers: Vec<_> = (1..6)
+        .map(|prefill| cluster.submit_request(create_reader(prefill, &[prefill - 1], 6)))
+        .collect();
+    // The document takes 36.7 ms on a link, a slice 5 ms and a step 12.2 ms.
+    assert_milliseconds(cluster.expect_answer(readers[4]).run_times[0], 43..69);
 }
 
 #[test]

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::Config;
-use kvfleet_model::{build_prompt, generate_reference};
+use kvfleet_model::{FifoDevice, build_prompt, generate_reference};
 use kvfleet_protocol::*;
-use kvfleet_store::{MemoryDisk, Store, StoreOptions};
+use kvfleet_store::{MemoryDisk, SsdWrite, Store, StoreOptions};
 use kvfleet_worker::engine::simulated::{RealBlocks, SimulatedEngine};
-use kvfleet_worker::{BlockCommand, FetchId, OutboundId, Output, Worker, WorkerOptions};
+use kvfleet_worker::{
+    BlockCommand, FetchId, OutboundId, Output, SsdReadJob, Worker, WorkerOptions,
+};
 
 pub use crate::requests::*;
 
@@ -21,6 +23,11 @@ enum Input {
     Close(FetchId, usize),
     Reply(FetchId, FetchReply<Block>),
     Closed(FetchId),
+    Flow(FlowMessage),
+    /// An input that has yet to pass its receiver's link, which takes this long.
+    Arrival(Duration, Box<Input>),
+    SsdRead(SsdReadJob),
+    SsdWrite(SsdWrite<Block>),
 }
 
 struct Stream {
@@ -41,7 +48,12 @@ pub struct Node {
     pub saved_role: Option<Role>,
     pub is_drained: bool,
     pub reports: Vec<WorkerReport>,
+    /// By time.
     inbox: VecDeque<(Timestamp, Input)>,
+    egress: FifoDevice,
+    ingress: FifoDevice,
+    ssd_reads: FifoDevice,
+    ssd_writes: FifoDevice,
 }
 
 pub struct Cluster {
@@ -136,6 +148,10 @@ impl Cluster {
             is_drained: false,
             reports: Vec::new(),
             inbox: VecDeque::new(),
+            egress: FifoDevice::default(),
+            ingress: FifoDevice::default(),
+            ssd_reads: FifoDevice::default(),
+            ssd_writes: FifoDevice::default(),
         }
     }
 
@@ -290,9 +306,36 @@ impl Cluster {
     }
 
     fn deliver_input(&mut self, worker: usize, input: Input) {
-        self.nodes[worker]
-            .inbox
-            .push_back((self.now + LATENCY, input));
+        self.queue_input(worker, self.now + LATENCY, input);
+    }
+
+    fn queue_input(&mut self, worker: usize, at: Timestamp, input: Input) {
+        let inbox = &mut self.nodes[worker].inbox;
+        inbox.insert(inbox.partition_point(|entry| entry.0 <= at), (at, input));
+    }
+
+    fn send_over_link(&mut self, sender: usize, receiver: usize, input: Input) {
+        let byte_count = match &input {
+            Input::Reply(_, reply) => reply.count_bytes(self.config.model.get_block_bytes()),
+            _ => 0,
+        };
+        let duration =
+            self.compute_device_time(byte_count, |profile| profile.link_bytes_per_second);
+        let sent_at = self.nodes[sender].egress.queue_egress(self.now, duration);
+        self.queue_input(
+            receiver,
+            sent_at + LATENCY,
+            Input::Arrival(duration, Box::new(input)),
+        );
+    }
+
+    fn compute_device_time(
+        &self,
+        byte_count: u64,
+        get_rate: fn(WorkerProfile) -> Option<f64>,
+    ) -> Duration {
+        let rate = get_rate(self.config.hardware.scale_to(&self.config.model));
+        Duration::from_secs_f64(rate.map_or(0.0, |rate| byte_count as f64 / rate))
     }
 
     fn run_step(&mut self, end: Timestamp) {
@@ -332,7 +375,7 @@ impl Cluster {
     }
 
     fn handle_input(&mut self, index: usize, input: Input) {
-        let (now, worker) = (self.now, &mut self.nodes[index].worker);
+        let (now, Node { worker, disk, .. }) = (self.now, &mut self.nodes[index]);
         match input {
             Input::Message(sender, message) => worker
                 .handle_network_event(now, NetworkEvent::Received(to_node_id(sender), message)),
@@ -370,6 +413,21 @@ impl Cluster {
                 worker.handle_fetch_reply(now, fetch, reply);
             }
             Input::Closed(fetch) => worker.handle_fetch_closed(now, fetch),
+            Input::Arrival(duration, input) => {
+                let at = self.nodes[index]
+                    .ingress
+                    .queue_ingress(now, duration, duration);
+                self.queue_input(index, at, *input);
+            }
+            Input::Flow(message) => worker.handle_flow_message(now, message),
+            Input::SsdRead(job) => {
+                let blocks = disk.read(&job.read);
+                worker.handle_ssd_read(now, job, blocks);
+            }
+            Input::SsdWrite(job) => {
+                let is_written = disk.write(&job).is_ok();
+                worker.handle_ssd_write(now, job, is_written);
+            }
         }
     }
 
@@ -449,22 +507,32 @@ impl Cluster {
                             .handle_outbound_flushed(now, outbound);
                     }
                 }
-                self.deliver_input(reader, Input::Reply(fetch, reply));
+                self.send_over_link(index, reader, Input::Reply(fetch, reply));
             }
             BlockCommand::FinishOutbound(outbound) | BlockCommand::AbortOutbound(outbound) => {
                 node.worker.handle_outbound_closed(now, outbound);
                 if let Some(stream) = find_stream(outbound) {
                     let stream = self.streams.remove(stream);
-                    self.deliver_input(stream.reader, Input::Closed(stream.fetch));
+                    self.send_over_link(index, stream.reader, Input::Closed(stream.fetch));
                 }
             }
+            BlockCommand::SetSendLimit(..) => {}
+            BlockCommand::SendFlowMessage(peer, message) => {
+                self.send_over_link(index, to_index(peer), Input::Flow(message))
+            }
             BlockCommand::ReadSsd(job) => {
-                let blocks = node.disk.read(&job.read);
-                node.worker.handle_ssd_read(now, job, blocks);
+                let duration = self.compute_device_time(job.read.get_byte_count(), |profile| {
+                    profile.ssd_read_bytes_per_second
+                });
+                let at = self.nodes[index].ssd_reads.queue_ssd_access(now, duration);
+                self.queue_input(index, at, Input::SsdRead(job));
             }
             BlockCommand::WriteSsd(job) => {
-                let is_written = node.disk.write(&job).is_ok();
-                node.worker.handle_ssd_write(now, job, is_written);
+                let duration = self.compute_device_time(job.get_byte_count(), |profile| {
+                    profile.ssd_write_bytes_per_second
+                });
+                let at = self.nodes[index].ssd_writes.queue_ssd_access(now, duration);
+                self.queue_input(index, at, Input::SsdWrite(job));
             }
             BlockCommand::EraseSsd(job) => {
                 node.disk.erase(&job);

@@ -144,6 +144,7 @@ impl<P: Payload> Engine for SimulatedEngine<P> {
         _read_blocks: impl Fn(BlockRange) -> Vec<P>,
     ) {
         self.is_timeout_stale = true;
+        self.prefill.set_link_rate(input.link_bytes_per_second);
         (self.prefill).submit_request(now, id, input, &mut self.outbox);
     }
 

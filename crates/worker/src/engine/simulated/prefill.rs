@@ -17,6 +17,8 @@ use crate::range_set::RangeSet;
 
 /// The most blocks that a link is assumed to send in the compute time of one.
 const MAX_LINK_SPEEDUP: u64 = 8;
+/// The most bytes that wait to be published together.
+const MAX_BATCH_BYTES: u64 = 4 << 20;
 
 struct PrefillRequest {
     prompt: Arc<Prompt>,
@@ -53,8 +55,11 @@ struct Chunk {
 pub(super) struct PrefillQueue {
     block_tokens: u32,
     chunk_blocks: u32,
-    /// The blocks of one slice of a transfer.
-    slice_blocks: u32,
+    block_bytes: u64,
+    block_time: Duration,
+    transfer_quantum: Duration,
+    /// The blocks that the link sends in `transfer_quantum`.
+    batch_blocks: u32,
     /// The link sends this many blocks in the compute time of one, or more.
     link_speedup: u32,
     requests: SecondaryMap<PrefillId, PrefillRequest>,
@@ -77,10 +82,11 @@ impl PrefillQueue {
         Self {
             block_tokens,
             chunk_blocks: (config.worker.prefill_chunk_tokens / block_tokens).max(1),
-            slice_blocks: (config.get_slice_bytes(config.worker.transfer_quantum) / block_bytes)
-                as u32,
-            link_speedup: (config.get_link_bytes(block_time) / block_bytes).min(MAX_LINK_SPEEDUP)
-                as u32,
+            block_bytes,
+            block_time,
+            transfer_quantum: config.worker.transfer_quantum,
+            batch_blocks: 0,
+            link_speedup: 0,
             requests: SecondaryMap::new(),
             order: Vec::new(),
             running: None,
@@ -88,6 +94,14 @@ impl PrefillQueue {
             computed_tokens: 0,
             charged: PrefillWork::default(),
         }
+    }
+
+    pub fn set_link_rate(&mut self, bytes_per_second: u64) {
+        let count_bytes = |time: Duration| (bytes_per_second as f64 * time.as_secs_f64()) as u64;
+        let batch_bytes = count_bytes(self.transfer_quantum).min(MAX_BATCH_BYTES);
+        self.batch_blocks = (batch_bytes / self.block_bytes) as u32;
+        self.link_speedup =
+            (count_bytes(self.block_time) / self.block_bytes).min(MAX_LINK_SPEEDUP) as u32;
     }
 
     pub fn fill_load(&self, load: &mut EngineLoad) {
@@ -148,10 +162,10 @@ impl PrefillQueue {
         self.order.retain(|entry| entry.1 != id);
     }
 
-    /// Publishing waits for a full slice, as long as the link can catch up before the last block.
+    /// Publishing waits for a full batch, as long as the link can catch up before the last block.
     fn is_publishing_due(&self, computed_blocks: u32, unstarted_blocks: u32) -> bool {
         let next_blocks = computed_blocks + self.chunk_blocks;
-        next_blocks > self.slice_blocks
+        next_blocks > self.batch_blocks
             || next_blocks > unstarted_blocks.saturating_mul(self.link_speedup) / 2
     }
 

@@ -72,6 +72,7 @@ fn submit_prefill(
     due_seconds: u64,
 ) {
     let input = PrefillInput {
+        link_bytes_per_second: u64::MAX,
         reservation: &create_reservation(),
         priority: Priority::new(START, Some(Duration::from_secs(due_seconds))),
         missing: &missing.into(),

@@ -1,0 +1,171 @@
+//! The rate of one direction of a link, from its throughput while it has a backlog.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kvfleet_protocol::{NodeId, Timestamp};
+use smallvec::SmallVec;
+
+/// A sample covers this much time, or the bytes that the estimate moves in it.
+const SAMPLE_TIME: Duration = Duration::from_millis(40);
+const MAX_SAMPLE_COUNT: usize = 16;
+/// A slow peer's samples cannot displace all others.
+const MAX_SAMPLES_PER_PEER: usize = 4;
+/// A sample expires after this many later ones, whatever their peers.
+const MAX_SAMPLE_AGE: u64 = 64;
+/// The estimate's rank among the samples. Most errors are on the low side, because the other end of
+/// a flow may have been its bottleneck.
+const ESTIMATE_QUANTILE: f64 = 0.6;
+/// A backlog that has formed no queue after this time is measured too, since the estimate is too low.
+const MAX_BURST_TIME: Duration = Duration::from_millis(30);
+/// Deliveries that were held up and then came together count as this share of the time of their issue.
+const MIN_ISSUE_TIME_SHARE: f64 = 0.7;
+
+#[derive(Clone, Copy)]
+pub(super) struct Delivery {
+    pub peer: NodeId,
+    pub byte_count: u64,
+    /// When the bytes were sent or granted.
+    pub issued_at: Timestamp,
+    pub delivered_at: Timestamp,
+}
+
+/// The deliveries after `first`, between which the link was never idle.
+struct Backlog {
+    first: Delivery,
+    last: Delivery,
+    byte_count: u64,
+    /// A token bucket passes the start of a backlog above the link's rate, so that is not measured.
+    is_measured: bool,
+}
+
+impl Backlog {
+    fn new(first: Delivery, is_measured: bool) -> Self {
+        Self {
+            first,
+            last: first,
+            byte_count: 0,
+            is_measured,
+        }
+    }
+
+    fn get_duration(&self) -> Duration {
+        (self.last.delivered_at - self.first.delivered_at)
+            .max((self.last.issued_at - self.first.issued_at).mul_f64(MIN_ISSUE_TIME_SHARE))
+    }
+}
+
+struct Sample {
+    sequence_number: u64,
+    peer: Option<NodeId>,
+    bytes_per_second: f64,
+}
+
+pub(super) struct RateEstimator {
+    bytes_per_second: f64,
+    /// Oldest first. The initial rate is a sample without a peer.
+    samples: VecDeque<Sample>,
+    backlog: Option<Backlog>,
+    // Of the unfinished sample.
+    byte_count: u64,
+    elapsed: Duration,
+}
+
+impl RateEstimator {
+    pub fn new(bytes_per_second: f64) -> Self {
+        let initial = Sample {
+            sequence_number: 0,
+            peer: None,
+            bytes_per_second,
+        };
+        Self {
+            bytes_per_second,
+            samples: [initial].into(),
+            backlog: None,
+            byte_count: 0,
+            elapsed: Duration::ZERO,
+        }
+    }
+
+    #[inline]
+    pub fn get_rate(&self) -> f64 {
+        self.bytes_per_second
+    }
+
+    /// The link was busy from the previous delivery to this one. Returns the sample that this completes.
+    pub fn extend_backlog(&mut self, delivery: Delivery, was_queued: bool) -> Option<f64> {
+        let Some(mut backlog) = self.backlog.take() else {
+            return self.restart_backlog(delivery, Duration::ZERO);
+        };
+        (backlog.last, backlog.byte_count) = (delivery, backlog.byte_count + delivery.byte_count);
+        let duration = match backlog.is_measured {
+            true => SAMPLE_TIME,
+            false => MAX_BURST_TIME,
+        };
+        if (backlog.is_measured || !was_queued)
+            && !self.covers_duration(backlog.byte_count, backlog.get_duration(), duration)
+        {
+            self.backlog = Some(backlog);
+            return None;
+        }
+        self.backlog = Some(Backlog::new(delivery, true));
+        self.record_backlog(&backlog, Duration::ZERO)
+    }
+
+    /// Like [`Self::extend_backlog`] if the link may have been idle. The backlog before
+    /// counts only if it lasted `min_duration`.
+    pub fn restart_backlog(&mut self, delivery: Delivery, min_duration: Duration) -> Option<f64> {
+        let backlog = self.backlog.replace(Backlog::new(delivery, false))?;
+        self.record_backlog(&backlog, min_duration)
+    }
+
+    pub fn discard_backlog(&mut self) {
+        self.backlog = None;
+    }
+
+    fn covers_duration(&self, byte_count: u64, elapsed: Duration, duration: Duration) -> bool {
+        elapsed >= duration || byte_count as f64 >= self.bytes_per_second * duration.as_secs_f64()
+    }
+
+    fn record_backlog(&mut self, backlog: &Backlog, min_duration: Duration) -> Option<f64> {
+        if !backlog.is_measured
+            || !self.covers_duration(backlog.byte_count, backlog.get_duration(), min_duration)
+        {
+            return None;
+        }
+        self.byte_count += backlog.byte_count;
+        self.elapsed += backlog.get_duration();
+        if self.elapsed.is_zero()
+            || !self.covers_duration(self.byte_count, self.elapsed, SAMPLE_TIME)
+        {
+            return None;
+        }
+        let sample = std::mem::take(&mut self.byte_count) as f64
+            / std::mem::take(&mut self.elapsed).as_secs_f64();
+        self.add_sample(Some(backlog.last.peer), sample);
+        Some(sample)
+    }
+
+    fn add_sample(&mut self, peer: Option<NodeId>, bytes_per_second: f64) {
+        let samples = &mut self.samples;
+        let sequence_number = samples.back().map_or(0, |last| last.sequence_number + 1);
+        samples.retain(|sample| sample.sequence_number + MAX_SAMPLE_AGE > sequence_number);
+        let mut peer_indices = (0..samples.len()).filter(|&index| samples[index].peer == peer);
+        if let Some(index) = peer_indices.nth_back(MAX_SAMPLES_PER_PEER - 1) {
+            samples.remove(index);
+        } else if samples.len() == MAX_SAMPLE_COUNT {
+            samples.pop_front();
+        }
+        samples.push_back(Sample {
+            sequence_number,
+            peer,
+            bytes_per_second,
+        });
+        let mut rates: SmallVec<[f64; MAX_SAMPLE_COUNT]> = samples
+            .iter()
+            .map(|sample| sample.bytes_per_second)
+            .collect();
+        let index = (ESTIMATE_QUANTILE * rates.len() as f64) as usize;
+        self.bytes_per_second = *rates.select_nth_unstable_by(index, f64::total_cmp).1;
+    }
+}
