@@ -22,6 +22,7 @@ from harness import (
 )
 
 TOOL_MODEL = "ibm-granite/granite-4.0-350m"
+WEATHER_CHOICE = {"type": "function", "function": {"name": "get_weather"}}
 WEATHER_TOOL = {
     "type": "function",
     "function": {
@@ -105,13 +106,12 @@ def is_equal(actual: Any, expected: Any) -> bool:
 
 def compare_servers(urls: list[str]) -> bool:
     weather = {"text": "What is the weather in Paris?", "tools": [WEATHER_TOOL]}
-    named_tool = {"type": "function", "function": {"name": "get_weather"}}
     cases: dict[str, Any] = {
         "one call": weather,
         "two calls": weather | {"text": "What is the weather in Paris and in Tokyo?"},
         "no call": weather | {"text": "Say hello."},
         "required": weather | {"tool_choice": "required"},
-        "named": weather | {"tool_choice": named_tool},
+        "named": weather | {"tool_choice": WEATHER_CHOICE},
         "none": weather | {"tool_choice": "none"},
         "parse": {"text": "Describe Kyoto.", "response_format": City},
         "logprobs": {"text": "Say hello.", "logprobs": True, "top_logprobs": 3},

@@ -29,7 +29,7 @@ from harness import (
     start_vllm_cluster,
     wait_until,
 )
-from tool_calls import WEATHER_TOOL, is_equal, request_choice
+from tool_calls import WEATHER_CHOICE, WEATHER_TOOL, is_equal, request_choice
 
 MATCHES = ("equal", "near tie")
 MAX_NEW_TOKENS = 600
@@ -160,7 +160,7 @@ def test_sampling_parameters_reach_the_engine(cluster: Cluster, options) -> None
 @pytest.mark.parametrize(
     ("field", "options"),
     [
-        ("tool_calls", {"tools": [WEATHER_TOOL], "tool_choice": "required"}),
+        ("tool_calls", {"tools": [WEATHER_TOOL], "tool_choice": WEATHER_CHOICE}),
         (
             "reasoning",
             {"reasoning_effort": "high", "logit_bias": {"683": 100}, "max_tokens": 4},
@@ -176,7 +176,7 @@ def test_chat_answers_have_the_engines_format(
             openai.OpenAI(base_url=f"{url}/v1", api_key="unused", max_retries=0),
             is_streaming,
             messages=[{"role": "user", "content": "Is Paris sunny?"}],
-            **{"max_tokens": 32} | options,
+            **options,
         )
         for url in (cluster.get_url(), get_plain_url(cluster))
     )
