@@ -67,6 +67,7 @@ def main() -> None:
         # Plain vLLM refuses nothing, so the cluster must not either.
         flags = ["--set", "requests.first_token_target=10m"]
         flags += ["--set", "requests.base_timeout=20m"]
+        flags += ["--set", "requests.token_interval_target=10s"]
         cluster = stack.enter_context(
             start_vllm_cluster(directory, *flags, model=model)
         )
