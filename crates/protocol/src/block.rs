@@ -37,8 +37,9 @@ pub struct Block {
 #[derive(PartialEq, Eq)]
 pub struct BlockEncryption {
     pub storage_key: BlockKey,
-    /// A key of 16 bytes and a nonce base of 12, which are erased with the block.
-    pub secret: Zeroizing<[u8; 28]>,
+    pub length: usize,
+    /// A key and a nonce base, which are erased with the block.
+    pub secret: Zeroizing<[[u8; 16]; 2]>,
     /// One for each chunk.
     pub tags: Box<[[u8; 16]]>,
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kvfleet_protocol::{Block, BlockKey, ChecksumHasher};
 
 use crate::buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};
-use crate::cipher::{BlockEncryptor, CIPHER_CHUNK_BYTES, PlaintextReader, encrypt_segments};
+use crate::cipher::{CIPHER_CHUNK_BYTES, PlaintextReader, encrypt_chunks, encrypt_segments};
 use crate::scratch::ScratchBuffer;
 
 /// Shorter blocks are never encrypted by themselves, and travel in TLS records. This is a part of
@@ -60,18 +60,12 @@ impl BlockMemory {
         &self,
         key: BlockKey,
         length: usize,
-        mut fill_chunk: impl FnMut(usize, &mut [u8]),
+        fill_chunk: impl FnMut(usize, &mut [u8]),
     ) -> Block {
-        if let Some(pool) = self.select_ciphertext_pool(length) {
-            let mut encryptor = BlockEncryptor::new(key, length, pool);
-            let mut scratch = ScratchBuffer::default();
-            while let Some(chunk) = encryptor.get_next_chunk() {
-                fill_chunk(chunk.start, &mut scratch[..chunk.len()]);
-                encryptor.append_chunk(&scratch[..chunk.len()]);
-            }
-            return encryptor.finish();
+        match self.select_ciphertext_pool(length) {
+            Some(pool) => encrypt_chunks(key, length, pool, fill_chunk),
+            None => self.create_plaintext_block(key, length, fill_chunk),
         }
-        self.create_plaintext_block(key, length, fill_chunk)
     }
 
     fn create_plaintext_block(
@@ -85,10 +79,12 @@ impl BlockMemory {
             fill_chunk(0, buffer.as_mut());
             return Block::seal(key, buffer.freeze());
         }
-        let mut hasher = ChecksumHasher::default();
-        for (index, chunk) in buffer.as_mut().chunks_mut(CIPHER_CHUNK_BYTES).enumerate() {
+        let (mut hasher, mut scratch) = (ChecksumHasher::default(), ScratchBuffer::default());
+        for (index, output) in buffer.as_mut().chunks_mut(CIPHER_CHUNK_BYTES).enumerate() {
+            let chunk = &mut scratch[..output.len()];
             fill_chunk(index * CIPHER_CHUNK_BYTES, chunk);
             hasher.update(chunk);
+            output.copy_from_slice(chunk);
         }
         Block::from_plaintext(buffer.freeze(), hasher.finish(key))
     }

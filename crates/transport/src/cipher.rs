@@ -1,124 +1,90 @@
-//! Encrypts a block once, with AES-GCM from AWS-LC and a random key of its own.
+//! Encrypts a block once, with a random key of its own.
+//!
+//! The cipher is AEGIS-128X4 (RFC 10032) from libaegis, which is three times as fast as AES-GCM
+//! (journal/encryption.md).
 //!
 //! A block is encrypted in chunks, so that each can be authenticated while it is in the CPU's
 //! cache. As in TLS 1.3, a chunk's nonce is a secret base XOR its index. Its associated data is
 //! the storage key, its index and the block's length, so a chunk is valid at only one position
 //! of one block.
+//!
+//! The cipher runs on a scratch buffer, and `memcpy` moves chunks to and from DRAM. That is faster
+//! than letting the cipher access DRAM, because `memcpy` keeps more cache misses in flight and does
+//! not read the lines that it overwrites.
 
+use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aegis::aegis128x4::Aegis128X4;
 use kvfleet_protocol::{Block, BlockEncryption, BlockKey};
 
-use crate::buffer::{Buffer, BufferPool};
+use crate::buffer::BufferPool;
 use crate::scratch::ScratchBuffer;
 
 /// A part of the wire format.
 pub(crate) const CIPHER_CHUNK_BYTES: usize = 64 << 10;
 
-pub(crate) struct BlockCipher {
-    key: LessSafeKey,
-    nonce_base: [u8; NONCE_LEN],
+/// Returns the cipher and the associated data for one chunk of a block.
+fn prepare_chunk(encryption: &BlockEncryption, chunk_index: usize) -> (Aegis128X4<16>, [u8; 32]) {
+    let [key, nonce_base] = &*encryption.secret;
+    let nonce = u128::from_le_bytes(*nonce_base) ^ chunk_index as u128;
+    let mut associated_data = [0; 32];
+    associated_data[..16].copy_from_slice(&encryption.storage_key.0);
+    associated_data[16..24].copy_from_slice(&(chunk_index as u64).to_le_bytes());
+    associated_data[24..].copy_from_slice(&(encryption.length as u64).to_le_bytes());
+    (Aegis128X4::new(key, &nonce.to_le_bytes()), associated_data)
+}
+
+/// Returns whether `chunk` was authentic. If it was not, the library fills it with zeros.
+#[must_use]
+pub(crate) fn decrypt_chunk(
+    encryption: &BlockEncryption,
+    chunk_index: usize,
+    chunk: &mut [u8],
+) -> bool {
+    let (cipher, associated_data) = prepare_chunk(encryption, chunk_index);
+    (cipher.decrypt_in_place(chunk, &encryption.tags[chunk_index], &associated_data)).is_ok()
+}
+
+#[must_use]
+pub(crate) fn verify_chunk(encryption: &BlockEncryption, chunk_index: usize, chunk: &[u8]) -> bool {
+    let (cipher, associated_data) = prepare_chunk(encryption, chunk_index);
+    // AEGIS verifies only while it decrypts.
+    let mut scratch = ScratchBuffer::default();
+    let mut decryptor = cipher.decryptor(&associated_data, &mut scratch[..chunk.len()]);
+    decryptor.update(chunk).is_ok() && decryptor.finalize(&encryption.tags[chunk_index]).is_ok()
+}
+
+/// Encrypts the chunks that `fill_chunk` writes into a buffer of `pool`, under a new key.
+pub(crate) fn encrypt_chunks(
     storage_key: BlockKey,
     length: usize,
-}
-
-impl BlockCipher {
-    pub fn new(encryption: &BlockEncryption, length: usize) -> Self {
-        let (key, nonce_base) =
-            (encryption.secret.split_last_chunk()).expect("a secret ends with a nonce");
-        let key = UnboundKey::new(&AES_128_GCM, key).expect("a secret starts with 16 key bytes");
-        Self {
-            key: LessSafeKey::new(key),
-            nonce_base: *nonce_base,
-            storage_key: encryption.storage_key,
-            length,
-        }
+    pool: &BufferPool,
+    mut fill_chunk: impl FnMut(usize, &mut [u8]),
+) -> Block {
+    let mut encryption = create_blank_encryption(storage_key, length);
+    aws_lc_rs::rand::fill(encryption.secret.as_flattened_mut()).expect("cannot generate a key");
+    let (mut ciphertext, mut scratch) = (pool.allocate(length), ScratchBuffer::default());
+    for (index, output) in ciphertext
+        .as_mut()
+        .chunks_mut(CIPHER_CHUNK_BYTES)
+        .enumerate()
+    {
+        let chunk = &mut scratch[..output.len()];
+        fill_chunk(index * CIPHER_CHUNK_BYTES, chunk);
+        let (cipher, associated_data) = prepare_chunk(&encryption, index);
+        encryption.tags[index] = cipher.encrypt_in_place(chunk, &associated_data);
+        output.copy_from_slice(chunk);
     }
-
-    fn derive_parameters(&self, chunk_index: usize) -> (Nonce, Aad<[u8; 32]>) {
-        let index_bytes = (chunk_index as u64).to_le_bytes();
-        let mut nonce = self.nonce_base;
-        (nonce.iter_mut().zip(index_bytes)).for_each(|(byte, index_byte)| *byte ^= index_byte);
-        let mut associated_data = [0; 32];
-        associated_data[..16].copy_from_slice(&self.storage_key.0);
-        associated_data[16..24].copy_from_slice(&index_bytes);
-        associated_data[24..].copy_from_slice(&(self.length as u64).to_le_bytes());
-        (
-            Nonce::assume_unique_for_key(nonce),
-            Aad::from(associated_data),
-        )
-    }
-
-    /// Returns whether the chunk is authentic. If it is not, AWS-LC fills `plaintext` with zeros.
-    #[must_use]
-    pub fn decrypt_chunk(
-        &self,
-        chunk_index: usize,
-        ciphertext: &[u8],
-        tag: &[u8],
-        plaintext: &mut [u8],
-    ) -> bool {
-        let (nonce, associated_data) = self.derive_parameters(chunk_index);
-        (self.key)
-            .open_separate_gather(nonce, associated_data, ciphertext, tag, plaintext)
-            .is_ok()
-    }
-}
-
-/// One encryption. It draws the key and counts the chunks itself, so no nonce can repeat.
-pub(crate) struct BlockEncryptor {
-    cipher: BlockCipher,
-    encryption: BlockEncryption,
-    ciphertext: Buffer,
-    chunk_count: usize,
-}
-
-impl BlockEncryptor {
-    pub fn new(storage_key: BlockKey, length: usize, pool: &BufferPool) -> Self {
-        let mut encryption = create_blank_encryption(storage_key, length);
-        aws_lc_rs::rand::fill(&mut *encryption.secret).expect("the system has no randomness");
-        Self {
-            cipher: BlockCipher::new(&encryption, length),
-            encryption,
-            ciphertext: pool.allocate(length),
-            chunk_count: 0,
-        }
-    }
-
-    /// Returns the bytes of the block that the next chunk covers, or `None` after the last.
-    pub fn get_next_chunk(&self) -> Option<Range<usize>> {
-        Some(get_chunk_range(self.chunk_count, self.cipher.length))
-            .filter(|chunk| !chunk.is_empty())
-    }
-
-    pub fn append_chunk(&mut self, plaintext: &[u8]) {
-        let chunk = self.get_next_chunk().expect("the block is incomplete");
-        let (nonce, associated_data) = self.cipher.derive_parameters(self.chunk_count);
-        let output = &mut self.ciphertext.as_mut()[chunk];
-        let tag = &mut self.encryption.tags[self.chunk_count];
-        (self.cipher.key)
-            .seal_out_of_place_scatter(nonce, associated_data, plaintext, output, &[], tag)
-            .expect("`plaintext` has the length of the next chunk");
-        self.chunk_count += 1;
-    }
-
-    pub fn finish(self) -> Block {
-        assert_eq!(self.get_next_chunk(), None);
-        Block::from_ciphertext(self.ciphertext.freeze(), Arc::new(self.encryption))
-    }
-}
-
-fn get_chunk_range(chunk_index: usize, length: usize) -> Range<usize> {
-    let start = chunk_index * CIPHER_CHUNK_BYTES;
-    start..length.min(start + CIPHER_CHUNK_BYTES)
+    Block::from_ciphertext(ciphertext.freeze(), Arc::new(encryption))
 }
 
 /// Returns zeros for the secret and for each tag of a block of `length` bytes.
 pub(crate) fn create_blank_encryption(storage_key: BlockKey, length: usize) -> BlockEncryption {
     BlockEncryption {
         storage_key,
+        length,
         secret: Default::default(),
         tags: vec![Default::default(); length.div_ceil(CIPHER_CHUNK_BYTES)].into(),
     }
@@ -131,43 +97,29 @@ pub(crate) fn encrypt_segments(
     pool: &BufferPool,
 ) -> Block {
     let length = segments.iter().map(|segment| segment.len()).sum();
-    let mut encryptor = BlockEncryptor::new(storage_key, length, pool);
-    // Collects a chunk that spans segments.
-    let (mut scratch, mut collected_bytes) = (ScratchBuffer::default(), 0);
-    for &(mut segment) in segments {
-        while !segment.is_empty()
-            && let Some(chunk) = encryptor.get_next_chunk()
-        {
-            let part;
-            (part, segment) = segment.split_at(segment.len().min(chunk.len() - collected_bytes));
-            if part.len() == chunk.len() {
-                encryptor.append_chunk(part);
-                continue;
-            }
-            scratch[collected_bytes..][..part.len()].copy_from_slice(part);
-            collected_bytes += part.len();
-            if collected_bytes == chunk.len() {
-                encryptor.append_chunk(&scratch[..std::mem::take(&mut collected_bytes)]);
+    let (mut current, mut later): (&[u8], _) = (&[], segments.iter());
+    encrypt_chunks(storage_key, length, pool, |_, mut chunk| {
+        while !chunk.is_empty() {
+            match current.read(chunk).expect("a slice is readable") {
+                0 => current = later.next().expect("the segments have `length` bytes"),
+                byte_count => chunk = &mut chunk[byte_count..],
             }
         }
-    }
-    encryptor.finish()
+    })
 }
 
 /// Yields the plaintext of a stored block, whether or not it is encrypted.
 pub struct PlaintextReader<'a> {
     bytes: &'a [u8],
     unread: Range<usize>,
-    decryption: Option<(BlockCipher, &'a BlockEncryption, ScratchBuffer)>,
+    decryption: Option<(&'a BlockEncryption, ScratchBuffer)>,
 }
 
 impl<'a> PlaintextReader<'a> {
     /// Reads the bytes `range` of `block`.
     pub fn new(block: &'a Block, range: Range<usize>) -> Self {
-        let decryption = block.encryption.as_deref().map(|encryption| {
-            let cipher = BlockCipher::new(encryption, block.bytes.len());
-            (cipher, encryption, ScratchBuffer::default())
-        });
+        let decryption =
+            (block.encryption.as_deref()).map(|encryption| (encryption, ScratchBuffer::default()));
         Self {
             bytes: &block.bytes,
             unread: range,
@@ -185,15 +137,17 @@ impl<'a> PlaintextReader<'a> {
         if start == end {
             return None;
         }
-        let Some((cipher, encryption, scratch)) = &mut self.decryption else {
+        let Some((encryption, scratch)) = &mut self.decryption else {
             self.unread.start = end;
             return Some(&self.bytes[start..end]);
         };
         let index = start / CIPHER_CHUNK_BYTES;
-        let chunk = get_chunk_range(index, self.bytes.len());
-        let (ciphertext, plaintext) = (&self.bytes[chunk.clone()], &mut scratch[..chunk.len()]);
+        let chunk =
+            index * CIPHER_CHUNK_BYTES..self.bytes.len().min((index + 1) * CIPHER_CHUNK_BYTES);
+        let plaintext = &mut scratch[..chunk.len()];
+        plaintext.copy_from_slice(&self.bytes[chunk.clone()]);
         assert!(
-            cipher.decrypt_chunk(index, ciphertext, &encryption.tags[index], plaintext),
+            decrypt_chunk(encryption, index, plaintext),
             "chunk {index} of a stored block is corrupt in memory"
         );
         self.unread.start = end.min(chunk.end);
@@ -257,14 +211,15 @@ mod tests {
             (KEY, 1, LENGTH, false),
             (KEY, 0, CIPHER_CHUNK_BYTES, false),
         ] {
-            let mut cipher = BlockCipher::new(encryption, length);
-            cipher.storage_key = storage_key;
-            let mut plaintext = vec![1; CIPHER_CHUNK_BYTES];
-            let (ciphertext, tag) = (&block.bytes[..CIPHER_CHUNK_BYTES], &encryption.tags[0]);
-            assert_eq!(
-                cipher.decrypt_chunk(index, ciphertext, tag, &mut plaintext),
-                expected
-            );
+            let claimed = BlockEncryption {
+                storage_key,
+                length,
+                secret: encryption.secret.clone(),
+                tags: [encryption.tags[0]; 2].into(),
+            };
+            let mut plaintext = block.bytes[..CIPHER_CHUNK_BYTES].to_vec();
+            assert_eq!(verify_chunk(&claimed, index, &plaintext), expected);
+            assert_eq!(decrypt_chunk(&claimed, index, &mut plaintext), expected);
             // A rejected chunk exposes nothing.
             assert!(
                 plaintext

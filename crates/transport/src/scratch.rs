@@ -6,17 +6,22 @@ use std::ops::{Deref, DerefMut};
 pub(crate) const SCRATCH_BYTES: usize = 256 << 10;
 const MAX_SPARE_BUFFERS: usize = 4;
 
+/// Vector instructions are slower across cache lines.
+#[repr(align(64))]
+struct AlignedBytes([u8; SCRATCH_BYTES]);
+
 thread_local! {
-    static SPARE_BUFFERS: RefCell<Vec<Box<[u8]>>> = RefCell::default();
+    static SPARE_BUFFERS: RefCell<Vec<Box<AlignedBytes>>> = RefCell::default();
 }
 
 /// [`SCRATCH_BYTES`] with unspecified contents.
-pub(crate) struct ScratchBuffer(Box<[u8]>);
+pub(crate) struct ScratchBuffer(Option<Box<AlignedBytes>>);
 
 impl Default for ScratchBuffer {
     fn default() -> Self {
         let spare = SPARE_BUFFERS.with_borrow_mut(Vec::pop);
-        Self(spare.unwrap_or_else(|| vec![0; SCRATCH_BYTES].into()))
+        // SAFETY: zeros are valid bytes.
+        Self(spare.or_else(|| Some(unsafe { Box::new_zeroed().assume_init() })))
     }
 }
 
@@ -26,7 +31,7 @@ impl Drop for ScratchBuffer {
         let _ = SPARE_BUFFERS.try_with(|spares| {
             let mut spares = spares.borrow_mut();
             if spares.len() < MAX_SPARE_BUFFERS {
-                spares.push(std::mem::take(&mut self.0));
+                spares.extend(self.0.take());
             }
         });
     }
@@ -36,12 +41,12 @@ impl Deref for ScratchBuffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.0
+        &self.0.as_ref().expect("only `drop` takes it").0
     }
 }
 
 impl DerefMut for ScratchBuffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.0
+        &mut self.0.as_mut().expect("only `drop` takes it").0
     }
 }

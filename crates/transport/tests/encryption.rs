@@ -224,9 +224,11 @@ async fn the_network_carries_no_plaintext_cipher_key_or_storage_key() {
             .filter(|&&design| design == Encryption::PerBlock)
             .count();
         assert_eq!(encryptions.len(), 2 * encrypting_count);
-        let secrets = (encryptions.iter().map(|encryption| &encryption.secret[..]))
-            .chain(KEYS.iter().map(|key| &key.0[..]))
-            .chain(list_values());
+        let secrets = (encryptions
+            .iter()
+            .map(|encryption| encryption.secret.as_flattened()))
+        .chain(KEYS.iter().map(|key| &key.0[..]))
+        .chain(list_values());
         assert_eq!(count_exposed_words(&fixture, secrets), 0, "{designs:?}");
         // Between two encrypting sides, the stored ciphertext is what travels.
         let stored_words =
