@@ -1,5 +1,7 @@
 //! Block bytes. Only engines and checkers may derive them.
 
+use std::hash::Hasher;
+
 use twox_hash::XxHash3_64;
 
 const GAMMA: u64 = 0x9E37_79B9_7F4A_7C15;
@@ -42,7 +44,18 @@ pub fn compute_digest(bytes: &[u8]) -> u64 {
 
 /// Derives the block of `seed` and returns its digest, without keeping the bytes.
 pub fn derive_digest(seed: u64, block_bytes: u64) -> u64 {
-    let mut buffer = vec![0; block_bytes as usize];
-    fill_block(seed, &mut buffer);
-    compute_digest(&buffer)
+    const PART_BYTES: usize = 16 << 10;
+    let block_bytes = block_bytes as usize;
+    let mut buffer = vec![0; block_bytes.min(PART_BYTES)];
+    if block_bytes <= PART_BYTES {
+        fill_block(seed, &mut buffer);
+        return compute_digest(&buffer);
+    }
+    let mut hasher = DigestHasher::default();
+    for offset in (0..block_bytes).step_by(PART_BYTES) {
+        let part = &mut buffer[..PART_BYTES.min(block_bytes - offset)];
+        fill_block_part(seed, offset, part);
+        hasher.write(part);
+    }
+    hasher.finish()
 }

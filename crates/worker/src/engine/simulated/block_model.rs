@@ -2,7 +2,9 @@
 
 use std::hash::Hasher;
 
-use kvfleet_model::{DigestHasher, ModelConfig, compute_digest, fill_block, fill_block_part, mix};
+use kvfleet_model::{
+    DigestHasher, ModelConfig, compute_digest, derive_digest, fill_block_part, mix,
+};
 use kvfleet_protocol::{Block, BlockKey, Payload, PlaceholderBlock};
 use kvfleet_transport::{BlockMemory, PlaintextReader};
 
@@ -69,11 +71,7 @@ impl BlockModel for RealBlocks {
     }
 
     fn digest_generated_block(&self, seed: u64) -> u64 {
-        let mut buffer = self
-            .memory
-            .allocate_plaintext(self.model.get_block_bytes() as usize);
-        fill_block(seed, buffer.as_mut());
-        compute_digest(buffer.as_ref())
+        derive_digest(seed, self.model.get_block_bytes())
     }
 }
 
