@@ -160,6 +160,12 @@ impl PrefillQueue {
             block_count += completion.blocks.len();
             block_count > self.step_blocks && self.requests[completion.id].priority > priority
         }) {
+            // The worker cannot finish a request while its chunk is open.
+            outbox.events.push_back(EngineEvent::ChunkFinished {
+                id: completion.id,
+                blocks: 0..0,
+                tail_tokens: 0,
+            });
             (outbox.jobs).push_back(Job::Cancel(CompletionId::Prefill(completion.number)));
         }
     }

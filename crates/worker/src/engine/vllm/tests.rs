@@ -148,6 +148,10 @@ fn an_urgent_request_preempts_a_long_one_whose_late_blocks_are_ignored() {
     submit_prefill(&mut engine, id, 1..6, 1..6, 2);
     return_blocks(&mut engine, preempted, 0..2);
     submit_prefill(&mut engine, ids.insert(()), 5..6, 5..6, 1);
+    assert!(
+        take_events(&mut engine).iter().any(|event| matches!(event,
+        EngineEvent::ChunkFinished { id: other, blocks, .. } if *other == id && blocks.is_empty()))
+    );
     assert!(matches!(poll_job(&mut engine), Some(Job::Cancel(id)) if id == preempted));
     let urgent = expect_completion(&mut engine, 5..6);
     return_blocks(&mut engine, preempted, 2..4);
