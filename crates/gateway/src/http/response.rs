@@ -7,6 +7,7 @@ use http::{HeaderMap, HeaderValue, Response, StatusCode, header};
 use http_body_util::Full;
 
 use crate::error::{ApiError, ErrorKind};
+use crate::requests::Failure;
 
 /// The range of `retry-after-ms`. Stock clients add no jitter to it.
 const RETRY_AFTER_MS: std::ops::RangeInclusive<u32> = 250..=1000;
@@ -30,6 +31,9 @@ pub(super) fn build_error_response(error: &ApiError) -> JsonResponse {
         let milliseconds = rand::random_range(RETRY_AFTER_MS);
         headers.insert(header::RETRY_AFTER, milliseconds.div_ceil(1000).into());
         headers.insert("retry-after-ms", milliseconds.into());
+    } else if error.code == Failure::EngineFailed.as_str() {
+        // OpenAI's clients repeat a 502 by themselves, which could crash further engines.
+        headers.insert("x-should-retry", HeaderValue::from_static("false"));
     } else if error.status == StatusCode::UNAUTHORIZED {
         headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }
@@ -50,4 +54,17 @@ pub(super) fn get_unix_time() -> u64 {
         .duration_since(UNIX_EPOCH)
         .unwrap_or_default()
         .as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_request_that_engines_failed_under_turns_automatic_retries_off() {
+        let [harmful, other] = [Failure::EngineFailed, Failure::RetriesExhausted]
+            .map(|failure| build_error_response(&failure.into()));
+        assert_eq!(harmful.headers()["x-should-retry"], "false");
+        assert!(!other.headers().contains_key("x-should-retry"));
+    }
 }
