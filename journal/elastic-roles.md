@@ -61,11 +61,45 @@ The best fixed split that was tried, 50+50, passes at 252 requests/s.
 The controller and switch-time tables predate the last two rows of the table of failures. With those
 changes, `shifting-mix` at 318 requests/s gave 99.96% and the trace 99.99%.
 
+## Losing a whole pool
+
+An empty pool went through the usual path: the hold time, then up to 60 s for the donors' answers. Gateways gave up on a
+stream after 10 s without workers. Now the second observation of an empty pool sends one urgent proposal, and the
+scheduler tells gateways to wait. The other donors still wait for the hold time, so a short partition costs one worker.
+
+| Real processes, 10 workers, 18 answers of 6,000 tokens | 0.2.0 | After |
+| --- | --- | --- |
+| All prefill workers killed: outage; answers completed | 74.6 s; 18 | 11.4 s; 18 |
+| All decode workers killed | 14.3 s; 0 | 12.2 s; 18 |
+
+## Switches that faults caused
+
+Five of the fault seeds 300000..310000 missed the recovery check with elastic workers: 301445, 303783, 305533, 306933
+and 307533. [recovery-backlog.md](recovery-backlog.md) has the causes outside the controller.
+
+| Change | Result |
+| --- | --- |
+| Use `feedback` while the forecast contradicts the measured utilization | Dropped. It alternated between the two: 18 switches instead of 4 in 306933. The forecast's input was wrong |
+| Migrate at once when a pool's demand is 1.5 times its size | Dropped. Under `local-cache` each migration is a full prefill: 307533 fell to 48% completed |
+| The wait falls linearly to zero at twice the size | 86% in 307533 |
+| Keep the estimate from before an outage, and give each pool two new workers first | 301445 had put five of six workers in prefill: 81%, then 97% |
+
+The controller also counted each deferral of a resumed stream as a refusal, and a standby took its few hedged requests
+for the whole demand. Neither counts now. These two were not measured alone.
+
+The fault schedules of `chaos --workers 20 --duration 150s` for seeds 1 to 14, replayed in the simulator:
+
+| | 0.2.0 | After | Fixed roles |
+| --- | --- | --- | --- |
+| Runs that miss the recovery check | 5 | 0 | 0 |
+| Switches | 54 | 3 | |
+| Lowest completed share | 92.5% | 98.1% | 98.1% |
+
+`shifting-mix` on 20 workers at 58 requests/s was 99.90% good before and 99.89% after.
+
 ## Still open
 
 - On 32 unseen `random` seeds the capacity was 1.01 times that of the best of up to three fixed splits around
   the ideal one, by the geometric mean. Seeds 7005 and 7023 reached only 0.86 and 0.93, and five more just under 0.95.
 - On 1,000 workers, `shifting-mix` with a 10-minute period gave 98.64% good at 92% of the fleet ceiling. The
   run with the full period did not finish.
-- Of fault seeds 300000..310000, none broke a promise, and five with elastic workers missed the recovery
-  check: 301445, 303783, 305533, 306933 and 307533. In 306933 the forecast asked for 46 decode workers in a fleet of 16.

@@ -83,3 +83,17 @@ A black-box check found that a stream with an exhausted flow-control window kept
 `gateway.client_timeout`: its socket is healthy, and hyper stops polling the body, so a timer inside
 the body cannot fire. The timer is now around the stream's task, which hyper spawns through an executor
 of ours, and exists only while the stream is blocked. Dropping the task resets the stream.
+
+## One cutoff
+
+Three limits decided when a request was too late: 28 ms in the HTTP queue, 25 to 30 ms for a plan, and 40 ms overall. The queue had
+two detectors, a mean wait under a lock and a stall clock for each thread. Now there is one cutoff of 30 ms, and each thread
+sheds once its queue is as old as the cutoff allows. One HTTP thread, 350 KB bodies, three runs each:
+
+| Version | Bursts of 150: admitted; latest refusal | 500 connections: completed/s; latest refusal |
+| --- | --- | --- |
+| 0.2.0 | 40 to 53; 38 to 43 ms | 632 to 1,092; 19 to 29 ms |
+| Shed once the queue is 50 ms old | 69 to 76; **61 to 67 ms** | 538 to 745; 17 to **76 ms** |
+| 25 ms, from when its first request was taken | 36 to 43; 38 to 48 ms | 612 to 889; 15 to 19 ms |
+
+The new versions were built without link-time optimization.

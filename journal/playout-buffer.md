@@ -48,3 +48,21 @@ Simulator, 8+12, load 0.8, a tenth of the caches, each decode worker killed once
 
 p99 TTFT is 817 ms in both. The reserve does nothing for a stall of the gateway's own machine, or of the path
 from it to the client.
+
+## On by default
+
+The stream interval defaulted to zero, so a default cluster had no reserve. A reserve without an interval would need a timer
+for each token, and a large fleet would still need the flag for its CPU time. So the default interval became 100 ms.
+
+Simulator, 8+12, load 0.8, a tenth of the caches, each decode worker hit once, seeds 11 to 13, default settings:
+
+| | Good, 0.2.0 | After | p99 stall, 0.2.0 | After |
+| --- | --- | --- | --- | --- |
+| Kill | 97.2 to 98.4% | 99.98 to 100% | 473 to 625 ms | 232 to 379 ms |
+| Pause | 93.5 to 94.5% | 99.2 to 99.7% | 694 to 824 ms | 585 to 674 ms |
+
+This stall includes the time from the fault to the first token of requests that were still in prefill. Of the 1,086
+requests on killed workers, at most one had a gap over 250 ms.
+
+With that interval, the timeout that adapted to the gaps between tokens ([resume-latency.md](resume-latency.md)) is nearly
+always at its upper bound, so it was removed. With `0s`, a paused decode worker is now noticed up to 140 ms later.

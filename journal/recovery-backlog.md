@@ -1,0 +1,52 @@
+# Recovery after large faults
+
+## Problem
+
+Eleven fault seeds kept every promise and missed the recovery check: from 10 s after the last fault, fewer than
+80% of the arrivals completed. Eight of them still failed on release 0.2.0. Counting each second's plans,
+refusals and computed tokens, for new and for resumed requests apart, showed four causes.
+
+| Cause | Seeds |
+| --- | --- |
+| A pause of all workers for over 2 s made gateways drop every stream, although there was no other worker | 700527 |
+| A backlog of resumed streams kept 55% of prefill for 20 s. A deletion had emptied the cache, so each needed its whole prompt computed | 700944, 702193, 703065, 704694, 709859 |
+| An empty pool waited for its donors' answers to end ([elastic roles](elastic-roles.md)) | 305533 |
+| A restarted scheduler predicted 1,666 output tokens for answers of 400 | 306933 |
+
+The last was a sampling bias. A worker's first report replays its running sequences, and their earlier tokens
+counted as exposure, without the ends of the sequences that had run beside them. The interval between refreshes grows
+with the estimate, so the error outlasted the run. It caused refusals, and moved workers to decode.
+
+## Options for the backlog
+
+| Option | Verdict |
+| --- | --- |
+| All of prefill for resumed streams | Not built. In 702193 the backlog was about 11 s of the whole pool, and the follow-ups of requests refused meanwhile would be uncached |
+| Fail the backlog | Not built: it can complete in idle time |
+| A token bucket: 55% for 3 s of the pool, then 10%, and idle workers for free (chosen) | One crashed worker never empties the bucket |
+
+A stream that has waited for seconds is no longer good, and a new request still can be.
+
+## Results
+
+Share of the healed phase's arrivals that completed:
+
+| Seed | 0.2.0 | Streams stay on a paused fleet; quick refill | And the bucket | And the length estimate, and the role changes |
+| --- | --- | --- | --- | --- |
+| 700527 | 49% | Passes | 100% | 100% |
+| 700944 | 79% | 79% | 100% | 98% |
+| 702193 | 48% | 48% | 99% | 99% |
+| 703065 | 71% | 65% | 88% | 88% |
+| 704694 | 72% | Passes | 100% | 95% |
+| 709859 | 66% | Passes | 94% | 96% |
+| 305533 | 19% | 100% | 100% | 100% |
+| 306933 | 79% | 80%, a miss | 67%, with a controller change that was dropped | 100% |
+
+The bucket has a cost where deadlines are short. With 30 s deadlines, the admitted requests that failed rose from
+0 to 16 in 700944, and from 41 to 51 in 703065.
+
+## Requests that engines fail under
+
+Migration carried a request that crashed an engine to each engine in turn. A plain limit of two engine failures would
+also fail its neighbors, which move with it. So a failure in the first 16 tokens of an attempt scores 2, a later one 1,
+and a request ends at 4. The harmful request ends after two engines, when a stream that was already running has 3.
