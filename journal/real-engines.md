@@ -71,3 +71,20 @@ blocks, and a preemption waits for them.
 
 The router alone reached 2/s on the small corpus. kvfleet's median error in the predicted time to the
 first token was 23% to 38%, mostly too low.
+
+## Follow-ups on another engine
+
+`follow_up.py` on 7476d23 (release build without LTO), 32 idle cores of an AMD EPYC, 272 s. The systems
+alternate for three rounds. Times are medians and ranges in ms; the follow-up is the first for each prompt.
+
+| Tokens | System | Cold | Follow-up | The connector's load |
+| --- | --- | --- | --- | --- |
+| 4,000 | Pool connector | 2,930 (2,796-3,126) | 123 (117-137) | 13 (11-17) |
+| 4,000 | `MooncakeStoreConnector` | 2,905 (2,735-3,649) | 223 (214-226) | 98 (87-113) |
+| 4,000 | Whole path | 2,684 (2,677-2,739) | 154 (149-158) | |
+| 8,000 | Pool connector | 8,301 (8,091-9,118) | 185 (174-188) | 24 (21-26) |
+| 8,000 | `MooncakeStoreConnector` | 8,398 (8,322-8,697) | 386 (354-386) | 228 (202-241) |
+| 8,000 | Whole path | 8,107 (7,972-8,635) | 209 (201-218) | |
+
+On 5 cores of a busy machine, one round at 4,000 tokens gave loads of 32 and 80 ms. There the follow-ups
+overlapped: 282-365 ms against Mooncake's 309-319 ms.
