@@ -205,10 +205,7 @@ def summarize_reports(args: argparse.Namespace) -> None:
             )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+def add_common_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("action", choices=["run", "summarize"])
     parser.add_argument("directory", type=Path, help="directory of the reports")
     parser.add_argument(
@@ -220,16 +217,7 @@ def main() -> None:
         default=40,
         help="prefill workers, with 1.5 decode workers each",
     )
-    parser.add_argument(
-        "--real", action="store_true", help="run real processes, one run at a time"
-    )
-    parser.add_argument(
-        "--seconds", type=int, default=60, help="scored time of each steady run"
-    )
     parser.add_argument("--seed", type=int, default=1000)
-    parser.add_argument(
-        "--trace", type=Path, help="a Mooncake JSONL trace to replay as well"
-    )
     parser.add_argument(
         "--filter",
         default="",
@@ -244,6 +232,22 @@ def main() -> None:
         default="0/1",
         metavar="INDEX/COUNT",
         help="this machine's share of the runs",
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add_common_arguments(parser)
+    parser.add_argument(
+        "--real", action="store_true", help="run real processes, one run at a time"
+    )
+    parser.add_argument(
+        "--seconds", type=int, default=60, help="scored time of each steady run"
+    )
+    parser.add_argument(
+        "--trace", type=Path, help="a Mooncake JSONL trace to replay as well"
     )
     args = parser.parse_args()
     (run_scenarios if args.action == "run" else summarize_reports)(args)

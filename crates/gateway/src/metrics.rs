@@ -30,7 +30,9 @@ pub(crate) struct Metrics {
     pub admission_seconds: Histogram,
     pub refusal_seconds: Histogram,
     pub first_token_seconds: Histogram,
-    pub prompt_tokens: Counter,
+    prompt_tokens: Counter,
+    prompt_kv_bytes: Counter,
+    bytes_per_token: u64,
     pub cached_tokens: Counter,
     pub output_tokens: Counter,
     pub estimated_requests: Counter,
@@ -38,7 +40,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(registry: &mut Registry, status: Arc<GatewayStatus>) -> Self {
+    pub fn new(registry: &mut Registry, status: Arc<GatewayStatus>, bytes_per_token: u32) -> Self {
         let registry = registry.sub_registry_with_prefix("kvfleet_gateway");
         registry.register_collector(Box::new(StatusCollector(status)));
         let mut add_histogram = |name, help, buckets: &[f64]| {
@@ -72,6 +74,12 @@ impl Metrics {
                 "prompt_tokens",
                 "Prompt tokens of completed requests",
             ),
+            prompt_kv_bytes: add_metric(
+                registry,
+                "prompt_kv_bytes",
+                "KV bytes of the prompts of completed requests",
+            ),
+            bytes_per_token: bytes_per_token.into(),
             cached_tokens: add_metric(
                 registry,
                 "cached_tokens",
@@ -89,6 +97,11 @@ impl Metrics {
             ),
             tenants: TenantMetrics::new(registry),
         }
+    }
+
+    pub fn record_prompt(&self, token_count: u32) {
+        self.prompt_tokens.inc_by(token_count.into());
+        (self.prompt_kv_bytes).inc_by(u64::from(token_count) * self.bytes_per_token);
     }
 
     pub fn record_outcome(&self, outcome: &'static str, reason: &'static str) {

@@ -61,7 +61,11 @@ pub async fn run_gateway(
     let mut registry = Registry::default();
     endpoint.register_metrics(&mut registry);
     let status = GatewayStatus::new(shutdown.clone());
-    let metrics = Arc::new(Metrics::new(&mut registry, status.clone()));
+    let metrics = Arc::new(Metrics::new(
+        &mut registry,
+        status.clone(),
+        config.model.bytes_per_token,
+    ));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
     let reporter = Reporter::new(status.clone(), log.clone());
     let (driver, submitter) = Driver::new(

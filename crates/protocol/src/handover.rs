@@ -72,7 +72,8 @@ pub struct HandoverReply {
 pub enum HandoverResult {
     Stored,
     /// The blocks are deleted, or older than all that a full receiver holds.
-    Unwanted,
+    #[serde(rename = "Unwanted")]
+    Obsolete,
     /// Another receiver may take them.
     #[serde(other)]
     Declined,

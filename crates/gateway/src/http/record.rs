@@ -88,9 +88,7 @@ impl RequestRecord {
             completion.cached_tokens,
             usage.completion_tokens,
         ]);
-        self.metrics
-            .prompt_tokens
-            .inc_by(usage.prompt_tokens.into());
+        self.metrics.record_prompt(usage.prompt_tokens);
         self.metrics
             .cached_tokens
             .inc_by(completion.cached_tokens.into());

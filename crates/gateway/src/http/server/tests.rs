@@ -38,7 +38,7 @@ async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
     };
     let endpoint = Endpoint::bind(&config, &options, Role::Gateway).await;
     let status = GatewayStatus::new(Default::default());
-    let metrics = Arc::new(Metrics::new(&mut Registry::default(), status.clone()));
+    let metrics = Arc::new(Metrics::new(&mut Registry::default(), status.clone(), 1));
     let log = Arc::new(RequestLog::new(config.scheduler.decision_history));
     let reporter = Reporter::new(status.clone(), log.clone());
     let tokenizer = Arc::new(Tokenizer::load(&config).unwrap());

@@ -71,7 +71,7 @@ pub struct DecodeLoad {
     /// The forecast's step time, which is that of a full batch.
     forecast_step_seconds: f64,
     /// Whether a sequence outlasts the forecast's horizon, as of the forecast.
-    pub has_lasting_sequence: bool,
+    pub has_long_running_sequence: bool,
 }
 
 impl Sequence {
@@ -118,7 +118,7 @@ impl DecodeLoad {
             forecast: MemoryForecast::new(0.0),
             forecast_time: now,
             forecast_step_seconds: 0.0,
-            has_lasting_sequence: false,
+            has_long_running_sequence: false,
         };
         load.forecast_step_seconds = load.predict_full_step_seconds();
         load
@@ -417,7 +417,7 @@ impl DecodeLoad {
             forecast.add_sequence(&shape, lengths);
         }
         self.forecast = forecast;
-        self.has_lasting_sequence =
+        self.has_long_running_sequence =
             (self.sequences.values()).any(|sequence| sequence.exceeds_horizon(self.reported_steps));
     }
 

@@ -25,14 +25,14 @@ const OVERLOAD_FREE_MEMORY_SHARE: f64 = 0.02;
 const DEMAND_WINDOW_REQUESTS: f64 = 80.0;
 /// Shedding spares the demand that ranks within this share of the capacity, at any backlog.
 const MIN_ADMITTED_RANK: f64 = 0.85;
-/// Bounds the number of classes into which cost and worth sort one tenant's requests.
+/// Bounds the number of classes into which cost and value sort one tenant's requests.
 const MAX_COST_CLASS: i8 = 12;
-/// What serving a request is worth besides its cached tokens, as a share of the mean prompt length.
-const REQUEST_WORTH: f64 = 0.5;
+/// The value of serving a request besides its cached tokens, as a share of the mean prompt length.
+const BASE_REQUEST_VALUE: f64 = 0.5;
 /// A length of prompt or answer goes first while its admitted share is below this share of the overall one.
 const MIN_LENGTH_SHARE: f64 = 0.65;
-/// The most admissions that a length can be owed, or can have had in advance.
-const MAX_OWED_ADMISSIONS: f64 = 4.0;
+/// The largest deficit, or surplus, of admissions that a length can have.
+const MAX_ADMISSION_DEFICIT: f64 = 4.0;
 
 /// The backlog that a resource would have if every request were admitted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -88,7 +88,7 @@ pub struct Admission {
     /// 1 for each admitted request and 0 for each refused one.
     outcomes: RecentSamples,
     /// By each of `get_length_classes`.
-    owed_admissions: [[f64; u32::BITS as usize]; 2],
+    admission_deficits: [[f64; u32::BITS as usize]; 2],
 }
 
 fn get_role(resource: Resource) -> Role {
@@ -114,7 +114,7 @@ impl Admission {
             stalled_budget: StalledBudget::new(first_token_target),
             prompt_lengths: RecentSamples::default(),
             outcomes: RecentSamples::default(),
-            owed_admissions: Default::default(),
+            admission_deficits: Default::default(),
         }
     }
 
@@ -144,12 +144,12 @@ impl Admission {
     ) -> Result<(), RefusalReason> {
         let (now, request) = (context.now, context.request);
         let [prompt_class, output_class] = get_length_classes(context, demand);
-        let owed_admissions =
-            self.owed_admissions[0][prompt_class].max(self.owed_admissions[1][output_class]);
+        let deficit =
+            self.admission_deficits[0][prompt_class].max(self.admission_deficits[1][output_class]);
         let class = Class {
             priority: request.priority,
             // A rare length has no admissions in advance, and so goes first.
-            has_share: owed_admissions <= -0.5,
+            has_share: deficit <= -0.5,
             cost_class: self.classify_cost(context, demand),
         };
         self.record_request(context, class, demand.cost);
@@ -199,11 +199,11 @@ impl Admission {
         }
         self.outcomes.add_sample(is_admitted.into());
         let due_share = self.outcomes.get_mean().unwrap_or(1.0) * MIN_LENGTH_SHARE;
-        for (owed, class) in
-            (self.owed_admissions.iter_mut()).zip(get_length_classes(context, demand))
+        for (deficits, class) in
+            (self.admission_deficits.iter_mut()).zip(get_length_classes(context, demand))
         {
-            owed[class] = (owed[class] + due_share - f64::from(is_admitted))
-                .clamp(-MAX_OWED_ADMISSIONS, MAX_OWED_ADMISSIONS);
+            deficits[class] = (deficits[class] + due_share - f64::from(is_admitted))
+                .clamp(-MAX_ADMISSION_DEFICIT, MAX_ADMISSION_DEFICIT);
         }
     }
 
@@ -230,8 +230,8 @@ impl Admission {
         }
     }
 
-    /// Ranks a request by its use of the scarce resources over its worth. While prefill is scarce,
-    /// cached tokens are worth most: refusing their session wastes the compute that it has had. The
+    /// Ranks a request by its use of the scarce resources over its value. While prefill is scarce,
+    /// cached tokens have the most value: refusing their session wastes the compute that it has had. The
     /// use counts by its square root, since this turn's size says little of the later turns'.
     fn classify_cost(&self, context: &PlanContext, demand: &RequestDemand) -> i8 {
         let (mut weighted_cost, mut weighted_mean) = (0.0, 0.0);
@@ -245,8 +245,8 @@ impl Admission {
         });
         let prefill_scarcity = prices[Resource::PrefillTime as usize] / price_utilization(1.0);
         let mean_tokens = self.prompt_lengths.get_mean().unwrap_or(f64::INFINITY);
-        let worth = REQUEST_WORTH + prefill_scarcity * demand.cached_tokens / mean_tokens;
-        let squared_ratio = weighted_cost / weighted_mean / (worth * worth);
+        let value = BASE_REQUEST_VALUE + prefill_scarcity * demand.cached_tokens / mean_tokens;
+        let squared_ratio = weighted_cost / weighted_mean / (value * value);
         (squared_ratio.log2().floor() as i8).clamp(-MAX_COST_CLASS, MAX_COST_CLASS)
     }
 

@@ -1,11 +1,38 @@
 //! The workers that a decision considers, with what they hold of the prompt.
 
-use kvfleet_protocol::{Role, Tier};
+use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role, Tier};
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::planner::context::{CANDIDATES_PER_KIND, LocalBlocks, PlanContext};
 
+/// How much a decision considers. It widens its search only while its best plan is slow, because
+/// its time goes mostly to loading each candidate's state from memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    Narrow,
+    Wide,
+}
+
+impl Search {
+    /// Returns how many of the best workers by one criterion are candidates.
+    pub fn get_ranked_count(self) -> usize {
+        match self {
+            Self::Narrow => 2,
+            Self::Wide => MAX_PREFILL_SEGMENTS,
+        }
+    }
+
+    /// Returns how many random workers of each role are candidates.
+    pub fn get_sampled_count(self) -> usize {
+        match self {
+            Self::Narrow => 1,
+            Self::Wide => CANDIDATES_PER_KIND,
+        }
+    }
+}
+
+#[derive(Clone)]
 pub struct Candidate {
     pub worker: WorkerIndex,
     pub local: LocalBlocks,
@@ -25,7 +52,7 @@ impl Candidate {
     }
 }
 
-pub type CandidateList = SmallVec<[Candidate; 16]>;
+pub type CandidateList = SmallVec<[Candidate; 8]>;
 
 /// Appends those of `workers` that `list` does not have yet.
 pub fn extend_candidates(
@@ -74,5 +101,4 @@ pub fn find_holders(context: &PlanContext, role: Role) -> impl Iterator<Item = W
     });
     (holders.into_iter().map(|holder| holder.0))
         .filter(move |&worker| context.is_candidate(worker, role))
-        .take(CANDIDATES_PER_KIND)
 }

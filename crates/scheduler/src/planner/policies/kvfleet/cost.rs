@@ -17,6 +17,8 @@ const MIN_IDLE_SHARE: f64 = 0.02;
 /// A pool's mean link utilization counts this many times as much as a link's own. A plan can avoid
 /// one busy link, but every handoff suffers from a busy pool.
 const LINK_SCARCITY_WEIGHT: f64 = 2.0;
+/// An SSD's price as a share of a link's. Reads have other sources more often than handoffs do.
+const SSD_PRICE_SHARE: f64 = 0.4;
 const MAX_SAMPLED_UTILIZATION: f64 = 2.0;
 /// Queueing is forecast for at most this utilization, since plans avoid longer queues.
 const MAX_QUEUEING_UTILIZATION: f64 = 0.6;
@@ -42,6 +44,15 @@ impl Device {
             Self::Ingress => &view.ingress,
             Self::Egress => &view.egress,
             Self::Ssd => &view.ssd,
+        }
+    }
+
+    /// Returns the price of a second of one device, for its own `utilization`.
+    fn price_second(self, utilization: f64) -> f64 {
+        match self {
+            // One long read exceeds a utilization of 1, and its wait is already priced as latency.
+            Self::Ssd => SSD_PRICE_SHARE * price_utilization(utilization.min(1.0)),
+            _ => price_utilization(utilization),
         }
     }
 
@@ -129,7 +140,7 @@ impl PlanHistory {
                     .map(|samples| samples.get_mean().unwrap_or(0.0));
                 BlockPrice {
                     cost: seconds
-                        * (price_utilization(utilization) + device.price_scarcity(utilization)),
+                        * (device.price_second(utilization) + device.price_scarcity(utilization)),
                     seconds: seconds / (1.0 - utilization.min(MAX_QUEUEING_UTILIZATION)),
                 }
             });
@@ -211,7 +222,13 @@ impl Prices {
         let utilization = calendar.predict_utilization(self.now, blocks.start.midpoint(blocks.end));
         let scarcity = self.scarcities[usize::from(view.role != Role::Prefill)][device as usize];
         calendar.convert_to_seconds(blocks.len() as u32)
-            * (price_utilization(utilization) + scarcity)
+            * (device.price_second(utilization) + scarcity)
+    }
+
+    /// Returns the cost of sending `block_count` blocks between two idle prefill workers like `view`.
+    pub fn price_idle_forwarding(&self, view: &WorkerView, block_count: u32) -> f64 {
+        let [ingress, egress, _] = self.scarcities[0];
+        view.egress.convert_to_seconds(block_count) * (2.0 * IDLE_PRICE + ingress + egress)
     }
 
     /// Returns the cost of the latency if the decode worker has the blocks at `time`.

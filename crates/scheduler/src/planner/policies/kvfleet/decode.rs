@@ -3,11 +3,11 @@
 use kvfleet_protocol::{Role, TenantId};
 use smallvec::SmallVec;
 
-use super::candidate::{CandidateList, extend_candidates, find_holders};
+use super::candidate::{CandidateList, Search, extend_candidates, find_holders};
 use super::cost::{Device, Prices, price_pins, price_utilization};
 use super::prefill::Segment;
 use crate::WorkerIndex;
-use crate::planner::context::{CANDIDATES_PER_KIND, PlanContext};
+use crate::planner::context::PlanContext;
 use crate::planner::load::{BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS};
 
 /// A sequence's memory is checked, and its deadline, up to the length that it exceeds with this
@@ -65,6 +65,13 @@ pub struct DecodeChoice {
     cost: f64,
 }
 
+impl DecodeChoice {
+    /// Returns whether it preempts a tenant or risks the request's deadline.
+    pub fn is_last_resort(&self) -> bool {
+        self.is_too_slow || self.dominant_tenant.is_some()
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct DecodePlacer {
     longest_prompt_tokens: f64,
@@ -74,21 +81,27 @@ pub struct DecodePlacer {
 impl DecodePlacer {
     /// Returns the workers that hold the most of the prompt, have the most room, or were drawn at
     /// random, and in a nearly full pool those that the prompt fits most tightly.
-    pub fn find_candidates(&mut self, context: &PlanContext) -> CandidateList {
+    pub fn find_candidates(&mut self, context: &PlanContext, search: Search) -> CandidateList {
         let (fleet, prompt_tokens) = (context.fleet, f64::from(context.request.prompt_tokens));
         self.longest_prompt_tokens =
             (self.longest_prompt_tokens * LONGEST_PROMPT_RETENTION).max(prompt_tokens);
-        let mut workers = SmallVec::<[_; 16]>::from_iter(find_holders(context, Role::Decode));
+        let ranked_count = search.get_ranked_count();
+        let mut workers =
+            SmallVec::<[_; 16]>::from_iter(find_holders(context, Role::Decode).take(ranked_count));
         let mut least_loaded = context.iter_least_loaded(Role::Decode).peekable();
         self.is_packing = least_loaded.peek().is_some_and(|&worker| {
             fleet[worker].available_tokens < self.longest_prompt_tokens * PACKING_PROMPT_COUNT
         });
-        workers.extend(least_loaded.take(CANDIDATES_PER_KIND));
-        workers.extend(context.iter_sampled(Role::Decode));
+        workers.extend(least_loaded.take(ranked_count));
+        workers.extend(
+            context
+                .iter_sampled(Role::Decode)
+                .take(search.get_sampled_count()),
+        );
         if self.is_packing {
             let fits = fleet.iter_decode_fits(prompt_tokens);
             let fits = fits.filter(|&worker| context.is_candidate(worker, Role::Decode));
-            workers.extend(fits.take(CANDIDATES_PER_KIND));
+            workers.extend(fits.take(ranked_count));
         }
         workers.retain(|worker| fleet[*worker].decode.memory_tokens > prompt_tokens);
         let mut candidates = CandidateList::new();
@@ -208,7 +221,7 @@ impl DecodePlacer {
 /// than the request's tenant would with the request. Refusals do not free such memory for hours.
 fn find_dominant_tenant(context: &PlanContext, worker: WorkerIndex) -> Option<TenantId> {
     let (request, decode) = (context.request, &context.fleet[worker].decode);
-    if !decode.has_lasting_sequence || !decode.engine.can_preempt {
+    if !decode.has_long_running_sequence || !decode.engine.can_preempt {
         return None;
     }
     let sums = decode.sum_tokens_by_tenant();
@@ -216,7 +229,7 @@ fn find_dominant_tenant(context: &PlanContext, worker: WorkerIndex) -> Option<Te
     if request.is_resumed() && sums.keys().all(|&tenant| tenant == request.tenant) {
         return None;
     }
-    let (&tenant, &(_, lasting_tokens)) =
+    let (&tenant, &(_, long_running_tokens)) =
         (sums.iter()).max_by(|first, second| first.1.1.total_cmp(&second.1.1))?;
     let own_tokens = match tenant == request.tenant {
         true => decode.get_capacity_tokens() / 2.0,
@@ -224,5 +237,5 @@ fn find_dominant_tenant(context: &PlanContext, worker: WorkerIndex) -> Option<Te
             sums.get(&request.tenant).map_or(0.0, |sum| sum.0) + f64::from(request.prompt_tokens)
         }
     };
-    (lasting_tokens > own_tokens).then_some(tenant)
+    (long_running_tokens > own_tokens).then_some(tenant)
 }

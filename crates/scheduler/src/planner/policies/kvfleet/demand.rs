@@ -41,7 +41,7 @@ pub struct Class {
     pub priority: i64,
     /// Prompts and answers of these lengths have had their share of the recent admissions.
     pub has_share: bool,
-    /// Grows with the logarithm of its use of scarce resources over its worth.
+    /// Grows with the logarithm of its use of scarce resources over its value.
     pub cost_class: i8,
 }
 

@@ -23,7 +23,7 @@ use crate::prices::PriceForecast;
 use admission::{Admission, RequestDemand};
 use assignments::{create_assignment, create_prefill_assignments};
 use budget::{Budget, compute_due_time};
-use candidate::CandidateList;
+use candidate::{CandidateList, Search};
 use cost::{PlanHistory, Prices};
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
@@ -46,6 +46,15 @@ struct Options {
     routes: Routes,
     budget: Budget,
     prices: Prices,
+    search: Search,
+}
+
+/// The workers and sources of a plan that has not been checked yet.
+struct Draft {
+    pipeline: Pipeline,
+    routes: Routes,
+    decode: DecodeChoice,
+    decode_routes: Routes,
 }
 
 impl Options {
@@ -69,6 +78,10 @@ impl Options {
             decode_link_time: link_times.fold(f64::INFINITY, f64::min),
             relayed_blocks: relayed.sum(),
         }
+    }
+
+    fn place_unsplit(&self, context: &PlanContext) -> Pipeline {
+        (self.create_placer(context, &self.routes)).place_unsplit(&self.prefill)
     }
 
     /// Returns what the request would use, in seconds of workers of the mean speed.
@@ -109,9 +122,13 @@ impl KvfleetPolicy {
         }
     }
 
-    fn find_options(&mut self, context: &PlanContext) -> Result<Options, RefusalReason> {
-        let prefill = Candidates::find(context).ok_or(RefusalReason::PrefillOverload)?;
-        let decode = self.decode_placer.find_candidates(context);
+    fn find_options(
+        &mut self,
+        context: &PlanContext,
+        search: Search,
+    ) -> Result<Options, RefusalReason> {
+        let prefill = Candidates::find(context, search).ok_or(RefusalReason::PrefillOverload)?;
+        let decode = self.decode_placer.find_candidates(context, search);
         let decode_worker = decode.first().ok_or(RefusalReason::DecodeOverload)?.worker;
         let cached_blocks = self.router.divide_chain(context);
         let workers = [prefill.earliest, decode_worker];
@@ -130,6 +147,7 @@ impl KvfleetPolicy {
             .router
             .route_prefill_blocks(context, &prices, prefill.holder);
         Ok(Options {
+            search,
             prices,
             work: DecodeWork::new(context),
             prefill,
@@ -232,20 +250,50 @@ impl KvfleetPolicy {
         }
     }
 
+    /// Returns the cheapest plan, after a wider search if that of `options` is slow. `options` are then
+    /// those of the last search.
+    fn search_plans(
+        &mut self,
+        context: &PlanContext,
+        options: &mut Options,
+        unsplit: Pipeline,
+    ) -> Result<Draft, RefusalReason> {
+        let (pipeline, routes) = self.place_prefill(context, options, unsplit);
+        let (decode, decode_routes) = self.place_decode(context, options, &pipeline, &routes);
+        let slow_time = context.now.midpoint(options.prices.latest_time);
+        if options.search == Search::Wide
+            || decode.safe_start_time <= slow_time && !decode.is_last_resort()
+        {
+            return Ok(Draft {
+                pipeline,
+                routes,
+                decode,
+                decode_routes,
+            });
+        }
+        *options = self.find_options(context, Search::Wide)?;
+        let unsplit = options.place_unsplit(context);
+        self.search_plans(context, options, unsplit)
+    }
+
     fn place_request(
         &mut self,
         context: &PlanContext,
-        options: &Options,
+        options: &mut Options,
         unsplit: Pipeline,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
-        let (pipeline, routes) = self.place_prefill(context, options, unsplit);
+        let Draft {
+            pipeline,
+            routes,
+            decode,
+            decode_routes,
+        } = self.search_plans(context, options, unsplit)?;
         explanation.cached_blocks = count_routed_blocks(&routes);
         explanation.ssd_blocks =
             count_routed_blocks(routes.iter().filter(|route| route.is_from_ssd));
         explanation.in_flight_blocks =
             count_routed_blocks(routes.iter().filter(|route| route.is_in_flight));
-        let (decode, decode_routes) = self.place_decode(context, options, &pipeline, &routes);
         let first_token_time = decode.start_time + decode.first_step_seconds;
         let predicted_seconds = first_token_time - context.now;
         explanation.predicted_first_token_seconds = predicted_seconds as f32;
@@ -284,28 +332,31 @@ impl Policy for KvfleetPolicy {
         rng: &mut PlannerRng,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
-        let (request, options) = (context.request, self.find_options(context)?);
+        let search = match context.is_stalled() {
+            true => Search::Wide,
+            false => Search::Narrow,
+        };
+        let (request, mut options) = (context.request, self.find_options(context, search)?);
         explanation.cached_blocks = count_routed_blocks(&options.routes);
         explanation.first_token_budget_seconds = options.budget.target_seconds as f32;
-        let unsplit =
-            (options.create_placer(context, &options.routes)).place_unsplit(&options.prefill);
+        let unsplit = options.place_unsplit(context);
         let demand = options.measure_demand(context, unsplit.get_last_segment());
         if context.is_stalled() {
             self.admission.check_stalled_request(context, &demand)?;
-            let plan = self.place_request(context, &options, unsplit, explanation)?;
+            let plan = self.place_request(context, &mut options, unsplit, explanation)?;
             (self.admission).record_stalled_request(context, &demand);
             return Ok(plan);
         }
         // A request that a worker rejected has been counted, and has passed before.
         if !request.busy_workers.is_empty() || request.is_credited && request.attempt.number > 1 {
-            return self.place_request(context, &options, unsplit, explanation);
+            return self.place_request(context, &mut options, unsplit, explanation);
         }
         let result = match self
             .admission
             .check_new_request(context, &demand, rng, explanation)
         {
             Err(reason) if !request.is_credited => Err(reason),
-            _ => self.place_request(context, &options, unsplit, explanation),
+            _ => self.place_request(context, &mut options, unsplit, explanation),
         };
         self.admission
             .record_outcome(context, &demand, result.is_ok());

@@ -4,9 +4,9 @@ use kvfleet_model::SPLIT_OVERHEAD;
 use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role, Tier};
 use smallvec::SmallVec;
 
-use super::candidate::{Candidate, CandidateList, extend_candidates, find_holders};
+use super::candidate::{Candidate, CandidateList, Search, extend_candidates, find_holders};
 use super::cost::{Device, Prices, price_pins};
-use super::routes::{Route, count_routed_blocks};
+use super::routes::{Route, count_leading_blocks, count_routed_blocks};
 use super::split::divide_blocks;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
@@ -30,30 +30,38 @@ pub struct Candidates {
     pub earliest: WorkerIndex,
 }
 
+/// Returns the prefill workers that are free first. Stragglers are left out, because they are idle
+/// more often and would fill any list.
+fn iter_earliest_workers(context: &PlanContext) -> impl Iterator<Item = WorkerIndex> {
+    let fleet = context.fleet;
+    let mean_speed = fleet.totals.prefill_tokens_per_second / fleet.count_workers(Role::Prefill);
+    let scanned = context
+        .iter_least_loaded(Role::Prefill)
+        .take(MAX_SCANNED_WORKERS);
+    scanned.filter(move |&worker| {
+        let seconds = fleet[worker].prefill.speed.get_seconds_per_token(0.0);
+        seconds * mean_speed * STRAGGLER_SPEED_SHARE <= 1.0
+    })
+}
+
 impl Candidates {
-    pub fn find(context: &PlanContext) -> Option<Self> {
-        let fleet = context.fleet;
-        let mean_speed =
-            fleet.totals.prefill_tokens_per_second / fleet.count_workers(Role::Prefill);
-        let is_straggler = |&worker: &WorkerIndex| {
-            let seconds = fleet[worker].prefill.speed.get_seconds_per_token(0.0);
-            seconds * mean_speed * STRAGGLER_SPEED_SHARE > 1.0
-        };
+    pub fn find(context: &PlanContext, search: Search) -> Option<Self> {
         let first = context.iter_least_loaded(Role::Prefill).next()?;
-        // Stragglers are idle more often, and would fill the list.
-        let scanned = context
-            .iter_least_loaded(Role::Prefill)
-            .take(MAX_SCANNED_WORKERS);
-        let fast = scanned.filter(|worker| !is_straggler(worker));
-        let fast = SmallVec::<[_; 16]>::from_iter(fast.take(MAX_PREFILL_SEGMENTS));
+        let mut earliest_workers =
+            (iter_earliest_workers(context).take(search.get_ranked_count())).peekable();
+        let earliest = earliest_workers.peek().copied().unwrap_or(first);
         let mut list = CandidateList::new();
-        extend_candidates(&mut list, context, find_holders(context, Role::Prefill));
-        let (holder, earliest) = (
-            list.first().map(|candidate| candidate.worker),
-            fast.first().copied().unwrap_or(first),
+        let holders = find_holders(context, Role::Prefill).take(search.get_ranked_count());
+        extend_candidates(&mut list, context, holders);
+        let holder = list.first().map(|candidate| candidate.worker);
+        let sampled = context
+            .iter_sampled(Role::Prefill)
+            .take(search.get_sampled_count());
+        extend_candidates(
+            &mut list,
+            context,
+            earliest_workers.chain(sampled).chain([first]),
         );
-        let others = context.iter_sampled(Role::Prefill).chain([first]);
-        extend_candidates(&mut list, context, fast.into_iter().chain(others));
         Some(Self {
             list,
             holder,
@@ -137,7 +145,8 @@ pub struct Pipeline {
     pub segments: SmallVec<[Segment; MAX_PREFILL_SEGMENTS]>,
     /// The cost of the resources that the segments use.
     resource_cost: f64,
-    /// The same, with the handoff and the latency.
+    latency_cost: f64,
+    /// Those two, with the handoff.
     pub cost: f64,
 }
 
@@ -173,15 +182,32 @@ impl PrefillPlacer<'_> {
         let (context, single) = (self.context, *unsplit.get_last_segment());
         let compute_seconds =
             context.predict_compute_seconds(single.worker, count_routed_blocks(self.routes));
-        // No split ends before its first segment has the cached blocks and has started.
-        let earliest_time = single.receive_time.max(context.get_start_time());
-        let least_cost = self.price_latency(earliest_time + context.delays.hop_seconds)
-            + compute_seconds * SPLIT_OVERHEAD * self.prices.compute;
-        if single.computed_blocks < 2 || least_cost >= unsplit.cost {
+        // No split ends before its first segment has the cached blocks and has computed its part.
+        let start_time = context.get_start_time() + compute_seconds / MAX_PREFILL_SEGMENTS as f64;
+        let earliest_time = single.receive_time.max(start_time) + 2.0 * context.delays.hop_seconds;
+        let max_gain = unsplit.latency_cost - self.price_latency(earliest_time);
+        // A second segment fetches at least the leading cached blocks and a part of the new ones.
+        let forwarded_blocks = count_leading_blocks(self.routes) + single.computed_blocks / 4;
+        let holder_blocks = candidates
+            .list
+            .get(1)
+            .map_or(0, |second| single.block_count - second.missing_blocks);
+        let least_cost = compute_seconds * (SPLIT_OVERHEAD - 1.0) * self.prices.compute
+            + self.prices.price_idle_forwarding(
+                &context.fleet[single.worker],
+                forwarded_blocks.saturating_sub(holder_blocks),
+            );
+        if single.computed_blocks < 2 || least_cost >= max_gain + single.position.delay_cost {
             return unsplit;
         }
-        let share = 1.0 / candidates.list.len().min(MAX_PREFILL_SEGMENTS) as f64;
-        let ranked = candidates.list.iter().map(|candidate| {
+        let mut list = candidates.list.clone();
+        extend_candidates(
+            &mut list,
+            context,
+            iter_earliest_workers(context).take(MAX_PREFILL_SEGMENTS),
+        );
+        let share = 1.0 / list.len().min(MAX_PREFILL_SEGMENTS) as f64;
+        let ranked = list.iter().map(|candidate| {
             let view = &context.fleet[candidate.worker];
             let seconds = share
                 * context.predict_compute_seconds(
@@ -246,11 +272,13 @@ impl PrefillPlacer<'_> {
             &context.fleet[last.worker],
             last.new_blocks + self.relayed_blocks,
         );
+        pipeline.latency_cost =
+            self.price_latency(last.predict_handoff(context, &view.egress, sent_blocks));
         pipeline.cost = pipeline.resource_cost
             + self
                 .prices
                 .price_transfer(view, Device::Egress, sent_blocks)
-            + self.price_latency(last.predict_handoff(context, &view.egress, sent_blocks));
+            + pipeline.latency_cost;
         pipeline
     }
 

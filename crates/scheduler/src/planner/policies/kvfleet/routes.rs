@@ -55,6 +55,16 @@ pub fn count_routed_blocks<'a>(routes: impl IntoIterator<Item = &'a Route>) -> u
         .sum()
 }
 
+/// Returns the number of blocks that `routes` cover from block 0 without a gap.
+pub fn count_leading_blocks(routes: &[Route]) -> u32 {
+    routes
+        .iter()
+        .fold(0, |end, route| match route.blocks.start == end {
+            true => route.blocks.end,
+            false => end,
+        })
+}
+
 /// Returns subsets of the placer's routes, without the slowest ones, that may be cheaper because
 /// `worker`, alone or in a split, computes those blocks sooner.
 pub fn iter_recomputations(
