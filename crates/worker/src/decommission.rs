@@ -97,7 +97,7 @@ impl Decommission {
             return;
         };
         match reply.result {
-            HandoverResult::Stored | HandoverResult::Unwanted => {
+            HandoverResult::Stored | HandoverResult::Obsolete => {
                 self.close_offer(reply.offer_id, reply.result == HandoverResult::Stored);
             }
             HandoverResult::Declined => {

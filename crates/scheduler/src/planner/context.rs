@@ -9,9 +9,8 @@ use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup, SAMPLED_HOLDERS_PER_CLASS};
 use crate::workers::WorkerTable;
 
-/// A decision compares this many workers of each role that hold the most of the prompt, this many
-/// random ones, and this many of the decode workers with the most and with the least room.
-pub const CANDIDATES_PER_KIND: usize = 3;
+/// A decision can compare this many random workers of each role.
+pub const SAMPLED_WORKERS_PER_ROLE: usize = 3;
 
 /// The delays between a decision and its first token that are not work.
 #[derive(Clone, Copy, Debug)]

@@ -34,7 +34,7 @@ use crate::workers::{WorkerState, WorkerTable};
 pub use accuracy::PredictionErrors;
 use accuracy::{Accuracy, Prediction};
 use bookings::Bookings;
-use context::{CANDIDATES_PER_KIND, ChainSources, Delays, PlanContext};
+use context::{ChainSources, Delays, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 use control::DemandTotals;
 pub use control::Headroom;
 use load::Fleet;
@@ -348,10 +348,10 @@ impl Planner {
         self.bookings.get_count() as u64
     }
 
-    fn sample_workers(&mut self) -> SmallVec<[WorkerIndex; 2 * CANDIDATES_PER_KIND]> {
+    fn sample_workers(&mut self) -> SmallVec<[WorkerIndex; 2 * SAMPLED_WORKERS_PER_ROLE]> {
         let mut workers = SmallVec::new();
         for role in [Role::Prefill, Role::Decode] {
-            for _ in 0..CANDIDATES_PER_KIND {
+            for _ in 0..SAMPLED_WORKERS_PER_ROLE {
                 if let Some(worker) = self.fleet.get_ranking(role).sample_worker(&mut self.rng) {
                     self.fleet[worker].prefetch_fields(role);
                     workers.push(worker);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kvfleet_protocol::{BlockKey, Timestamp};
 
 use crate::index::ChainLookup;
+use crate::planner::RecentSamples;
 use crate::table::ShardedTable;
 
 /// Time constants of the two averages, in seconds. Their difference is the trend.
@@ -31,7 +32,7 @@ pub(super) struct Demand {
     pub block_count: u32,
     /// About the number of requests in the last `SLOW_TIME_CONSTANT` seconds.
     pub recent_request_count: f64,
-    /// The time that one link takes to send the prefix. Zero if links are unlimited.
+    /// The time that one link takes to send the prefix. Zero while no link rate is known.
     pub transfer_time: Duration,
     /// The links that the forecast request rate would fill, at one transfer for each request.
     pub forecast_link_count: f64,
@@ -44,7 +45,7 @@ pub(super) struct DemandTracker {
     /// By the hash of the prefix's last key. A collision only adds two prefixes' counts.
     counts: ShardedTable<Counts, 10>,
     block_bytes: u64,
-    transfer_seconds_per_block: f64,
+    link_rates: RecentSamples,
 }
 
 /// Returns the block count of the longest cached prefix, and its key in the table.
@@ -62,15 +63,14 @@ impl DemandTracker {
         Self {
             counts: ShardedTable::default(),
             block_bytes,
-            transfer_seconds_per_block: 0.0,
+            link_rates: RecentSamples::default(),
         }
     }
 
-    /// Forecasts assume the slowest link that any worker has reported.
-    pub fn set_link_rate(&mut self, bytes_per_second: Option<f64>) {
+    /// Forecasts assume the mean of the link rates that workers have recently reported.
+    pub fn record_link_rate(&mut self, bytes_per_second: Option<f64>) {
         if let Some(rate) = bytes_per_second.filter(|&rate| rate >= 1.0) {
-            let seconds = self.block_bytes as f64 / rate;
-            self.transfer_seconds_per_block = self.transfer_seconds_per_block.max(seconds);
+            self.link_rates.add_sample(rate);
         }
     }
 
@@ -99,7 +99,9 @@ impl DemandTracker {
         // The fast count includes this request, which says nothing about the rate.
         let fast_rate = (counts.fast - 1.0) / FAST_TIME_CONSTANT;
         let forecast_rate = slow_rate.max(2.0 * fast_rate - slow_rate);
-        let transfer_seconds = f64::from(block_count) * self.transfer_seconds_per_block;
+        let transfer_seconds = (self.link_rates.get_mean()).map_or(0.0, |rate| {
+            f64::from(block_count) * self.block_bytes as f64 / rate
+        });
         Demand {
             block_count,
             recent_request_count: counts.slow,

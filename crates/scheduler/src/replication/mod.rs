@@ -151,7 +151,7 @@ impl Pool {
 
     pub fn add_worker(&mut self, worker: WorkerIndex, profile: &WorkerProfile) {
         self.placement.add_worker(worker, profile);
-        self.demand.set_link_rate(profile.link_bytes_per_second);
+        self.demand.record_link_rate(profile.link_bytes_per_second);
     }
 
     /// Replaces the homes of a worker that was active and is now suspended.
@@ -174,6 +174,7 @@ impl Pool {
         report: &WorkerReport,
         state: &WorkerState,
     ) {
+        (self.demand).record_link_rate(report.load.rates.map(|rates| rates.egress as f64));
         self.placement
             .handle_report(now.as_secs_f64(), worker, report, state);
     }

@@ -45,7 +45,7 @@ impl Adoption {
         if run.first_key_index as usize + run.keys.len() > MAX_CHAIN_BLOCKS
             || store.get_deletion_log().is_covered(run.owner)
         {
-            return Some(HandoverResult::Unwanted);
+            return Some(HandoverResult::Obsolete);
         }
         if store.has_room(run.byte_count) {
             return None;
@@ -55,7 +55,7 @@ impl Adoption {
         }
         let mut load = WorkerLoad::default();
         store.fill_load(now, &mut load);
-        (self.last_use < now - load.oldest_home_age).then_some(HandoverResult::Unwanted)
+        (self.last_use < now - load.oldest_home_age).then_some(HandoverResult::Obsolete)
     }
 }
 

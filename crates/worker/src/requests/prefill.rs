@@ -227,7 +227,8 @@ impl PrefillRequests {
             };
             let limit = (!has_new_blocks).then_some(request.priority);
             let get_demand = |id| self.get_demand(now, &self.requests[id]);
-            priority = (self.order).find_harmless_priority(now, priority, limit, delay, get_demand);
+            priority =
+                (self.order).find_earliest_safe_priority(now, priority, limit, delay, get_demand);
         }
         self.requests[id].priority = priority;
         self.order.insert(priority, id);
@@ -378,7 +379,7 @@ impl PrefillRequests {
         }
     }
 
-    /// Ends expired and starved requests, and moves deferred ones forward where that is harmless.
+    /// Ends expired and starved requests, and moves deferred ones forward where that makes none late.
     pub fn run_tick<E: Engine>(&mut self, context: &mut Context<E>, gateways: &mut Gateways) {
         let now = context.now;
         let (mut ended, mut deferred) = (Vec::new(), Vec::new());

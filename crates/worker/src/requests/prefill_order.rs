@@ -78,7 +78,7 @@ impl PrefillOrder {
 
     /// Returns the earliest priority from `target` at which compute of length `delay` makes no
     /// request late. Requests after `limit` already wait for that compute.
-    pub fn find_harmless_priority(
+    pub fn find_earliest_safe_priority(
         &self,
         now: Timestamp,
         target: Priority,
@@ -87,15 +87,15 @@ impl PrefillOrder {
         get_demand: impl Fn(PrefillId) -> Demand,
     ) -> Priority {
         let end = limit.map_or(self.0.len(), |limit| self.find_index(limit));
-        let (mut harmless, mut finish_at) = (target, now);
+        let (mut earliest, mut finish_at) = (target, now);
         for &(priority, id) in &self.0[..end] {
             let demand = get_demand(id);
             finish_at += demand.duration;
             if priority > target && demand.is_made_late(finish_at, delay) {
-                harmless = priority;
-                harmless.due_at += Duration::from_nanos(1);
+                earliest = priority;
+                earliest.due_at += Duration::from_nanos(1);
             }
         }
-        limit.map_or(harmless, |limit| harmless.min(limit))
+        limit.map_or(earliest, |limit| earliest.min(limit))
     }
 }

@@ -4,7 +4,7 @@ use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role, Tier};
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
-use crate::planner::context::{CANDIDATES_PER_KIND, LocalBlocks, PlanContext};
+use crate::planner::context::{LocalBlocks, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 
 /// How much a decision considers. It widens its search only while its best plan is slow, because
 /// its time goes mostly to loading each candidate's state from memory.
@@ -27,7 +27,7 @@ impl Search {
     pub fn get_sampled_count(self) -> usize {
         match self {
             Self::Narrow => 1,
-            Self::Wide => CANDIDATES_PER_KIND,
+            Self::Wide => SAMPLED_WORKERS_PER_ROLE,
         }
     }
 }
