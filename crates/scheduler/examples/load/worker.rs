@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use kvfleet_model::{HardwareProfile, ModelConfig};
 use kvfleet_protocol::{
     AttemptId, AttemptUpdate, FetchSample, FetchStep, INITIAL_SNAPSHOT_BLOCKS, MAX_FRAME_BYTES,
-    Message, NodeId, OutputLimits, PingEcho, PoolOrder, QueuedPrefill, Role, Tier, WorkerCounters,
-    WorkerLoad, WorkerProfile, WorkerReport,
+    Message, NodeId, OutputLimits, PingEcho, PoolOrder, QueuedPrefill, RateEstimates, Role, Tier,
+    WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
 };
 use kvfleet_transport::Connection;
 use tokio::time::{Interval, MissedTickBehavior};
@@ -214,6 +214,13 @@ impl FakeWorker {
             held_for: now - at,
         });
         report.load.ssd_usable_bytes = self.profile.ssd_bytes;
+        let estimate_rate =
+            |rate: Option<f64>| (rate.unwrap() * rand::random_range(0.95..1.05)) as u64;
+        report.load.rates = Some(RateEstimates {
+            egress: estimate_rate(self.profile.link_bytes_per_second),
+            ingress: estimate_rate(self.profile.link_bytes_per_second),
+            ssd_read: estimate_rate(self.profile.ssd_read_bytes_per_second),
+        });
         report
     }
 

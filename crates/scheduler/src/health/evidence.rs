@@ -112,7 +112,10 @@ impl Evidence {
         byte_count: u64,
     ) {
         if self.last_slot.replace(slot) != Some(slot) {
-            self.remove_expired(slot);
+            // Removal reads memory that is not in the cache, so it is done in batches.
+            if self.slot_starts.len() == self.slot_starts.capacity() {
+                self.remove_expired(slot);
+            }
             self.slot_starts.push_back((slot, self.totals));
         }
         self.totals.fetch_counts[end as usize] += 1;

@@ -119,7 +119,6 @@ impl HealthMonitor {
 
     pub fn prefetch_worker(&self, worker: WorkerIndex) {
         self.evidence.prefetch_record(worker);
-        self.rates.prefetch_record(worker);
     }
 
     /// Returns the rates of the report's sender, if they have changed.

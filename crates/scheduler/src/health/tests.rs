@@ -211,7 +211,7 @@ fn an_ssd_rate_changes_only_with_its_workers_estimate() {
         });
         fleet.send_report(1, &report);
         fleet.run_for(10.0, |_, _, _| Some(NORMAL_DELAY));
-        assert_eq!(fleet.rates[1].ssd_read, Some(rate));
+        assert_eq!(fleet.rates[1].ssd_read, Some(rate.floor()));
         let description = fleet.workers.describe_degradation(1).unwrap_or_default();
         assert_eq!(description.contains("SSD reads at 5%"), is_degraded);
     }

@@ -190,17 +190,17 @@ impl Planner {
         &self,
         stage: PrefetchStage,
         worker: WorkerIndex,
-        role: Role,
         report: &WorkerReport,
     ) {
-        match (stage, self.fleet.get_worker(worker)) {
-            (PrefetchStage::Second, Some(view)) => view.prefetch_fields(role),
-            (PrefetchStage::Third, Some(view)) => {
-                view.prefetch_arrays();
-                iter_finished_attempts(report)
-                    .for_each(|attempt| self.bookings.prefetch_booking(attempt));
-            }
-            _ => {}
+        match stage {
+            PrefetchStage::First => self.fleet.prefetch_worker(worker),
+            PrefetchStage::Second => self
+                .fleet
+                .get_worker(worker)
+                .into_iter()
+                .for_each(|view| view.prefetch_arrays()),
+            PrefetchStage::Third => iter_finished_attempts(report)
+                .for_each(|attempt| self.bookings.prefetch_booking(attempt)),
         }
     }
 
@@ -242,7 +242,8 @@ impl Planner {
         let mut explanation = Explanation::default();
         let sampled_workers = self.sample_workers();
         self.prepare_attempt(now, request, index, workers);
-        (sampled_workers.iter()).for_each(|&worker| self.fleet[worker].prefetch_arrays());
+        (sampled_workers.iter().step_by(SAMPLED_WORKERS_PER_ROLE))
+            .for_each(|&worker| self.fleet[worker].prefetch_arrays());
         let Some(min_weight) = self.select_min_weight(now, workers) else {
             return Decision {
                 result: Err(RefusalReason::Unavailable),
@@ -351,9 +352,12 @@ impl Planner {
     fn sample_workers(&mut self) -> SmallVec<[WorkerIndex; 2 * SAMPLED_WORKERS_PER_ROLE]> {
         let mut workers = SmallVec::new();
         for role in [Role::Prefill, Role::Decode] {
-            for _ in 0..SAMPLED_WORKERS_PER_ROLE {
+            for position in 0..SAMPLED_WORKERS_PER_ROLE {
                 if let Some(worker) = self.fleet.get_ranking(role).sample_worker(&mut self.rng) {
-                    self.fleet[worker].prefetch_fields(role);
+                    // Most decisions price only the first.
+                    if position == 0 {
+                        self.fleet.prefetch_worker(worker);
+                    }
                     workers.push(worker);
                 }
             }

@@ -168,6 +168,11 @@ impl HomeDirectory {
         placement: &Placement,
         mut visit: impl FnMut(ChainRange) -> u32,
     ) {
+        let indexed_end = (lookup.get_holdings().last()).map_or(0, |holding| holding.blocks.end);
+        let stripe_keys = chain.iter().step_by(self.stripe_blocks as usize);
+        for key in stripe_keys.skip((indexed_end / self.stripe_blocks) as usize) {
+            self.orders.prefetch(key.to_head_fingerprint());
+        }
         let holdings = lookup.get_holdings().iter();
         let mut homes = holdings.filter(|holding| holding.is_home).peekable();
         let mut position = 0;

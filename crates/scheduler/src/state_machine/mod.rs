@@ -24,6 +24,7 @@ use kvfleet_protocol::{
     MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, PlanReply,
     PoolAnswer, PoolOrder, PoolQuery, RefusalReason, Role, Timestamp, WorkerReport,
 };
+use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::deletion::{DeletionService, DurableLog};
@@ -94,13 +95,18 @@ impl Scheduler {
     /// Handles `events` in order. They stay allocated, so that a driver can free them on another
     /// thread. The driver must also apply `take_live_events` and call `answer_next_request`.
     pub(crate) fn handle_network_events(&mut self, now: Timestamp, events: &mut [NetworkEvent]) {
-        for stage in PrefetchStage::ALL {
-            for event in &*events {
-                if let NetworkEvent::Received(peer, Message::Report(report)) = event {
-                    self.fleet.prefetch_report(stage, *peer, report);
+        let reports =
+            SmallVec::<[_; 32]>::from_iter(events.iter().filter_map(|event| match event {
+                NetworkEvent::Received(peer, Message::Report(report)) => {
+                    Some((self.fleet.workers.find_index(*peer)?, &**report))
                 }
-            }
+                _ => None,
+            }));
+        for stage in PrefetchStage::ALL {
+            (reports.iter())
+                .for_each(|&(worker, report)| self.fleet.prefetch_report(stage, worker, report));
         }
+        drop(reports);
         for event in events {
             self.dispatch_event(now, event);
         }

@@ -8,6 +8,8 @@ use std::time::Duration;
 use kvfleet_protocol::{AttemptId, NodeId, PlanRequest, Timestamp};
 use rustc_hash::FxHashSet;
 
+use crate::prefetch::{prefetch_element, prefetch_value};
+
 /// The scheduler is saturated once it has worked for this long without emptying the queue. A
 /// shorter backlog is a burst, and is planned whole.
 const SATURATION_TIME: Duration = Duration::from_millis(100);
@@ -50,6 +52,11 @@ impl PlanQueue {
     /// Such a request still gets a refusal, from which its gateway learns that the scheduler runs.
     pub fn pop(&mut self, now: Timestamp) -> Option<(QueuedRequest, bool)> {
         let queued = self.requests.pop_front()?;
+        if let Some(next) = self.requests.front() {
+            prefetch_value(&*next.request);
+        }
+        prefetch_value(&queued.request.excluded_workers[..]);
+        prefetch_element(&queued.request.chain, 0);
         let gap = now - std::mem::replace(&mut self.last_decision_at, now);
         self.busy_time = match self.requests.is_empty() {
             true => Duration::ZERO,

@@ -13,8 +13,10 @@ const SLOW_PING_INTERVAL: Duration = Duration::from_millis(200);
 const RESYNC_TIMEOUT: Duration = Duration::from_secs(2);
 /// From this many workers, reports cost more CPU than decisions, so they are requested less often.
 const MIN_LARGE_FLEET_WORKERS: usize = 128;
-/// The longest report interval that a scheduler asks for while it plans.
-const MAX_ACTIVE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// The report interval that a scheduler then asks for while it plans.
+const ACTIVE_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// In a larger fleet, the interval grows to keep this rate, up to a standby's interval.
+const MAX_REPORTS_PER_SECOND: u32 = 50_000;
 /// A replica that has planned nothing for this long counts as a standby.
 const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -32,11 +34,12 @@ pub(super) fn select_report_interval(
     worker_timeout: Duration,
     time_since_decision: Duration,
 ) -> Duration {
-    let active_interval = (worker_timeout / 4).min(MAX_ACTIVE_REPORT_INTERVAL);
+    let active_interval = (worker_timeout / 4).min(ACTIVE_REPORT_INTERVAL);
     if worker_count < MIN_LARGE_FLEET_WORKERS {
         Duration::ZERO
     } else if time_since_decision < STANDBY_TIMEOUT {
-        active_interval
+        (Duration::from_secs(worker_count as u64) / MAX_REPORTS_PER_SECOND)
+            .clamp(active_interval, 2 * active_interval)
     } else {
         2 * active_interval
     }

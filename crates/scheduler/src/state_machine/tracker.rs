@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeId, NodeInfo, Role, Timestamp,
-    WorkerReport,
+    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeInfo, Role, Timestamp, WorkerReport,
 };
 
 use super::Outputs;
@@ -97,16 +96,19 @@ impl FleetTracker {
     }
 
     /// Starts loading what `handle_report` reads. In a large fleet, none of it is in the cache.
-    pub fn prefetch_report(&self, stage: PrefetchStage, peer: NodeId, report: &WorkerReport) {
-        let Some(worker) = self.workers.find_index(peer) else {
-            return;
-        };
-        (self.planner).prefetch_report(stage, worker, self.workers[worker].role, report);
+    pub fn prefetch_report(
+        &self,
+        stage: PrefetchStage,
+        worker: WorkerIndex,
+        report: &WorkerReport,
+    ) {
+        (self.planner).prefetch_report(stage, worker, report);
         match stage {
             PrefetchStage::First => {
                 prefetch_value(report);
                 self.sessions.prefetch_record(worker);
                 self.health.prefetch_worker(worker);
+                self.workers.prefetch_state(worker);
             }
             PrefetchStage::Second => {
                 prefetch_value(&report.fetches[..]);
@@ -115,7 +117,10 @@ impl FleetTracker {
             }
             PrefetchStage::Third => (report.fetches.iter())
                 .filter_map(|sample| self.workers.find_index(sample.source))
-                .for_each(|source| self.health.prefetch_worker(source)),
+                .for_each(|source| {
+                    self.health.prefetch_worker(source);
+                    self.workers.prefetch_state(source);
+                }),
         }
     }
 

@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::WorkerIndex;
+use crate::prefetch::prefetch_value;
 use exclusions::Exclusions;
 pub use map::WorkerMap;
 
@@ -224,6 +225,10 @@ impl WorkerTable {
 
     pub fn get(&self, worker: WorkerIndex) -> Option<&WorkerState> {
         self.states.get(worker as usize)
+    }
+
+    pub fn prefetch_state(&self, worker: WorkerIndex) {
+        prefetch_value(&self[worker]);
     }
 
     pub fn get_active_id(&self, worker: WorkerIndex) -> Option<NodeId> {

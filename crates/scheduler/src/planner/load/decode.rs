@@ -10,6 +10,7 @@ use super::memory_forecast::{MemoryForecast, SequenceShape, find_free_slot_step}
 use super::output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 use super::speed::Slowdown;
 use super::{Targets, UNCLAIMED_TIMEOUT_SECONDS};
+use crate::prefetch::prefetch_value;
 
 /// The share of the token interval target that a predicted step may take. The rest covers jitter.
 const STEP_TARGET_SHARE: f64 = 0.9;
@@ -65,7 +66,7 @@ pub struct DecodeLoad {
     /// The step at which the running sequences' tokens were last recorded.
     recorded_steps: u64,
     report_time: f64,
-    forecast: MemoryForecast,
+    forecast: Box<MemoryForecast>,
     /// The time of the forecast's step 0.
     forecast_time: f64,
     /// The forecast's step time, which is that of a full batch.
@@ -115,13 +116,17 @@ impl DecodeLoad {
             reported_steps: 0,
             recorded_steps: 0,
             report_time: now,
-            forecast: MemoryForecast::new(0.0),
+            forecast: MemoryForecast::new(0.0).into(),
             forecast_time: now,
             forecast_step_seconds: 0.0,
             has_long_running_sequence: false,
         };
         load.forecast_step_seconds = load.predict_full_step_seconds();
         load
+    }
+
+    pub fn prefetch_forecast(&self) {
+        prefetch_value(&*self.forecast);
     }
 
     pub fn get_sequence_count(&self) -> usize {
@@ -416,7 +421,7 @@ impl DecodeLoad {
         for shape in self.iter_shapes() {
             forecast.add_sequence(&shape, lengths);
         }
-        self.forecast = forecast;
+        *self.forecast = forecast;
         self.has_long_running_sequence =
             (self.sequences.values()).any(|sequence| sequence.exceeds_horizon(self.reported_steps));
     }

@@ -120,19 +120,6 @@ impl WorkerView {
         }
     }
 
-    /// Starts loading what a report or a decision reads of a worker of `role`.
-    pub fn prefetch_fields(&self, role: Role) {
-        self.prefetch_as_source(Tier::Ssd);
-        prefetch_value(&self.ingress);
-        prefetch_value(&self.pins);
-        prefetch_value(&self.totals);
-        prefetch_value(&self.counters);
-        match role == Role::Prefill {
-            true => prefetch_value(&self.prefill),
-            false => prefetch_value(&self.decode),
-        }
-    }
-
     /// Starts loading the arrays that the fields point to.
     pub fn prefetch_arrays(&self) {
         [&self.egress, &self.ssd, &self.ingress]
@@ -140,6 +127,8 @@ impl WorkerView {
             .for_each(Calendar::prefetch_arrays);
         if self.role == Role::Prefill {
             self.prefill.prefetch_arrays();
+        } else {
+            self.decode.prefetch_forecast();
         }
     }
 }
@@ -200,6 +189,10 @@ impl Fleet {
 
     pub fn get_worker(&self, worker: WorkerIndex) -> Option<&WorkerView> {
         self.workers.get(worker)
+    }
+
+    pub fn prefetch_worker(&self, worker: WorkerIndex) {
+        self.workers.prefetch_record(worker);
     }
 
     pub fn get_ranking(&self, role: Role) -> &Ranking {
