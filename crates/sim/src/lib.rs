@@ -5,6 +5,7 @@
 
 mod clients;
 mod degradation;
+mod deletion;
 mod devices;
 mod event;
 mod faults;
@@ -26,6 +27,7 @@ mod topology;
 mod worker;
 
 pub use degradation::RETRANSMISSION_TIMEOUT;
+pub use deletion::{DeletionCounts, run_deletion_seed};
 pub use network::NetworkConditions;
 pub use parallel::choose_thread_count;
 pub use recovery::check_fault_run;

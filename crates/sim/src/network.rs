@@ -86,7 +86,7 @@ impl NetworkFaults {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PeerLink {
     connection: Option<ConnectionId>,
-    is_connected: bool,
+    pub is_connected: bool,
     is_dialing: bool,
     dialed_at: Timestamp,
     redial_schedule: RedialSchedule,
@@ -344,7 +344,8 @@ impl<E: PayloadMode> Shard<E> {
             name: topology.get_name(peer),
             incarnation: incarnation.into(),
         };
-        let scheduler_rank = (role == Role::Scheduler).then_some(peer as u32);
+        let is_listed = role == Role::Scheduler && !self.unlisted_schedulers.contains(&peer);
+        let scheduler_rank = is_listed.then_some(peer as u32);
         NetworkEvent::Connected {
             peer: Box::new(info),
             scheduler_rank,

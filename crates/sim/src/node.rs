@@ -157,7 +157,8 @@ impl<E: PayloadMode> Shard<E> {
             saved: host.saved_log.clone(),
         };
         let mut scheduler = Scheduler::new(&self.setup.config, seed, self.now, Some(log));
-        let scheduler_count = self.setup.scenario.topology.schedulers as usize;
+        let scheduler_count =
+            self.setup.scenario.topology.schedulers as usize - self.unlisted_schedulers.len();
         scheduler
             .get_deletions_mut()
             .set_scheduler_count(scheduler_count);
@@ -183,9 +184,7 @@ impl<E: PayloadMode> Shard<E> {
                 self.get_node_mut(node)
                     .past_counters
                     .push(gateway.get_counters());
-                let now = self.now;
-                self.get_clients()
-                    .set_gateway_status(now, node, GatewayStatus::Unreachable);
+                self.set_gateway_status(node, GatewayStatus::Unreachable);
             }
             Process::Worker(process) => self.check_stopped_worker(node, &process),
         }
@@ -306,6 +305,12 @@ impl<E: PayloadMode> Shard<E> {
         }
     }
 
+    fn set_gateway_status(&mut self, node: NodeIndex, status: GatewayStatus) {
+        if let Some(clients) = &mut self.clients {
+            clients.set_gateway_status(self.now, node, status);
+        }
+    }
+
     fn drive_gateway(
         &mut self,
         node: NodeIndex,
@@ -349,7 +354,7 @@ impl<E: PayloadMode> Shard<E> {
             DrainPhase::Serving | DrainPhase::Delaying => GatewayStatus::Unhealthy,
             DrainPhase::Closed => GatewayStatus::Closed,
         };
-        self.get_clients().set_gateway_status(now, node, status);
+        self.set_gateway_status(node, status);
         while let Some(output) = gateway.poll_output() {
             match output {
                 Output::Request { id, event, .. } => {

@@ -115,7 +115,7 @@ pub fn add_random_faults(scenario: &mut Scenario) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn pick<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
+pub(crate) fn pick<T: Copy>(random: &mut impl Rng, choices: &[T]) -> T {
     *choices
         .choose(random)
         .expect("there is at least one choice")

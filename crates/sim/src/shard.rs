@@ -1,6 +1,6 @@
 //! A range of nodes with its own clock and event queue.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,13 +45,15 @@ pub(crate) struct Shard<E: PayloadMode> {
     pub index: usize,
     pub now: Timestamp,
     pub faults: NetworkFaults,
+    /// The schedulers that run, but are not in the configured list.
+    pub unlisted_schedulers: BTreeSet<NodeIndex>,
     pub delayed_work: DelayedWork<E::Payload>,
     pub queue: EventQueue<Event<E::Payload>>,
     /// Inputs that are due at once.
     pub ready_inputs: VecDeque<(NodeIndex, Input<E::Payload>)>,
     /// The events of this step for each other shard.
     pub outboxes: Vec<Mailbox<E::Payload>>,
-    /// Present in the shard of the gateways.
+    /// Present in the shard of the gateways, unless the run has no requests.
     pub clients: Option<Box<Clients>>,
     /// The messages about requests that its gateways have received.
     pub frame_count: u64,
@@ -75,6 +77,7 @@ impl<E: PayloadMode> Shard<E> {
             index: setup.shard_indices[nodes.start].into(),
             now: Timestamp::ZERO,
             faults: NetworkFaults::default(),
+            unlisted_schedulers: BTreeSet::new(),
             delayed_work: DelayedWork::default(),
             queue: EventQueue::default(),
             ready_inputs: VecDeque::new(),

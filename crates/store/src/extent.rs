@@ -45,14 +45,14 @@ pub(crate) struct Span {
     pub last_use: Timestamp,
     pub dram: DramState,
     pub ssd: SsdState,
-    /// A deletion that the store does not know of may cover the blocks.
+    /// A deletion that the store does not know of may cover the blocks, so they take no new pin.
     pub is_unverified: bool,
 }
 
 impl Span {
-    /// Returns the fastest tier that holds the blocks. Unverified ones are held only while pinned.
+    /// Returns the fastest tier that holds the blocks. Unverified ones count as absent.
     pub fn get_tier(&self) -> Option<Tier> {
-        if self.is_unverified && self.pin_count == 0 {
+        if self.is_unverified {
             None
         } else if self.is_in_dram() {
             Some(Tier::Dram)

@@ -1,5 +1,6 @@
 //! `kvfleet simulate`.
 
+mod deletion;
 mod sweep;
 
 use std::ops::Range;
@@ -130,6 +131,10 @@ struct FaultArgs {
     /// the workload and the faults. A single seed prints its scenario and report
     #[arg(long, value_name = "FIRST..END", value_parser = parse_seeds, conflicts_with_all = SCENARIO_FLAGS)]
     seeds: Option<Range<u64>>,
+    /// Check only the promises of deletion, under restarts, partitions and old or empty disks on
+    /// workers and schedulers
+    #[arg(long, value_name = "FIRST..END", value_parser = parse_seeds, conflicts_with = "seeds", conflicts_with_all = SCENARIO_FLAGS)]
+    deletion_seeds: Option<Range<u64>>,
 }
 
 #[derive(clap::Args)]
@@ -185,6 +190,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let threads = rayon::ThreadPoolBuilder::new()
         .num_threads(args.runs.jobs.unwrap_or(0))
         .build()?;
+    if let Some(seeds) = args.faults.deletion_seeds {
+        return threads.install(|| deletion::check_deletion_seeds(seeds));
+    }
     threads.install(|| match args.faults.seeds.clone() {
         Some(seeds) if seeds.end - seeds.start == 1 => replay_seed(seeds.start, &args.report),
         Some(_) if args.report.has_output_files() => {

@@ -45,8 +45,8 @@ pub fn merge_log_directories(
     for path in removed.iter().copied().chain(kept) {
         merged.apply_write(&LogDirectory::open(path)?.1.into_write());
     }
-    let state = &mut merged.metadata.state;
-    if !state.origins.is_empty() {
+    if merged.metadata.has_cluster() {
+        let state = &mut merged.metadata.state;
         state.memberships = [state.create_membership(names)].into();
     }
     let write = merged.into_write();

@@ -104,16 +104,18 @@ impl Follower {
             Some(Verification::Finished { generation }) => Some(generation),
             _ => None,
         };
+        let version = storage.get_accepted_version();
         let empty_bounds = LogBounds::default();
         let known = match (state.cluster, verified_generation) {
             _ if state.cluster == cluster => state.bounds.as_ref()?,
             // A worker joins the cluster only after the log has adopted what it brings.
             (None, None) if self.is_worker => return None,
+            // Before the first record, the cluster's id may not be saved.
+            (None, None) if version.count_records() == 0 => return None,
             (None, _) => state.bounds.as_ref()?,
             (Some(_), Some(_)) => &empty_bounds,
             (Some(_), None) => return None,
         };
-        let version = storage.get_accepted_version();
         let segments = (storage.get_log()).list_segments(known, version, LogBatch::MAX_RECORDS);
         let is_due = !std::mem::replace(&mut self.has_first_batch, true)
             || (verified_generation.is_some() && !self.is_verified);

@@ -23,6 +23,12 @@ pub struct SchedulerMetadata {
     checkpoints: Option<VecDeque<LogVersion>>,
 }
 
+impl SchedulerMetadata {
+    pub fn has_cluster(&self) -> bool {
+        !self.state.origins.is_empty()
+    }
+}
+
 impl LogMetadata for SchedulerMetadata {
     fn apply_change(&mut self, change: &Self) -> bool {
         self.state.merge(&change.state);

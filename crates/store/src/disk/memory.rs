@@ -158,6 +158,13 @@ impl<P: Payload> MemoryDisk<P> {
         (self.ranges.values()).map(|range| range.run.first_record.owner)
     }
 
+    /// Returns the keys of all bytes on the disk, those of evicted blocks included.
+    pub fn list_keys(&self) -> impl Iterator<Item = &BlockKey> {
+        (self.ranges.iter()).flat_map(|(start_slot, LiveRange { end_slot, run })| {
+            &run.keys[(start_slot - run.first_slot) as usize..(end_slot - run.first_slot) as usize]
+        })
+    }
+
     /// Damages about `fraction` of the written slots: half lose their record, and half keep it but
     /// fail their checksum when read.
     pub fn damage(&mut self, seed: u64, fraction: f64) {

@@ -98,7 +98,7 @@ impl<P: Payload> Store<P> {
         self.is_verified
     }
 
-    /// For a log that may lack deletions: the present blocks are misses once their pins end, and
+    /// For a log that may lack deletions: the present blocks are misses for new readers, and
     /// nothing is written to the disk, until [`Self::mark_verified`]. New blocks are served from DRAM.
     ///
     /// Both functions discard the store's events, so readers must take new snapshots.

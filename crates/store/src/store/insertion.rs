@@ -46,7 +46,7 @@ impl<P: Payload> Store<P> {
             // The new payloads replace hidden copies.
             for extent_range in self.find_extent_ranges_in(chain, &blocks) {
                 self.update_spans(&extent_range, |span| {
-                    if span.is_unverified {
+                    if std::mem::take(&mut span.is_unverified) {
                         span.remove_unless_pinned();
                     }
                 });

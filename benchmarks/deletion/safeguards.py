@@ -1,0 +1,100 @@
+"""Shows that the deletion seeds fail without each safeguard of the deletion log.
+
+It builds one edited copy of the source, in which an environment variable removes one safeguard,
+and runs the seeds for each until the first fails. The product has no such variable.
+
+    python3 benchmarks/deletion/safeguards.py --seeds 0..10000
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+REPLICA = "crates/scheduler/src/deletion/replica.rs"
+FOLLOWERS = "crates/scheduler/src/deletion/followers.rs"
+REQUESTS = "crates/scheduler/src/deletion/requests.rs"
+STORE = "crates/store/src/store/deletion.rs"
+
+# Name, file, text and replacement. In a replacement, TEXT is the text, and REMOVED is an
+# expression that is true when the safeguard is removed.
+SAFEGUARDS = [
+    ("vouching", REPLICA, "self.can_vouch(round)", "(TEXT || REMOVED && !self.storage.get_state().origins.is_empty())"),
+    ("vouching-needs-listed-schedulers", REPLICA,
+     "(self.find_listed_names()).is_some_and(|names| self.have_all_answered(&names, round))", "(REMOVED || TEXT)"),
+    ("only-vouched-answers-count", REPLICA, "|peer| peer.progress.is_vouched", "TEXT || REMOVED"),
+    ("majority", REPLICA, "2 * vouched.count() > names.len()", "REMOVED || TEXT"),
+    ("save-before-answer", REPLICA, "!self.is_writing && !self.storage.is_dirty()", "REMOVED || TEXT"),
+    ("joint-membership", REPLICA, "let mut memberships = state.memberships.clone();", "TEXT if REMOVED { memberships.clear(); }"),
+    ("new-connection-restarts-round", REPLICA, "self.restart_round();", "if !REMOVED { TEXT }"),
+    ("verification-reads-a-majority", FOLLOWERS, "&& replica.is_complete(round)", "&& replica.is_complete(if REMOVED { 1 } else { round })"),
+    ("followers-get-only-accepted-records", FOLLOWERS, "let version = storage.get_accepted_version();",
+     "TEXT let version = if REMOVED { storage.get_log().get_version() } else { version };"),
+    ("identity-on-disk", FOLLOWERS, "Some(DataDirectory::Open(id))", "TEXT if !REMOVED"),
+    ("join-raises-generation", FOLLOWERS, "generation = compute_next_generation(entry);",
+     "if !(REMOVED && entry.is_some_and(RosterEntry::is_member)) { TEXT }"),
+    ("absent-workers-are-unconfirmed", REQUESTS, "for entry in absent_members.values()", "TEXT.filter(|_| !REMOVED)"),
+    ("complete-needs-every-scheduler", REQUESTS, "replica.list_missing_members(open.round)", "if REMOVED { Vec::new() } else { TEXT }"),
+    ("roster-is-saved", "crates/scheduler/src/deletion/storage.rs", "self.state.merge(&change.state);", "TEXT if REMOVED { self.state.roster.clear(); }"),
+    ("unverified-blocks-are-misses", STORE, "let is_unverified = !self.is_verified", "TEXT && !REMOVED"),
+    ("rejoining-needs-verification", "crates/worker/src/deletion_sync.rs", "if self.links.is_empty()", "TEXT && !REMOVED"),
+    ("no-write-before-verification", "crates/store/src/store/ssd_transfers.rs", "!self.is_verified", "(TEXT && !REMOVED)"),
+    ("erase-before-log-start", STORE, "log.ends_before(segment)", "TEXT && !REMOVED"),
+    ("erase-for-another-cluster", STORE, "self.purge.forget_log(); self.invalidate_blocks();",
+     "self.purge.forget_log(); if !REMOVED { self.invalidate_blocks(); }"),
+    ("erase-before-confirming", "crates/store/src/purge.rs", "let is_due = round.is_some()", "TEXT && !REMOVED"),
+]
+
+
+def build_edited_copy() -> Path:
+    """Returns the binary. It shares the compiled dependencies of the dev profile."""
+    directory = ROOT / "target/tmp/safeguards"
+    shutil.rmtree(directory, ignore_errors=True)
+    for name in ["crates", "python", "src"]:
+        shutil.copytree(ROOT / name, directory / name)
+    shutil.copy(ROOT / "Cargo.lock", directory)
+    manifest = (ROOT / "Cargo.toml").read_text()
+    (directory / "Cargo.toml").write_text(manifest.replace('name = "kvfleet"', 'name = "kvfleet-edited"', 1))
+    for name, file, text, replacement in SAFEGUARDS:
+        condition = f'std::env::var("REMOVED").is_ok_and(|name| name == "{name}")'
+        source, match_count = re.subn(
+            r"\s+".join(map(re.escape, text.split())),
+            replacement.replace("REMOVED", condition).replace("TEXT", text),
+            (directory / file).read_text(),
+        )
+        if match_count != 1:
+            sys.exit(f"{file} has {text!r} {match_count} times, but must have it once")
+        (directory / file).write_text(source)
+    command = ["cargo", "build", "--quiet", "--target-dir", str(ROOT / "target")]
+    subprocess.run(command, cwd=directory, check=True)
+    return ROOT / "target/debug/kvfleet-edited"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", default="0..10000")
+    parser.add_argument("--jobs", default="3")
+    parser.add_argument("names", nargs="*", help="the safeguards to remove [default: each]")
+    arguments = parser.parse_args()
+    command = [str(build_edited_copy()), "simulate", "--jobs", arguments.jobs]
+    command += ["--deletion-seeds", arguments.seeds]
+    print("with every safeguard: ", end="", flush=True)
+    subprocess.run(command, check=True)
+    undetected_count = 0
+    for name in arguments.names or [entry[0] for entry in SAFEGUARDS]:
+        environment = os.environ | {"REMOVED": name}
+        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
+            assert process.stdout is not None
+            first_line = process.stdout.readline()
+            process.kill()
+        undetected_count += not first_line.startswith("seed ")
+        print(f"without {name}: {first_line}", end="", flush=True)
+    sys.exit(undetected_count > 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,310 @@
+//! The faults of a deletion seed, and the operator's actions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kvfleet_protocol::{PlaceholderBlock, Role, Timestamp};
+use kvfleet_scheduler::deletion::{DeletionService, SchedulerMetadata};
+use kvfleet_store::{MemoryDisk, SavedLog};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::Cluster;
+use super::checker::Checker;
+use crate::event::Input;
+use crate::network::Partition;
+use crate::node::Process;
+use crate::seeds::pick;
+use crate::{NodeIndex, Topology};
+
+const MAX_FAULT_DURATION: Duration = Duration::from_secs(6);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Action {
+    Kill,
+    /// Every node stops, and they start in any order.
+    KillAll,
+    Pause,
+    /// Splits the nodes in two, with connections that stay open.
+    Partition,
+    /// The same, with connections that end at once.
+    Disconnect,
+    CopyDisks,
+    OldDisk,
+    /// For a worker, this makes a new one. Its old disk stays on the roster.
+    EmptyDisk,
+    Decommission,
+    ChangeSchedulers,
+    LoseLog,
+}
+
+const WEIGHTED_ACTIONS: [(Action, u32); 11] = [
+    (Action::Kill, 30),
+    (Action::KillAll, 8),
+    (Action::Pause, 15),
+    (Action::Partition, 15),
+    (Action::Disconnect, 25),
+    (Action::CopyDisks, 25),
+    (Action::OldDisk, 30),
+    (Action::EmptyDisk, 15),
+    (Action::Decommission, 10),
+    (Action::ChangeSchedulers, 25),
+    (Action::LoseLog, 1),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum FaultEnd {
+    Restart(NodeIndex),
+    Resume(NodeIndex),
+    /// With the partition's `fault_index`.
+    Heal(usize),
+}
+
+type Disks = (MemoryDisk<PlaceholderBlock>, SavedLog<SchedulerMetadata>);
+
+pub(super) struct Faults {
+    topology: Topology,
+    random: Xoshiro256PlusPlus,
+    ends: BTreeMap<FaultEnd, Timestamp>,
+    /// Each has the disks of all nodes at one time.
+    copies: Vec<Vec<Disks>>,
+    /// The schedulers that have not caught up since they got an old or empty disk.
+    recovering_schedulers: BTreeSet<NodeIndex>,
+    /// The length of the list of schedulers is between this and their number.
+    min_listed_count: usize,
+}
+
+fn get_service(cluster: &mut Cluster, node: NodeIndex) -> Option<&mut DeletionService> {
+    match &mut cluster.get_node_mut(node).process {
+        Some(Process::Scheduler(scheduler)) => Some(scheduler.get_deletions_mut()),
+        _ => None,
+    }
+}
+
+impl Faults {
+    /// Schedules the first start of each node.
+    pub fn new(cluster: &mut Cluster, seed: u64) -> Self {
+        let topology = cluster.setup.scenario.topology;
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut faults = Self {
+            topology,
+            min_listed_count: pick(&mut random, &[1, 3, 3, 5]).min(topology.schedulers as usize),
+            random,
+            ends: BTreeMap::new(),
+            copies: Vec::new(),
+            recovering_schedulers: BTreeSet::new(),
+        };
+        faults.change_schedulers(cluster);
+        for node in 0..topology.get_node_count() {
+            let delay = faults.draw_duration() / 4;
+            faults
+                .ends
+                .insert(FaultEnd::Restart(node), cluster.now + delay);
+        }
+        faults
+    }
+
+    pub fn is_any_active(&self) -> bool {
+        !self.ends.is_empty()
+    }
+
+    pub fn start_fault(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
+        let choice = WEIGHTED_ACTIONS.choose_weighted(&mut self.random, |&(_, weight)| weight);
+        let (action, _) = *choice.expect("the weights are positive");
+        let all_nodes = 0..self.topology.get_node_count();
+        let schedulers = self.topology.get_nodes(Role::Scheduler);
+        let node = self.random.random_range(match action {
+            Action::Decommission => self.topology.get_workers(),
+            _ => all_nodes.clone(),
+        });
+        tracing::debug!(time = cluster.now.as_secs_f64(), ?action, node);
+        checker.counts.fault_count += 1;
+        match action {
+            Action::Kill => self.kill_node(cluster, node),
+            Action::KillAll => all_nodes.for_each(|node| self.kill_node(cluster, node)),
+            Action::Pause if cluster.get_node(node).process.is_some() => {
+                cluster.faults.paused_nodes.push(node);
+                self.schedule_end(cluster, FaultEnd::Resume(node));
+            }
+            Action::Partition | Action::Disconnect => {
+                self.split_nodes(cluster, checker.counts.fault_count as usize, action);
+            }
+            Action::CopyDisks => {
+                let hosts = all_nodes.map(|node| cluster.get_node(node));
+                (self.copies).push(
+                    hosts
+                        .map(|host| (host.disk.clone(), host.saved_log.clone()))
+                        .collect(),
+                );
+            }
+            Action::OldDisk | Action::EmptyDisk => {
+                self.replace_disk(cluster, checker, node, action)
+            }
+            Action::Decommission => {
+                (cluster.ready_inputs)
+                    .extend(schedulers.map(|scheduler| (scheduler, Input::Decommission(node))));
+                self.schedule_end(cluster, FaultEnd::Restart(node));
+            }
+            // An operator changes the list only while every scheduler has the log.
+            Action::ChangeSchedulers
+                if schedulers
+                    .clone()
+                    .all(|node| cluster.get_node(node).saved_log.metadata.has_cluster()) =>
+            {
+                self.change_schedulers(cluster);
+            }
+            Action::LoseLog => {
+                (checker.is_log_lost, self.copies) = (true, Vec::new());
+                for node in schedulers {
+                    self.kill_node(cluster, node);
+                    cluster.get_node_mut(node).saved_log = SavedLog::default();
+                }
+            }
+            Action::Pause | Action::ChangeSchedulers => {}
+        }
+    }
+
+    pub fn end_due_faults(&mut self, cluster: &mut Cluster) {
+        let now = cluster.now;
+        for (end, _) in Vec::from_iter(self.ends.extract_if(.., |_, ends_at| *ends_at <= now)) {
+            tracing::debug!(time = now.as_secs_f64(), ?end);
+            match end {
+                FaultEnd::Restart(node) => cluster.restart_node(node),
+                FaultEnd::Resume(node) => {
+                    cluster.faults.paused_nodes.retain(|&paused| paused != node);
+                    cluster.resume_node(node);
+                }
+                FaultEnd::Heal(index) => cluster
+                    .faults
+                    .partitions
+                    .retain(|partition| partition.fault_index != index),
+            }
+            (0..self.topology.get_node_count())
+                .for_each(|node| cluster.schedule_held_packets(node));
+        }
+        self.recovering_schedulers.retain(|&node| {
+            get_service(cluster, node).is_none_or(|service| service.get_status().obstacle.is_some())
+        });
+    }
+
+    /// Destroys the detached disks, and tells the schedulers so.
+    pub fn declare_losses(&self, cluster: &mut Cluster, checker: &mut Checker) {
+        checker.detached_disks.clear();
+        for node in self.topology.get_nodes(Role::Scheduler) {
+            let Some(service) = get_service(cluster, node) else {
+                continue;
+            };
+            for name in self
+                .topology
+                .get_workers()
+                .map(|worker| self.topology.get_name(worker))
+            {
+                if service.find_connected_worker(&name).is_some() {
+                    service.forget_worker(&name);
+                }
+            }
+            if checker.is_log_lost {
+                service.confirm_roster();
+            }
+        }
+    }
+
+    /// The cube gives mostly brief faults, which race with the protocol, and some that outlast a truncation.
+    fn draw_duration(&mut self) -> Duration {
+        MAX_FAULT_DURATION.mul_f64(self.random.random::<f64>().powi(3))
+    }
+
+    fn schedule_end(&mut self, cluster: &Cluster, end: FaultEnd) {
+        let ends_at = cluster.now + self.draw_duration();
+        self.ends.insert(end, ends_at);
+    }
+
+    fn kill_node(&mut self, cluster: &mut Cluster, node: NodeIndex) {
+        cluster.stop_node(node);
+        self.schedule_end(cluster, FaultEnd::Restart(node));
+    }
+
+    fn split_nodes(&mut self, cluster: &mut Cluster, fault_index: usize, action: Action) {
+        let all_nodes = 0..self.topology.get_node_count();
+        let inside = Vec::from_iter(all_nodes.clone().map(|_| self.random.random_bool(0.3)));
+        let outside = Vec::from_iter(inside.iter().map(|is_inside| !is_inside));
+        tracing::debug!(?inside);
+        for node in all_nodes.clone().filter(|_| action == Action::Disconnect) {
+            for peer in all_nodes
+                .clone()
+                .filter(|&peer| inside[peer] != inside[node])
+            {
+                cluster.break_connections(node, peer);
+            }
+        }
+        for (senders, receivers) in [(inside.clone(), outside.clone()), (outside, inside)] {
+            cluster.faults.partitions.push(Partition {
+                fault_index,
+                senders,
+                receivers,
+            });
+        }
+        self.schedule_end(cluster, FaultEnd::Heal(fault_index));
+    }
+
+    fn replace_disk(
+        &mut self,
+        cluster: &mut Cluster,
+        checker: &mut Checker,
+        node: NodeIndex,
+        action: Action,
+    ) {
+        let copy = self
+            .copies
+            .choose(&mut self.random)
+            .filter(|_| action == Action::OldDisk);
+        let (disk, saved_log) = copy.map(|disks| disks[node].clone()).unwrap_or_default();
+        match self.topology.get_role(node) {
+            Role::Scheduler
+                if 2 * (self.recovering_schedulers.len() + 1) < self.min_listed_count =>
+            {
+                self.recovering_schedulers.insert(node);
+                cluster.get_node_mut(node).saved_log = saved_log;
+            }
+            Role::Scheduler | Role::Gateway => {}
+            _ => {
+                let detached_disk = std::mem::replace(&mut cluster.get_node_mut(node).disk, disk);
+                if copy.is_some() {
+                    // The copy takes the place of the disk that it was made from.
+                    checker.detached_disks.retain(|&(owner, _)| owner != node);
+                    checker.record_old_disk(node);
+                } else if checker.is_disk_current(cluster.now, node) {
+                    checker.detached_disks.push((node, detached_disk));
+                }
+            }
+        }
+        self.kill_node(cluster, node);
+    }
+
+    /// Gives the schedulers a new list. Those that enter or leave it restart.
+    fn change_schedulers(&mut self, cluster: &mut Cluster) {
+        let schedulers = self.topology.get_nodes(Role::Scheduler);
+        let listed_count = self
+            .random
+            .random_range(self.min_listed_count..=schedulers.end);
+        let unlisted = schedulers
+            .clone()
+            .choose_multiple(&mut self.random, schedulers.end - listed_count);
+        let previous = std::mem::replace(
+            &mut cluster.unlisted_schedulers,
+            BTreeSet::from_iter(unlisted),
+        );
+        tracing::debug!(?cluster.unlisted_schedulers);
+        for node in schedulers.clone() {
+            if previous.contains(&node) != cluster.unlisted_schedulers.contains(&node) {
+                self.kill_node(cluster, node);
+            } else if let Some(service) = get_service(cluster, node) {
+                service.set_scheduler_count(listed_count);
+                schedulers
+                    .clone()
+                    .for_each(|peer| cluster.break_connections(node, peer));
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Seeded runs that check only the promises of deletion.
+//!
+//! They run the real nodes, but store documents directly on workers in place of requests, which makes
+//! a seed about ten times cheaper. Between steps of a few milliseconds, the checker reads every
+//! store and disk, and a fault may start or end.
+
+mod checker;
+mod faults;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use kvfleet_bench::WorkloadOptions;
+use kvfleet_config::Config;
+use kvfleet_protocol::{BlockKey, CacheScope, Chain, PlaceholderBlock, Role, Timestamp};
+use kvfleet_worker::engine::simulated::PlaceholderBlocks;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::event::Input;
+use crate::node::Process;
+use crate::seeds::pick;
+use crate::shard::{Setup, Shard};
+use crate::{PlantedBug, Scenario, Topology};
+use checker::Checker;
+pub use checker::DeletionCounts;
+use faults::Faults;
+
+const FAULT_PHASE: Duration = Duration::from_secs(20);
+/// How long a healed cluster may take to complete a deletion.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// The time between an operator's attempts to complete a deletion.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_STEP: Duration = Duration::from_millis(60);
+
+type Cluster = Shard<PlaceholderBlocks>;
+
+struct DeletionRun {
+    cluster: Cluster,
+    random: Xoshiro256PlusPlus,
+    checker: Checker,
+    faults: Faults,
+}
+
+/// Runs one seed, and fails at the first broken promise.
+pub fn run_deletion_seed(
+    seed: u64,
+    planted_bug: Option<PlantedBug>,
+) -> anyhow::Result<DeletionCounts> {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let scenario = Scenario {
+        planted_bug,
+        ..generate_scenario(&mut random, seed)
+    };
+    let mut cluster = create_cluster(scenario)?;
+    let mut run = DeletionRun {
+        checker: Checker::new(&cluster),
+        faults: Faults::new(&mut cluster, random.random()),
+        cluster,
+        random,
+    };
+    let result = run.inject_faults().and_then(|()| run.recover());
+    result.with_context(|| format!("at {:.3} s", run.cluster.now.as_secs_f64()))?;
+    Ok(run.checker.counts)
+}
+
+fn generate_scenario(random: &mut impl Rng, seed: u64) -> Scenario {
+    let topology = Topology {
+        schedulers: pick(random, &[1, 2, 3, 3, 3, 5, 5]),
+        gateways: pick(random, &[1, 2]),
+        prefill_workers: pick(random, &[1, 2]),
+        decode_workers: pick(random, &[1, 2]),
+        elastic_workers: 0,
+    };
+    let mut config = Config::default();
+    config.pool.max_idle_age = Duration::from_secs(pick(random, &[3, 3600]));
+    let workload = WorkloadOptions {
+        seed,
+        short_run: true,
+        ..WorkloadOptions::default()
+    };
+    let mut scenario = Scenario::new(config, workload, topology);
+    scenario.network.latency = Duration::from_micros(pick(random, &[200, 5000, 20_000]));
+    scenario.network.latency_jitter = Duration::from_millis(pick(random, &[0, 4, 100]));
+    scenario.max_job_delay = Duration::from_millis(pick(random, &[0, 5, 100]));
+    scenario
+}
+
+fn create_cluster(scenario: Scenario) -> anyhow::Result<Cluster> {
+    let (config, workload) = scenario.create_workload()?;
+    let node_count = scenario.topology.get_node_count();
+    let setup = Setup {
+        plan: workload.get_plan().clone(),
+        engine: PlaceholderBlocks::new(&config.model),
+        origin: Timestamp::ZERO,
+        shard_indices: vec![0; node_count],
+        scenario,
+        config,
+    };
+    Ok(Shard::new(Arc::new(setup), 0..node_count, 1))
+}
+
+impl DeletionRun {
+    fn inject_faults(&mut self) -> anyhow::Result<()> {
+        let fault_probability = pick(&mut self.random, &[0.01, 0.02, 0.05]);
+        while self.cluster.now < Timestamp::ZERO + FAULT_PHASE {
+            if self.random.random_bool(0.15) {
+                self.store_document();
+            }
+            if self.random.random_bool(0.04) {
+                self.request_deletion();
+            }
+            if self.random.random_bool(fault_probability) {
+                self.faults
+                    .start_fault(&mut self.cluster, &mut self.checker);
+            }
+            self.run_step()?;
+        }
+        Ok(())
+    }
+
+    /// Lets the faults end, and acts as an operator until a deletion is complete.
+    fn recover(&mut self) -> anyhow::Result<()> {
+        while self.faults.is_any_active() {
+            self.run_step()?;
+        }
+        ensure!(
+            !self.checker.has_lost_record,
+            "the log has lost a deletion that a worker knew"
+        );
+        let (healed_at, mut next_attempt_at) = (self.cluster.now, self.cluster.now);
+        while !self.checker.has_completed_since(healed_at) {
+            ensure!(
+                self.cluster.now < healed_at + RECOVERY_TIMEOUT,
+                "the healed cluster completes no deletion"
+            );
+            if self.cluster.now >= next_attempt_at {
+                next_attempt_at += RECOVERY_INTERVAL;
+                self.faults
+                    .declare_losses(&mut self.cluster, &mut self.checker);
+                self.request_deletion();
+            }
+            self.run_step()?;
+        }
+        Ok(())
+    }
+
+    fn run_step(&mut self) -> anyhow::Result<()> {
+        self.faults.end_due_faults(&mut self.cluster);
+        self.cluster.dispatch_ready_inputs();
+        let step = MAX_STEP.mul_f64(self.random.random_range(0.1..1.0_f64).powi(2));
+        let end = self.cluster.now + step;
+        self.cluster.run_events(end);
+        self.cluster.now = end;
+        self.checker.check_promises(&self.cluster)
+    }
+
+    /// Most scopes are salts of two tenants. Salt 0 is the whole tenant.
+    fn draw_scope(&mut self) -> CacheScope {
+        CacheScope {
+            salt: self.random.random_range(0..6),
+            ..CacheScope::new(pick(&mut self.random, &["a", "b"]), None)
+        }
+    }
+
+    /// Stores a new document on a worker, and uses those that it has, so that they do not expire.
+    fn store_document(&mut self) {
+        let (now, scope) = (self.cluster.now, self.draw_scope());
+        let node = (self.random).random_range(self.cluster.setup.scenario.topology.get_workers());
+        let Some(Process::Worker(process)) = &mut self.cluster.get_node_mut(node).process else {
+            return;
+        };
+        let (worker, key) = (
+            &mut process.worker,
+            BlockKey::from_bits(self.random.random()),
+        );
+        let mut documents = self.checker.list_served_documents(worker);
+        documents.push((key, scope));
+        self.checker.record_document(key, scope);
+        for (key, scope) in documents {
+            if let Ok(put) = worker.begin_put(now, scope, 0) {
+                _ = worker.handle_put(now, put, &Chain::from([key]), 0, vec![PlaceholderBlock]);
+            }
+        }
+        self.cluster.ready_inputs.push_back((node, Input::Timeout));
+    }
+
+    fn request_deletion(&mut self) {
+        let gateways = self
+            .cluster
+            .setup
+            .scenario
+            .topology
+            .get_nodes(Role::Gateway);
+        let (gateway, scope) = (self.random.random_range(gateways), self.draw_scope());
+        let id = self.cluster.deletions.len();
+        if !self.cluster.faults.paused_nodes.contains(&gateway) {
+            self.cluster.dispatch_input(gateway, Input::Delete(scope));
+        }
+        if id < self.cluster.deletions.len() {
+            self.checker.record_deletion(self.cluster.now, id, scope);
+        }
+    }
+}

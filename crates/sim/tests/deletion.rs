@@ -1,0 +1,22 @@
+//! The promises of deletion under seeded faults.
+
+use kvfleet_sim::{PlantedBug, run_deletion_seed};
+
+#[test]
+fn seeded_faults_lose_no_deletion() {
+    let mut pending_count = 0;
+    for seed in 0..150 {
+        let result = run_deletion_seed(seed, None);
+        pending_count += result
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
+            .pending_count;
+    }
+    assert!(pending_count > 500, "{pending_count}");
+}
+
+#[test]
+fn the_checker_detects_an_erasure_that_is_not_executed() {
+    let error =
+        (0..20).find_map(|seed| run_deletion_seed(seed, Some(PlantedBug::SkipErasure)).err());
+    assert!(format!("{:#}", error.unwrap()).contains("has a covered document"));
+}
