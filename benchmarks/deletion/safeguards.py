@@ -17,36 +17,118 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 REPLICA = "crates/scheduler/src/deletion/replica.rs"
 FOLLOWERS = "crates/scheduler/src/deletion/followers.rs"
+FOLLOWER = "crates/scheduler/src/deletion/follower.rs"
 REQUESTS = "crates/scheduler/src/deletion/requests.rs"
 STORE = "crates/store/src/store/deletion.rs"
 
 # Name, file, text and replacement. In a replacement, TEXT is the text, and REMOVED is an
 # expression that is true when the safeguard is removed.
 SAFEGUARDS = [
-    ("vouching", REPLICA, "self.can_vouch(round)", "(TEXT || REMOVED && !self.storage.get_state().origins.is_empty())"),
-    ("vouching-needs-listed-schedulers", REPLICA,
-     "(self.find_listed_names()).is_some_and(|names| self.have_all_answered(&names, round))", "(REMOVED || TEXT)"),
-    ("only-vouched-answers-count", REPLICA, "|peer| peer.progress.is_vouched", "TEXT || REMOVED"),
+    (
+        "vouching",
+        REPLICA,
+        "self.can_vouch(round)",
+        "(TEXT || REMOVED && !self.storage.get_state().origins.is_empty())",
+    ),
+    (
+        "vouching-needs-listed-schedulers",
+        REPLICA,
+        "(self.find_listed_names()).is_some_and(|names| self.have_all_answered(&names, round))",
+        "(REMOVED || TEXT)",
+    ),
+    (
+        "only-vouched-answers-count",
+        REPLICA,
+        "|peer| peer.progress.is_vouched",
+        "TEXT || REMOVED",
+    ),
     ("majority", REPLICA, "2 * vouched.count() > names.len()", "REMOVED || TEXT"),
-    ("save-before-answer", REPLICA, "!self.is_writing && !self.storage.is_dirty()", "REMOVED || TEXT"),
-    ("joint-membership", REPLICA, "let mut memberships = state.memberships.clone();", "TEXT if REMOVED { memberships.clear(); }"),
-    ("new-connection-restarts-round", REPLICA, "self.restart_round();", "if !REMOVED { TEXT }"),
-    ("verification-reads-a-majority", FOLLOWERS, "&& replica.is_complete(round)", "&& replica.is_complete(if REMOVED { 1 } else { round })"),
-    ("followers-get-only-accepted-records", FOLLOWERS, "let version = storage.get_accepted_version();",
-     "TEXT let version = if REMOVED { storage.get_log().get_version() } else { version };"),
-    ("identity-on-disk", FOLLOWERS, "Some(DataDirectory::Open(id))", "TEXT if !REMOVED"),
-    ("join-raises-generation", FOLLOWERS, "generation = compute_next_generation(entry);",
-     "if !(REMOVED && entry.is_some_and(RosterEntry::is_member)) { TEXT }"),
-    ("absent-workers-are-unconfirmed", REQUESTS, "for entry in absent_members.values()", "TEXT.filter(|_| !REMOVED)"),
-    ("complete-needs-every-scheduler", REQUESTS, "replica.list_missing_members(open.round)", "if REMOVED { Vec::new() } else { TEXT }"),
-    ("roster-is-saved", "crates/scheduler/src/deletion/storage.rs", "self.state.merge(&change.state);", "TEXT if REMOVED { self.state.roster.clear(); }"),
-    ("unverified-blocks-are-misses", STORE, "let is_unverified = !self.is_verified", "TEXT && !REMOVED"),
-    ("rejoining-needs-verification", "crates/worker/src/deletion_sync.rs", "if self.links.is_empty()", "TEXT && !REMOVED"),
-    ("no-write-before-verification", "crates/store/src/store/ssd_transfers.rs", "!self.is_verified", "(TEXT && !REMOVED)"),
+    (
+        "save-before-answer",
+        REPLICA,
+        "!self.is_writing && !self.storage.is_dirty()",
+        "REMOVED || TEXT",
+    ),
+    (
+        "joint-membership",
+        REPLICA,
+        "let mut memberships = state.memberships.clone();",
+        "TEXT if REMOVED { memberships.clear(); }",
+    ),
+    (
+        "new-connection-restarts-round",
+        REPLICA,
+        "self.restart_round();",
+        "if !REMOVED { TEXT }",
+    ),
+    (
+        "verification-reads-a-majority",
+        FOLLOWERS,
+        "&& replica.is_complete(round)",
+        "&& replica.is_complete(if REMOVED { 1 } else { round })",
+    ),
+    (
+        "followers-get-only-accepted-records",
+        FOLLOWER,
+        "let version = storage.get_accepted_version();",
+        "TEXT let version = if REMOVED { storage.get_log().get_version() } else { version };",
+    ),
+    ("identity-on-disk", FOLLOWER, "Some(DataDirectory::Open(id))", "TEXT if !REMOVED"),
+    (
+        "join-raises-generation",
+        FOLLOWER,
+        "generation = compute_next_generation(entry);",
+        "if !(REMOVED && entry.is_some_and(RosterEntry::is_member)) { TEXT }",
+    ),
+    (
+        "absent-workers-are-unconfirmed",
+        REQUESTS,
+        "for entry in absent_members.values()",
+        "TEXT.filter(|_| !REMOVED)",
+    ),
+    (
+        "complete-needs-every-scheduler",
+        REQUESTS,
+        "replica.list_missing_members(open.round)",
+        "if REMOVED { Vec::new() } else { TEXT }",
+    ),
+    (
+        "roster-is-saved",
+        "crates/scheduler/src/deletion/storage.rs",
+        "self.state.merge(&change.state);",
+        "TEXT if REMOVED { self.state.roster.clear(); }",
+    ),
+    (
+        "unverified-blocks-are-misses",
+        STORE,
+        "let is_unverified = !self.is_verified",
+        "TEXT && !REMOVED",
+    ),
+    (
+        "rejoining-needs-verification",
+        "crates/worker/src/deletion_sync.rs",
+        "if self.links.is_empty()",
+        "TEXT && !REMOVED",
+    ),
+    (
+        "no-write-before-verification",
+        "crates/store/src/store/ssd_transfers.rs",
+        "!self.is_verified",
+        "(TEXT && !REMOVED)",
+    ),
     ("erase-before-log-start", STORE, "log.ends_before(segment)", "TEXT && !REMOVED"),
-    ("erase-for-another-cluster", STORE, "self.purge.forget_log(); self.invalidate_blocks();",
-     "self.purge.forget_log(); if !REMOVED { self.invalidate_blocks(); }"),
-    ("erase-before-confirming", "crates/store/src/purge.rs", "let is_due = round.is_some()", "TEXT && !REMOVED"),
+    (
+        "erase-for-another-cluster",
+        STORE,
+        "self.purge.forget_log(); self.invalidate_blocks();",
+        "self.purge.forget_log(); if !REMOVED { self.invalidate_blocks(); }",
+    ),
+    (
+        "erase-before-confirming",
+        "crates/store/src/purge.rs",
+        "let is_due = round.is_some()",
+        "TEXT && !REMOVED",
+    ),
 ]
 
 
@@ -58,7 +140,9 @@ def build_edited_copy() -> Path:
         shutil.copytree(ROOT / name, directory / name)
     shutil.copy(ROOT / "Cargo.lock", directory)
     manifest = (ROOT / "Cargo.toml").read_text()
-    (directory / "Cargo.toml").write_text(manifest.replace('name = "kvfleet"', 'name = "kvfleet-edited"', 1))
+    (directory / "Cargo.toml").write_text(
+        manifest.replace('name = "kvfleet"', 'name = "kvfleet-edited"', 1)
+    )
     for name, file, text, replacement in SAFEGUARDS:
         condition = f'std::env::var("REMOVED").is_ok_and(|name| name == "{name}")'
         source, match_count = re.subn(
@@ -78,7 +162,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", default="0..10000")
     parser.add_argument("--jobs", default="3")
-    parser.add_argument("names", nargs="*", help="the safeguards to remove [default: each]")
+    parser.add_argument(
+        "names", nargs="*", help="the safeguards to remove [default: each]"
+    )
     arguments = parser.parse_args()
     command = [str(build_edited_copy()), "simulate", "--jobs", arguments.jobs]
     command += ["--deletion-seeds", arguments.seeds]
@@ -87,7 +173,9 @@ def main() -> None:
     undetected_count = 0
     for name in arguments.names or [entry[0] for entry in SAFEGUARDS]:
         environment = os.environ | {"REMOVED": name}
-        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
+        with subprocess.Popen(
+            command, env=environment, stdout=subprocess.PIPE, text=True
+        ) as process:
             assert process.stdout is not None
             first_line = process.stdout.readline()
             process.kill()

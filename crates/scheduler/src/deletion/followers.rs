@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    ClusterId, ClusterState, DataDirectory, DeletionMessage, FollowerState, LogBatch, LogBounds,
-    LogVersion, NetworkCommand, NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId, WorkerLogState,
+    ClusterId, ClusterState, DeletionMessage, FollowerState, LogBatch, LogBounds, NetworkCommand,
+    NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId,
 };
 
+use super::follower::{Follower, Verification};
 use super::replica::Replica;
 use super::storage::LogStorage;
 
@@ -22,178 +23,6 @@ const MIN_PUSH_INTERVAL: Duration = Duration::from_millis(100);
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The records that all followers together get in one tick, give or take a batch.
 const MAX_RECORDS_PER_TICK: usize = 1 << 17;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verification {
-    /// Waits for a round that reads what was accepted before the follower connected.
-    Reading {
-        round: u64,
-    },
-    /// The worker has records that the log lacks.
-    Pulling,
-    /// Waits for a round that writes what was read, and the worker's roster entry.
-    Writing {
-        round: u64,
-        generation: u32,
-    },
-    Finished {
-        generation: u32,
-    },
-}
-
-impl Verification {
-    fn get_round(self) -> Option<u64> {
-        match self {
-            Self::Reading { round } | Self::Writing { round, .. } => Some(round),
-            Self::Pulling | Self::Finished { .. } => None,
-        }
-    }
-}
-
-pub(super) struct Follower {
-    pub name: Arc<str>,
-    is_worker: bool,
-    /// `None` before its first message.
-    state: Option<FollowerState>,
-    verification: Option<Verification>,
-    /// It has been sent the last batch of its verification.
-    is_verified: bool,
-    has_first_batch: bool,
-}
-
-impl Follower {
-    pub fn get_worker_state(&self) -> Option<&WorkerLogState> {
-        self.state.as_ref()?.worker.as_ref()
-    }
-
-    /// Returns `None` for a gateway, and before a worker's first message.
-    pub fn get_worker_id(&self) -> Option<WorkerId> {
-        self.state.as_ref().filter(|_| self.is_worker)?;
-        Some(match self.get_worker_state().map(|state| state.directory) {
-            Some(DataDirectory::Open(id)) => id,
-            _ => WorkerId::from_name(&self.name),
-        })
-    }
-
-    pub fn is_decommissioned(&self) -> bool {
-        (self.get_worker_state()).is_some_and(|state| state.is_decommissioned)
-    }
-
-    pub fn has_unusable_directory(&self) -> bool {
-        (self.get_worker_state()).is_some_and(|state| state.directory == DataDirectory::Unusable)
-    }
-
-    pub fn is_previous_release(&self) -> bool {
-        (self.state.as_ref()).is_some_and(|state| state.bounds.is_none())
-    }
-
-    /// Returns the records of `cluster` that a worker has confirmed or a gateway has received.
-    pub fn get_confirmed_version(&self, cluster: Option<ClusterId>) -> Option<&LogVersion> {
-        let state = (self.state.as_ref()).filter(|state| state.cluster == cluster)?;
-        match &state.worker {
-            Some(worker) => Some(&worker.confirmed_version),
-            None => Some(&state.bounds.as_ref()?.end),
-        }
-    }
-
-    /// Returns the next batch, if the follower may be sent one and lacks anything.
-    fn take_batch(&mut self, storage: &LogStorage) -> Option<LogBatch> {
-        let state = self.state.as_mut().filter(|state| state.requests_batch)?;
-        let cluster = storage.get_state().get_cluster_id();
-        let verified_generation = match self.verification {
-            Some(Verification::Finished { generation }) => Some(generation),
-            _ => None,
-        };
-        let version = storage.get_accepted_version();
-        let empty_bounds = LogBounds::default();
-        let known = match (state.cluster, verified_generation) {
-            _ if state.cluster == cluster => state.bounds.as_ref()?,
-            // A worker joins the cluster only after the log has adopted what it brings.
-            (None, None) if self.is_worker => return None,
-            // Before the first record, the cluster's id may not be saved.
-            (None, None) if version.count_records() == 0 => return None,
-            (None, _) => state.bounds.as_ref()?,
-            (Some(_), Some(_)) => &empty_bounds,
-            (Some(_), None) => return None,
-        };
-        let segments = (storage.get_log()).list_segments(known, version, LogBatch::MAX_RECORDS);
-        let is_due = !std::mem::replace(&mut self.has_first_batch, true)
-            || (verified_generation.is_some() && !self.is_verified);
-        if segments.is_empty() && !is_due {
-            return None;
-        }
-        let mut bounds = known.clone();
-        bounds.advance(&segments);
-        let is_complete = bounds.end.includes(version);
-        self.is_verified |= is_complete && verified_generation.is_some();
-        state.requests_batch = false;
-        Some(LogBatch {
-            cluster,
-            segments,
-            version: version.clone(),
-            is_complete,
-            verified_generation,
-        })
-    }
-
-    /// Makes the roster say whether this worker may hold blocks.
-    fn update_roster(&self, storage: &mut LogStorage) {
-        let Some(id) = self.get_worker_id() else {
-            return;
-        };
-        let entry = storage.get_state().roster.get(&id);
-        let generation = match self.get_worker_state() {
-            // A later process on the same directory gets a higher generation, which this cannot undo.
-            Some(state) if state.is_decommissioned => {
-                state.verified_generation.map(|even| even | 1)
-            }
-            _ if entry.is_some_and(RosterEntry::is_member) => None,
-            _ => Some(compute_next_generation(entry)),
-        };
-        if let Some(generation) = generation {
-            storage.merge_roster_entry(id, RosterEntry::new(self.name.clone(), generation));
-        }
-    }
-
-    /// Returns the stage that follows a completed read.
-    fn continue_verification(&self, replica: &mut Replica) -> Verification {
-        let storage = &mut replica.storage;
-        let cluster = storage.get_state().get_cluster_id();
-        if let Some(FollowerState {
-            cluster: own_cluster,
-            bounds: Some(bounds),
-            ..
-        }) = &self.state
-        {
-            if let Some(ClusterId(loss)) = own_cluster.filter(|&id| Some(id) != cluster) {
-                tracing::warn!(node = ?self.name, "a node has followed another deletion log");
-                storage.record_loss(loss, false);
-            } else if self.is_worker && !storage.get_log().get_version().includes(&bounds.end) {
-                if own_cluster.is_some() {
-                    tracing::warn!(node = ?self.name, "the deletion log has lost accepted records");
-                    storage.record_loss(bounds.end.count_records(), false);
-                }
-                return Verification::Pulling;
-            }
-        }
-        let mut generation = 0;
-        if let (Some(id), Some(state)) = (self.get_worker_id(), self.get_worker_state()) {
-            let entry = storage.get_state().roster.get(&id);
-            generation = entry.map_or(0, |entry| entry.generation & !1);
-            if state.verified_generation.is_none() && !state.is_decommissioned {
-                generation = compute_next_generation(entry);
-                storage.merge_roster_entry(id, RosterEntry::new(self.name.clone(), generation));
-            }
-        }
-        let round = replica.request_round();
-        Verification::Writing { round, generation }
-    }
-}
-
-/// Returns the next generation that makes a worker a member.
-fn compute_next_generation(entry: Option<&RosterEntry>) -> u32 {
-    entry.map_or(0, |entry| (entry.generation | 1).saturating_add(1))
-}
 
 #[derive(Default)]
 pub(super) struct Followers {
@@ -219,15 +48,7 @@ impl Followers {
     }
 
     pub fn add_follower(&mut self, info: &NodeInfo) {
-        let follower = Follower {
-            name: info.name.as_str().into(),
-            is_worker: info.role.is_worker(),
-            state: None,
-            verification: None,
-            is_verified: false,
-            has_first_batch: false,
-        };
-        self.followers.insert(info.id, follower);
+        self.followers.insert(info.id, Follower::new(info));
     }
 
     pub fn remove_follower(&mut self, id: NodeId, storage: &mut LogStorage) {
@@ -386,6 +207,15 @@ impl Followers {
     }
 
     fn start_verification(&mut self, id: NodeId, replica: &mut Replica) {
+        if let Some(follower) = self.followers.get_mut(&id)
+            && let Some(FollowerState {
+                cluster,
+                bounds: Some(bounds),
+                ..
+            }) = &follower.state
+        {
+            follower.position_before_read = (*cluster, bounds.end.clone());
+        }
         let round = replica.request_round();
         self.set_verification(id, Some(Verification::Reading { round }));
     }

@@ -6,7 +6,7 @@ use kvfleet_protocol::{NodeId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::DeletionService;
-use super::followers::Follower;
+use super::follower::Follower;
 use super::requests::check_roster;
 
 /// Whether a worker must confirm deletions, as one scheduler sees it.
@@ -18,7 +18,7 @@ pub enum RosterState {
     /// It is connected, but cannot open its data directory.
     Unusable,
     Absent,
-    /// It is decommissioned, but a majority of the schedulers has not saved that yet.
+    /// It has joined or is decommissioned, but no majority of the schedulers has saved that yet.
     Saving,
     Decommissioned,
 }
@@ -112,7 +112,15 @@ impl DeletionService {
             .max();
         match self.find_worker(worker_name) {
             Some((_, worker)) if worker.has_unusable_directory() => return RosterState::Unusable,
-            Some((_, worker)) if !worker.is_decommissioned() => return RosterState::Connected,
+            Some((_, worker)) if !worker.is_decommissioned() => {
+                return match worker
+                    .get_worker_state()
+                    .and_then(|state| state.verified_generation)
+                {
+                    Some(_) => RosterState::Connected,
+                    None => RosterState::Saving,
+                };
+            }
             Some((id, worker)) => {
                 let entry = worker.get_worker_id().and_then(|id| roster.get(&id));
                 if entry.is_some_and(|entry| entry.is_member()) {

@@ -8,8 +8,9 @@ use prometheus_client::registry::Registry;
 use super::inspector::Inspector;
 use crate::deletion::DeletionStatus;
 
-/// A sample visits every worker, so the gauges are not part of the more frequent overview.
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A sample visits every worker on the decision thread, so a larger fleet is sampled less often.
+const SAMPLE_INTERVAL_PER_WORKER: Duration = Duration::from_millis(2);
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 type GetValue = fn(&DeletionStatus) -> u64;
 
@@ -60,7 +61,8 @@ pub(super) fn register_deletion_metrics(registry: &mut Registry, inspector: Insp
             for (gauge, get_value) in &gauges {
                 gauge.set(get_value(&status) as i64);
             }
-            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let interval = SAMPLE_INTERVAL_PER_WORKER * status.roster.len() as u32;
+            tokio::time::sleep(interval.max(MIN_SAMPLE_INTERVAL)).await;
         }
     });
 }
