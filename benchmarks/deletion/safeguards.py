@@ -15,6 +15,8 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+COPY_DIRECTORY = ROOT / "target/tmp/safeguards"
+CARGO_FLAGS = ["--quiet", "--target-dir", str(ROOT / "target")]
 REPLICA = "crates/scheduler/src/deletion/replica.rs"
 FOLLOWERS = "crates/scheduler/src/deletion/followers.rs"
 FOLLOWER = "crates/scheduler/src/deletion/follower.rs"
@@ -130,11 +132,13 @@ SAFEGUARDS = [
         "TEXT && !REMOVED",
     ),
 ]
+# These close races that no seed has reached, so the scheduler's unit tests script them.
+SCRIPTED_SAFEGUARDS = ["new-connection-restarts-round", "join-raises-generation"]
 
 
 def build_edited_copy() -> Path:
     """Returns the binary. It shares the compiled dependencies of the dev profile."""
-    directory = ROOT / "target/tmp/safeguards"
+    directory = COPY_DIRECTORY
     shutil.rmtree(directory, ignore_errors=True)
     for name in ["crates", "python", "src"]:
         shutil.copytree(ROOT / name, directory / name)
@@ -153,9 +157,35 @@ def build_edited_copy() -> Path:
         if match_count != 1:
             sys.exit(f"{file} has {text!r} {match_count} times, but must have it once")
         (directory / file).write_text(source)
-    command = ["cargo", "build", "--quiet", "--target-dir", str(ROOT / "target")]
+    command = ["cargo", "build", *CARGO_FLAGS]
     subprocess.run(command, cwd=directory, check=True)
     return ROOT / "target/debug/kvfleet-edited"
+
+
+def find_failure(command: list[str], name: str) -> str | None:
+    """Returns the first line that reports a failed seed or test without the safeguard `name`."""
+    if name in SCRIPTED_SAFEGUARDS:
+        command = [
+            "cargo",
+            "test",
+            *CARGO_FLAGS,
+            "-p",
+            "kvfleet-scheduler",
+            "--lib",
+            "deletion::",
+        ]
+    environment = os.environ | {"REMOVED": name}
+    with subprocess.Popen(
+        command, cwd=COPY_DIRECTORY, env=environment, stdout=subprocess.PIPE, text=True
+    ) as process:
+        failures = (
+            line.strip()
+            for line in process.stdout or []
+            if re.match(r"seed |deletion::.*FAILED", line)
+        )
+        failure = next(failures, None)
+        process.kill()
+    return failure
 
 
 def main() -> None:
@@ -172,15 +202,9 @@ def main() -> None:
     subprocess.run(command, check=True)
     undetected_count = 0
     for name in arguments.names or [entry[0] for entry in SAFEGUARDS]:
-        environment = os.environ | {"REMOVED": name}
-        with subprocess.Popen(
-            command, env=environment, stdout=subprocess.PIPE, text=True
-        ) as process:
-            assert process.stdout is not None
-            first_line = process.stdout.readline()
-            process.kill()
-        undetected_count += not first_line.startswith("seed ")
-        print(f"without {name}: {first_line}", end="", flush=True)
+        failure = find_failure(command, name)
+        undetected_count += failure is None
+        print(f"without {name}: {failure or 'nothing fails'}", flush=True)
     sys.exit(undetected_count > 0)
 
 

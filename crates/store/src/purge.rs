@@ -35,6 +35,8 @@ pub(crate) struct PurgeState {
     saved_bounds: LogBounds,
     confirmed_version: LogVersion,
     is_round_requested: bool,
+    started_round_count: u64,
+    last_finished_round: u64,
     /// By the scope of their deletion: the blocks that the next round erases.
     covered_block_counts: BTreeMap<CacheScope, u64>,
     /// The same for finished rounds.
@@ -76,8 +78,10 @@ impl PurgeState {
         self.erasure_due_at = Timestamp::ZERO;
     }
 
-    pub fn request_round(&mut self) {
+    /// Returns the number of a round that starts after this call.
+    pub fn request_round(&mut self) -> u64 {
         self.is_round_requested = true;
+        self.started_round_count + 1
     }
 
     pub fn forget_extent(&mut self, id: ExtentId) {
@@ -111,6 +115,7 @@ impl PurgeState {
             return;
         }
         if std::mem::take(&mut self.is_round_requested) || *log.get_bounds() != self.saved_bounds {
+            self.started_round_count += 1;
             self.round = Some(DeletionRound {
                 bounds: log.get_bounds().clone(),
                 log_write: LogWrite::new(log, &self.saved_bounds, identity.clone()),
@@ -120,8 +125,8 @@ impl PurgeState {
         }
     }
 
-    pub fn is_round_pending(&self) -> bool {
-        self.is_round_requested || self.round.is_some()
+    pub fn is_round_finished(&self, round_number: u64) -> bool {
+        self.last_finished_round >= round_number
     }
 
     pub fn is_erasure_pending(&self, ssd_space: &SsdSpace) -> bool {
@@ -176,6 +181,7 @@ impl PurgeState {
         self.erasure_allowed_at = now + (now - job.started_at).max(MIN_ERASURE_PAUSE);
         if let Some(round) = self.round.take_if(|_| job.log_write.is_some()) {
             self.confirmed_version = round.bounds.end.clone();
+            self.last_finished_round = self.started_round_count;
             self.saved_bounds = round.bounds;
             self.erased_block_counts.extend(round.block_counts);
         }

@@ -76,6 +76,9 @@ fn format_deletions(status: &DeletionStatus) -> String {
         status.totals.pending_count,
         status.roster.len()
     );
+    if status.is_changing_members {
+        text += " A change of schedulers is in progress.";
+    }
     for (label, names) in [
         ("Schedulers that keep the log", &status.members),
         ("Not connected", &status.missing_members),

@@ -9,6 +9,8 @@ mod operator;
 mod replica;
 mod requests;
 mod storage;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;

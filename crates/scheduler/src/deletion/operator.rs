@@ -30,6 +30,8 @@ pub struct DeletionStatus {
     pub obstacle: Option<String>,
     /// The schedulers that keep the log.
     pub members: Vec<String>,
+    /// `members` has both the old and the new ones.
+    pub is_changing_members: bool,
     /// The members that are not connected to this one.
     pub missing_members: Vec<String>,
     /// The workers that may hold blocks.
@@ -75,6 +77,7 @@ impl DeletionService {
         DeletionStatus {
             obstacle: self.describe_obstacle(),
             members: Vec::from_iter(BTreeSet::from_iter(member_names.map(ToString::to_string))),
+            is_changing_members: state.memberships.len() > 1,
             missing_members: self.replica.list_missing_members(0),
             roster,
             unconfirmed_workers: confirmations.unconfirmed_workers,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use kvfleet_gateway::requests::DeletionOutcome;
-use kvfleet_protocol::{BlockKey, CacheScope, PlaceholderBlock, Role, Timestamp};
+use kvfleet_protocol::{BlockKey, CacheScope, LogVersion, PlaceholderBlock, Role, Timestamp};
 use kvfleet_store::MemoryDisk;
 
 use super::Cluster;
@@ -28,6 +28,8 @@ pub struct DeletionCounts {
 struct OpenDeletion {
     sent_at: Timestamp,
     keys: Vec<BlockKey>,
+    /// The schedulers that have saved no record since `sent_at`, with the versions on their disks.
+    unchanged_logs: BTreeMap<NodeIndex, LogVersion>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -55,11 +57,17 @@ pub(super) struct Checker {
     /// The documents that a 200 or a 202 covers, in the order of the answers.
     deleted_keys: Vec<BlockKey>,
     workers: BTreeMap<NodeIndex, WorkerHistory>,
+    /// The schedulers that have been in every list.
+    permanent_schedulers: Vec<NodeIndex>,
     last_complete_sent_at: Option<Timestamp>,
 }
 
 fn is_served(worker: &SimulatedWorker<PlaceholderBlock>, key: BlockKey) -> bool {
     !worker.get_store().locate(&[key], 0..1).is_empty()
+}
+
+fn get_saved_version(cluster: &Cluster, scheduler: NodeIndex) -> &LogVersion {
+    cluster.get_node(scheduler).saved_log.log.get_version()
 }
 
 impl Checker {
@@ -68,6 +76,12 @@ impl Checker {
         Self {
             workers: workers
                 .map(|node| (node, WorkerHistory::default()))
+                .collect(),
+            permanent_schedulers: cluster
+                .setup
+                .scenario
+                .topology
+                .get_nodes(Role::Scheduler)
                 .collect(),
             ..Self::default()
         }
@@ -87,14 +101,21 @@ impl Checker {
             .collect()
     }
 
-    pub fn record_deletion(&mut self, sent_at: Timestamp, id: usize, deleted: CacheScope) {
+    pub fn record_deletion(&mut self, cluster: &Cluster, id: usize, deleted: CacheScope) {
         let is_covered =
             |scope: CacheScope| deleted == scope || deleted == CacheScope { salt: 0, ..scope };
         let keys = (self.documents.iter())
             .filter_map(|(&key, &scope)| is_covered(scope).then_some(key))
             .collect();
-        self.open_deletions
-            .insert(id, OpenDeletion { sent_at, keys });
+        let schedulers = self.permanent_schedulers.iter();
+        let deletion = OpenDeletion {
+            sent_at: cluster.now,
+            keys,
+            unchanged_logs: schedulers
+                .map(|&node| (node, get_saved_version(cluster, node).clone()))
+                .collect(),
+        };
+        self.open_deletions.insert(id, deletion);
     }
 
     pub fn record_old_disk(&mut self, node: NodeIndex) {
@@ -113,6 +134,13 @@ impl Checker {
 
     pub fn check_promises(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         self.check_stores(cluster)?;
+        (self.permanent_schedulers).retain(|node| !cluster.unlisted_schedulers.contains(node));
+        for deletion in self.open_deletions.values_mut() {
+            (deletion.unchanged_logs).retain(|&node, version| {
+                self.permanent_schedulers.contains(&node)
+                    && version.includes(get_saved_version(cluster, node))
+            });
+        }
         let is_answered = |&id: &usize, _: &mut _| cluster.deletions[id].1.is_some();
         for (id, deletion) in Vec::from_iter(self.open_deletions.extract_if(.., is_answered)) {
             tracing::debug!(time = cluster.now.as_secs_f64(), outcome = ?cluster.deletions[id]);
@@ -123,6 +151,10 @@ impl Checker {
             if confirmations.is_complete() {
                 self.counts.complete_count += 1;
                 self.last_complete_sent_at = self.last_complete_sent_at.max(Some(deletion.sent_at));
+                ensure!(
+                    deletion.unchanged_logs.is_empty(),
+                    "a deletion got a 200, but a scheduler has not saved it"
+                );
                 self.check_disks(cluster, &deletion)?;
             } else {
                 self.counts.pending_count += 1;

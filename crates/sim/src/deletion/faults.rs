@@ -260,10 +260,11 @@ impl Faults {
             .choose(&mut self.random)
             .filter(|_| action == Action::OldDisk);
         let (disk, saved_log) = copy.map(|disks| disks[node].clone()).unwrap_or_default();
+        let member_count = self
+            .count_settled_members(cluster)
+            .unwrap_or(self.min_listed_count);
         match self.topology.get_role(node) {
-            Role::Scheduler
-                if 2 * (self.recovering_schedulers.len() + 1) < self.min_listed_count =>
-            {
+            Role::Scheduler if 2 * (self.recovering_schedulers.len() + 1) < member_count => {
                 self.recovering_schedulers.insert(node);
                 cluster.get_node_mut(node).saved_log = saved_log;
             }
@@ -282,12 +283,28 @@ impl Faults {
         self.kill_node(cluster, node);
     }
 
+    /// Returns the length of the list if all listed schedulers run and are the only members.
+    fn count_settled_members(&self, cluster: &mut Cluster) -> Option<usize> {
+        let schedulers = self.topology.get_nodes(Role::Scheduler);
+        let listed =
+            Vec::from_iter(schedulers.filter(|node| !cluster.unlisted_schedulers.contains(node)));
+        let names = Vec::from_iter(listed.iter().map(|&node| self.topology.get_name(node)));
+        let is_settled = |&node| {
+            get_service(cluster, node).is_some_and(|service| {
+                let status = service.get_status();
+                status.members == names && !status.is_changing_members
+            })
+        };
+        listed.iter().all(is_settled).then_some(listed.len())
+    }
+
     /// Gives the schedulers a new list. Those that enter or leave it restart.
     fn change_schedulers(&mut self, cluster: &mut Cluster) {
         let schedulers = self.topology.get_nodes(Role::Scheduler);
-        let listed_count = self
-            .random
-            .random_range(self.min_listed_count..=schedulers.end);
+        let min_count = self
+            .min_listed_count
+            .max(2 * self.recovering_schedulers.len() + 1);
+        let listed_count = self.random.random_range(min_count..=schedulers.end);
         let unlisted = schedulers
             .clone()
             .choose_multiple(&mut self.random, schedulers.end - listed_count);

@@ -199,7 +199,7 @@ impl DeletionRun {
             self.cluster.dispatch_input(gateway, Input::Delete(scope));
         }
         if id < self.cluster.deletions.len() {
-            self.checker.record_deletion(self.cluster.now, id, scope);
+            self.checker.record_deletion(&self.cluster, id, scope);
         }
     }
 }

@@ -58,13 +58,13 @@ impl<P: Payload> Store<P> {
     /// Removes every unpinned block, and returns whether none is left, on the disk either.
     pub fn erase_all_blocks(&mut self) -> bool {
         let ids = self.list_extent_ids();
-        if !ids.is_empty() || self.ssd_space.has_unerased_slots() {
-            self.purge.request_round();
+        if !ids.is_empty() || self.emptying_round.is_none() {
+            self.emptying_round = Some(self.purge.request_round());
         }
         for id in ids {
             self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
         }
-        !self.purge.is_round_pending() && !self.is_erasure_pending()
+        (self.emptying_round).is_some_and(|round| self.purge.is_round_finished(round))
     }
 
     /// Returns the chain with which to insert the run. It has the earlier keys of any extent that

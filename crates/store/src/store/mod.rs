@@ -75,6 +75,8 @@ pub struct Store<P> {
     purge: PurgeState,
     coverage: Coverage,
     is_verified: bool,
+    /// The round of `purge` that erases the last block of a worker that leaves.
+    emptying_round: Option<u64>,
     directory: DataDirectory,
     write_backoff: WriteBackoff,
     /// The last use of the home copy that was last evicted for lack of space.
@@ -97,6 +99,7 @@ impl<P: Payload> Store<P> {
             purge: PurgeState::new(recovered.saved.log.get_bounds().clone()),
             coverage: Coverage::new(recovered.saved),
             is_verified: true,
+            emptying_round: None,
             directory: recovered.directory,
             write_backoff: WriteBackoff::default(),
             evicted_last_use: None,

@@ -227,6 +227,22 @@ fn missed_records_or_another_cluster_erase_every_block() {
 }
 
 #[test]
+fn erasing_all_blocks_ends_while_deletions_keep_arriving() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+    let mut log = DeletionLog::default();
+    let chain = write_scope(&mut tiers, &log, CacheScope::new("a", None), 1);
+    assert!(!tiers.store.erase_all_blocks());
+    tiers.purge();
+    tiers.store.merge_log_batch(&LogBatch {
+        segments: vec![log.append(1, CacheScope::new("b", None))],
+        ..LogBatch::default()
+    });
+    assert!(tiers.store.erase_all_blocks());
+    assert!(!is_on_disk(directory.path(), &chain));
+}
+
+#[test]
 fn an_unverified_store_serves_only_new_blocks_and_writes_none() {
     let directory = tempdir().unwrap();
     let mut tiers = Tiers::open(directory.path(), create_options(100, 100));

@@ -1,0 +1,168 @@
+//! Orders of messages that are too rare for the simulator's seeds.
+
+use std::collections::BTreeMap;
+
+use kvfleet_protocol::{
+    CacheScope, DataDirectory, FollowerState, NodeInfo, WorkerId, WorkerLogState,
+};
+
+use super::*;
+
+const GATEWAY: usize = 100;
+const WORKER: usize = 101;
+
+fn to_node_id(node: usize) -> NodeId {
+    (0, 0, node as u16).into()
+}
+
+/// Schedulers whose messages to each other wait until a test delivers them.
+struct Schedulers {
+    services: Vec<DeletionService>,
+    /// By sender and receiver.
+    messages: BTreeMap<(usize, usize), Vec<Message>>,
+    next_issuer: u64,
+}
+
+impl Schedulers {
+    fn start(count: usize) -> Self {
+        let create_service = |_| DeletionService::new(&Config::default(), 0, Timestamp::ZERO, None);
+        let mut schedulers = Self {
+            services: (0..count).map(create_service).collect(),
+            messages: BTreeMap::new(),
+            next_issuer: 0,
+        };
+        for node in 0..count {
+            schedulers.restart_with_empty_disk(node);
+            (0..node).for_each(|peer| schedulers.connect_pair(node, peer));
+        }
+        schedulers.deliver_messages(|_, _| true);
+        schedulers
+    }
+
+    fn restart_with_empty_disk(&mut self, node: usize) {
+        let log = DurableLog {
+            name: node.to_string(),
+            incarnation: 0,
+            saved: SavedLog::default(),
+        };
+        self.next_issuer += 1;
+        let mut service = DeletionService::new(
+            &Config::default(),
+            self.next_issuer,
+            Timestamp::ZERO,
+            Some(log),
+        );
+        service.set_scheduler_count(self.services.len());
+        self.services[node] = service;
+        self.connect_peer(node, node, Role::Scheduler);
+        self.connect_peer(node, GATEWAY, Role::Gateway);
+    }
+
+    fn connect_peer(&mut self, node: usize, peer: usize, role: Role) {
+        let info = NodeInfo {
+            id: to_node_id(peer),
+            role,
+            name: peer.to_string(),
+            incarnation: 0,
+        };
+        self.apply_event(node, NetworkEvent::Disconnected(info.id));
+        self.messages.remove(&(node, peer));
+        let (peer, scheduler_rank) = (Box::new(info), Some(0));
+        self.apply_event(
+            node,
+            NetworkEvent::Connected {
+                peer,
+                scheduler_rank,
+            },
+        );
+    }
+
+    fn connect_pair(&mut self, left: usize, right: usize) {
+        self.connect_peer(left, right, Role::Scheduler);
+        self.connect_peer(right, left, Role::Scheduler);
+    }
+
+    fn apply_event(&mut self, node: usize, event: NetworkEvent) {
+        let service = &mut self.services[node];
+        service.handle_event(Timestamp::ZERO, &event);
+        while service.poll_write().is_some() {
+            service.finish_write(Timestamp::ZERO);
+        }
+        while let Some(NetworkCommand::Send(receiver, message)) = service.poll_command() {
+            let link = (node, receiver.to_address().port().into());
+            self.messages.entry(link).or_default().push(message);
+        }
+    }
+
+    fn send_message(&mut self, sender: usize, node: usize, message: DeletionMessage) {
+        let message = Message::Deletion(Box::new(message));
+        self.apply_event(node, NetworkEvent::Received(to_node_id(sender), message));
+    }
+
+    /// Delivers in both directions between the pairs that `is_open` accepts, until none is left.
+    fn deliver_messages(&mut self, is_open: impl Fn(usize, usize) -> bool) {
+        let is_deliverable = |&(sender, receiver): &(usize, usize)| {
+            receiver < GATEWAY && (is_open(sender, receiver) || is_open(receiver, sender))
+        };
+        while let Some(link) = self.messages.keys().copied().find(is_deliverable) {
+            for message in self.messages.remove(&link).unwrap() {
+                self.apply_event(link.1, NetworkEvent::Received(to_node_id(link.0), message));
+            }
+        }
+    }
+
+    fn send_worker_state(&mut self, node: usize, decommissioned_generation: Option<u32>) {
+        let state = FollowerState {
+            bounds: Some(Default::default()),
+            worker: Some(WorkerLogState {
+                directory: DataDirectory::Open(WorkerId(1)),
+                verified_generation: decommissioned_generation,
+                is_decommissioned: decommissioned_generation.is_some(),
+                ..Default::default()
+            }),
+            ..Default::default()
+        };
+        self.send_message(WORKER, node, DeletionMessage::State(state));
+        self.deliver_messages(|_, _| true);
+    }
+}
+
+#[test]
+fn answers_from_before_a_second_lost_disk_do_not_vouch_for_a_log() {
+    let mut schedulers = Schedulers::start(5);
+    let request = DeletionRequest::Delete(CacheScope::default());
+    schedulers.send_message(GATEWAY, 0, DeletionMessage::Request(1, request));
+    schedulers.deliver_messages(|node, peer| (node, peer) == (0, 1));
+    schedulers.restart_with_empty_disk(1);
+    (2..5).for_each(|peer| schedulers.connect_pair(1, peer));
+    schedulers.deliver_messages(|node, peer| node == 1 && peer != 0);
+
+    // Scheduler 0 still counts the answer of 1, so after its own loss only 2 has the record.
+    schedulers.deliver_messages(|node, peer| (node, peer) == (0, 2));
+    assert_eq!(schedulers.services[0].get_status().totals.accepted_count, 1);
+    schedulers.restart_with_empty_disk(0);
+    schedulers.connect_pair(0, 1);
+    schedulers.deliver_messages(|node, peer| node == 1 && peer != 2);
+    assert!(schedulers.services[1].get_status().obstacle.is_some());
+
+    schedulers.deliver_messages(|node, _| node == 1);
+    let status = schedulers.services[1].get_status();
+    assert_eq!((status.obstacle, status.totals.retained_count), (None, 1));
+}
+
+#[test]
+fn a_delayed_decommission_does_not_remove_a_worker_that_has_joined_again() {
+    let mut schedulers = Schedulers::start(3);
+    schedulers.connect_peer(0, WORKER, Role::Decode);
+    schedulers.send_worker_state(0, None);
+    let roster = &schedulers.services[0].replica.storage.get_state().roster;
+    let first_generation = roster[&WorkerId(1)].generation;
+
+    schedulers.connect_peer(1, WORKER, Role::Decode);
+    schedulers.send_worker_state(1, None);
+    schedulers.apply_event(1, NetworkEvent::Disconnected(to_node_id(WORKER)));
+    schedulers.send_worker_state(0, Some(first_generation));
+    for service in &schedulers.services {
+        assert_eq!(service.get_status().roster, [WORKER.to_string()]);
+    }
+}
