@@ -16,7 +16,13 @@ const WORKERS: [&str; 2] = ["decode-0", "prefill-0"];
 const SCHEDULERS: [&str; 3] = ["scheduler-0", "scheduler-1", "scheduler-2"];
 
 fn list_flags(flags: &str) -> Vec<&str> {
-    let settings = ["--set", "gateway.drain_delay=0s", "--set", API_KEYS];
+    // With a slower SSD, the planner may prefer to recompute a part of a stored document.
+    let settings = [
+        "gateway.drain_delay=0s",
+        "hardware.ssd_read_rate=1TB",
+        API_KEYS,
+    ];
+    let settings = settings.into_iter().flat_map(|setting| ["--set", setting]);
     flags.split(' ').chain(settings).collect()
 }
 
@@ -386,7 +392,7 @@ fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
 
 #[test]
 fn a_clock_that_is_two_days_behind_and_then_corrected_expires_no_block() {
-    let (mut cluster, _) = start_with_documents("--schedulers 1");
+    let (mut cluster, client) = start_with_documents("--schedulers 1");
     let library = cluster.state_directory.path().join("late_clock.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/http_api/late_clock.c");
     let mut compiler = Command::new("cc");
@@ -394,7 +400,8 @@ fn a_clock_that_is_two_days_behind_and_then_corrected_expires_no_block() {
         .args(["-shared", "-fPIC", source, "-o"])
         .arg(&library);
     assert!(compiler.status().unwrap().success());
-    WORKERS.iter().for_each(|name| kill_node(&cluster, name));
+    cluster.stop();
+    let other_nodes = ["scheduler-0", "gateway-0"].map(|name| restart_node(&cluster, name));
     let workers = WORKERS.map(|name| {
         restart_node_with(&cluster, name, |argv| {
             argv.splice(
@@ -406,7 +413,8 @@ fn a_clock_that_is_two_days_behind_and_then_corrected_expires_no_block() {
             );
         })
     });
-    complete_document(&create_client(&cluster, "a"), 2, None);
+    wait_for_health(&client);
+    complete_document(&client, 2, None);
     wait_for_disk_blocks(&cluster, 3 * DOCUMENT_BLOCKS);
 
     let read_clock = |name| std::fs::read(get_directory(&cluster, name).join("clock")).unwrap();
@@ -417,7 +425,7 @@ fn a_clock_that_is_two_days_behind_and_then_corrected_expires_no_block() {
             (read_clock(name) != late_reading).then_some(())
         });
     }
-    drop(workers);
+    drop((workers, other_nodes));
     let client = restart_cluster(&mut cluster, "--prefill 1 --decode 1 --schedulers 1");
     assert_eq!(list_hits(&client), [DOCUMENT_BLOCKS; 2]);
     assert_eq!(complete_document(&client, 2, None), DOCUMENT_BLOCKS);
