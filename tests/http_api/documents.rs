@@ -1,5 +1,6 @@
 //! Stores documents in a cluster, finds them on its disks, and restarts its nodes.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -61,15 +62,32 @@ pub fn get_data_directory(worker: &Value) -> &Path {
     Path::new(worker["data_dir"].as_str().unwrap())
 }
 
-/// Counts the model blocks whose bytes are in the worker's files, whether it lists them or not.
-pub fn count_disk_blocks(worker: &Value) -> u64 {
-    let bytes = std::fs::read(get_data_directory(worker).join("kvfleet-v2-2048.blocks")).unwrap();
-    let is_written = |slot: &&[u8]| slot.iter().any(|&byte| byte != 0);
-    bytes.chunks(2048).filter(is_written).count() as u64
+/// Identifies the model blocks whose bytes are in the worker's files: by the key in their record,
+/// or by those bytes if the record is erased.
+fn list_disk_blocks(worker: &Value) -> Vec<Vec<u8>> {
+    let read_file = |name| std::fs::read(get_data_directory(worker).join(name)).unwrap();
+    let (bytes, records) = (
+        read_file("kvfleet-v2-2048.blocks"),
+        read_file("kvfleet-v2-2048.records"),
+    );
+    let is_written = |bytes: &&[u8]| bytes.iter().any(|&byte| byte != 0);
+    let slots = bytes
+        .chunks(2048)
+        .enumerate()
+        .filter(|(_, slot)| is_written(slot));
+    let get_key = |index: usize| records.get(96 * index..96 * index + 16).filter(is_written);
+    slots
+        .map(|(index, slot)| get_key(index).unwrap_or(slot).to_vec())
+        .collect()
 }
 
+pub fn count_disk_blocks(worker: &Value) -> u64 {
+    list_disk_blocks(worker).len() as u64
+}
+
+/// A block with several homes counts once.
 pub fn count_fleet_disk_blocks(cluster: &TestCluster) -> u64 {
-    list_workers(cluster).map(count_disk_blocks).sum()
+    BTreeSet::from_iter(list_workers(cluster).flat_map(list_disk_blocks)).len() as u64
 }
 
 pub fn wait_for_disk_blocks(cluster: &TestCluster, block_count: u64) {
