@@ -206,3 +206,30 @@ fn a_put_goes_to_existing_homes_and_spreads_over_available_workers() {
     assert_eq!(workers, (1..=4).map(get_node_id).collect());
     assert_eq!(harness.scheduler.handle_pool_query(&query), Some(steps));
 }
+
+#[test]
+fn a_slow_ssd_is_shown_until_its_workers_estimate_rises() {
+    let mut harness = start_fleet(4);
+    for (ssd_read, expected) in [
+        (39_000, Some("its SSD reads at 5% of the nominal rate")),
+        (781_000, None),
+    ] {
+        let (egress, ingress) = (5_000_000, 5_000_000);
+        harness.get_worker_mut(1).rates = Some(kvfleet_protocol::RateEstimates {
+            egress,
+            ingress,
+            ssd_read,
+        });
+        harness.advance_time(Duration::from_secs(10));
+        let status = harness.scheduler.get_status(harness.now);
+        let descriptions = status
+            .workers
+            .iter()
+            .filter_map(|worker| worker.degradation.as_deref());
+        assert!(descriptions.eq(expected));
+        assert_eq!(
+            status.overview.degraded_worker_count,
+            u32::from(expected.is_some())
+        );
+    }
+}

@@ -1,4 +1,4 @@
-//! Measured health: which workers their peers cannot use, and how fast links and SSDs really are.
+//! Measured health: which workers their peers cannot use.
 //!
 //! Readers report every fetch. A slow or failed one counts against both of its ends, and a worker
 //! is degraded only if it stands out from the others, so a fault that affects all of them degrades
@@ -7,23 +7,20 @@
 
 mod evidence;
 mod outliers;
-mod rates;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{FetchSample, Timestamp, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{FetchSample, Timestamp};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::WorkerIndex;
-use crate::planner::control::MeasuredRates;
 use crate::workers::{Severity, WorkerMap, WorkerTable};
 use evidence::{BadFetch, Evidence, FetchEnd, FetchOutcome, SLOT_DURATION, Slot, Summary, to_slot};
 use outliers::{Baseline, FleetEvidence, SHORT_WINDOW_SLOTS, Suspect, assess_worker};
-use rates::DeviceRates;
 
 /// A fetch is slow from this network delay plus a multiple of the median delay. It is below TCP's
 /// least retransmission timeout, and above a host's usual scheduling stalls.
@@ -56,8 +53,6 @@ const MIN_RECOVERY_FETCHES: u64 = 30;
 const MIN_ESCALATION_BAD_FETCHES: u64 = 8;
 /// The most probes of a joining worker that no peer has fetched from. They suffice for a verdict.
 const MAX_JOIN_PROBES: u32 = 20;
-/// An SSD below this share of its nominal rate is shown as degraded.
-const MAX_DEGRADED_SSD_SHARE: f64 = 0.5;
 /// The random draws for a probe's healthy partner. If all miss, the next slot tries again.
 const MAX_PARTNER_DRAWS: usize = 16;
 
@@ -73,7 +68,6 @@ pub(crate) enum HealthAction {
 
 pub(crate) struct HealthMonitor {
     evidence: WorkerMap<Evidence>,
-    rates: WorkerMap<DeviceRates>,
     fleet: FleetEvidence,
     /// The suspects of the last evaluation, and the workers with a bad fetch since. Only these can
     /// be outliers.
@@ -91,7 +85,6 @@ impl HealthMonitor {
     pub fn new(seed: u64) -> Self {
         Self {
             evidence: WorkerMap::default(),
-            rates: WorkerMap::default(),
             fleet: FleetEvidence::default(),
             suspects: BTreeSet::new(),
             joining_workers: BTreeMap::new(),
@@ -103,8 +96,7 @@ impl HealthMonitor {
     }
 
     /// Call it at the start of each stream of reports. A known worker keeps its evidence.
-    pub fn add_worker(&mut self, worker: WorkerIndex, profile: &WorkerProfile) {
-        self.rates.insert(worker, DeviceRates::new(profile));
+    pub fn add_worker(&mut self, worker: WorkerIndex) {
         if self.evidence.get(worker).is_none() {
             self.evidence.insert(worker, Evidence::default());
             self.joining_workers.insert(worker, MAX_JOIN_PROBES);
@@ -121,38 +113,17 @@ impl HealthMonitor {
         self.evidence.prefetch_record(worker);
     }
 
-    /// Returns the rates of the report's sender, if they have changed.
-    pub fn handle_report(
+    /// A fetch says nothing about one of its ends while the other is degraded or suspended.
+    pub fn record_fetch(
         &mut self,
         now: Timestamp,
         reader: WorkerIndex,
-        report: &WorkerReport,
-        workers: &mut WorkerTable,
-    ) -> Option<MeasuredRates> {
-        for sample in &report.fetches {
-            if let Some(source) = workers.find_index(sample.source) {
-                self.record_fetch(to_slot(now), reader, source, sample, workers);
-            }
-        }
-        let rates = &mut self.rates[reader];
-        let changed_rates = rates.record_estimates(report.load.rates?)?;
-        let ssd_share = rates
-            .get_ssd_share()
-            .filter(|share| *share < MAX_DEGRADED_SSD_SHARE);
-        let percent = ssd_share.map(|share| (100.0 * share).round() as u8);
-        workers.update_state(reader, |state| state.slow_ssd_percent = percent);
-        Some(changed_rates)
-    }
-
-    /// A fetch says nothing about one of its ends while the other is degraded or suspended.
-    fn record_fetch(
-        &mut self,
-        slot: Slot,
-        reader: WorkerIndex,
-        source: WorkerIndex,
         sample: &FetchSample,
         workers: &WorkerTable,
     ) {
+        let (slot, Some(source)) = (to_slot(now), workers.find_index(sample.source)) else {
+            return;
+        };
         let (outcome, byte_count) = (self.classify_fetch(sample), u64::from(sample.byte_count));
         for (worker, peer, end) in [
             (source, reader, FetchEnd::Source),

@@ -1,4 +1,3 @@
-use kvfleet_model::{HardwareProfile, ModelConfig};
 use kvfleet_protocol::{NodeId, Role};
 use rand::seq::IndexedRandom;
 
@@ -16,17 +15,12 @@ struct Fleet {
     workers: WorkerTable,
     /// Only the workers below this index take part in the fleet's own fetches.
     serving_count: u32,
-    rates: Vec<MeasuredRates>,
     /// How often any worker was degraded.
     degradation_count: u32,
 }
 
 fn get_role(worker: WorkerIndex) -> Role {
     [Role::Prefill, Role::Decode][worker as usize % 2]
-}
-
-fn get_profile() -> WorkerProfile {
-    HardwareProfile::default().scale_to(&ModelConfig::default())
 }
 
 fn get_id(worker: WorkerIndex) -> NodeId {
@@ -41,7 +35,6 @@ impl Fleet {
             random: Xoshiro256PlusPlus::seed_from_u64(2),
             workers: WorkerTable::default(),
             serving_count: worker_count,
-            rates: Vec::new(),
             degradation_count: 0,
         };
         (0..worker_count).for_each(|worker| fleet.add_worker(worker));
@@ -52,16 +45,7 @@ impl Fleet {
     fn add_worker(&mut self, worker: WorkerIndex) {
         self.workers.insert(get_id(worker), get_role(worker));
         (self.workers).update_state(worker, |state| state.suspension = None);
-        (self.monitor).add_worker(worker, &get_profile());
-        self.rates.push(MeasuredRates::default());
-    }
-
-    fn send_report(&mut self, worker: WorkerIndex, report: &WorkerReport) {
-        if let Some(rates) =
-            (self.monitor).handle_report(self.now, worker, report, &mut self.workers)
-        {
-            self.rates[worker as usize] = rates;
-        }
+        (self.monitor).add_worker(worker);
     }
 
     /// Returns the weight that `worker` has after any slow start.
@@ -91,15 +75,11 @@ impl Fleet {
                 let sources = sources.choose_multiple(&mut self.random, 2);
                 fetches.extend(sources.map(|&source| (reader, source)));
             }
-            let mut reports = vec![WorkerReport::default(); self.workers.get_count()];
             for (reader, source) in fetches.into_iter().filter(|pair| pair.0 != pair.1) {
                 let delay = get_delay(reader, source, self.random.random());
                 let (id, elapsed) = (get_id(source), delay.unwrap_or_default());
                 let sample = FetchSample::new(id, 40_000, elapsed, elapsed, delay.is_none());
-                reports[reader as usize].fetches.push(sample);
-            }
-            for (worker, report) in (0..).zip(&reports) {
-                self.send_report(worker, report);
+                (self.monitor).record_fetch(self.now, reader, &sample, &self.workers);
             }
         }
     }
@@ -196,23 +176,4 @@ fn faults_of_the_whole_fleet_and_single_pauses_degrade_nobody() {
     fleet.run_for(0.4, |_, source, _| (source != 7).then_some(NORMAL_DELAY));
     fleet.run_for(10.0, |_, _, _| Some(NORMAL_DELAY));
     assert_eq!(fleet.degradation_count, 0);
-}
-
-#[test]
-fn an_ssd_rate_changes_only_with_its_workers_estimate() {
-    let mut fleet = Fleet::new(4);
-    let nominal_rate = get_profile().ssd_read_bytes_per_second.unwrap();
-    for (rate, is_degraded) in [(nominal_rate / 20.0, true), (nominal_rate, false)] {
-        let mut report = WorkerReport::default();
-        report.load.rates = Some(kvfleet_protocol::RateEstimates {
-            egress: 1,
-            ingress: 1,
-            ssd_read: rate as u64,
-        });
-        fleet.send_report(1, &report);
-        fleet.run_for(10.0, |_, _, _| Some(NORMAL_DELAY));
-        assert_eq!(fleet.rates[1].ssd_read, Some(rate.floor()));
-        let description = fleet.workers.describe_degradation(1).unwrap_or_default();
-        assert_eq!(description.contains("SSD reads at 5%"), is_degraded);
-    }
 }

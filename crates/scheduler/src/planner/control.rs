@@ -1,9 +1,8 @@
-//! What admission credit, health measurement and role changes read from and set in the planner.
+//! What admission credit and role changes read from the planner.
 
 use kvfleet_protocol::{TenantId, Timestamp};
 
 use super::Planner;
-use crate::WorkerIndex;
 
 /// The share of the first-token target for which unplanned work may fill a prefill queue. The rest
 /// covers the stall that delays its plan, and its handoff.
@@ -29,14 +28,6 @@ pub struct DemandTotals {
     pub admitted: [[f64; 2]; 2],
 }
 
-/// A worker's real rates, in scaled bytes per second. `None` leaves a rate as it is.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct MeasuredRates {
-    pub egress: Option<f64>,
-    pub ingress: Option<f64>,
-    pub ssd_read: Option<f64>,
-}
-
 impl Planner {
     pub fn get_headroom(&self, now: Timestamp) -> Headroom {
         let (now, fleet) = (now.as_secs_f64(), &self.fleet);
@@ -51,20 +42,5 @@ impl Planner {
     /// Only the `kvfleet` policy tracks demand.
     pub fn get_demand_totals(&self) -> DemandTotals {
         self.policy.get_demand_totals()
-    }
-
-    /// Later plans predict and price the worker's transfers at these rates.
-    pub fn set_measured_rates(&mut self, worker: WorkerIndex, rates: MeasuredRates) {
-        let block_bytes = self.fleet.block_bytes as f64;
-        let view = &mut self.fleet[worker];
-        for (device, rate) in [
-            (&mut view.egress, rates.egress),
-            (&mut view.ingress, rates.ingress),
-            (&mut view.ssd, rates.ssd_read),
-        ] {
-            if let Some(rate) = rate.filter(|rate| rate.is_finite()) {
-                device.seconds_per_block = block_bytes / rate.max(1.0);
-            }
-        }
     }
 }

@@ -1,14 +1,16 @@
-//! Views of the scheduler, for the admin port and for checks.
+//! What the admin port and the checks read from the scheduler, and ask of it.
 
 use std::collections::BTreeMap;
 
 use kvfleet_protocol::{
-    LookupBody, LookupFinding, RequestId, Role, SchedulerState, Tier, Timestamp,
+    HandoverMessage, LookupBody, LookupFinding, Message, RequestId, Role, SchedulerState, Tier,
+    Timestamp,
 };
 
 use super::Scheduler;
 use super::tracker::FleetTracker;
 use crate::WorkerIndex;
+use crate::deletion::DeletionService;
 use crate::index::ChainLookup;
 use crate::status::{
     GatewayStatus, HotPrefix, Overview, RefusalCount, SchedulerStatus, Targets, Totals, Verdict,
@@ -79,6 +81,22 @@ impl Scheduler {
                     )
                 })
                 .collect(),
+        }
+    }
+
+    pub fn get_deletions(&self) -> &DeletionService {
+        &self.deletions
+    }
+
+    pub fn get_deletions_mut(&mut self) -> &mut DeletionService {
+        &mut self.deletions
+    }
+
+    /// Asks a connected worker to hand over its blocks and leave. Repeating this has no effect.
+    pub fn decommission_worker(&mut self, worker_name: &str) {
+        if let Some(worker) = self.deletions.find_connected_worker(worker_name) {
+            let message = HandoverMessage::Decommission;
+            self.send(worker, Message::Handover(message.into()));
         }
     }
 

@@ -1,8 +1,8 @@
 //! The scheduler's state machine: membership, the index and the planner, without I/O.
 
 mod backlog;
-mod decommission;
 mod gateways;
+mod handover;
 mod index_feed;
 mod inspection;
 mod monitoring;
@@ -223,7 +223,11 @@ impl Scheduler {
                 self.handle_report(now, *peer, report)
             }
             NetworkEvent::Received(peer, Message::Handover(message)) => {
-                self.relay_handover(*peer, message)
+                if let Some((receiver, next)) =
+                    handover::route_handover(&self.fleet.workers, *peer, message)
+                {
+                    self.send(receiver, Message::Handover(next.into()));
+                }
             }
             NetworkEvent::Received(peer, message) => {
                 if self.gateways.contains(*peer) {

@@ -8,6 +8,9 @@ use kvfleet_protocol::{NodeInfo, Role, RoleStatus, Timestamp, WorkerProfile, Wor
 use super::report_stream::ReportStream;
 use crate::telemetry::{USAGE_WINDOW, UsageMeter};
 
+/// An SSD below this percentage of its nominal read rate is shown as degraded.
+const MAX_SLOW_SSD_PERCENT: f64 = 50.0;
+
 pub(super) struct Session {
     pub name: Arc<str>,
     pub incarnation: u64,
@@ -21,6 +24,7 @@ pub(super) struct Session {
     /// The most tokens of one request that its DRAM and its decode memory can hold.
     dram_tokens: u64,
     decode_memory_tokens: u64,
+    nominal_ssd_rate: Option<f64>,
 }
 
 impl Session {
@@ -34,6 +38,7 @@ impl Session {
             metered_at: now,
             dram_tokens: 0,
             decode_memory_tokens: 0,
+            nominal_ssd_rate: None,
         }
     }
 
@@ -49,9 +54,15 @@ impl Session {
         // The tokens after the last full block take no DRAM.
         self.dram_tokens = (block_count + 1).saturating_mul(model.block_tokens.into()) - 1;
         self.decode_memory_tokens = profile.decode_memory_tokens;
+        self.nominal_ssd_rate = profile.ssd_read_bytes_per_second;
         let role = report.role.as_deref().unwrap_or(&self.role_status).role;
         self.meter = Some(UsageMeter::new(role, profile, report));
         self.metered_at = now;
+    }
+
+    pub fn get_slow_ssd_percent(&self, report: &WorkerReport) -> Option<u8> {
+        let percent = 100.0 * report.load.rates?.ssd_read as f64 / self.nominal_ssd_rate?;
+        (percent < MAX_SLOW_SSD_PERCENT).then(|| percent.round() as u8)
     }
 
     pub fn get_max_context_tokens(&self) -> u32 {

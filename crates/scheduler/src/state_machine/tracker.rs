@@ -181,10 +181,11 @@ impl FleetTracker {
             state.is_switching = !session.role_status.can_take_work();
             state.is_draining = report.load.is_draining;
             state.is_indexed = session.stream.is_indexed();
+            state.slow_ssd_percent = session.get_slow_ssd_percent(report);
             state.max_context_tokens = session.get_max_context_tokens();
         });
-        if let Some(rates) = (self.health).handle_report(now, worker, report, &mut self.workers) {
-            self.planner.set_measured_rates(worker, rates);
+        for sample in &report.fetches {
+            (self.health).record_fetch(now, worker, sample, &self.workers);
         }
         self.apply_changes(now);
     }
@@ -205,7 +206,7 @@ impl FleetTracker {
         self.planner
             .add_worker(now, worker, state.id, role, profile);
         self.pool.add_worker(worker, profile);
-        self.health.add_worker(worker, profile);
+        self.health.add_worker(worker);
     }
 
     /// Suspends silent workers, and degrades or restores others. Returns the number of quiet

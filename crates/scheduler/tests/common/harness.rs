@@ -27,6 +27,7 @@ pub struct FakeWorker {
     pub is_draining: bool,
     pub is_snapshot_complete: bool,
     pub report_delay: Duration,
+    pub rates: Option<kvfleet_protocol::RateEstimates>,
     pub counters: WorkerCounters,
     /// The pings so far, which arrive at once.
     pings: Vec<Timestamp>,
@@ -129,6 +130,7 @@ impl Harness {
             }),
             load: WorkerLoad {
                 is_draining: worker.is_draining,
+                rates: worker.rates,
                 ..WorkerLoad::default()
             },
             counters: worker.counters,

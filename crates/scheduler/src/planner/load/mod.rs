@@ -41,6 +41,9 @@ const UNREPORTED_BACKLOG_TARGETS: f64 = 4.0;
 const UNLIMITED_LINK_RATE: f64 = 50e9;
 /// The SSD read rate that is assumed for a worker without rate limiters, in bytes per second.
 const UNLIMITED_SSD_RATE: f64 = 7e9;
+/// A transfer needs both of its ends at once, so the links of a busy fleet deliver only this share
+/// of their measured rates (journal/link-scheduling.md).
+const PLANNED_LINK_SHARE: f64 = 0.94;
 /// The resolution of the prefill ranking. Workers whose queues are closer are in random order.
 const PREFILL_KEY_SECONDS: f64 = 0.004;
 /// The resolution of the decode ranking. Workers whose free memory is closer are in random order.
@@ -306,6 +309,13 @@ impl Fleet {
             // The first report's totals measure the speed since the worker started.
             let previous = std::mem::replace(&mut view.counters, counters);
             let busy_seconds = (counters.busy_seconds - previous.busy_seconds).max(0.0);
+            if let Some(rates) = load.rates {
+                let get_seconds =
+                    |rate: u64, share: f64| block_bytes / (share * rate as f64).max(1.0);
+                view.ingress.seconds_per_block = get_seconds(rates.ingress, PLANNED_LINK_SHARE);
+                view.egress.seconds_per_block = get_seconds(rates.egress, PLANNED_LINK_SHARE);
+                view.ssd.seconds_per_block = get_seconds(rates.ssd_read, 1.0);
+            }
             for (calendar, backlog_bytes) in [
                 (&mut view.ingress, load.ingress_backlog_bytes),
                 (&mut view.egress, load.egress_backlog_bytes),

@@ -346,3 +346,27 @@ fn output_lengths_are_learned_despite_censoring() {
         2048.0
     );
 }
+
+#[test]
+fn blocks_are_recomputed_while_their_holder_reports_a_slow_ssd_or_link() {
+    for (egress, ssd_read, expected_blocks) in [
+        (5_000_000, 780_000, 100),
+        (5_000_000, 7800, 0),
+        (5000, 780_000, 0),
+    ] {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 2);
+        let request = harness.create_request(1, 52_000);
+        harness.store_blocks(2, &request, 0..100, Tier::Ssd);
+        let mut report = WorkerReport::default();
+        report.load.rates = Some(kvfleet_protocol::RateEstimates {
+            egress,
+            ingress: 5_000_000,
+            ssd_read,
+        });
+        harness.send_report(2, Duration::ZERO, &report);
+        assert_eq!(
+            harness.plan(&request).unwrap().cached_blocks,
+            expected_blocks
+        );
+    }
+}
