@@ -79,7 +79,7 @@ and 307533. [recovery-backlog.md](recovery-backlog.md) has the causes outside th
 
 | Change | Result |
 | --- | --- |
-| Use `feedback` while the forecast contradicts the measured utilization | Dropped. It alternated between the two: 18 switches instead of 4 in 306933. The forecast's input was wrong |
+| Use `feedback` while the forecast contradicts the measured utilization | Dropped. It alternated between the two: 22 switches instead of 4 in 306933. The forecast's input was wrong |
 | Migrate at once when a pool's demand is 1.5 times its size | Dropped. Under `local-cache` each migration is a full prefill: 307533 fell to 48% completed |
 | The wait falls linearly to zero at twice the size | 86% in 307533 |
 | Keep the estimate from before an outage, and give each pool two new workers first | 301445 had put five of six workers in prefill: 81%, then 97% |

@@ -9,11 +9,13 @@ refusals and computed tokens, for new and for resumed requests apart, showed fou
 | Cause | Seeds |
 | --- | --- |
 | A pause of all workers for over 2 s made gateways drop every stream, although there was no other worker | 700527 |
-| A backlog of resumed streams kept 55% of prefill for 20 s. A deletion had emptied the cache, so each needed its whole prompt computed | 700944, 702193, 703065, 704694, 709859 |
+| A backlog of resumed streams kept 55% of prefill for 20 s. A deletion had emptied the cache, so each needed its whole prompt computed | 700944, 702193, 703065 |
 | An empty pool waited for its donors' answers to end ([elastic roles](elastic-roles.md)) | 305533 |
 | A restarted scheduler predicted 1,666 output tokens for answers of 400 | 306933 |
 
-The last was a sampling bias. A worker's first report replays its running sequences, and their earlier tokens
+704694 and 709859 passed after the first changes, and were not traced.
+
+The last cause was a sampling bias. A worker's first report replays its running sequences, and their earlier tokens
 counted as exposure, without the ends of the sequences that had run beside them. The interval between refreshes grows
 with the estimate, so the error outlasted the run. It caused refusals, and moved workers to decode.
 
