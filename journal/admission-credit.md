@@ -52,3 +52,10 @@ Simulator, 8+12 workers, load 0.8, 60 s, seed 1. The planner was the same before
 With a step from load 0.5 to 3, 99.04% of admitted requests were good without stalls and 99.14% with them,
 34 of them on credit. With the planner of [one cost model](cost-model.md) it is 99.84% and 99.91%. In
 sustained overload the only tenant is over its share and has no credit, so a stall refuses as before.
+
+## Late first tokens while schedulers stall in overload
+
+In that step to load 3, 22 admitted requests over six seeds had their first token after 2.0 to 2.2 s. The guess was too much
+credit, but half the headroom gave 36. A trace showed that they were not admitted on credit. They had waited up to 30 ms in a
+paused scheduler's socket, and were then planned against their whole budget and old reports. The gateway now refuses an overdue plan
+that uses over 92% of the budget, which leaves 5.

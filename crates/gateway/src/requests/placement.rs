@@ -19,6 +19,9 @@ const EXCLUSION_RETRY_DELAY: Duration = Duration::from_millis(6);
 const MAX_IMMEDIATE_ATTEMPTS: u32 = 4;
 /// The least time-to-first-token budget of an admitted request that is planned again.
 const RESUMED_FIRST_TOKEN_BUDGET: Duration = Duration::from_millis(500);
+/// An overdue plan may use this share of the first-token budget. Its scheduler did not know how long
+/// the request had waited, and may not have read the latest reports.
+const OVERDUE_PLAN_BUDGET_SHARE: f64 = 0.92;
 /// Added to the plan's `first_token_limit`, so that a live worker's own abort comes first.
 const FIRST_TOKEN_SLACK: Duration = Duration::from_millis(250);
 
@@ -130,7 +133,22 @@ impl<C> RequestManager<C> {
             self.round_trip.add_sample(now - request.asked_at);
         }
         placement.booking_schedulers.retain(|id| *id != scheduler);
+        let is_overdue = now - request.asked_at > self.round_trip.get_reply_timeout();
+        let budget = placement.plan_request.first_token_budget;
+        let narrow_fits = budget.mul_f64(OVERDUE_PLAN_BUDGET_SHARE)..budget;
         match reply.result {
+            Ok(plan)
+                if is_overdue
+                    && !request.is_admitted
+                    && narrow_fits.contains(&plan.predicted_first_token_after) =>
+            {
+                placement.booking_schedulers.push(scheduler);
+                self.refuse_request(
+                    now,
+                    slot,
+                    Refusal::Scheduler(RefusalReason::PrefillOverload),
+                );
+            }
             Ok(plan) => {
                 self.schedulers
                     .cancel_bookings(placement, &mut self.commands);

@@ -399,3 +399,17 @@ fn a_slow_network_admits_on_the_first_attempt_once_its_round_trip_is_known() {
         harness.collect_outputs();
     }
 }
+
+#[test]
+fn a_plan_that_barely_meets_the_target_is_refused_if_it_is_overdue() {
+    let refusal = Observed::Refused(Refusal::Scheduler(RefusalReason::PrefillOverload));
+    for (delay, expected) in [(5, Observed::Admitted), (20, refusal)] {
+        let mut config = Config::default();
+        config.requests.first_token_target = Duration::from_millis(105);
+        let mut harness = Harness::with_config(&config);
+        harness.submit(REQUEST);
+        harness.advance_milliseconds(delay);
+        harness.accept_attempt(get_attempt(1), 0);
+        assert_eq!(harness.events, [expected]);
+    }
+}
