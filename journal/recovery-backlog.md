@@ -47,6 +47,10 @@ Share of the healed phase's arrivals that completed:
 The bucket has a cost where deadlines are short. With 30 s deadlines, the admitted requests that failed rose from
 0 to 16 in 700944, and from 41 to 51 in 703065.
 
+The fresh seed 800247 then showed a loop: shedding left a worker idle, the backlog took it for free, and the queue that this made
+caused more shedding. Idle time is now free only if no new request was refused in the last 2 s. Of the 25 worst seeds among
+2,600, 11 improved and 2 got worse; 800247 went from 72% to 75%, against 91% without faults.
+
 ## Requests that engines fail under
 
 Migration carried a request that crashed an engine to each engine in turn. A plain limit of two engine failures would

@@ -197,6 +197,9 @@ impl Admission {
             self.totals.offered.as_flattened_mut()[index] += cost;
             self.totals.admitted.as_flattened_mut()[index] += cost * f64::from(is_admitted);
         }
+        if !is_admitted && demand.wait_seconds > 0.0 {
+            self.stalled_budget.record_refusal(context.now);
+        }
         self.outcomes.add_sample(is_admitted.into());
         let due_share = self.outcomes.get_mean().unwrap_or(1.0) * MIN_LENGTH_SHARE;
         for (deficits, class) in
@@ -214,7 +217,11 @@ impl Admission {
         demand: &RequestDemand,
     ) -> Result<(), RefusalReason> {
         let is_long = demand.cost[Resource::PrefillTime as usize] > context.delays.hop_seconds;
-        match is_long && demand.wait_seconds > 0.0 && !self.stalled_budget.has_balance(context.now)
+        match is_long
+            && self
+                .stalled_budget
+                .is_contended(context.now, demand.wait_seconds)
+            && !self.stalled_budget.has_balance(context.now)
         {
             true => Err(RefusalReason::PrefillOverload),
             false => Ok(()),
@@ -222,7 +229,10 @@ impl Admission {
     }
 
     pub fn record_stalled_request(&mut self, context: &PlanContext, demand: &RequestDemand) {
-        if demand.wait_seconds > 0.0 {
+        if self
+            .stalled_budget
+            .is_contended(context.now, demand.wait_seconds)
+        {
             let worker_count = context.fleet.count_workers(Role::Prefill);
             let pool_seconds = demand.cost[Resource::PrefillTime as usize] / worker_count;
             self.stalled_budget

@@ -11,14 +11,16 @@ const SUSTAINED_SHARE: f64 = 0.1;
 /// In seconds of the whole pool.
 const BURST_SECONDS: f64 = 3.0;
 
-/// A token bucket of the prefill time that stalled requests take from new ones. The time of an idle
-/// worker is free.
+/// A token bucket of the prefill time that stalled requests take from new ones.
 #[derive(Debug)]
 pub struct StalledBudget {
     /// As a share of the pool.
     recent_share: DecayingRate,
     /// When the bucket is full again.
     full_time: f64,
+    first_token_target: f64,
+    /// Until this time, new requests count as short of prefill even while a worker is idle.
+    contention_end_time: f64,
 }
 
 impl StalledBudget {
@@ -26,7 +28,19 @@ impl StalledBudget {
         Self {
             recent_share: DecayingRate::new(first_token_target / 2.0),
             full_time: 0.0,
+            first_token_target,
+            contention_end_time: 0.0,
         }
+    }
+
+    /// Records that a new request was refused while every prefill worker had a queue.
+    pub fn record_refusal(&mut self, now: f64) {
+        self.contention_end_time = now + self.first_token_target;
+    }
+
+    /// Returns whether the bucket applies. Otherwise stalled requests only use idle time.
+    pub fn is_contended(&self, now: f64, wait_seconds: f64) -> bool {
+        wait_seconds > 0.0 || now < self.contention_end_time
     }
 
     pub fn has_balance(&self, now: f64) -> bool {
