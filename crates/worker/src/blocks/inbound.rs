@@ -230,8 +230,8 @@ impl<P: Payload> InboundStreams<P> {
         }
     }
 
-    pub fn run_tick(&mut self, now: Timestamp) {
-        self.link.run_tick(now);
+    pub fn run_tick(&mut self, now: Timestamp, pause: Duration) {
+        self.link.run_tick(now, pause);
         while let Some(&(id, _)) = self
             .probes
             .first()

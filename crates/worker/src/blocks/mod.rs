@@ -417,7 +417,7 @@ impl<P: Payload> BlockManager<P> {
             let recompute = estimate_recompute_time();
             self.acquirer.check_fetches(now, pause, recompute);
         }
-        self.acquirer.streams.run_tick(now);
+        self.acquirer.streams.run_tick(now, pause);
         (self.outbound).check_streams(now, pause, &self.settings, &self.acquirer);
         while let Some(id) = self.copies.find_expired(now) {
             self.end_copy(now, id);

@@ -382,7 +382,7 @@ impl<P: Payload> OutboundStreams<P> {
         settings: &Settings,
         acquirer: &Acquirer<P>,
     ) {
-        self.link.run_tick(now, get_pending_interval);
+        self.link.run_tick(now, pause, get_pending_interval);
         let stream_count = self.streams.len();
         for (id, stream) in self.streams.iter_mut().take(stream_count) {
             if stream.is_aborted {

@@ -160,8 +160,13 @@ impl<S: Copy> Egress<S> {
 
     /// Repeats the demand of each flow that has waited for `get_interval`. Its reader answers, so
     /// both ends know that the other is alive.
-    pub fn run_tick(&mut self, now: Timestamp, get_interval: impl Fn(Priority) -> Duration) {
-        self.window.remove_stalled_segments(now);
+    pub fn run_tick(
+        &mut self,
+        now: Timestamp,
+        lateness: Duration,
+        get_interval: impl Fn(Priority) -> Duration,
+    ) {
+        self.window.run_tick(now, lateness);
         for (id, priority, flow) in self.flows.iter_mut() {
             if flow.received_bytes == flow.sent_bytes
                 && flow.sent_bytes < flow.ready_bytes

@@ -191,8 +191,8 @@ impl<S: Copy> Ingress<S> {
     }
 
     /// Acknowledges the parts of blocks that were too small for an acknowledgement of their own.
-    pub fn run_tick(&mut self, now: Timestamp) {
-        self.window.remove_stalled_segments(now);
+    pub fn run_tick(&mut self, now: Timestamp, lateness: Duration) {
+        self.window.run_tick(now, lateness);
         for (.., flow) in self.flows.iter_mut() {
             if flow.received_bytes > flow.acknowledged_bytes {
                 (flow.needs_grant, self.schedule_at) = (true, Timestamp::ZERO);

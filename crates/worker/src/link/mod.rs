@@ -8,6 +8,7 @@
 mod egress;
 mod flow_queue;
 mod ingress;
+mod latency;
 mod rate;
 mod window;
 

@@ -7,7 +7,9 @@ use kvfleet_protocol::{NodeId, Timestamp};
 use smallvec::SmallVec;
 
 /// A sample covers this much time, or the bytes that the estimate moves in it.
-const SAMPLE_TIME: Duration = Duration::from_millis(40);
+const MIN_SAMPLE_TIME: Duration = Duration::from_millis(40);
+/// It also covers this many window times, because deliveries may bunch by up to one.
+const MIN_SAMPLE_WINDOWS: u32 = 4;
 const MAX_SAMPLE_COUNT: usize = 16;
 /// A slow peer's samples cannot displace all others.
 const MAX_SAMPLES_PER_PEER: usize = 4;
@@ -28,6 +30,14 @@ pub(super) struct Delivery {
     /// When the bytes were sent or granted.
     pub issued_at: Timestamp,
     pub delivered_at: Timestamp,
+    /// The link time of a full window.
+    pub window_time: Duration,
+}
+
+impl Delivery {
+    fn get_sample_time(&self) -> Duration {
+        MIN_SAMPLE_TIME.max(MIN_SAMPLE_WINDOWS * self.window_time)
+    }
 }
 
 /// The deliveries after `first`, between which the link was never idle.
@@ -99,7 +109,7 @@ impl RateEstimator {
         };
         (backlog.last, backlog.byte_count) = (delivery, backlog.byte_count + delivery.byte_count);
         let duration = match backlog.is_measured {
-            true => SAMPLE_TIME,
+            true => delivery.get_sample_time(),
             false => MAX_BURST_TIME,
         };
         if (backlog.is_measured || !was_queued)
@@ -136,7 +146,11 @@ impl RateEstimator {
         self.byte_count += backlog.byte_count;
         self.elapsed += backlog.get_duration();
         if self.elapsed.is_zero()
-            || !self.covers_duration(self.byte_count, self.elapsed, SAMPLE_TIME)
+            || !self.covers_duration(
+                self.byte_count,
+                self.elapsed,
+                backlog.last.get_sample_time(),
+            )
         {
             return None;
         }

@@ -10,30 +10,27 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::{FlowId, NodeId, Timestamp};
 
+use super::latency::{LatencyEstimator, ROUND_TRIP_INTERVAL};
 use super::rate::{Delivery, RateEstimator};
 
 /// Larger blocks are sent in parts, which are multiples of this size.
 const MAX_UNIT_BYTES: u64 = 64 << 10;
 /// One connection keeps no more than this in flight, so a faster link serves several flows at once.
 const MAX_FLOW_WINDOW_BYTES: u64 = 12 << 20;
-/// The sizes of a slice, and of the window beyond one round trip, in `worker.transfer_quantum`.
+/// The sizes of a slice, and of the window beyond one round trip, in quanta.
 const PACED_QUANTA: (f64, f64) = (1.0, 3.0);
 const MEASURING_QUANTA: (f64, f64) = (0.5, 1.2);
-/// What a flow may send without waiting for a grant, in `worker.transfer_quantum`. It is at least half
+/// What a flow may send without waiting for a grant, in quanta. It is at least half
 /// a round trip.
 const ADVANCE_QUANTA: f64 = 0.5;
 /// A flow that delivers nothing for this many window times has stalled, and leaves the window.
 const STALL_WINDOW_COUNT: u32 = 2;
-/// A timer that is at most this late costs no throughput.
-const MAX_TIMER_LATENESS: Duration = Duration::from_micros(1500);
-/// A window that has not been empty for this long drains, to measure the round trip without its own queue.
-const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(250);
-/// A window covers this many mean round trips, so that it can grow where they are long.
-const ROUND_TRIP_FACTOR: f64 = 1.25;
-/// The longest first round trip that counts in full.
-const MAX_FIRST_ROUND_TRIP: Duration = Duration::from_millis(50);
-/// The least weight of a round trip in their mean.
-const MIN_ROUND_TRIP_WEIGHT: f64 = 1.0 / 16.0;
+/// A timer that is at most this many quanta late costs no throughput.
+const MAX_LATE_QUANTA: f64 = 0.4;
+/// A quantum is `worker.transfer_quantum`, or this multiple of the timers' mean lateness if that is
+/// longer. A machine that is short of CPU then sends fewer messages and waits for fewer.
+const LATENESS_FACTOR: f64 = 10.0;
+const MAX_ADAPTED_QUANTUM: Duration = Duration::from_millis(50);
 /// The link has a backlog while this share of the window is in use.
 const MIN_BACKLOG_SHARE: f64 = 0.7;
 /// Between measurements, bytes are issued at this share of the estimate, so that no queue forms.
@@ -84,12 +81,9 @@ pub(super) struct Window {
     /// Oldest first.
     segments: Vec<Segment>,
     rate: RateEstimator,
-    /// A mean, not a minimum. A window below the mean round trip would lower the measured rate,
-    /// and with it the next window.
-    round_trip_seconds: f64,
-    round_trip_count: u32,
+    latency: LatencyEstimator,
+    /// A measuring window drains `ROUND_TRIP_INTERVAL` after this, to time a round trip without its own queue.
     round_trip_started_at: Timestamp,
-    round_trip_measured_at: Timestamp,
     last_delivered_at: Timestamp,
     /// The time for which the link delivered nothing before that, although it had bytes.
     last_silence: Duration,
@@ -98,7 +92,8 @@ pub(super) struct Window {
     is_measuring: bool,
     /// The bytes issued so far take the link until this time.
     busy_until: Timestamp,
-    // Derived from the rate and the round trip.
+    // Derived from the measurements.
+    quantum: Duration,
     duration: Duration,
     byte_count: u64,
     slice_bytes: u64,
@@ -111,15 +106,14 @@ impl Window {
             settings,
             segments: Vec::new(),
             rate: RateEstimator::new(settings.initial_bytes_per_second),
-            round_trip_seconds: 0.0,
-            round_trip_count: 0,
+            latency: LatencyEstimator::default(),
             round_trip_started_at: Timestamp::ZERO,
-            round_trip_measured_at: Timestamp::ZERO,
             last_delivered_at: Timestamp::ZERO,
             last_silence: Duration::ZERO,
             measures_from: Timestamp::ZERO,
             is_measuring: true,
             busy_until: Timestamp::ZERO,
+            quantum: settings.quantum,
             duration: Duration::ZERO,
             byte_count: 0,
             slice_bytes: 0,
@@ -204,7 +198,9 @@ impl Window {
         if measures_round_trip {
             self.round_trip_started_at = now;
         }
-        self.busy_until = self.busy_until.max(now - MAX_TIMER_LATENESS)
+        self.busy_until = self
+            .busy_until
+            .max(now - self.quantum.mul_f64(MAX_LATE_QUANTA))
             + self.compute_paced_time(offsets.end - offsets.start);
         self.segments.push(Segment {
             flow,
@@ -257,14 +253,21 @@ impl Window {
             }
             segment.start < segment.end
         });
+        let link_time = self.compute_paced_time(byte_count);
+        self.latency.record_link_time(link_time);
         if measures_round_trip {
-            self.record_round_trip(now, now - issued_at, byte_count);
+            self.latency.record_round_trip(
+                now,
+                (now - issued_at).saturating_sub(link_time),
+                self.duration,
+            );
         }
         let delivery = Delivery {
             peer,
             byte_count,
             issued_at,
             delivered_at: now,
+            window_time: self.duration,
         };
         if self.is_measuring {
             self.measure_delivery(delivery, was_busy);
@@ -276,7 +279,13 @@ impl Window {
         self.update_sizes();
     }
 
-    pub fn remove_stalled_segments(&mut self, now: Timestamp) {
+    /// `lateness` is how late the tick's timer was.
+    pub fn run_tick(&mut self, now: Timestamp, lateness: Duration) {
+        self.latency.record_tick(now, lateness);
+        self.quantum =
+            Duration::from_secs_f64(LATENESS_FACTOR * self.latency.get_lateness_seconds())
+                .min(MAX_ADAPTED_QUANTUM)
+                .max(self.settings.quantum);
         (self.segments).retain(|segment| now < segment.stalls_at + STALLED_RETENTION);
     }
 
@@ -300,7 +309,7 @@ impl Window {
     fn measure_delivery(&mut self, delivery: Delivery, was_busy: bool) {
         let now = delivery.delivered_at;
         let was_queued = 2.0 * (now - delivery.issued_at).as_secs_f64()
-            >= self.duration.as_secs_f64() + self.round_trip_seconds;
+            >= self.duration.as_secs_f64() + self.latency.get_round_trip_seconds();
         let sample = match was_busy {
             true => self.rate.extend_backlog(delivery, was_queued),
             false => self
@@ -313,27 +322,8 @@ impl Window {
             self.rate.discard_backlog();
             self.measures_from = now + MEASUREMENT_INTERVAL;
             let used_bytes = self.sum_bytes(|segment| now < segment.stalls_at);
-            self.busy_until = now
-                + self
-                    .compute_paced_time(used_bytes)
-                    .min(self.settings.quantum);
+            self.busy_until = now + self.compute_paced_time(used_bytes).min(self.quantum);
         }
-    }
-
-    fn record_round_trip(&mut self, now: Timestamp, elapsed: Duration, byte_count: u64) {
-        // The limit keeps one retransmission or pause from multiplying the window.
-        let limit = match self.round_trip_count {
-            0 => MAX_FIRST_ROUND_TRIP,
-            _ => 2 * self.duration,
-        };
-        self.round_trip_count = self.round_trip_count.saturating_add(1);
-        let seconds = (elapsed.as_secs_f64() - byte_count as f64 / self.get_rate())
-            .clamp(0.0, limit.as_secs_f64());
-        let interval = now - std::mem::replace(&mut self.round_trip_measured_at, now);
-        let weight = (interval.div_duration_f64(ROUND_TRIP_INTERVAL).min(1.0) / 4.0)
-            .max(MIN_ROUND_TRIP_WEIGHT)
-            .max(1.0 / f64::from(self.round_trip_count));
-        self.round_trip_seconds += weight * (seconds - self.round_trip_seconds);
     }
 
     fn update_sizes(&mut self) {
@@ -345,15 +335,16 @@ impl Window {
             true => MEASURING_QUANTA,
             false => PACED_QUANTA,
         };
-        let quantum_seconds = self.settings.quantum.as_secs_f64();
+        let quantum_seconds = self.quantum.as_secs_f64();
         let slice_seconds = (slice_quanta * quantum_seconds).max(1.0 / units_per_second);
-        let seconds = slice_seconds * window_quanta / slice_quanta
-            + ROUND_TRIP_FACTOR * self.round_trip_seconds;
+        let seconds =
+            slice_seconds * window_quanta / slice_quanta + self.latency.get_covered_seconds();
         let max_slice_bytes = (MAX_FLOW_WINDOW_BYTES / 3).next_multiple_of(unit_bytes);
         self.duration = Duration::from_nanos((1e9 * seconds) as u64);
         self.byte_count = to_bytes(seconds);
         self.slice_bytes = to_bytes(slice_seconds).min(max_slice_bytes);
-        let advance_seconds = (ADVANCE_QUANTA * quantum_seconds).max(self.round_trip_seconds / 2.0);
+        let advance_seconds =
+            (ADVANCE_QUANTA * quantum_seconds).max(self.latency.get_round_trip_seconds() / 2.0);
         self.advance_bytes = to_bytes(advance_seconds).min(MAX_FLOW_WINDOW_BYTES);
     }
 }
