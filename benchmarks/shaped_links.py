@@ -29,7 +29,7 @@ from pathlib import Path
 from typing import Any
 
 # The bridge's address, at which the schedulers and gateways listen without shaping.
-CONTROL_HOST = "10.77.0.1"
+CONTROL_HOST = "10.200.0.1"
 SCHEDULER_COUNT = 3
 START_TIMEOUT_SECONDS = 60
 # The mean time between two datagrams that measure the queueing delay of a link.
@@ -72,6 +72,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add("--buffer", default="20ms", help="queue length of each link (20ms)")
     add("--burst", default="64kb", help="size of each token bucket (64kb)")
+    add("--mtu", type=int, default=9000)
     add("--congestion-control", choices=["cubic", "bbr"], default="cubic")
     add("--loss", type=float, default=0, help="percent of packets that are lost (0)")
     add("--bytes-per-token", type=int, default=18)
@@ -92,7 +93,7 @@ def run_command(command: str, standard_input: str | None = None) -> None:
 
 
 def get_worker_host(index: int) -> str:
-    return f"10.77.{1 + index // 250}.{1 + index % 250}"
+    return f"10.200.{1 + index // 250}.{1 + index % 250}"
 
 
 def configure_interface(
@@ -101,9 +102,9 @@ def configure_interface(
     """`prefix` runs a command in the namespace of `device`."""
     commands = [
         "link set lo up",
-        f"link set {device} mtu 9000 up",
+        f"link set {device} mtu {arguments.mtu} up",
         f"address add {host}/16 dev {device} noprefixroute",
-        f"route add 10.77.0.0/16 dev {device} congctl {arguments.congestion_control}",
+        f"route add 10.200.0.0/16 dev {device} congctl {arguments.congestion_control}",
     ]
     # The kernel's table of learned neighbors has 1,024 entries for all namespaces together.
     commands.append(f"link set {device} address {get_mac_address(host)}")
@@ -135,7 +136,7 @@ def create_network(arguments: argparse.Namespace) -> None:
         name = f"worker{index}"
         run_command(f"ip netns add {name}")
         run_command(f"ip link add name {name} type veth peer name uplink netns {name}")
-        run_command(f"ip link set {name} mtu 9000 master switch up")
+        run_command(f"ip link set {name} mtu {arguments.mtu} master switch up")
         host = get_worker_host(index)
         configure_interface(arguments, f"ip netns exec {name}", "uplink", host)
     configure_interface(arguments, "", "switch", CONTROL_HOST)
@@ -288,7 +289,9 @@ class Cluster:
     def sum_worker_cpu_seconds(self) -> float:
         tick_count = 0
         for process_id in self.worker_process_ids:
-            fields = Path(f"/proc/{process_id}/stat").read_text().rsplit(")")[-1].split()
+            fields = (
+                Path(f"/proc/{process_id}/stat").read_text().rsplit(")")[-1].split()
+            )
             tick_count += int(fields[11]) + int(fields[12])
         return tick_count / os.sysconf("SC_CLK_TCK")
 

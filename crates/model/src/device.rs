@@ -37,9 +37,9 @@ impl FifoDevice {
         (self.queue_transfer(now - sender_duration.max(LINK_BURST), duration)).max(now)
     }
 
-    /// Ends all queued transfers by `time`, as when a slow device recovers then.
-    pub fn limit_backlog(&mut self, time: Timestamp) {
-        self.busy_until = self.busy_until.min(time);
+    /// Returns how long a further transfer may take to end by `deadline`.
+    pub fn get_spare_time(&self, now: Timestamp, deadline: Timestamp) -> Duration {
+        deadline - self.busy_until.max(now)
     }
 
     #[inline]

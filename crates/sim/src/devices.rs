@@ -1,6 +1,7 @@
 //! Each node's link and SSD: FIFO queues at the hardware profile's rates, or at a fault's share of them.
 //!
-//! Only blocks and probes take time on a link, but every packet waits for those ahead of it.
+//! Only blocks and probes take time on a link, but every packet waits for those ahead of it. What is
+//! queued during a fault is complete by the end of the fault.
 
 use std::time::Duration;
 
@@ -38,7 +39,9 @@ impl<E: PayloadMode> Shard<E> {
         packet: &Packet<E::Payload>,
     ) -> Timestamp {
         let (now, duration) = (self.now, self.compute_link_time(sender, packet));
-        (self.get_node_mut(sender).devices.egress).queue_egress(now, duration)
+        let deadline = self.get_fault_end(sender, FaultKind::SlowLink);
+        let egress = &mut self.get_node_mut(sender).devices.egress;
+        egress.queue_egress(now, duration.min(egress.get_spare_time(now, deadline)))
     }
 
     /// Delivers `packet` once it has passed the link of `receiver`.
@@ -52,7 +55,9 @@ impl<E: PayloadMode> Shard<E> {
         let now = self.now;
         let [duration, sender_duration] =
             [receiver, sender].map(|node| self.compute_link_time(node, &packet));
+        let deadline = self.get_fault_end(receiver, FaultKind::SlowLink);
         let devices = &mut self.get_node_mut(receiver).devices;
+        let duration = duration.min(devices.ingress.get_spare_time(now, deadline));
         let ends_at = (devices.ingress).queue_ingress(now, duration, sender_duration);
         if ends_at == now && devices.ingress_packet_count == 0 {
             return self.hold_or_deliver_packet(sender, receiver, packet);
@@ -76,8 +81,7 @@ impl<E: PayloadMode> Shard<E> {
         self.hold_or_deliver_packet(sender, receiver, packet);
     }
 
-    /// Returns the time until the access ends. On a slow disk, reads and writes share one queue,
-    /// which is complete by the end of the fault.
+    /// Returns the time until the access ends. On a slow disk, reads and writes share one queue.
     pub(crate) fn queue_ssd_access(
         &mut self,
         node: NodeIndex,
@@ -98,10 +102,13 @@ impl<E: PayloadMode> Shard<E> {
             SsdAccess::Read => &mut devices.ssd_reads,
             SsdAccess::Write => &mut devices.ssd_writes,
         };
-        let latest_end = fault.map_or(Timestamp::MAX, |fault| fault.ends_at);
-        let ends_at = device.queue_ssd_access(now, duration).min(latest_end);
-        device.limit_backlog(latest_end);
-        ends_at - now
+        let deadline = fault.map_or(Timestamp::MAX, |fault| fault.ends_at);
+        device.queue_ssd_access(now, duration.min(device.get_spare_time(now, deadline))) - now
+    }
+
+    #[inline]
+    fn get_fault_end(&self, node: NodeIndex, kind: FaultKind) -> Timestamp {
+        (self.faults.find_degradation(node, kind)).map_or(Timestamp::MAX, |fault| fault.ends_at)
     }
 
     #[inline]
