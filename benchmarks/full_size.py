@@ -36,9 +36,8 @@ MODES = {
     "per-block": (35_840, "per-block"),
     "tls": (35_840, "tls"),
 }
-FAULTED_BYTES = re.compile(
-    r"^kvfleet_buffer_pool_faulted_bytes_total (\d+)$", re.MULTILINE
-)
+FAULTED_BYTES = re.compile(r"\nkvfleet_buffer_pool_faulted_bytes_total (\d+)")
+LINK_RATE = re.compile(r"\nkvfleet_estimated_(?:e|in)gress_bytes_per_second (\d+)")
 
 
 @dataclass
@@ -50,6 +49,7 @@ class RunResult:
     worker_cores: float
     faulted_bytes: int
     ssd_read_blocks: int
+    min_link_rate: int
 
 
 def generate_trace(arguments: argparse.Namespace, seed: int) -> Iterator[str]:
@@ -78,17 +78,13 @@ def generate_trace(arguments: argparse.Namespace, seed: int) -> Iterator[str]:
         arrival_time += generator.expovariate(arguments.rate)
 
 
-def read_faulted_bytes(state_directory: Path) -> int:
-    """Return the block memory that the workers had to fault in after their start."""
+def read_worker_metrics(state_directory: Path) -> Iterator[str]:
     manifest = json.loads((state_directory / "cluster.json").read_text())
-    byte_count = 0
     for process in manifest["processes"]:
         if process["role"] in WORKER_ROLES:
             url = process["admin_url"] + "/metrics"
             with urllib.request.urlopen(url, timeout=5) as response:
-                values = FAULTED_BYTES.findall(response.read().decode())
-            byte_count += sum(map(int, values))
-    return byte_count
+                yield response.read().decode()
 
 
 def run_mode(
@@ -112,13 +108,13 @@ def run_mode(
         command += ["--set", f'security.certificate_directory="{certificates}"']
     if encryption == "tls":
         command += ["--set", 'transport.encryption="tls"']
-    faulted_bytes = 0
+    samples = []
     output = None if arguments.verbose else subprocess.DEVNULL
     with subprocess.Popen(list(map(str, command)), stdout=output) as process:
         while process.poll() is None:
             # Fails before the cluster is ready and after it has stopped.
             with suppress(OSError):
-                faulted_bytes = read_faulted_bytes(directory / "cluster")
+                samples.append("".join(read_worker_metrics(directory / "cluster")))
             time.sleep(0.5)
     if process.returncode != 0:
         raise SystemExit(f"kvfleet bench failed in mode {mode} with seed {seed}")
@@ -130,7 +126,8 @@ def run_mode(
         good_count=report["total"]["good"],
         median_ttft=report["total"]["ttft"]["p50"] or float("inf"),
         worker_cores=sum(usage["total_cores"] for usage in workers),
-        faulted_bytes=faulted_bytes,
+        faulted_bytes=sum(map(int, FAULTED_BYTES.findall(samples[-1]))),
+        min_link_rate=min(map(int, LINK_RATE.findall("".join(samples))), default=0),
         ssd_read_blocks=report["usage"]["ssd_read_blocks"],
     )
 
@@ -139,13 +136,15 @@ def format_results(results: list[RunResult]) -> str:
     offered_count = sum(result.offered_count for result in results)
     admitted_count = sum(result.admitted_count for result in results)
     good_count = sum(result.good_count for result in results)
+    min_link_rate = min(result.min_link_rate for result in results)
     return (
         f"{good_count}/{offered_count} good ({good_count / offered_count:.2%}), "
         f"{admitted_count} admitted, "
         f"median TTFT {mean(result.median_ttft for result in results) * 1000:.0f} ms, "
         f"{mean(result.worker_cores for result in results):.2f} worker cores, "
         f"{sum(result.faulted_bytes for result in results) / 1e6:.0f} MB faulted, "
-        f"{sum(result.ssd_read_blocks for result in results)} SSD reads"
+        f"{sum(result.ssd_read_blocks for result in results)} SSD reads, "
+        f"link estimates from {min_link_rate / 1e9:.1f} GB/s"
     )
 
 
