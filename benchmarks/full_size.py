@@ -29,13 +29,7 @@ UPLOAD_SHARE = 0.3
 FOLLOW_UP_TOKENS = 500
 WARM_UP_SECONDS = 10
 WORKER_ROLES = ("prefill", "decode")
-# The bytes for each token and `transport.encryption`, where None is no TLS.
-MODES = {
-    "reference": (4, "per-block"),
-    "unencrypted": (35_840, None),
-    "per-block": (35_840, "per-block"),
-    "tls": (35_840, "tls"),
-}
+MODES = ("reference", "unencrypted", "per-block", "tls")
 FAULTED_BYTES = re.compile(r"\nkvfleet_buffer_pool_faulted_bytes_total (\d+)")
 LINK_RATE = re.compile(r"\nkvfleet_estimated_(?:e|in)gress_bytes_per_second (\d+)")
 
@@ -90,7 +84,7 @@ def read_worker_metrics(state_directory: Path) -> Iterator[str]:
 def run_mode(
     arguments: argparse.Namespace, mode: str, seed: int, directory: Path
 ) -> RunResult:
-    bytes_per_token, encryption = MODES[mode]
+    bytes_per_token = 4 if mode == "reference" else arguments.bytes_per_token
     trace_path, report_path = directory / "trace.jsonl", directory / "report.json"
     trace_path.write_text("\n".join(generate_trace(arguments, seed)))
     command = [
@@ -102,11 +96,11 @@ def run_mode(
         *("--state-dir", directory / "cluster", "--json", report_path),
         *arguments.flags,
     ]
-    if encryption:
+    if mode != "unencrypted":
         certificates = directory / "certificates"
         subprocess.check_output([arguments.binary, "certs", certificates])
         command += ["--set", f'security.certificate_directory="{certificates}"']
-    if encryption == "tls":
+    if mode == "tls":
         command += ["--set", 'transport.encryption="tls"']
     samples = []
     output = None if arguments.verbose else subprocess.DEVNULL
@@ -153,11 +147,12 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--binary", default="target/release/kvfleet")
-    parser.add_argument("--modes", nargs="+", choices=MODES, default=list(MODES))
+    parser.add_argument("--modes", nargs="+", choices=MODES, default=MODES)
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--rate", type=float, default=6, help="requests a second")
     parser.add_argument("--seconds", type=float, default=60, help="with the warm-up")
     parser.add_argument("--documents", type=int, default=4, help="with follow-ups")
+    parser.add_argument("--bytes-per-token", type=int, default=35_840)
     parser.add_argument("--dram-capacity", default="20GB", help="of each worker")
     parser.add_argument("--ssd-capacity", default="0", help="of each, under $TMPDIR")
     parser.add_argument("--verbose", action="store_true", help="print full reports")

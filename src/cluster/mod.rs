@@ -21,6 +21,7 @@ use kvfleet_admin::AdminClient;
 use kvfleet_config::Config;
 use kvfleet_protocol::{GatewayState, Role, SchedulerState};
 use kvfleet_scheduler::deletion::DeletionStatus;
+use kvfleet_worker::driver::{read_memory_limit, share_memory};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::process::{Child, Command};
@@ -89,6 +90,7 @@ impl LocalCluster {
         if args.is_large_fleet() && config.gateway.http_threads == 0 {
             config.gateway.http_threads = LARGE_FLEET_HTTP_THREADS;
         }
+        share_memory(&mut config, read_memory_limit()?, args.get_worker_count());
         let config = &config;
         let state_directory = StateDirectory::open(args.state_dir.as_deref(), config)?;
         state_directory.merge_scheduler_logs(args.get_count(Role::Scheduler))?;

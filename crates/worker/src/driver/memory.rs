@@ -28,6 +28,12 @@ const MIN_RESIDENT_BYTES: u64 = 1 << 30;
 /// Prefaulting stops when less than one part in this many of the machine's memory is available.
 const AVAILABLE_MEMORY_DIVISOR: u64 = 10;
 
+/// A model at a reduced scale keeps its small blocks on the heap, and fills it slowly.
+pub(super) fn is_prefaulted(config: &Config) -> bool {
+    config.model.bytes_per_token >= config.hardware.full_bytes_per_token
+        || config.model.get_block_bytes() >= MIN_SLOT_BYTES as u64
+}
+
 /// Blocks until the memory for large blocks is resident. If the machine runs short of memory first,
 /// lowers `hardware.dram_capacity` to the resident part.
 pub(super) fn create_block_memory(config: &mut Config) -> BlockMemory {
@@ -40,9 +46,7 @@ pub(super) fn create_block_memory(config: &mut Config) -> BlockMemory {
     let transit = config
         .encrypts_blocks()
         .then(|| BufferPool::new(transit_bytes as usize));
-    // A model at a reduced scale keeps its small blocks on the heap, and fills it slowly.
-    let is_full_scale = config.model.bytes_per_token >= config.hardware.full_bytes_per_token;
-    if is_full_scale || block_bytes >= MIN_SLOT_BYTES as u64 {
+    if is_prefaulted(config) {
         let start_time = Instant::now();
         if let Some(pool) = &transit {
             prefault_pool(pool, transit_bytes, |_| true);

@@ -5,6 +5,8 @@ use bytesize::ByteSize;
 use kvfleet_config::Config;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
+use super::memory::is_prefaulted;
+
 /// The remainder is for the index, socket buffers, freed buffers and the page cache.
 const MAX_DRAM_SHARE: f64 = 0.8;
 
@@ -38,9 +40,35 @@ pub fn limit_dram_capacity(config: &mut Config, memory_limit: ByteSize) {
     }
 }
 
+/// Lowers `hardware.dram_capacity` if `worker_count` workers on one machine cannot all have it. They
+/// then get half of what would fit, because they take all of it at their start.
+pub fn share_memory(config: &mut Config, memory_limit: ByteSize, worker_count: u32) {
+    let worker_limit = memory_limit.as_u64() / u64::from(worker_count.max(1));
+    let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes;
+    if dram_bytes as f64 > worker_limit as f64 * MAX_DRAM_SHARE && is_prefaulted(config) {
+        limit_dram_capacity(config, ByteSize(worker_limit / 2));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn workers_with_large_blocks_share_a_machine_that_is_too_small() {
+        for (bytes_per_token, worker_count, expected_gigabytes) in
+            [(35_840, 4, 20), (35_840, 5, 8), (64, 10_000, 20)]
+        {
+            let mut config = Config::default();
+            config.model.bytes_per_token = bytes_per_token;
+            config.hardware.dram_capacity = ByteSize::gb(20);
+            share_memory(&mut config, ByteSize::gb(100), worker_count);
+            assert_eq!(
+                config.hardware.dram_capacity,
+                ByteSize::gb(expected_gigabytes)
+            );
+        }
+    }
 
     #[test]
     fn the_scaled_capacity_is_lowered_only_above_the_limit() {

@@ -36,6 +36,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use engine::{EngineResources, JobRunner, ProcessEngine};
+pub use memory_limit::{read_memory_limit, share_memory};
 use node::Node;
 pub use options::DriverOptions;
 
