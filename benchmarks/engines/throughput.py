@@ -4,6 +4,7 @@ import argparse
 import itertools
 import json
 import mmap
+import subprocess
 import tempfile
 import time
 from collections.abc import Callable
@@ -12,7 +13,7 @@ from typing import Any
 
 import kvfleet
 import numpy as np
-from harness import start_pool
+from harness import BINARY, start_pool
 
 VALUE_BYTES = 1 << 20
 BATCH_SIZE = 256
@@ -76,14 +77,20 @@ def measure_client(client: kvfleet.PoolClient, seconds: float) -> dict[str, floa
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=3)
+    parser.add_argument("--tls", action="store_true", help="use certificates")
     arguments = parser.parse_args()
     dram_capacity = RESIDENT_BATCHES * BATCH_SIZE * VALUE_BYTES * 9 // 8 + (64 << 20)
-    with (
-        tempfile.TemporaryDirectory() as name,
-        start_pool(Path(name), dram_capacity) as pool,
-    ):
-        client = kvfleet.PoolClient(pool.get_schedulers(), timeout=10)
-        print(json.dumps(measure_client(client, arguments.seconds)))
+    with tempfile.TemporaryDirectory() as name:
+        certificates, flags = None, []
+        if arguments.tls:
+            certificates = f"{name}/certificates"
+            subprocess.check_output([BINARY, "certs", certificates])
+            flags = ["--set", f'security.certificate_directory="{certificates}"']
+        with start_pool(Path(name), dram_capacity, *flags) as pool:
+            client = kvfleet.PoolClient(
+                pool.get_schedulers(), certificate_directory=certificates, timeout=10
+            )
+            print(json.dumps(measure_client(client, arguments.seconds)))
 
 
 if __name__ == "__main__":
