@@ -24,9 +24,8 @@ from harness import (
 from transformers import LlamaConfig, LlamaForCausalLM
 
 VOCABULARY_SIZE = 49152
-# Each has a number of concurrent prompts, and their length.
-CASES = [(1, 4000), (1, 8000), (8, 4000)]
-ONE_LAYER_CASES = [(1, 25_000), (1, 50_000), (1, 100_000), (1, 200_000)]
+CASES = ["1x4000", "1x8000", "8x4000"]
+ONE_LAYER_CASES = ["1x25000", "1x50000", "1x100000", "1x200000"]
 
 
 def create_one_layer_model(directory: Path) -> Path:
@@ -60,7 +59,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--one-layer", action="store_true")
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--cases", nargs="+", metavar="PROMPTSxTOKENS")
     arguments = parser.parse_args()
+    cases = arguments.cases or (ONE_LAYER_CASES if arguments.one_layer else CASES)
     with ExitStack() as stack:
         directory = stack.enter_context(open_directory())
         model = create_one_layer_model(directory) if arguments.one_layer else None
@@ -83,13 +84,13 @@ def main() -> None:
         urls = {"plain": plain.url, "kvfleet": cluster.get_url()}
         for url in urls.values():
             time_prompts(url, 1, 4000)
-        for case in ONE_LAYER_CASES if arguments.one_layer else CASES:
+        for case in cases:
             seconds: dict[str, list[float]] = {name: [] for name in urls}
             for _ in range(arguments.runs):
                 for name, url in urls.items():
-                    seconds[name].append(time_prompts(url, *case))
+                    seconds[name].append(time_prompts(url, *map(int, case.split("x"))))
             plain_median, median = map(statistics.median, seconds.values())
-            report = {"prompts": case[0], "tokens": case[1], "seconds": seconds}
+            report: dict[str, object] = {"case": case, "seconds": seconds}
             report["ratio"] = round(median / plain_median, 3)
             report["added_seconds"] = round(median - plain_median, 3)
             print(json.dumps(report), flush=True)
