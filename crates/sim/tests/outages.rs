@@ -3,6 +3,18 @@
 mod common;
 
 use common::{create_scenario, run_scenario};
+use kvfleet_sim::{check_fault_run, generate_scenario};
+
+/// One seed for each cause: a pause of the whole fleet, a backlog of stalled streams, an empty pool, a
+/// restarted scheduler's estimate of output lengths, and a slow link.
+#[test]
+fn the_fleet_recovers_from_the_seeds_with_known_causes_of_a_slow_recovery() {
+    for seed in [700_527, 702_193, 305_533, 306_933, 803_672] {
+        let scenario = generate_scenario(seed);
+        let result = check_fault_run(&scenario, &run_scenario(&scenario));
+        assert!(result.is_ok(), "seed {seed}: {result:?}");
+    }
+}
 
 #[test]
 fn an_elastic_fleet_replaces_a_lost_pool_in_one_switch_time_and_fails_no_stream() {

@@ -394,8 +394,10 @@ impl<C> RequestManager<C> {
 
     /// The one terminal transition.
     fn finish_request(&mut self, now: Timestamp, slot: usize, event: QueuedEvent) {
-        let request = &self.requests[slot];
-        (self.summary).record_outcome(now, request, &event, &self.config, self.block_tokens);
+        if let QueuedEvent::Completed(..) = event {
+            let request = &self.requests[slot];
+            (self.summary).record_completion(now, request, &self.config, self.block_tokens);
+        }
         self.settle_credit(slot);
         self.abandon_attempt(now, slot);
         self.requests.close_request(slot, event);

@@ -11,7 +11,7 @@ use kvfleet_protocol::{
 use smallvec::SmallVec;
 
 use super::request::{Participant, Phase, Placement};
-use super::{Failure, Refusal, RequestManager};
+use super::{Refusal, RequestManager};
 
 /// The wait when only excluded workers could serve: one that is merely slow may answer meanwhile.
 const EXCLUSION_RETRY_DELAY: Duration = Duration::from_millis(6);
@@ -258,10 +258,7 @@ impl<C> RequestManager<C> {
             request.refusal = Refusal::WorkersBusy;
             self.retry_placement(now, slot);
         } else if now >= request.get_failure_time() {
-            match request.is_admitted {
-                true => self.fail_request(now, slot, Failure::DeadlineExceeded),
-                false => self.handle_cutoff(now, slot),
-            }
+            self.handle_request_timer(now, slot);
         } else if !request.has_pending_participant() {
             self.round_trip.add_sample(now - request.asked_at);
             if self.admit_request(now, slot) {

@@ -72,7 +72,7 @@ impl<C> RequestManager<C> {
             AbortReason::OutOfMemory | AbortReason::Draining => {
                 request.avoided_workers.push(worker)
             }
-            // Either end of the handoff may be cut off from other workers while it looks healthy
+            // Either end of the handoff may be partitioned from other workers while it looks healthy
             // to the scheduler, so successive attempts avoid each end in turn.
             AbortReason::BlocksUnavailable if request.starts_without_token % 2 == 1 => {
                 let prefill_workers = request.participants.iter().skip(1);

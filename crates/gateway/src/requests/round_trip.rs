@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use super::REFUSAL_CUTOFF;
 
-/// On a steady network, a reply that is this much later than the mean is worth asking another
-/// node for.
+/// On a steady network, a reply that is this much later than the mean is overdue.
 const MIN_REPLY_LATENESS: Duration = Duration::from_millis(11);
 /// Variation alone raises the reply timeout no higher than this, so that a silent node is still
 /// noticed before the refusal cutoff.
 const MAX_UNSTEADY_REPLY_TIMEOUT: Duration = Duration::from_millis(25);
-/// The least time before the cutoff in which an attempt is worth starting.
+/// The least time before the cutoff that a new attempt needs.
 pub(super) const MIN_PLACEMENT_TIME: Duration = Duration::from_millis(3);
 /// A round trip that leaves no plan time to arrive extends [`REFUSAL_CUTOFF`] up to this.
 const MAX_REFUSAL_CUTOFF: Duration = Duration::from_millis(40);
@@ -64,7 +63,7 @@ impl RoundTripEstimate {
         (self.mean + 2 * MIN_PLACEMENT_TIME).clamp(REFUSAL_CUTOFF, MAX_REFUSAL_CUTOFF)
     }
 
-    /// Returns the least time in which another plan and its reservations are worth trying.
+    /// Returns the least time that another plan and its reservations need.
     pub fn get_placement_time(&self) -> Duration {
         (self.mean * 2).max(MIN_PLACEMENT_TIME)
     }

@@ -6,7 +6,6 @@ use kvfleet_config::RequestsConfig;
 use kvfleet_protocol::{Timestamp, TrafficSummary};
 
 use super::request::Request;
-use super::table::QueuedEvent;
 
 /// The longest time from an outcome to the summary that has it.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,31 +20,24 @@ pub(super) struct OutcomeSummary {
 }
 
 impl OutcomeSummary {
-    pub fn record_outcome<C>(
+    pub fn record_completion<C>(
         &mut self,
         now: Timestamp,
         request: &Request<C>,
-        event: &QueuedEvent,
         targets: &RequestsConfig,
         block_tokens: u32,
     ) {
-        match event {
-            QueuedEvent::Completed(..) => {
-                let first_token_after = request.first_token_at - request.submission.arrived_at;
-                let interval_count = request.output.len() as u32 - 1;
-                let is_good = first_token_after <= targets.first_token_target
-                    && now - request.first_token_at
-                        <= targets.token_interval_target * interval_count
-                    && request.delivery.max_gap <= MAX_GOOD_GAP;
-                self.summary.record_first_token(first_token_after);
-                self.summary.record_completion(
-                    request.submission.prompt.get_token_count(block_tokens),
-                    request.get_cached_tokens(block_tokens),
-                    is_good,
-                );
-            }
-            _ => return,
-        }
+        let first_token_after = request.first_token_at - request.submission.arrived_at;
+        let interval_count = request.output.len() as u32 - 1;
+        let is_good = first_token_after <= targets.first_token_target
+            && now - request.first_token_at <= targets.token_interval_target * interval_count
+            && request.delivery.max_gap <= MAX_GOOD_GAP;
+        self.summary.record_first_token(first_token_after);
+        self.summary.record_completion(
+            request.submission.prompt.get_token_count(block_tokens),
+            request.get_cached_tokens(block_tokens),
+            is_good,
+        );
         self.due_at.get_or_insert(now + SUMMARY_INTERVAL);
     }
 

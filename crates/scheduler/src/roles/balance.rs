@@ -1,4 +1,4 @@
-//! Decides how large each pool should be, and whether that is worth a switch.
+//! Decides how large each pool should be, and whether that justifies a switch.
 
 use super::controller::{DemandEstimate, POOLS, PerPool};
 
