@@ -129,11 +129,11 @@ impl<C> RequestManager<C> {
         let Some(placement) = &mut request.placement else {
             return;
         };
+        let is_overdue = now - request.asked_at > self.round_trip.get_reply_timeout();
         if placement.asked_schedulers.first() == Some(&scheduler) {
             self.round_trip.add_sample(now - request.asked_at);
         }
         placement.booking_schedulers.retain(|id| *id != scheduler);
-        let is_overdue = now - request.asked_at > self.round_trip.get_reply_timeout();
         let budget = placement.plan_request.first_token_budget;
         let narrow_fits = budget.mul_f64(OVERDUE_PLAN_BUDGET_SHARE)..budget;
         match reply.result {
