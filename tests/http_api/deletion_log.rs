@@ -326,6 +326,12 @@ fn a_worker_is_known_by_its_directory_and_not_by_its_name() {
     );
 }
 
+fn encode_released_deletion(index: u32, salt: Option<&str>) -> Vec<u8> {
+    let scope = kvfleet_protocol::CacheScope::new("a", salt);
+    let (tenant, salt) = (scope.tenant.0.to_le_bytes(), scope.salt.to_le_bytes());
+    [&[1; 8][..], &index.to_le_bytes(), &[0], &tenant, &salt].concat()
+}
+
 /// Replaces the worker's id and log with a log of release 0.2.0, which has these entries.
 fn write_released_log(directory: &Path, entries: &[Vec<u8>]) {
     for entry in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
@@ -352,17 +358,10 @@ fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
     let (mut cluster, client) = start_with_documents("--schedulers 1");
     cluster.stop();
     std::fs::remove_dir_all(get_directory(&cluster, "scheduler-0")).unwrap();
-    let scope = kvfleet_protocol::CacheScope::new("a", SALT);
-    let deletion = [
-        &[1; 8][..],
-        &[0; 5],
-        &scope.tenant.0.to_le_bytes(),
-        &scope.salt.to_le_bytes(),
-    ];
     let roster_change = [&[2; 8][..], &[0; 4], &[1], &[0; 4], b"decode-7"];
     write_released_log(
         &get_directory(&cluster, "prefill-0"),
-        &[deletion.concat(), roster_change.concat()],
+        &[encode_released_deletion(0, SALT), roster_change.concat()],
     );
     write_released_log(&get_directory(&cluster, "decode-0"), &[]);
 
@@ -388,6 +387,35 @@ fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
             && answer["unconfirmed_workers"] == json!(["decode-7"])
     });
     assert_eq!(list_hits(&client), [DOCUMENT_BLOCKS; 2]);
+}
+
+#[test]
+fn no_deleted_block_is_served_while_restarted_nodes_load_a_long_log() {
+    const RECORD_COUNT: u32 = 1_000_000;
+    let (mut cluster, client) = start_with_documents("--schedulers 1");
+    WORKERS.iter().for_each(|name| save_disk(&cluster, name));
+    cluster.stop();
+    let entries = (0..RECORD_COUNT).map(|index| {
+        encode_released_deletion(
+            index,
+            SALT.filter(|_| index + 1 == RECORD_COUNT).or(Some("other")),
+        )
+    });
+    write_released_log(
+        &get_directory(&cluster, "decode-0"),
+        &Vec::from_iter(entries),
+    );
+    let nodes = ["scheduler-0", "decode-0"].map(|name| restart_node(&cluster, name));
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        status["deletions"]["accepted_count"] == RECORD_COUNT
+    });
+    drop(nodes);
+
+    WORKERS.iter().for_each(|name| restore_disk(&cluster, name));
+    let _nodes = ["decode-0", "prefill-0", "gateway-0", "scheduler-0"]
+        .map(|name| restart_node(&cluster, name));
+    wait_for_health(&client);
+    assert_eq!(complete_document(&client, 0, SALT), 0);
 }
 
 #[test]
