@@ -48,6 +48,8 @@ pub(super) struct Follower {
     pub position_before_read: (Option<ClusterId>, LogVersion),
     /// It has been sent the last batch of its verification.
     pub is_verified: bool,
+    /// Its last batch was not complete.
+    pub is_behind: bool,
     has_first_batch: bool,
 }
 
@@ -124,7 +126,7 @@ impl Follower {
         bounds.advance(&segments);
         let is_complete = bounds.end.includes(version);
         self.is_verified |= is_complete && verified_generation.is_some();
-        state.requests_batch = false;
+        (self.is_behind, state.requests_batch) = (!is_complete, false);
         Some(LogBatch {
             cluster,
             segments,

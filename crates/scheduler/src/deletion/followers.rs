@@ -100,7 +100,7 @@ impl Followers {
             self.set_verification(sender, None);
         } else if previous.is_none() || has_left_cluster {
             self.start_verification(sender, replica);
-        } else if !follower.is_verified {
+        } else if !follower.is_verified || follower.is_behind {
             self.due_ids.push_back(sender);
         }
         self.has_new_request = true;

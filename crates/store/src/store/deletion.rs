@@ -132,8 +132,13 @@ impl<P: Payload> Store<P> {
     }
 
     fn set_span_verification(&mut self) {
-        let is_unverified = !self.is_verified;
         for id in self.list_extent_ids() {
+            // A pin may keep a covered extent beyond the verification.
+            let is_covered = self.table.get(id).is_covered;
+            if is_covered {
+                self.coverage.invalidate_extent(id);
+            }
+            let is_unverified = !self.is_verified || is_covered;
             self.changes.record_change(id, self.table.get_mut(id));
             self.update_spans(&self.table.get_whole_range(id), |span| {
                 span.is_unverified = is_unverified;

@@ -42,7 +42,7 @@ impl<P: Payload> Store<P> {
         let slice_payloads = |range: &BlockRange| {
             &payloads[(range.start - first_index) as usize..(range.end - first_index) as usize]
         };
-        if !self.is_verified {
+        if !self.is_verified || !self.coverage.get_covered_ids().is_empty() {
             // The new payloads replace hidden copies.
             for extent_range in self.find_extent_ranges_in(chain, &blocks) {
                 self.update_spans(&extent_range, |span| {

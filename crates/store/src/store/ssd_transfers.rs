@@ -68,7 +68,9 @@ impl<P: Payload> Store<P> {
     pub fn begin_probe_read(&mut self, now: Timestamp, max_blocks: u32) -> Option<SsdRead> {
         let candidate = self
             .peek_queue(Queue::Ssd)
-            .filter(|candidate| candidate.span.is_on_ssd())?;
+            .filter(|candidate| candidate.span.is_on_ssd())
+            // Successive probes would keep a deleted block pinned.
+            .filter(|candidate| !self.table.get(candidate.extent_range.id).is_covered)?;
         let span = candidate.span;
         let block_count = u64::from(max_blocks) * self.options.block_bytes
             / u64::from(self.ssd_space.get_slot_bytes(span.slot_class_index));

@@ -243,6 +243,21 @@ fn erasing_all_blocks_ends_while_deletions_keep_arriving() {
 }
 
 #[test]
+fn a_pinned_block_that_was_deleted_meanwhile_stays_hidden_after_the_verification() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+    let (mut log, scope) = (DeletionLog::default(), CacheScope::new("a", None));
+    let chain = write_scope(&mut tiers, &log, scope, 1);
+    tiers
+        .store
+        .pin(tiers.now, &chain, 0..5, &mut Pin::default());
+    tiers.store.mark_unverified();
+    delete_scope(&mut tiers, &mut log, scope);
+    tiers.store.mark_verified();
+    assert!(tiers.store.locate(&chain, 0..5).is_empty());
+}
+
+#[test]
 fn an_unverified_store_serves_only_new_blocks_and_writes_none() {
     let directory = tempdir().unwrap();
     let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
