@@ -30,7 +30,7 @@ impl WorkerId {
 pub struct RosterEntry {
     /// Even while the worker may hold blocks, and odd once it is decommissioned.
     pub generation: u32,
-    /// The deletions that the worker had confirmed when it disconnected.
+    /// The worker has confirmed at least this many deletions. Only the status reads it.
     pub confirmed_count: u64,
     pub name: Arc<str>,
 }

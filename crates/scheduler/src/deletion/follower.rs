@@ -136,6 +136,19 @@ impl Follower {
         })
     }
 
+    pub fn save_confirmed_count(&self, storage: &mut LogStorage) {
+        if let Some(id) = self.get_worker_id()
+            && let Some(entry) = storage.get_state().roster.get(&id)
+            && let Some(version) = self.get_confirmed_version(storage.get_state().get_cluster_id())
+        {
+            let entry = RosterEntry {
+                confirmed_count: version.count_records(),
+                ..entry.clone()
+            };
+            storage.merge_roster_entry(id, entry);
+        }
+    }
+
     /// Makes the roster say whether this worker may hold blocks.
     pub fn update_roster(&self, storage: &mut LogStorage) {
         let Some(id) = self.get_worker_id() else {

@@ -53,16 +53,8 @@ impl Followers {
 
     pub fn remove_follower(&mut self, id: NodeId, storage: &mut LogStorage) {
         self.set_verification(id, None);
-        if let Some(follower) = self.followers.remove(&id)
-            && let Some(worker_id) = follower.get_worker_id()
-            && let Some(entry) = storage.get_state().roster.get(&worker_id)
-            && let Some(version) = follower.get_confirmed_version(self.checked_cluster)
-        {
-            let entry = RosterEntry {
-                confirmed_count: version.count_records(),
-                ..entry.clone()
-            };
-            storage.merge_roster_entry(worker_id, entry);
+        if let Some(follower) = self.followers.remove(&id) {
+            follower.save_confirmed_count(storage);
         }
     }
 
@@ -104,6 +96,12 @@ impl Followers {
             self.due_ids.push_back(sender);
         }
         self.has_new_request = true;
+    }
+
+    pub fn save_confirmed_count(&self, id: NodeId, storage: &mut LogStorage) {
+        if let Some(follower) = self.followers.get(&id) {
+            follower.save_confirmed_count(storage);
+        }
     }
 
     pub fn handle_records(&mut self, sender: NodeId, batch: &LogBatch, replica: &mut Replica) {

@@ -32,6 +32,8 @@ pub use storage::SchedulerMetadata;
 
 /// The status lists a connected worker as unconfirmed only for deletions that are this old.
 const STATUS_DELAY: Duration = Duration::from_secs(1);
+/// With more deletions than this in that time, confirmations are saved only at a disconnection.
+const MAX_IDLE_DELETIONS: u64 = 2;
 
 /// What a scheduler with a data directory starts with.
 pub struct DurableLog {
@@ -145,6 +147,13 @@ impl DeletionService {
                     self.requests.count_erased_blocks(scope, block_count);
                 }
                 (self.followers).handle_state(sender, state, replica, &mut self.outputs);
+                // After a full stop, the status knows only the saved counts. During a stream of
+                // deletions they would rewrite the roster with every batch.
+                let accepted_count = replica.storage.get_accepted_version().count_records();
+                if accepted_count <= self.recent_versions[0].count_records() + MAX_IDLE_DELETIONS {
+                    self.followers
+                        .save_confirmed_count(sender, &mut replica.storage);
+                }
             }
             DeletionMessage::Records(batch) => {
                 self.followers.handle_records(sender, batch, replica)

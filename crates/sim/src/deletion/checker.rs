@@ -56,6 +56,8 @@ pub(super) struct Checker {
     open_deletions: BTreeMap<usize, OpenDeletion>,
     /// The documents that a 200 or a 202 covers, in the order of the answers.
     deleted_keys: Vec<BlockKey>,
+    /// The documents of which only a lost log could tell whether they are deleted.
+    untraceable_keys: Vec<BlockKey>,
     workers: BTreeMap<NodeIndex, WorkerHistory>,
     /// The schedulers that have been in every list.
     permanent_schedulers: Vec<NodeIndex>,
@@ -116,6 +118,18 @@ impl Checker {
                 .collect(),
         };
         self.open_deletions.insert(id, deletion);
+    }
+
+    /// A worker that has never joined the lost log cannot know that its DRAM is from that time.
+    pub fn record_lost_log(&mut self, cluster: &Cluster) {
+        self.is_log_lost = true;
+        let workers = (self.workers.keys()).filter_map(|&node| cluster.get_node(node).get_worker());
+        for store in workers.map(SimulatedWorker::get_store) {
+            let keys = (self.documents.keys()).filter(|&&key| {
+                store.get_identity().cluster.is_none() && !store.get_blocks(&[key], 0..1).is_empty()
+            });
+            self.untraceable_keys.extend(keys);
+        }
     }
 
     pub fn record_old_disk(&mut self, node: NodeIndex) {
@@ -188,7 +202,8 @@ impl Checker {
             {
                 history.disk_current_since = history.disk_current_since.min(cluster.now);
             }
-            let mut hidden_keys = self.deleted_keys[..history.hidden_count].iter();
+            let mut hidden_keys = (self.deleted_keys[..history.hidden_count].iter())
+                .filter(|key| !self.untraceable_keys.contains(key));
             ensure!(
                 !host
                     .get_worker()

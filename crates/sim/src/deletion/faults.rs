@@ -155,7 +155,8 @@ impl Faults {
                 self.change_schedulers(cluster);
             }
             Action::LoseLog => {
-                (checker.is_log_lost, self.copies) = (true, Vec::new());
+                checker.record_lost_log(cluster);
+                self.copies.clear();
                 for node in schedulers {
                     self.kill_node(cluster, node);
                     cluster.get_node_mut(node).saved_log = SavedLog::default();
