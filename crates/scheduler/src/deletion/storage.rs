@@ -1,6 +1,6 @@
 //! A scheduler's copy of the log, and what of it is on its disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kvfleet_protocol::{
@@ -49,6 +49,8 @@ pub(super) struct LogStorage {
     revision: u64,
     /// The revision that last changed each roster entry.
     entry_revisions: BTreeMap<WorkerId, u64>,
+    /// The same pairs, in the order of the revisions.
+    changed_entries: BTreeSet<(u64, WorkerId)>,
     /// Values of `accepted_version` at equal intervals of running time, the oldest first.
     checkpoints: VecDeque<LogVersion>,
     checkpoint_interval: Duration,
@@ -69,6 +71,7 @@ impl LogStorage {
             accepted_version: metadata.accepted_version,
             revision: 1,
             entry_revisions: metadata.state.roster.keys().map(|&id| (id, 1)).collect(),
+            changed_entries: metadata.state.roster.keys().map(|&id| (1, id)).collect(),
             state: metadata.state,
             checkpoints: metadata.checkpoints.unwrap_or_default(),
             checkpoint_interval,
@@ -123,7 +126,12 @@ impl LogStorage {
     pub fn merge_state(&mut self, change: &ClusterState) {
         if let Some(changed_ids) = self.state.merge(change) {
             self.revision += 1;
-            (self.entry_revisions).extend(changed_ids.into_iter().map(|id| (id, self.revision)));
+            for id in changed_ids {
+                if let Some(old_revision) = self.entry_revisions.insert(id, self.revision) {
+                    self.changed_entries.remove(&(old_revision, id));
+                }
+                self.changed_entries.insert((self.revision, id));
+            }
             self.is_dirty = true;
         }
     }
@@ -156,10 +164,10 @@ impl LogStorage {
         if revision == self.revision {
             return ClusterState::default();
         }
-        let entries = self.state.roster.iter().zip(self.entry_revisions.values());
+        let changes = self.changed_entries.range((revision + 1, WorkerId(0))..);
         ClusterState {
-            roster: (entries.filter(|&(_, &changed_at)| changed_at > revision))
-                .map(|((&id, entry), _)| (id, entry.clone()))
+            roster: changes
+                .map(|(_, id)| (*id, self.state.roster[id].clone()))
                 .collect(),
             ..self.state.copy_without_roster()
         }
