@@ -31,8 +31,11 @@ const MAX_LATE_QUANTA: f64 = 0.4;
 /// longer. A machine that is short of CPU then sends fewer messages and waits for fewer.
 const LATENESS_FACTOR: f64 = 10.0;
 const MAX_ADAPTED_QUANTUM: Duration = Duration::from_millis(50);
-/// The link has a backlog while this share of the window is in use.
+/// A backlog that lasts less than this share of the window time is not measured.
 const MIN_BACKLOG_SHARE: f64 = 0.7;
+/// The share of its link time that a slice adds to a round trip: all on a wire, and none behind a
+/// full token bucket.
+const SERIALIZATION_SHARE: f64 = 0.5;
 /// Between measurements, bytes are issued at this share of the estimate, so that no queue forms.
 const PACING_SHARE: f64 = 0.96;
 /// The time from a measurement that confirms the estimate to the next.
@@ -258,7 +261,7 @@ impl Window {
         if measures_round_trip {
             self.latency.record_round_trip(
                 now,
-                (now - issued_at).saturating_sub(link_time),
+                (now - issued_at).saturating_sub(link_time.mul_f64(SERIALIZATION_SHARE)),
                 self.duration,
             );
         }
@@ -302,7 +305,7 @@ impl Window {
         let used_bytes =
             self.sum_bytes(|segment| (segment.issued_at..segment.stalls_at).contains(&previous_at));
         // A window that is far too large never fills, but its bytes are late.
-        used_bytes as f64 >= MIN_BACKLOG_SHARE * self.byte_count as f64
+        used_bytes + self.slice_bytes.max(self.byte_count / 8) > self.byte_count
             || issued_at + self.duration <= previous_at
     }
 
