@@ -93,7 +93,12 @@ pub enum FetchReply<P> {
     Pending { hop_count: u32 },
     /// The answer to a probe, or a part of it if the probe has a flow.
     /// It loads the link like blocks of this size.
-    Padding { byte_count: u32 },
+    Padding {
+        byte_count: u32,
+        /// As in `Blocks`.
+        #[serde(default)]
+        elapsed: Duration,
+    },
 }
 
 impl<P: Payload> FetchReply<P> {
@@ -104,7 +109,7 @@ impl<P: Payload> FetchReply<P> {
             Self::Blocks { blocks, .. } => (blocks.iter())
                 .map(|block| block.get_byte_count(block_bytes))
                 .sum(),
-            Self::Padding { byte_count } => (*byte_count).into(),
+            Self::Padding { byte_count, .. } => (*byte_count).into(),
             Self::Missing(_) | Self::Pending { .. } => 0,
         }
     }

@@ -74,7 +74,7 @@ impl OutgoingFetch {
         self.unanswered_count = self.unanswered_count.saturating_sub(match &reply {
             FetchReply::Blocks { blocks, .. } => blocks.len(),
             FetchReply::Missing(blocks) => blocks.len().max(1),
-            FetchReply::Padding { byte_count } => (*byte_count as usize).max(1),
+            FetchReply::Padding { byte_count, .. } => (*byte_count as usize).max(1),
             FetchReply::Pending { .. } => 0,
         });
         Ok(reply)

@@ -208,7 +208,7 @@ impl ConnectionTask {
         {
             if let Some(reply) = take_turn(&mut write.replies) {
                 let padding = match reply {
-                    FetchReply::Padding { byte_count } => vec![0; byte_count as usize].into(),
+                    FetchReply::Padding { byte_count, .. } => vec![0; byte_count as usize].into(),
                     _ => Bytes::new(),
                 };
                 let stream = write.id;

@@ -467,11 +467,7 @@ impl<P: Payload> Acquirer<P> {
         reply: FetchReply<P>,
     ) {
         let Some(&InboundStream { owner, source, .. }) = self.streams.get_stream(fetch) else {
-            return self.streams.handle_probe_reply(
-                now,
-                fetch,
-                reply.count_bytes(settings.block_bytes),
-            );
+            return self.streams.handle_probe_reply(now, fetch, &reply);
         };
         let entry = &mut self.entries[owner];
         let effect = (self.streams).handle_reply(now, settings, fetch, reply);

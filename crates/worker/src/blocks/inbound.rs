@@ -26,8 +26,8 @@ const BACKGROUND_SOURCE_TIMEOUT: Duration = Duration::from_millis(800);
 const MIN_STREAM_BYTES: u64 = 32 << 20;
 /// The most streams for one range of one source.
 const MAX_PARALLEL_STREAMS: u64 = 8;
-/// A probe has the size of this many blocks, like a usual fetch.
-const PROBE_BLOCKS: u32 = 24;
+/// A probe takes this long on its reader's link, so that probes never saturate a link.
+const PROBE_TIME: Duration = Duration::from_millis(8);
 /// A probe that is unanswered for this long has failed.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -185,8 +185,9 @@ impl<P: Payload> InboundStreams<P> {
         fetch
     }
 
-    pub fn open_probe(&mut self, now: Timestamp, settings: &Settings, source: NodeId) {
-        let byte_count = (settings.get_byte_count(PROBE_BLOCKS)).min(MAX_PROBE_BYTES.into());
+    pub fn open_probe(&mut self, now: Timestamp, source: NodeId) {
+        let link_bytes = (self.link.get_rate() * PROBE_TIME.as_secs_f64()) as u64;
+        let byte_count = link_bytes.clamp(1, MAX_PROBE_BYTES.into());
         let fetch = self.meters.open_meter(now, source);
         let opening = self.link.open_flow(now, fetch, source, Priority::HIGHEST);
         let probe = Probe {
@@ -209,11 +210,16 @@ impl<P: Payload> InboundStreams<P> {
     }
 
     /// Ignores an `id` that is not an open probe's.
-    pub fn handle_probe_reply(&mut self, now: Timestamp, id: FetchId, byte_count: u64) {
-        if let Some((_, probe)) = self.probes.iter_mut().find(|entry| entry.0 == id) {
-            probe.received_bytes += byte_count;
+    pub fn handle_probe_reply(&mut self, now: Timestamp, id: FetchId, reply: &FetchReply<P>) {
+        if let FetchReply::Padding {
+            byte_count,
+            elapsed,
+        } = *reply
+            && let Some((_, probe)) = self.probes.iter_mut().find(|entry| entry.0 == id)
+        {
+            probe.received_bytes += u64::from(byte_count);
             self.meters
-                .record_bytes(now, id, byte_count, Duration::ZERO);
+                .record_bytes(now, id, byte_count.into(), elapsed);
             self.link
                 .record_arrival(now, probe.flow, probe.received_bytes, true);
             if probe.received_bytes >= probe.byte_count {

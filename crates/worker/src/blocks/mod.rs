@@ -226,7 +226,7 @@ impl<P: Payload> BlockManager<P> {
     }
 
     pub fn start_probe(&mut self, now: Timestamp, source: NodeId) {
-        (self.acquirer.streams).open_probe(now, &self.settings, source);
+        self.acquirer.streams.open_probe(now, source);
     }
 
     pub fn take_fetch_samples(&mut self) -> Vec<FetchSample> {

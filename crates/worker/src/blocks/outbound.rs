@@ -133,7 +133,10 @@ impl<P: Payload> OutboundStreams<P> {
             match self.streams[id].flow {
                 Some(_) => self.streams[id].queue_padding(byte_count),
                 None => {
-                    let reply = FetchReply::Padding { byte_count };
+                    let reply = FetchReply::Padding {
+                        byte_count,
+                        elapsed: Duration::ZERO,
+                    };
                     self.commands.push_back(BlockCommand::SendReply(id, reply));
                 }
             }

@@ -151,7 +151,10 @@ impl<P: Payload> OutboundStream<P> {
             self.padding_bytes -= byte_count;
             self.replied_bytes += u64::from(byte_count);
             self.last_sent_at = now;
-            return Some(FetchReply::Padding { byte_count });
+            return Some(FetchReply::Padding {
+                byte_count,
+                elapsed: now - self.opened_at,
+            });
         }
         self.take_reply(now, settings, max_bytes)
     }

@@ -8,13 +8,12 @@ use kvfleet_protocol::Timestamp;
 pub(super) const ROUND_TRIP_INTERVAL: Duration = Duration::from_millis(250);
 /// A window covers this many mean round trips, so that it can grow where they are long.
 const ROUND_TRIP_FACTOR: f64 = 1.25;
-/// An idle link's window also covers this many mean deviations, so that jitter does not lower its
-/// measured rate.
-const DEVIATION_FACTOR: f64 = 2.0;
-/// That factor falls to zero at this utilization. The jitter of busy links comes from each other's
-/// queues, which larger windows would lengthen without bound.
-const MAX_JITTER_UTILIZATION: f64 = 0.7;
-const UTILIZATION_HORIZON: Duration = Duration::from_secs(2);
+/// Whatever the mean, a window covers at most this many least round trips plus this many quanta.
+/// Round trips include the queues of other links, so longer windows would lengthen them without bound.
+const LEAST_ROUND_TRIP_FACTOR: f64 = 1.5;
+const MAX_COVERED_QUANTA: f64 = 3.0;
+/// The least round trip rises by this share of the elapsed time, so that it follows a changed path.
+const LEAST_ROUND_TRIP_DRIFT: f64 = 0.002;
 /// The longest first round trip that counts in full.
 const MAX_FIRST_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// The weight of one measurement in a mean. Rare round trips weigh up to four times as much.
@@ -28,12 +27,10 @@ pub(super) struct LatencyEstimator {
     /// A mean, not a minimum. A window below the mean round trip would lower the measured rate,
     /// and with it the next window.
     round_trip_seconds: f64,
-    deviation_seconds: f64,
+    least_round_trip: Option<Duration>,
     round_trip_count: u32,
     measured_at: Timestamp,
     lateness_seconds: f64,
-    utilization: f64,
-    last_tick_at: Timestamp,
 }
 
 impl LatencyEstimator {
@@ -42,10 +39,10 @@ impl LatencyEstimator {
     }
 
     /// Returns the link time that a window needs for its round trips.
-    pub fn get_covered_seconds(&self) -> f64 {
-        let idle_share = (1.0 - self.utilization / MAX_JITTER_UTILIZATION).max(0.0);
-        ROUND_TRIP_FACTOR * self.round_trip_seconds
-            + DEVIATION_FACTOR * idle_share * self.deviation_seconds
+    pub fn get_covered_seconds(&self, quantum_seconds: f64) -> f64 {
+        let least_seconds = self.least_round_trip.unwrap_or_default().as_secs_f64();
+        (ROUND_TRIP_FACTOR * self.round_trip_seconds)
+            .min(LEAST_ROUND_TRIP_FACTOR * least_seconds + MAX_COVERED_QUANTA * quantum_seconds)
     }
 
     /// Returns the mean time that this process waits for a core.
@@ -62,21 +59,18 @@ impl LatencyEstimator {
         self.round_trip_count = self.round_trip_count.saturating_add(1);
         let error = elapsed.min(limit).as_secs_f64() - self.round_trip_seconds;
         let interval = now - std::mem::replace(&mut self.measured_at, now);
+        let drifted = self.least_round_trip.map_or(limit, |least| {
+            least + interval.mul_f64(LEAST_ROUND_TRIP_DRIFT)
+        });
+        self.least_round_trip = Some(elapsed.min(drifted));
         let weight =
             SAMPLE_WEIGHT * (4.0 * interval.div_duration_f64(ROUND_TRIP_INTERVAL)).clamp(1.0, 4.0);
-        self.deviation_seconds += weight * (error.abs() - self.deviation_seconds);
         self.round_trip_seconds += weight.max(1.0 / f64::from(self.round_trip_count)) * error;
     }
 
-    pub fn record_link_time(&mut self, time: Duration) {
-        self.utilization += time.div_duration_f64(UTILIZATION_HORIZON);
-    }
-
     /// `lateness` is how late the tick's timer was.
-    pub fn record_tick(&mut self, now: Timestamp, lateness: Duration) {
+    pub fn record_lateness(&mut self, lateness: Duration) {
         let counted = (lateness.min(COUNTED_LATENESS.end)).saturating_sub(COUNTED_LATENESS.start);
         self.lateness_seconds += SAMPLE_WEIGHT * (counted.as_secs_f64() - self.lateness_seconds);
-        let elapsed = now - std::mem::replace(&mut self.last_tick_at, now);
-        self.utilization *= (1.0 - elapsed.div_duration_f64(UTILIZATION_HORIZON)).max(0.0);
     }
 }

@@ -18,6 +18,13 @@ const MAX_SAMPLE_AGE: u64 = 64;
 /// The estimate's rank among the samples. Most errors are on the low side, because the other end of
 /// a flow may have been its bottleneck.
 const ESTIMATE_QUANTILE: f64 = 0.6;
+/// The rate has changed if this many consecutive samples, not all with one peer, differ from the
+/// estimate by this factor in one direction. The samples before them are then dropped.
+const CHANGE_SAMPLE_COUNT: usize = 3;
+const MIN_CHANGE_FACTOR: f64 = 1.5;
+/// Without a full window, bytes count if their delivery takes this many times as long as their
+/// issue.
+const MIN_DISPERSION: f64 = 1.25;
 /// A backlog that has formed no queue after this time is measured too, since the estimate is too low.
 const MAX_BURST_TIME: Duration = Duration::from_millis(30);
 /// Deliveries that were held up and then came together count as this share of the time of their issue.
@@ -40,11 +47,20 @@ impl Delivery {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BacklogEvidence {
+    FullWindow,
+    /// This may also come from a queue at the peer, while this link has few bytes to move.
+    Latency,
+}
+
 /// The deliveries after `first`, between which the link was never idle.
 struct Backlog {
     first: Delivery,
     last: Delivery,
     byte_count: u64,
+    /// The part of those that came from a full window.
+    full_window_bytes: u64,
     /// A token bucket passes the start of a backlog above the link's rate, so that is not measured.
     is_measured: bool,
 }
@@ -55,8 +71,16 @@ impl Backlog {
             first,
             last: first,
             byte_count: 0,
+            full_window_bytes: 0,
             is_measured,
         }
+    }
+
+    /// Returns whether the bytes were offered faster than they were delivered.
+    fn is_link_limited(&self) -> bool {
+        let issue_time = self.last.issued_at - self.first.issued_at;
+        2 * self.full_window_bytes >= self.byte_count
+            || issue_time.mul_f64(MIN_DISPERSION) <= self.get_duration()
     }
 
     fn get_duration(&self) -> Duration {
@@ -103,11 +127,18 @@ impl RateEstimator {
     }
 
     /// The link was busy from the previous delivery to this one. Returns the sample that this completes.
-    pub fn extend_backlog(&mut self, delivery: Delivery, was_queued: bool) -> Option<f64> {
+    pub fn extend_backlog(
+        &mut self,
+        delivery: Delivery,
+        evidence: BacklogEvidence,
+        was_queued: bool,
+    ) -> Option<f64> {
         let Some(mut backlog) = self.backlog.take() else {
             return self.restart_backlog(delivery, Duration::ZERO);
         };
         (backlog.last, backlog.byte_count) = (delivery, backlog.byte_count + delivery.byte_count);
+        backlog.full_window_bytes +=
+            u64::from(evidence == BacklogEvidence::FullWindow) * delivery.byte_count;
         let duration = match backlog.is_measured {
             true => delivery.get_sample_time(),
             false => MAX_BURST_TIME,
@@ -139,6 +170,7 @@ impl RateEstimator {
 
     fn record_backlog(&mut self, backlog: &Backlog, min_duration: Duration) -> Option<f64> {
         if !backlog.is_measured
+            || !backlog.is_link_limited()
             || !self.covers_duration(backlog.byte_count, backlog.get_duration(), min_duration)
         {
             return None;
@@ -175,6 +207,15 @@ impl RateEstimator {
             peer,
             bytes_per_second,
         });
+        let older_count = samples.len().saturating_sub(CHANGE_SAMPLE_COUNT);
+        let recent = || samples.range(older_count..);
+        let get_ratio = |sample: &Sample| sample.bytes_per_second / self.bytes_per_second;
+        if recent().any(|sample| sample.peer != peer)
+            && (recent().all(|sample| get_ratio(sample) >= MIN_CHANGE_FACTOR)
+                || recent().all(|sample| get_ratio(sample) <= 1.0 / MIN_CHANGE_FACTOR))
+        {
+            samples.drain(..older_count);
+        }
         let mut rates: SmallVec<[f64; MAX_SAMPLE_COUNT]> = samples
             .iter()
             .map(|sample| sample.bytes_per_second)

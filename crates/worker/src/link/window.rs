@@ -11,7 +11,7 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{FlowId, NodeId, Timestamp};
 
 use super::latency::{LatencyEstimator, ROUND_TRIP_INTERVAL};
-use super::rate::{Delivery, RateEstimator};
+use super::rate::{BacklogEvidence, Delivery, RateEstimator};
 
 /// Larger blocks are sent in parts, which are multiples of this size.
 const MAX_UNIT_BYTES: u64 = 64 << 10;
@@ -31,11 +31,13 @@ const MAX_LATE_QUANTA: f64 = 0.4;
 /// longer. A machine that is short of CPU then sends fewer messages and waits for fewer.
 const LATENESS_FACTOR: f64 = 10.0;
 const MAX_ADAPTED_QUANTUM: Duration = Duration::from_millis(50);
+/// Bytes that take this many quanta longer than earlier ones have waited behind them.
+const MIN_QUEUE_QUANTA: f64 = 1.0;
 /// A backlog that lasts less than this share of the window time is not measured.
 const MIN_BACKLOG_SHARE: f64 = 0.7;
 /// The share of its link time that a slice adds to a round trip: all on a wire, and none behind a
 /// full token bucket.
-const SERIALIZATION_SHARE: f64 = 0.5;
+const SERIALIZATION_SHARE: f64 = 0.75;
 /// Between measurements, bytes are issued at this share of the estimate, so that no queue forms.
 const PACING_SHARE: f64 = 0.96;
 /// The time from a measurement that confirms the estimate to the next.
@@ -90,6 +92,8 @@ pub(super) struct Window {
     last_delivered_at: Timestamp,
     /// The time for which the link delivered nothing before that, although it had bytes.
     last_silence: Duration,
+    /// The shortest time from issue to delivery since the window was last empty.
+    least_latency: Duration,
     /// From this time on, only the window limits the link.
     measures_from: Timestamp,
     is_measuring: bool,
@@ -113,6 +117,7 @@ impl Window {
             round_trip_started_at: Timestamp::ZERO,
             last_delivered_at: Timestamp::ZERO,
             last_silence: Duration::ZERO,
+            least_latency: Duration::ZERO,
             measures_from: Timestamp::ZERO,
             is_measuring: true,
             busy_until: Timestamp::ZERO,
@@ -245,7 +250,7 @@ impl Window {
         else {
             return;
         };
-        let was_busy = self.check_backlog(now, issued_at);
+        let evidence = self.check_backlog(now, issued_at);
         let stalls_at = now + STALL_WINDOW_COUNT * self.duration;
         let mut byte_count = 0;
         self.segments.retain_mut(|segment| {
@@ -256,9 +261,8 @@ impl Window {
             }
             segment.start < segment.end
         });
-        let link_time = self.compute_paced_time(byte_count);
-        self.latency.record_link_time(link_time);
         if measures_round_trip {
+            let link_time = self.compute_paced_time(byte_count);
             self.latency.record_round_trip(
                 now,
                 (now - issued_at).saturating_sub(link_time.mul_f64(SERIALIZATION_SHARE)),
@@ -273,8 +277,8 @@ impl Window {
             window_time: self.duration,
         };
         if self.is_measuring {
-            self.measure_delivery(delivery, was_busy);
-        } else if was_busy {
+            self.measure_delivery(delivery, evidence);
+        } else if evidence.is_some() {
             // A queue in spite of pacing may mean that the rate has fallen.
             self.measures_from = now;
         }
@@ -284,7 +288,7 @@ impl Window {
 
     /// `lateness` is how late the tick's timer was.
     pub fn run_tick(&mut self, now: Timestamp, lateness: Duration) {
-        self.latency.record_tick(now, lateness);
+        self.latency.record_lateness(lateness);
         self.quantum =
             Duration::from_secs_f64(LATENESS_FACTOR * self.latency.get_lateness_seconds())
                 .min(MAX_ADAPTED_QUANTUM)
@@ -292,30 +296,42 @@ impl Window {
         (self.segments).retain(|segment| now < segment.stalls_at + STALLED_RETENTION);
     }
 
-    /// Returns whether the link was busy from its previous delivery until `now`, when it delivers
+    /// Returns what shows that the link was busy from its previous delivery until `now`, when it delivers
     /// bytes that were issued at `issued_at`.
-    fn check_backlog(&mut self, now: Timestamp, issued_at: Timestamp) -> bool {
+    fn check_backlog(&mut self, now: Timestamp, issued_at: Timestamp) -> Option<BacklogEvidence> {
         let previous_at = std::mem::replace(&mut self.last_delivered_at, now);
         let silence = now - previous_at.max(issued_at);
+        self.least_latency = match issued_at < previous_at {
+            true => self.least_latency.min(now - issued_at),
+            false => now - issued_at,
+        };
         // One long silence is a retransmission or a pause. On a slow link, all are long.
         let previous_silence = std::mem::replace(&mut self.last_silence, silence);
         if silence > STALL_WINDOW_COUNT * self.duration.max(previous_silence) {
-            return false;
+            return None;
         }
         let used_bytes =
             self.sum_bytes(|segment| (segment.issued_at..segment.stalls_at).contains(&previous_at));
-        // A window that is far too large never fills, but its bytes are late.
-        used_bytes + self.slice_bytes.max(self.byte_count / 8) > self.byte_count
-            || issued_at + self.duration <= previous_at
+        // A window that is far too large never fills, but its bytes arrive later and later.
+        let queued_latency = match self.is_measuring {
+            true => self
+                .duration
+                .min(self.least_latency + self.quantum.mul_f64(MIN_QUEUE_QUANTA)),
+            false => self.duration,
+        };
+        if used_bytes + self.slice_bytes.max(self.byte_count / 8) > self.byte_count {
+            return Some(BacklogEvidence::FullWindow);
+        }
+        (issued_at + queued_latency <= previous_at).then_some(BacklogEvidence::Latency)
     }
 
-    fn measure_delivery(&mut self, delivery: Delivery, was_busy: bool) {
+    fn measure_delivery(&mut self, delivery: Delivery, evidence: Option<BacklogEvidence>) {
         let now = delivery.delivered_at;
         let was_queued = 2.0 * (now - delivery.issued_at).as_secs_f64()
             >= self.duration.as_secs_f64() + self.latency.get_round_trip_seconds();
-        let sample = match was_busy {
-            true => self.rate.extend_backlog(delivery, was_queued),
-            false => self
+        let sample = match evidence {
+            Some(evidence) => self.rate.extend_backlog(delivery, evidence, was_queued),
+            None => self
                 .rate
                 .restart_backlog(delivery, self.duration.mul_f64(MIN_BACKLOG_SHARE)),
         };
@@ -340,8 +356,8 @@ impl Window {
         };
         let quantum_seconds = self.quantum.as_secs_f64();
         let slice_seconds = (slice_quanta * quantum_seconds).max(1.0 / units_per_second);
-        let seconds =
-            slice_seconds * window_quanta / slice_quanta + self.latency.get_covered_seconds();
+        let seconds = slice_seconds * window_quanta / slice_quanta
+            + self.latency.get_covered_seconds(quantum_seconds);
         let max_slice_bytes = (MAX_FLOW_WINDOW_BYTES / 3).next_multiple_of(unit_bytes);
         self.duration = Duration::from_nanos((1e9 * seconds) as u64);
         self.byte_count = to_bytes(seconds);
