@@ -13,6 +13,9 @@ use crate::prefetch::{prefetch_element, prefetch_value};
 /// The scheduler is saturated once it has worked for this long without emptying the queue. A
 /// shorter backlog is a burst, and is planned whole.
 const SATURATION_TIME: Duration = Duration::from_millis(100);
+/// Saturation lasts this long after a refusal. Just above its capacity, a scheduler empties the
+/// queue now and then, and a long backlog would form each time before saturation was found again.
+const SATURATION_HOLD_TIME: Duration = Duration::from_secs(1);
 /// A longer gap between two decisions means that this process did not run, which is no saturation.
 const MAX_DECISION_GAP: Duration = Duration::from_millis(1);
 /// A saturated scheduler refuses new requests that have waited longer. With the network's round
@@ -35,7 +38,7 @@ pub(super) struct PlanQueue {
     /// The time of the decisions since the queue was last empty.
     busy_time: Duration,
     last_decision_at: Timestamp,
-    shedding_end: Timestamp,
+    last_shed_at: Option<Timestamp>,
 }
 
 impl PlanQueue {
@@ -63,18 +66,19 @@ impl PlanQueue {
             false => self.busy_time + gap.min(MAX_DECISION_GAP),
         };
         let wait = now - queued.received_at;
-        let is_saturated = self.busy_time > SATURATION_TIME || self.is_shedding(now);
+        let is_saturated = self.busy_time > SATURATION_TIME
+            || (self.last_shed_at).is_some_and(|shed_at| now - shed_at < SATURATION_HOLD_TIME);
         let is_expired = !self.attempts.remove(&queued.request.attempt) || wait > REQUEST_TIMEOUT;
         let is_shed = is_saturated && wait > MAX_SATURATED_WAIT && !queued.request.is_admitted;
         if is_shed {
-            self.shedding_end = now + SATURATION_TIME;
+            self.last_shed_at = Some(now);
         }
         Some((queued, is_expired || is_shed))
     }
 
     /// Returns whether a request was recently refused for saturation.
     pub fn is_shedding(&self, now: Timestamp) -> bool {
-        now < self.shedding_end
+        (self.last_shed_at).is_some_and(|shed_at| now - shed_at < SATURATION_TIME)
     }
 }
 
