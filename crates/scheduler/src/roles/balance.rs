@@ -44,7 +44,7 @@ pub fn divide_workers(worker_count: usize, prefill_share: f64) -> PerPool<usize>
     [count, worker_count - count]
 }
 
-/// However idle the other is, a pool grows only if it is empty, if requests are refused, if its
+/// However idle the other is, a pool grows only if it has no spare worker, if requests are refused, if its
 /// demand exceeds it, or if a drift has reached its margin.
 pub fn find_shortage(
     estimate: Option<DemandEstimate>,
@@ -75,7 +75,8 @@ pub fn find_shortage(
     let min_share = needed[pool] / (needed[0] + needed[1]) - estimate.share_tolerance;
     let is_short = is_refusing || min_count > count as f64;
     let max_count = (needed[pool] * MAX_NEED_MULTIPLE).max(count as f64 * REFUSAL_GROWTH_FACTOR);
-    (is_short && is_move_useful(min_share, count, other_count)).then(|| Shortage {
+    let lacks_spare = count == 1 && other_count > 2;
+    (lacks_spare || is_short && is_move_useful(min_share, count, other_count)).then(|| Shortage {
         pool,
         worker_count: targets[pool].min(max_count.ceil() as usize) - count,
         demand_ratio: estimate.busy_workers[pool] / count as f64,

@@ -283,3 +283,11 @@ fn a_standby_that_plans_hedged_requests_gives_no_advice() {
     fleet.run_seconds(30, |_| [70.0, 10.0]);
     assert!(fleet.manager.summary.needed_prefill_workers >= 70);
 }
+
+#[test]
+fn a_pool_that_is_left_with_one_worker_gets_a_spare_before_it_is_overloaded() {
+    let groups = [(3, Role::Prefill, true), (1, Role::Decode, true)];
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+    fleet.run_seconds(60, |_| [0.6, 0.6]);
+    assert_eq!((fleet.count_serving(), fleet.switch_count), ([2, 2], 1));
+}
