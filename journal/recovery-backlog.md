@@ -51,6 +51,19 @@ The fresh seed 800247 then showed a loop: shedding left a worker idle, the backl
 caused more shedding. Idle time is now free only if no new request was refused in the last 2 s. Of the 25 worst seeds among
 2,600, 11 improved and 2 got worse; 800247 went from 72% to 75%, against 91% without faults.
 
+It still missed on a later build, and so did two of the next 5,000 seeds. Three changes were measured together:
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 800247 | New requests alone saturate prefill, so the backlog's 10% decides | 5% |
+| 900375 | A refill during a partition left one decode worker of four, until a burst overloaded it | A pool with one worker gets a spare without a shortage |
+| 901313 | With prefill idle, the backlog resumed at once and filled the decode memory | A large backlog is also charged while decode memory is over 60% full |
+
+On the 58 worst seeds, failed checks went from 3 to 0, completed requests from 12,793 to 12,888, and failed requests from 268 to 298.
+
+Three other fresh seeds (802556, 803672, 804441) found a fault of the simulator: bytes that were queued on a slow link kept its
+rate after the fault had ended.
+
 ## Requests that engines fail under
 
 Migration carried a request that crashed an engine to each engine in turn. A plain limit of two engine failures would

@@ -88,8 +88,8 @@ fn full_fleet_defers_a_stalled_request_and_places_a_credited_one() {
 #[test]
 fn stalled_requests_leave_prefill_time_to_new_ones() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 20, 100);
-    // Of new and of stalled requests, in each 3 s.
-    let mut admitted_counts = [[0.0; 2]; 5];
+    // Of new and of stalled requests, in each 2.5 s.
+    let mut admitted_counts = [[0.0; 2]; 6];
     for tick in 0..15_000_u32 {
         harness.advance_time(Duration::from_millis(1));
         harness.send_report(20 + tick % 100, Duration::ZERO, &WorkerReport::default());
@@ -100,11 +100,11 @@ fn stalled_requests_leave_prefill_time_to_new_ones() {
             ..harness.create_request(tick.into(), 60_000)
         };
         let is_admitted = harness.plan(&request).is_ok();
-        admitted_counts[tick as usize / 3000][usize::from(is_resumed)] += f64::from(is_admitted);
+        admitted_counts[tick as usize / 2500][usize::from(is_resumed)] += f64::from(is_admitted);
     }
     let new_shares = admitted_counts.map(|[new, stalled]| new / (new + stalled));
     assert!(
-        (0.25..0.45).contains(&new_shares[1]) && (0.85..0.95).contains(&new_shares[4]),
+        (0.25..0.45).contains(&new_shares[1]) && (0.92..0.98).contains(&new_shares[4]),
         "{admitted_counts:?}"
     );
 }

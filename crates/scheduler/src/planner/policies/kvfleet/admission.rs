@@ -220,7 +220,7 @@ impl Admission {
         match is_long
             && self
                 .stalled_budget
-                .is_contended(context.now, demand.wait_seconds)
+                .is_contended(context, demand.wait_seconds)
             && !self.stalled_budget.has_balance(context.now)
         {
             true => Err(RefusalReason::PrefillOverload),
@@ -231,7 +231,7 @@ impl Admission {
     pub fn record_stalled_request(&mut self, context: &PlanContext, demand: &RequestDemand) {
         if self
             .stalled_budget
-            .is_contended(context.now, demand.wait_seconds)
+            .is_contended(context, demand.wait_seconds)
         {
             let worker_count = context.fleet.count_workers(Role::Prefill);
             let pool_seconds = demand.cost[Resource::PrefillTime as usize] / worker_count;

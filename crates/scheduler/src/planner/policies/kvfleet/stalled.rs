@@ -1,15 +1,18 @@
 //! Divides a busy prefill pool between new requests and stalled ones, which have lost their workers.
 //! See journal/recovery-backlog.md.
 
+use crate::planner::context::PlanContext;
 use crate::planner::load::DecayingRate;
 
 /// While new requests wait for prefill, stalled ones get at most this share of it.
 const BURST_SHARE: f64 = 0.55;
 /// Their share once they have spent `BURST_SECONDS`. A backlog that large has already missed its
 /// latency targets, and must not make the new requests miss theirs too.
-const SUSTAINED_SHARE: f64 = 0.1;
+const SUSTAINED_SHARE: f64 = 0.05;
 /// In seconds of the whole pool.
 const BURST_SECONDS: f64 = 3.0;
+/// Beyond this share of the decode memory, a large backlog competes with new requests for the rest.
+const CONTENDED_MEMORY_SHARE: f64 = 0.6;
 
 /// A token bucket of the prefill time that stalled requests take from new ones.
 #[derive(Debug)]
@@ -39,13 +42,20 @@ impl StalledBudget {
     }
 
     /// Returns whether the bucket applies. Otherwise stalled requests only use idle time.
-    pub fn is_contended(&self, now: f64, wait_seconds: f64) -> bool {
-        wait_seconds > 0.0 || now < self.contention_end_time
+    pub fn is_contended(&self, context: &PlanContext, wait_seconds: f64) -> bool {
+        let (now, totals) = (context.now, &context.fleet.totals);
+        let is_backlog_filling_decode = self.get_spent_seconds(now) > BURST_SECONDS / 2.0
+            && totals.decode_committed_tokens
+                > totals.decode_capacity_tokens * CONTENDED_MEMORY_SHARE;
+        wait_seconds > 0.0 || now < self.contention_end_time || is_backlog_filling_decode
     }
 
     pub fn has_balance(&self, now: f64) -> bool {
-        self.get_used_share(now) < BURST_SHARE
-            && (self.full_time - now) * SUSTAINED_SHARE < BURST_SECONDS
+        self.get_used_share(now) < BURST_SHARE && self.get_spent_seconds(now) < BURST_SECONDS
+    }
+
+    fn get_spent_seconds(&self, now: f64) -> f64 {
+        (self.full_time - now) * SUSTAINED_SHARE
     }
 
     pub fn charge_seconds(&mut self, now: f64, pool_seconds: f64) {
