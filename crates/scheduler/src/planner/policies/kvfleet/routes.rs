@@ -17,6 +17,8 @@ const ROUTES_PER_CHAIN: u32 = 6;
 const MAX_UNCUT_BLOCKS: u32 = 24;
 /// Among more holders than this, one is nearly always free.
 const MAX_CUT_RANGE_SOURCES: usize = 4;
+/// A new request computes no cached block that it can have within this share of the first-token target.
+const SLOW_ROUTE_TARGET_SHARE: f64 = 0.2;
 
 /// A range of blocks that one source sends.
 #[derive(Clone, Debug)]
@@ -78,6 +80,8 @@ pub fn iter_recomputations(
         .get_free_time(context.get_start_time());
     let segment_count =
         (context.fleet.count_workers(Role::Prefill)).min(MAX_PREFILL_SEGMENTS as f64);
+    let slow_time = context.now
+        + f64::from(!context.is_stalled()) * SLOW_ROUTE_TARGET_SHARE * context.first_token_target;
     let mut slowest_first = SmallVec::<[_; 16]>::from_iter(routes);
     slowest_first
         .sort_unstable_by(|first, second| second.finish_time.total_cmp(&first.finish_time));
@@ -103,8 +107,8 @@ pub fn iter_recomputations(
                 );
             }
             // Blocks in flight are being computed once for all of their readers.
-            let Some(route) =
-                route.filter(|route| !route.is_in_flight || placer.prices.is_too_late(fetch_time))
+            let Some(route) = (route.filter(|_| fetch_time > slow_time))
+                .filter(|route| !route.is_in_flight || placer.prices.is_too_late(fetch_time))
             else {
                 break;
             };
