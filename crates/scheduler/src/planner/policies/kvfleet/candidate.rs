@@ -1,6 +1,6 @@
 //! The workers that a decision considers, with what they hold of the prompt.
 
-use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role, Tier};
+use kvfleet_protocol::{BlockRange, MAX_PREFILL_SEGMENTS, Role, Tier};
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
@@ -43,6 +43,10 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    pub fn count_absent_from_dram(&self, blocks: BlockRange) -> u32 {
+        blocks.len() as u32 - self.local.count_blocks(&blocks, Some(Tier::Dram))
+    }
+
     /// Returns when the requests that bring blocks of the prompt to this worker are ready.
     pub fn get_ready_time(&self, context: &PlanContext) -> f64 {
         let in_flight = context.sources.get_in_flight_sources().iter();

@@ -9,6 +9,7 @@ mod cost;
 mod decode;
 mod demand;
 mod prefill;
+mod reception;
 mod routes;
 mod split;
 mod stalled;

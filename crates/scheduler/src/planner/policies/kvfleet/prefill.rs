@@ -1,11 +1,12 @@
 //! Predicts and prices a prompt's way through one or several prefill workers, and picks the cheapest.
 
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role, Tier};
+use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role};
 use smallvec::SmallVec;
 
 use super::candidate::{Candidate, CandidateList, Search, extend_candidates, find_holders};
 use super::cost::{Device, Prices, price_pins};
+use super::reception::{Reception, predict_reception};
 use super::routes::{Route, count_leading_blocks, count_routed_blocks};
 use super::split::divide_blocks;
 use crate::WorkerIndex;
@@ -294,39 +295,16 @@ impl PrefillPlacer<'_> {
         let (context, prices) = (self.context, self.prices);
         let (view, previous) = (&context.fleet[candidate.worker], pipeline.segments.last());
         let first_block = previous.map_or(0, |previous| previous.block_count);
-        let count_missing = |start: u32, end: u32| {
-            let local_blocks = candidate
-                .local
-                .count_blocks(&(start..end), Some(Tier::Dram));
-            end - start - local_blocks
-        };
-        let (mut receive_time, mut cost) =
-            (context.get_start_time().max(candidate.arrival_time), 0.0);
-        let (mut received_blocks, mut computed_blocks) = (0, block_count - first_block);
-        for route in self.routes {
-            let (start, end) = (
-                route.blocks.start.max(first_block),
-                route.blocks.end.min(block_count),
-            );
-            if start >= end {
-                continue;
-            }
-            let missing_blocks = count_missing(start, end);
-            computed_blocks -= end - start;
-            received_blocks += u32::from(route.source != candidate.worker) * missing_blocks;
-            let (delivery_time, route_cost) = route.predict_delivery(candidate.worker);
-            cost += route_cost * f64::from(missing_blocks) / route.blocks.len() as f64;
-            if missing_blocks > 0 {
-                receive_time = receive_time.max(delivery_time);
-            } else if route.is_in_flight {
-                receive_time =
-                    receive_time.max(delivery_time.min(candidate.get_ready_time(context)));
-            }
-        }
+        let Reception {
+            time: mut receive_time,
+            mut cost,
+            mut received_blocks,
+            computed_blocks,
+        } = predict_reception(context, candidate, self.routes, first_block..block_count);
         if let Some(previous) = previous {
             let (sender, missing_blocks) = (
                 &context.fleet[previous.worker],
-                count_missing(0, first_block),
+                candidate.count_absent_from_dram(0..first_block),
             );
             for link in [&sender.egress, &view.ingress] {
                 receive_time =
@@ -359,7 +337,11 @@ impl PrefillPlacer<'_> {
             + position.delay_cost
             + compute_seconds * self.prices.compute
             + prices.price_transfer(view, Device::Ingress, received_blocks)
-            + price_pins(context, candidate.worker, count_missing(0, block_count));
+            + price_pins(
+                context,
+                candidate.worker,
+                candidate.count_absent_from_dram(0..block_count),
+            );
         pipeline.segments.push(Segment {
             worker: candidate.worker,
             block_count,
@@ -411,6 +393,10 @@ impl PrefillPlacer<'_> {
                 break;
             }
             if !context.is_stalled() {
+                // One due time orders compute and transfers, so these would overtake booked ones.
+                if job.due_time < receive_time {
+                    break;
+                }
                 let delay_seconds = (finish_time - job.finish_time.max(job.ready_time)).max(0.0);
                 delay_cost += self.prices.price_delay(job.latency_seconds, delay_seconds);
             }

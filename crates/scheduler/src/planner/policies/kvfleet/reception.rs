@@ -1,0 +1,61 @@
+//! Predicts how one prefill worker obtains the cached blocks of its segment.
+
+use kvfleet_protocol::BlockRange;
+
+use super::candidate::Candidate;
+use super::routes::Route;
+use crate::planner::context::PlanContext;
+
+pub struct Reception {
+    /// When the worker has every block that it does not compute.
+    pub time: f64,
+    /// The cost at the sources.
+    pub cost: f64,
+    /// The blocks that cross its link.
+    pub received_blocks: u32,
+    pub computed_blocks: u32,
+}
+
+/// Follows the parts of `routes` that are within `blocks` to `candidate`.
+pub fn predict_reception(
+    context: &PlanContext,
+    candidate: &Candidate,
+    routes: &[Route],
+    blocks: BlockRange,
+) -> Reception {
+    let mut reception = Reception {
+        time: context.get_start_time().max(candidate.arrival_time),
+        cost: 0.0,
+        received_blocks: 0,
+        computed_blocks: blocks.len() as u32 - candidate.local.count_blocks(&blocks, None),
+    };
+    let absent_blocks = candidate.count_absent_from_dram(blocks.clone());
+    let mut routed_blocks = 0;
+    for route in routes {
+        let part = route.blocks.start.max(blocks.start)..route.blocks.end.min(blocks.end);
+        if part.is_empty() {
+            continue;
+        }
+        reception.computed_blocks -= part.len() as u32 - candidate.local.count_blocks(&part, None);
+        let block_count = candidate.count_absent_from_dram(part);
+        let (time, cost) = route.predict_delivery(candidate.worker);
+        routed_blocks += block_count;
+        reception.received_blocks += u32::from(route.source != candidate.worker) * block_count;
+        reception.cost += cost * f64::from(block_count) / route.blocks.len() as f64;
+        if block_count > 0 {
+            reception.time = reception.time.max(time);
+        } else if route.is_in_flight {
+            reception.time = reception
+                .time
+                .max(time.min(candidate.get_ready_time(context)));
+        }
+    }
+    // A worker reads a block that is on its own SSD even if the plan has no route for it.
+    if absent_blocks > routed_blocks + reception.computed_blocks {
+        let read_blocks = absent_blocks - reception.received_blocks - reception.computed_blocks;
+        let ssd = &context.fleet[candidate.worker].ssd;
+        reception.time =
+            (reception.time).max(ssd.predict_finish_time(context.get_start_time(), read_blocks));
+    }
+    reception
+}
