@@ -180,6 +180,42 @@ fn full_tiers_hold_mostly_different_blocks_and_lose_the_oldest() {
 }
 
 #[test]
+fn only_hits_near_the_eviction_age_are_marginal() {
+    let mut store = Store::new(create_options(100, 0), Default::default());
+    let chains: Vec<_> = (0..20).map(|seed| extend_chain(&[], seed, 10)).collect();
+    for (seconds, chain) in (0..).zip(&chains) {
+        insert_chain(&mut store, convert_seconds(seconds), chain, Retention::Home);
+    }
+    for index in [11, 11, 15] {
+        store.retain(convert_seconds(20), &chains[index], 0..10, Retention::Home);
+    }
+    let counters = store.get_counters();
+    assert_eq!(
+        (
+            counters.marginal_hit_bytes,
+            counters.unwritten_evicted_bytes
+        ),
+        (10 * BLOCK_BYTES, 0)
+    );
+}
+
+#[test]
+fn losing_an_unwritten_home_copy_is_counted_and_raises_the_headroom() {
+    let mut store = Store::new(create_options(10_000, 20_000), Default::default());
+    let chains: Vec<_> = (0..101).map(|seed| extend_chain(&[], seed, 100)).collect();
+    for (seconds, chain) in (0..).zip(&chains) {
+        assert_eq!(store.is_headroom_low(), seconds > 90);
+        insert_chain(&mut store, convert_seconds(seconds), chain, Retention::Home);
+    }
+    assert_eq!(
+        store.get_counters().unwritten_evicted_bytes,
+        100 * BLOCK_BYTES
+    );
+    (chains[88..].iter()).for_each(|chain| store.remove(chain, 0..100, true));
+    assert!(store.is_headroom_low());
+}
+
+#[test]
 fn a_small_ssd_adds_to_the_capacity() {
     let mut store = Store::new(create_options(400, 200), Default::default());
     let mut disk = MemoryDisk::default();

@@ -3,6 +3,7 @@
 mod admission;
 mod baselines;
 mod load_view;
+mod locality;
 mod placement;
 
 use std::collections::BTreeSet;
