@@ -14,10 +14,10 @@ use crate::table::ExtentRange;
 
 /// Demotion keeps this fraction of DRAM free or evictable without loss, surplus copies included.
 const HEADROOM_SHARE: f64 = 0.05;
-/// The same once a burst has outrun the SSD. It costs capacity, since the headroom is in both tiers.
-const OVERFLOWED_HEADROOM_SHARE: f64 = 0.15;
 /// The headroom is at least a few long prompts, which arrive far faster than the SSD writes.
 const MIN_HEADROOM_BLOCKS: u64 = 1000;
+/// Multiplies the headroom once a burst has outrun the SSD.
+const OVERFLOW_HEADROOM_FACTOR: u64 = 3;
 /// The headroom is also on the SSD, so without this bound a small SSD would only duplicate DRAM.
 const SSD_BYTES_PER_HEADROOM_BYTE: u64 = 4;
 /// While the SSD has free space, a home copy is written once it has been idle this long.
@@ -219,12 +219,11 @@ impl<P: Payload> Store<P> {
         let accounting = &self.accounting;
         let committed_bytes =
             accounting.dirty_bytes + accounting.pinned_bytes + accounting.reserved_bytes;
-        let headroom_share = match accounting.counters.unwritten_evicted_bytes {
-            0 => HEADROOM_SHARE,
-            _ => OVERFLOWED_HEADROOM_SHARE,
-        };
-        let headroom_bytes = (self.options.dram_bytes as f64 * headroom_share) as u64;
-        let headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
+        let headroom_bytes = (self.options.dram_bytes as f64 * HEADROOM_SHARE) as u64;
+        let mut headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
+        if accounting.counters.unwritten_evicted_bytes > 0 {
+            headroom_bytes *= OVERFLOW_HEADROOM_FACTOR;
+        }
         let headroom_bytes =
             headroom_bytes.min(self.options.ssd_bytes / SSD_BYTES_PER_HEADROOM_BYTE);
         committed_bytes + headroom_bytes
