@@ -9,7 +9,8 @@ use crate::planner::context::PlanContext;
 pub struct Reception {
     /// When the worker has every block that it does not compute.
     pub time: f64,
-    /// The cost at the sources.
+    /// The cost at the sources. It is infinite if the routes omit a block that is on the worker's SSD,
+    /// because the worker would read that block instead of computing it.
     pub cost: f64,
     /// The blocks that cross its link.
     pub received_blocks: u32,
@@ -50,12 +51,8 @@ pub fn predict_reception(
                 .max(time.min(candidate.get_ready_time(context)));
         }
     }
-    // A worker reads a block that is on its own SSD even if the plan has no route for it.
     if absent_blocks > routed_blocks + reception.computed_blocks {
-        let read_blocks = absent_blocks - reception.received_blocks - reception.computed_blocks;
-        let ssd = &context.fleet[candidate.worker].ssd;
-        reception.time =
-            (reception.time).max(ssd.predict_finish_time(context.get_start_time(), read_blocks));
+        reception.cost = f64::INFINITY;
     }
     reception
 }
