@@ -85,7 +85,8 @@ fn each_degradation_delays_the_requests_that_it_touches() {
             scenario.workload.load = 0.4;
             scenario.config.hardware.dram_capacity = bytesize::ByteSize::gb(160);
         });
-        report.total.completed_ttft.p99.unwrap()
+        // The scheduler soon avoids a slow device, so a fault may touch under 1% of the requests.
+        report.total.completed_ttft.max.unwrap()
     };
     let healthy_seconds = run_kind("");
     for kind in ["slow-link=10%", "packet-loss=20%", "slow-disk=1%"] {
