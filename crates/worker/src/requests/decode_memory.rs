@@ -44,7 +44,7 @@ pub(super) fn select_overflow_victim(sequences: &[SequenceSize]) -> Option<Decod
 pub(super) struct MigrationPacer {
     seconds_per_token: f64,
     /// The link time up to here is spent on earlier migrations.
-    paid_until: Timestamp,
+    link_free_at: Timestamp,
     tick_interval: Duration,
 }
 
@@ -54,7 +54,7 @@ impl MigrationPacer {
         Self {
             seconds_per_token: f64::from(hardware.full_bytes_per_token)
                 / hardware.link_rate.as_u64() as f64,
-            paid_until: Timestamp::ZERO,
+            link_free_at: Timestamp::ZERO,
             tick_interval: config.worker.get_tick_interval(),
         }
     }
@@ -67,12 +67,12 @@ impl MigrationPacer {
         mut sequences: Vec<SequenceSize>,
     ) -> Vec<DecodeId> {
         sequences.sort_by_key(|sequence| sequence.context_tokens);
-        self.paid_until = self.paid_until.max(now - self.tick_interval);
+        self.link_free_at = self.link_free_at.max(now - self.tick_interval);
         let selected = sequences.into_iter().map_while(|sequence| {
             let time =
                 Duration::from_secs_f64(sequence.context_tokens as f64 * self.seconds_per_token);
-            (time <= MAX_MIGRATION_TRANSFER_TIME && self.paid_until <= now).then(|| {
-                self.paid_until += time
+            (time <= MAX_MIGRATION_TRANSFER_TIME && self.link_free_at <= now).then(|| {
+                self.link_free_at += time
                     .div_f64(MIGRATION_LINK_SHARE)
                     .max(MIN_MIGRATION_INTERVAL);
                 sequence.id
