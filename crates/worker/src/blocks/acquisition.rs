@@ -2,15 +2,17 @@
 
 use kvfleet_protocol::{
     AbortReason, BlockOwner, BlockRange, Chain, FetchStep, NodeId, Payload, RequestId, Retention,
-    Timestamp,
+    Tier, Timestamp,
 };
 use kvfleet_store::{Insertion, Pin, ReservedBytes, Store, StoreFull};
 use smallvec::SmallVec;
 
 use super::adoption::Adoption;
-use super::command::FetchId;
+use super::command::{AcquisitionId, FetchId, SsdReader};
+use super::inbound::InboundStreams;
 use super::root_index::find_shared_blocks;
-use super::storage::SsdReads;
+use super::settings::Settings;
+use super::storage::{SsdReads, Storage};
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
 
@@ -25,6 +27,7 @@ pub(crate) enum Fallback {
     Abandon,
 }
 
+/// What the owner of an acquisition asks for.
 pub(crate) struct AcquisitionOptions {
     /// `None` for a copy order.
     pub request: Option<RequestId>,
@@ -62,28 +65,29 @@ pub(crate) struct AcquisitionStatus<'a> {
 
 pub(super) struct Acquisition {
     /// `priority` is the current one, which may be inherited.
-    pub options: AcquisitionOptions,
+    options: AcquisitionOptions,
     /// No work happens before the start.
-    pub is_started: bool,
+    is_started: bool,
     /// Its handoff source is still computing.
-    pub awaits_prefill: bool,
-    pub is_update_queued: bool,
-    pub failure: Option<AbortReason>,
-    pub own_priority: Priority,
-    pub missing: RangeSet,
+    awaits_prefill: bool,
+    is_update_queued: bool,
+    failure: Option<AbortReason>,
+    own_priority: Priority,
+    missing: RangeSet,
     /// The part of `missing` that this acquisition fetches, reads or computes itself. Once it has
     /// started, every other missing block is left to another.
-    pub claimed: RangeSet,
-    pub to_compute: RangeSet,
+    claimed: RangeSet,
+    to_compute: RangeSet,
     /// Some missing blocks may have no claim.
-    pub needs_sources: bool,
-    pub failed_sources: Vec<(NodeId, BlockRange)>,
-    pub fetches: SmallVec<[FetchId; 2]>,
-    pub ssd_reads: SsdReads,
-    pub pin: Pin,
-    pub reserved_bytes: ReservedBytes,
+    needs_sources: bool,
+    failed_sources: Vec<(NodeId, BlockRange)>,
+    fetches: SmallVec<[FetchId; 2]>,
+    ssd_reads: SsdReads,
+    pin: Pin,
+    reserved_bytes: ReservedBytes,
 }
 
+/// The life cycle and the blocks.
 impl Acquisition {
     pub fn new(options: AcquisitionOptions) -> Self {
         Self {
@@ -105,6 +109,80 @@ impl Acquisition {
         }
     }
 
+    /// Pins the blocks that the store holds, and returns the missing ones that are on SSD. Without
+    /// `needs_dram`, those count as held.
+    pub fn pin_stored_blocks<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        store: &mut Store<P>,
+        needs_dram: bool,
+    ) -> RangeSet {
+        let (chain, blocks) = (&self.options.chain, self.options.blocks.clone());
+        let mut on_ssd = RangeSet::default();
+        if !blocks.is_empty() {
+            for location in store.pin(self.options.get_use_time(now), chain, blocks, &mut self.pin)
+            {
+                match location.tier {
+                    Tier::Ssd if needs_dram => on_ssd.insert(location.blocks),
+                    _ => self.missing.remove(location.blocks),
+                }
+            }
+        }
+        on_ssd
+    }
+
+    /// Returns whether `byte_count` bytes of DRAM were available.
+    pub fn reserve_dram<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        store: &mut Store<P>,
+        byte_count: u64,
+    ) -> bool {
+        store
+            .reserve(now, byte_count, &mut self.reserved_bytes)
+            .is_ok()
+    }
+
+    /// With `is_prefill_finished`, the handoff source holds every block.
+    pub fn start(&mut self, is_prefill_finished: bool) {
+        self.is_started = true;
+        if is_prefill_finished {
+            (self.awaits_prefill, self.needs_sources) = (false, true);
+        }
+    }
+
+    /// Frees its pins, its DRAM and its SSD reads. Its fetches must be closed.
+    pub fn release<P: Payload>(self, now: Timestamp, storage: &mut Storage<P>, id: AcquisitionId) {
+        storage
+            .store
+            .unpin(self.options.get_use_time(now), self.pin);
+        storage.store.release(self.reserved_bytes);
+        storage.cancel_reads(SsdReader::Acquisition(id), &self.ssd_reads);
+    }
+
+    pub fn get_options(&self) -> &AcquisitionOptions {
+        &self.options
+    }
+
+    pub fn get_missing(&self) -> &RangeSet {
+        &self.missing
+    }
+
+    pub fn get_failure(&self) -> Option<AbortReason> {
+        self.failure
+    }
+
+    /// Returns false if an update was queued already.
+    pub fn mark_update_queued(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_update_queued, true)
+    }
+
+    /// Returns false if there is nothing to update, because the acquisition has not started.
+    pub fn begin_update(&mut self) -> bool {
+        self.is_update_queued = false;
+        self.is_started
+    }
+
     pub fn get_status(&self) -> AcquisitionStatus<'_> {
         AcquisitionStatus {
             missing: &self.missing,
@@ -114,7 +192,7 @@ impl Acquisition {
         }
     }
 
-    /// Stores `blocks` from the reserved DRAM. They are not yet pinned.
+    /// Stores `blocks` from the reserved DRAM. They are not yet pinned. An error fails the acquisition.
     pub fn insert_blocks<P: Payload>(
         &mut self,
         now: Timestamp,
@@ -132,11 +210,13 @@ impl Acquisition {
             owner: options.owner,
             retention: options.retention,
         };
-        store.insert(
-            options.get_use_time(now),
-            insertion,
-            &mut self.reserved_bytes,
-        )
+        store
+            .insert(
+                options.get_use_time(now),
+                insertion,
+                &mut self.reserved_bytes,
+            )
+            .inspect_err(|_| self.failure = Some(AbortReason::OutOfMemory))
     }
 
     pub fn apply_retention<P: Payload>(
@@ -158,18 +238,235 @@ impl Acquisition {
         (self.missing).intersect_range(find_shared_blocks(chain, &self.options.chain))
     }
 
+    /// Pins those of `blocks`, which have just entered DRAM, that it misses. Returns whether there were any.
+    pub fn pin_arrived_blocks<P: Payload>(
+        &mut self,
+        now: Timestamp,
+        store: &mut Store<P>,
+        chain: &Chain,
+        blocks: BlockRange,
+    ) -> bool {
+        let arrived = self.find_shared_missing(chain).intersect_range(blocks);
+        for range in arrived.iter() {
+            store.pin(self.options.get_use_time(now), chain, range, &mut self.pin);
+        }
+        self.remove_missing(store, &arrived);
+        !arrived.is_empty()
+    }
+
     /// Removes `blocks`, which are now pinned or no longer needed.
-    pub fn remove_missing(&mut self, blocks: BlockRange) {
-        self.claimed.remove(blocks.clone());
-        self.ssd_reads.pending.remove(blocks.clone());
-        self.to_compute.remove(blocks.clone());
-        self.missing.remove(blocks);
+    pub fn remove_missing<P: Payload>(&mut self, store: &mut Store<P>, blocks: &RangeSet) {
+        self.claimed.remove_all(blocks);
+        self.ssd_reads.pending.remove_all(blocks);
+        self.to_compute.remove_all(blocks);
+        self.missing.remove_all(blocks);
+        if self.missing.is_empty() {
+            store.release(std::mem::take(&mut self.reserved_bytes));
+        }
+    }
+}
+
+/// Claims and priorities that acquisitions share.
+impl Acquisition {
+    /// Returns the blocks that `waiter` leaves to this acquisition: its claims, or all that it misses
+    /// if it `is_earlier` and the waiter's start has overtaken its own.
+    pub fn find_provided_blocks(&self, waiter: &Self, is_earlier: bool) -> RangeSet {
+        // The blocks of a finished prefill all exist, so its reader waits for no other prefill.
+        let is_prefill_finished =
+            matches!(waiter.options.fallback, Fallback::Handoff(_)) && !waiter.awaits_prefill;
+        if is_prefill_finished && self.awaits_prefill {
+            return RangeSet::default();
+        }
+        let blocks = match is_earlier && !self.is_started {
+            true => &self.missing,
+            false => &self.claimed,
+        };
+        blocks.intersect_range(find_shared_blocks(
+            &waiter.options.chain,
+            &self.options.chain,
+        ))
+    }
+
+    /// Takes the `priority` of a waiter if that is higher, and returns whether it was.
+    pub fn inherit_priority<P: Payload>(
+        &mut self,
+        streams: &mut InboundStreams<P>,
+        priority: Priority,
+    ) -> bool {
+        if priority >= self.options.priority {
+            return false;
+        }
+        if self.options.priority.is_background && !priority.is_background {
+            // The source serves a stream at the priority that it was opened with.
+            self.close_fetches(streams);
+        }
+        for &fetch in &self.fetches {
+            streams.raise_priority(fetch, priority);
+        }
+        (self.options.priority, self.needs_sources) = (priority, true);
+        true
+    }
+
+    /// Lowers an inherited priority to the highest of its remaining waiters'.
+    pub fn lower_priority(&mut self, waiter_priority: Option<Priority>) {
+        let priority =
+            waiter_priority.map_or(self.own_priority, |other| other.min(self.own_priority));
+        self.options.priority = self.options.priority.max(priority);
+    }
+
+    /// Another acquisition no longer brings in blocks that this one may have left to it.
+    pub fn request_sources(&mut self) {
+        self.needs_sources = true;
+    }
+
+    /// Returns the missing blocks without a claim, if they may have changed since the last call.
+    pub fn take_unclaimed_blocks(&mut self) -> RangeSet {
+        if self.failure.is_some() || !std::mem::take(&mut self.needs_sources) {
+            return RangeSet::default();
+        }
+        let mut blocks = self.missing.clone();
+        blocks.remove_all(&self.claimed);
+        blocks
+    }
+}
+
+/// What an acquisition needs to start transfers.
+pub(super) struct SourceContext<'a, P: Payload> {
+    pub now: Timestamp,
+    pub id: AcquisitionId,
+    pub settings: &'a Settings,
+    pub storage: &'a mut Storage<P>,
+    pub streams: &'a mut InboundStreams<P>,
+}
+
+/// Sources.
+impl Acquisition {
+    /// Claims `blocks` from the first source of each that has not failed. Returns those to abandon.
+    pub fn claim_blocks<P: Payload>(
+        &mut self,
+        context: &mut SourceContext<P>,
+        mut blocks: RangeSet,
+    ) -> RangeSet {
+        for step_index in 0..self.options.steps.len() {
+            let step = self.options.steps[step_index].clone();
+            let mut step_blocks = blocks.take_range(step.blocks);
+            for source in step.sources {
+                self.claim_from_source(context, source, &mut step_blocks);
+            }
+            blocks.insert_all(&step_blocks);
+        }
+        self.claim_from_source(context, context.settings.id, &mut blocks);
+        match self.options.fallback {
+            Fallback::Compute => {
+                self.claimed.insert_all(&blocks);
+                self.to_compute.insert_all(&blocks);
+            }
+            Fallback::Handoff(source) => {
+                // That worker pins every block until the first token.
+                if let Some(source) = source {
+                    self.claim_from_source(context, source, &mut blocks);
+                }
+                if !blocks.is_empty() {
+                    self.failure = Some(AbortReason::BlocksUnavailable);
+                }
+            }
+            Fallback::Abandon => return blocks,
+        }
+        RangeSet::default()
+    }
+
+    /// Claims the part of `blocks` that `source` may deliver, and leaves the rest in `blocks`.
+    fn claim_from_source<P: Payload>(
+        &mut self,
+        context: &mut SourceContext<P>,
+        source: NodeId,
+        blocks: &mut RangeSet,
+    ) {
+        let (now, settings, store) = (context.now, context.settings, &mut context.storage.store);
+        let candidates = self.exclude_failures(source, blocks);
+        if source == settings.id {
+            for range in candidates.iter() {
+                // A block in DRAM is never missing, so every location is on SSD.
+                for location in store.locate(&self.options.chain, range) {
+                    self.claimed.insert(location.blocks.clone());
+                    self.ssd_reads.pending.insert(location.blocks.clone());
+                    blocks.remove(location.blocks);
+                }
+            }
+        } else if !candidates.is_empty() {
+            self.claimed.insert_all(&candidates);
+            blocks.remove_all(&candidates);
+            // Bytes in flight count against DRAM. If it is full, their insertion fails.
+            let shortfall = (settings.get_byte_count(self.claimed.count_blocks()))
+                .saturating_sub(self.reserved_bytes.get_byte_count());
+            if shortfall > 0 {
+                self.reserve_dram(now, store, shortfall);
+            }
+            for range in candidates
+                .iter()
+                .flat_map(|range| InboundStreams::<P>::split_range(settings, range))
+            {
+                let fetch = (context.streams).open_stream(
+                    now,
+                    settings,
+                    context.id,
+                    &self.options,
+                    source,
+                    range,
+                );
+                self.fetches.push(fetch);
+            }
+        }
+    }
+
+    /// Begins its next SSD reads. Returns false if blocks have left the SSD, and need another source.
+    pub fn queue_ssd_reads<P: Payload>(&mut self, context: &mut SourceContext<P>) -> bool {
+        if self.failure.is_some() || self.ssd_reads.pending.is_empty() {
+            return true;
+        }
+        let (reader, options) = (SsdReader::Acquisition(context.id), &self.options);
+        let unreadable = context.storage.queue_reads(
+            context.now,
+            reader,
+            &options.chain,
+            options.priority,
+            &mut self.ssd_reads,
+        );
+        self.record_failure(context.settings.id, &unreadable);
+        unreadable.is_empty()
+    }
+
+    /// The blocks `failed` of a read on this `worker` did not pass their checksums.
+    pub fn finish_ssd_read(&mut self, worker: NodeId, failed: &RangeSet) {
+        self.ssd_reads.outstanding_count -= 1;
+        self.record_failure(worker, failed);
+    }
+
+    pub fn count_unread_blocks(&self) -> u32 {
+        self.ssd_reads.pending.count_blocks()
+    }
+
+    pub fn get_fetches(&self) -> &[FetchId] {
+        &self.fetches
+    }
+
+    pub fn remove_fetch(&mut self, fetch: FetchId) {
+        self.fetches.retain(|other| *other != fetch);
+    }
+
+    /// Closes its streams, and releases their claims.
+    pub fn close_fetches<P: Payload>(&mut self, streams: &mut InboundStreams<P>) {
+        for fetch in std::mem::take(&mut self.fetches) {
+            if let Some(stream) = streams.close_stream(fetch) {
+                self.release_claim(&stream.unanswered);
+            }
+        }
     }
 
     /// Releases the claim on `blocks`, so that they get a source again.
-    pub fn release_claim(&mut self, blocks: &RangeSet) {
+    fn release_claim(&mut self, blocks: &RangeSet) {
         self.claimed.remove_all(blocks);
-        self.needs_sources = true;
+        self.needs_sources |= !blocks.is_empty();
     }
 
     pub fn record_failure(&mut self, source: NodeId, blocks: &RangeSet) {
@@ -179,7 +476,7 @@ impl Acquisition {
     }
 
     /// Returns the part of `blocks` for which `source` has not failed.
-    pub fn exclude_failures(&self, source: NodeId, blocks: &RangeSet) -> RangeSet {
+    fn exclude_failures(&self, source: NodeId, blocks: &RangeSet) -> RangeSet {
         let mut candidates = blocks.clone();
         for (_, range) in (self.failed_sources.iter()).filter(|failure| failure.0 == source) {
             candidates.remove(range.clone());

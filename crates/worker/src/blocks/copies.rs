@@ -121,9 +121,9 @@ impl Copies {
         id: AcquisitionId,
     ) {
         if let Some(entry) = acquirer.get_entry(id)
-            && let Some(adoption) = &entry.options.adoption
+            && let Some(adoption) = &entry.get_options().adoption
         {
-            let result = match entry.missing.is_empty() {
+            let result = match entry.get_missing().is_empty() {
                 true => HandoverResult::Stored,
                 false => HandoverResult::Declined,
             };

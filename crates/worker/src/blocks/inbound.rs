@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockRange, Chain, FetchReply, FetchRequest, FetchSample, FlowDemand, FlowId, FlowMessage,
+    BlockRange, FetchReply, FetchRequest, FetchSample, FlowDemand, FlowId, FlowMessage,
     MAX_PROBE_BYTES, NodeId, Payload, Tier, Timestamp,
 };
 use slotmap::SecondaryMap;
 
+use super::acquisition::AcquisitionOptions;
 use super::command::{AcquisitionId, BlockCommand, FetchId};
 use super::fetch_meters::FetchMeters;
 use super::settings::Settings;
@@ -147,10 +148,11 @@ impl<P: Payload> InboundStreams<P> {
         now: Timestamp,
         settings: &Settings,
         owner: AcquisitionId,
+        options: &AcquisitionOptions,
         source: NodeId,
-        (chain, blocks): (Chain, BlockRange),
-        priority: Priority,
+        blocks: BlockRange,
     ) -> FetchId {
+        let (chain, priority) = (options.chain.clone(), options.priority);
         let fetch = self.meters.open_meter(now, source);
         let link_priority =
             settings.get_link_priority(priority, blocks.len() as u32, self.link.get_rate());

@@ -86,7 +86,8 @@ impl<P: Payload> BlockManager<P> {
     /// Counts the blocks that an accepted request has found in DRAM.
     pub fn record_dram_hits(&mut self, id: AcquisitionId) {
         let entry = self.get_entry(id);
-        let hit_count = entry.options.blocks.len() as u32 - entry.missing.count_blocks();
+        let hit_count =
+            entry.get_options().blocks.len() as u32 - entry.get_missing().count_blocks();
         self.counters.dram_hit_blocks += u64::from(hit_count);
     }
 
@@ -118,7 +119,7 @@ impl<P: Payload> BlockManager<P> {
 
     /// Returns blocks of the acquisition that are not missing.
     pub fn read_blocks(&self, id: AcquisitionId, blocks: BlockRange) -> Vec<P> {
-        (self.storage.store).get_blocks(&self.get_entry(id).options.chain, blocks)
+        (self.storage.store).get_blocks(&self.get_entry(id).get_options().chain, blocks)
     }
 
     pub fn store_computed_blocks(
@@ -160,12 +161,14 @@ impl<P: Payload> BlockManager<P> {
     /// to the last that another worker awaits. Returns false if none is left.
     pub fn trim_acquisition(&mut self, id: AcquisitionId, finished: &RangeSet) -> bool {
         let entry = self.get_entry(id);
-        let awaited =
-            (self.outbound.find_awaited_blocks(&entry.options.chain)).intersect(&entry.missing);
+        let awaited = (self
+            .outbound
+            .find_awaited_blocks(&entry.get_options().chain))
+        .intersect(entry.get_missing());
         let mut unneeded =
-            (entry.missing).intersect_range(awaited.get_end().unwrap_or(0)..u32::MAX);
+            (entry.get_missing()).intersect_range(awaited.get_end().unwrap_or(0)..u32::MAX);
         unneeded.remove_all(finished);
-        let is_needed = unneeded != entry.missing;
+        let is_needed = unneeded != *entry.get_missing();
         if is_needed && !unneeded.is_empty() {
             (self.acquirer).abandon_blocks(&mut self.storage, id, &unneeded);
         }
@@ -183,10 +186,9 @@ impl<P: Payload> BlockManager<P> {
             return;
         };
         if (entry.insert_blocks(now, &mut self.storage.store, first_index, blocks)).is_ok() {
-            let chain = entry.options.chain.clone();
+            let chain = entry.get_options().chain.clone();
             self.distribute_blocks(now, &chain, first_index, blocks);
         } else {
-            entry.failure = Some(AbortReason::OutOfMemory);
             self.acquirer.queue_update(id);
         }
     }
@@ -283,11 +285,8 @@ impl<P: Payload> BlockManager<P> {
                 let Some(entry) = self.acquirer.get_entry_mut(id) else {
                     return;
                 };
-                entry.ssd_reads.outstanding_count -= 1;
-                if !failed.is_empty() {
-                    entry.record_failure(self.settings.id, &failed);
-                }
-                if entry.options.request.is_some() {
+                entry.finish_ssd_read(self.settings.id, &failed);
+                if entry.get_options().request.is_some() {
                     self.counters.ssd_hit_blocks += blocks.len() as u64;
                 }
                 self.acquirer.queue_update(id);
@@ -401,7 +400,7 @@ impl<P: Payload> BlockManager<P> {
     /// Returns whether a request depends on the timeouts of a stream.
     pub fn has_foreground_streams(&self) -> bool {
         let is_fetching = |entry: &Acquisition| {
-            !entry.options.priority.is_background && !entry.fetches.is_empty()
+            !entry.get_options().priority.is_background && !entry.get_fetches().is_empty()
         };
         self.acquirer.list_incomplete().any(is_fetching) || self.outbound.has_foreground_streams()
     }
@@ -455,7 +454,7 @@ impl<P: Payload> BlockManager<P> {
                 let (id, block_count) = (slice.owner, slice.blocks.len() as u64);
                 self.counters.received_bytes += slice.byte_count;
                 if (self.acquirer.get_entry(id))
-                    .is_some_and(|entry| entry.options.request.is_some())
+                    .is_some_and(|entry| entry.get_options().request.is_some())
                 {
                     *match slice.tier {
                         Tier::Dram => &mut self.counters.remote_dram_hit_blocks,
@@ -473,11 +472,11 @@ impl<P: Payload> BlockManager<P> {
         id: AcquisitionId,
     ) -> Option<BlockEvent> {
         let entry = self.get_entry(id);
-        match (entry.options.request, entry.failure) {
+        match (entry.get_options().request, entry.get_failure()) {
             (Some(_), Some(reason)) => return Some(BlockEvent::Failed(id, reason)),
             (Some(_), None) => return Some(BlockEvent::Changed(id)),
             (None, Some(_)) => self.end_copy(now, id),
-            (None, None) if entry.missing.is_empty() => {
+            (None, None) if entry.get_missing().is_empty() => {
                 self.apply_retention(now, id, &[]);
                 self.end_copy(now, id);
             }
@@ -511,7 +510,7 @@ impl<P: Payload> BlockManager<P> {
     pub fn is_adoption(&self, fetch: FetchId) -> bool {
         (self.acquirer.streams.get_stream(fetch))
             .and_then(|stream| self.acquirer.get_entry(stream.owner))
-            .is_some_and(|entry| entry.options.adoption.is_some())
+            .is_some_and(|entry| entry.get_options().adoption.is_some())
     }
 
     pub fn get_store(&self) -> &Store<P> {
@@ -545,8 +544,8 @@ impl<P: Payload> BlockManager<P> {
     pub fn fill_load(&mut self, now: Timestamp, load: &mut WorkerLoad) {
         let (egress_bytes, mut ssd_blocks) = self.outbound.measure_backlogs();
         for entry in self.acquirer.list_incomplete() {
-            if !entry.options.priority.is_background {
-                ssd_blocks += entry.ssd_reads.pending.count_blocks();
+            if !entry.get_options().priority.is_background {
+                ssd_blocks += entry.count_unread_blocks();
             }
         }
         load.egress_backlog_bytes = egress_bytes;

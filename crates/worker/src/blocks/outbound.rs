@@ -477,7 +477,7 @@ fn claim_ssd_blocks<P: Payload>(
 ) {
     let mut blocks = stream.awaited.intersect(&stream.on_ssd);
     for (_, entry) in acquirer.list_related(&stream.chain) {
-        if !entry.options.priority.is_background {
+        if !entry.get_options().priority.is_background {
             let mut read_by_request = entry.find_shared_missing(&stream.chain);
             for fetch in acquirer.list_streams(entry) {
                 read_by_request.remove_all(&fetch.unanswered);
@@ -508,7 +508,7 @@ fn measure_hop_count<P: Payload>(
 ) -> (u32, RangeSet) {
     let (mut hop_count, mut cyclic) = (0, RangeSet::default());
     for (_, entry) in acquirer.list_related(&stream.chain) {
-        let shared = find_shared_blocks(&stream.chain, &entry.options.chain);
+        let shared = find_shared_blocks(&stream.chain, &entry.get_options().chain);
         let awaited = stream.awaited.intersect_range(shared);
         for fetch in acquirer.list_streams(entry) {
             let blocks = awaited.intersect(&fetch.unanswered);

@@ -42,7 +42,7 @@ pub(super) fn select_overflow_victim(sequences: &[SequenceSize]) -> Option<Decod
 
 /// Paces the migrations of a role switch.
 pub(super) struct MigrationPacer {
-    seconds_per_token: f64,
+    bytes_per_token: f64,
     /// The link time up to here is spent on earlier migrations.
     link_free_at: Timestamp,
     tick_interval: Duration,
@@ -50,10 +50,8 @@ pub(super) struct MigrationPacer {
 
 impl MigrationPacer {
     pub fn new(config: &Config) -> Self {
-        let hardware = &config.hardware;
         Self {
-            seconds_per_token: f64::from(hardware.full_bytes_per_token)
-                / hardware.link_rate.as_u64() as f64,
+            bytes_per_token: config.model.bytes_per_token.into(),
             link_free_at: Timestamp::ZERO,
             tick_interval: config.worker.get_tick_interval(),
         }
@@ -64,13 +62,14 @@ impl MigrationPacer {
     pub fn select_sequences(
         &mut self,
         now: Timestamp,
+        link_bytes_per_second: u64,
         mut sequences: Vec<SequenceSize>,
     ) -> Vec<DecodeId> {
+        let seconds_per_token = self.bytes_per_token / link_bytes_per_second.max(1) as f64;
         sequences.sort_by_key(|sequence| sequence.context_tokens);
         self.link_free_at = self.link_free_at.max(now - self.tick_interval);
         let selected = sequences.into_iter().map_while(|sequence| {
-            let time =
-                Duration::from_secs_f64(sequence.context_tokens as f64 * self.seconds_per_token);
+            let time = Duration::from_secs_f64(sequence.context_tokens as f64 * seconds_per_token);
             (time <= MAX_MIGRATION_TRANSFER_TIME && self.link_free_at <= now).then(|| {
                 self.link_free_at += time
                     .div_f64(MIGRATION_LINK_SHARE)

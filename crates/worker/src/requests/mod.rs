@@ -194,10 +194,11 @@ impl Requests {
         let sequences = self
             .decode
             .list_sequences(context.engine.get_load().decode_steps, true);
-        for id in self
-            .migration_pacer
-            .select_sequences(context.now, sequences)
-        {
+        for id in self.migration_pacer.select_sequences(
+            context.now,
+            context.blocks.get_rates().egress,
+            sequences,
+        ) {
             let end = AttemptEnd::Aborted(AbortReason::Draining);
             self.cancel_request(context, RequestKey::Decode(id), end);
         }
