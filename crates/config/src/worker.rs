@@ -29,8 +29,8 @@ pub struct WorkerConfig {
     /// The most tokens that prefill computes without a queue decision. A vLLM worker takes it from its
     /// engine's `--max-num-batched-tokens`.
     pub prefill_chunk_tokens: u32,
-    /// The link time of one slice of a transfer. Larger slices make large simulations faster, at
-    /// nearly the same transfer times, but on real sockets they are bursts above the link rate.
+    /// The link time of one slice of a transfer. Longer slices need fewer messages, but delay tokens
+    /// and urgent transfers for longer, and add their time to each hop of a forwarded block.
     #[serde(with = "kvfleet_model::duration")]
     pub transfer_quantum: Duration,
     /// An engine that has work and shows no progress for this long, plus four times the work's
@@ -122,14 +122,10 @@ impl WorkerConfig {
 }
 
 impl Config {
-    /// Returns the bytes that a worker's link sends in `time`, or `u64::MAX` without a limiter.
-    pub fn get_link_bytes(&self, time: Duration) -> u64 {
-        let rate = self.hardware.scale_to(&self.model).link_bytes_per_second;
-        rate.map_or(u64::MAX, |rate| (rate * time.as_secs_f64()) as u64)
-    }
-
-    /// Returns the size of a slice of a transfer that takes at most `time` on the link.
-    pub fn get_slice_bytes(&self, time: Duration) -> u64 {
-        self.get_link_bytes(time).min(MAX_SLICE_BYTES)
+    /// Returns the size of a reply to a reader that sends no grants.
+    pub fn get_unpaced_slice_bytes(&self) -> u64 {
+        let seconds = self.worker.transfer_quantum.as_secs_f64();
+        let emulated_rate = self.hardware.scale_to(&self.model).link_bytes_per_second;
+        (emulated_rate.map_or(u64::MAX, |rate| (rate * seconds) as u64)).min(MAX_SLICE_BYTES)
     }
 }

@@ -47,7 +47,8 @@ pub struct HardwareProfile {
     /// SSD bytes written per second.
     #[serde(serialize_with = "serialize_exact_size")]
     pub ssd_write_rate: ByteSize,
-    /// Enforces the link and SSD rates. Turn it off where the real devices are the limit.
+    /// Emulates a link and an SSD of these rates. Turn it off on real servers. Either way, workers
+    /// start from these rates and then measure their own.
     pub rate_limiters: bool,
 }
 

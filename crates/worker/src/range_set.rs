@@ -3,7 +3,8 @@
 use kvfleet_protocol::BlockRange;
 use smallvec::SmallVec;
 
-/// Sorted, non-empty ranges that neither overlap nor touch. Nearly always one or two.
+/// Sorted, non-empty ranges that neither overlap nor touch. They are nearly always one or two, and
+/// are stored inline: a tree-based set costs simulations a fifth more CPU (journal/link-scheduling.md).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RangeSet(SmallVec<[BlockRange; 2]>);
 

@@ -50,9 +50,13 @@ impl UsageMeter {
             true => (amount / limit).min(1.0) as f32,
             false => 0.0,
         };
-        let link_bytes = self.profile.link_bytes_per_second.unwrap_or(0.0) * elapsed.as_secs_f64();
-        let get_link_ratio =
-            |end: u64, start| get_ratio(end.saturating_sub(start) as f64, link_bytes);
+        let rates = load.rates.unwrap_or_default();
+        let get_link_ratio = |end: u64, start, rate: u64| {
+            get_ratio(
+                end.saturating_sub(start) as f64,
+                rate as f64 * elapsed.as_secs_f64(),
+            )
+        };
         let busy_time = end.busy_time.saturating_sub(start.busy_time);
         self.usage = WorkerUsage {
             load_ratio: match self.role {
@@ -62,8 +66,8 @@ impl UsageMeter {
                 ),
                 _ => get_ratio(busy_time.as_secs_f64(), elapsed.as_secs_f64()),
             },
-            egress_ratio: get_link_ratio(end.sent_bytes, start.sent_bytes),
-            ingress_ratio: get_link_ratio(end.received_bytes, start.received_bytes),
+            egress_ratio: get_link_ratio(end.sent_bytes, start.sent_bytes, rates.egress),
+            ingress_ratio: get_link_ratio(end.received_bytes, start.received_bytes, rates.ingress),
             queued_prefill_tokens: (load.prefill_queue.iter())
                 .map(|queued| u64::from(queued.remaining_tokens))
                 .sum(),

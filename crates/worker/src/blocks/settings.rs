@@ -40,7 +40,7 @@ impl Settings {
             id,
             can_compute: role == Role::Prefill,
             block_bytes,
-            slice_bytes: config.get_slice_bytes(config.worker.transfer_quantum),
+            slice_bytes: config.get_unpaced_slice_bytes(),
             link: LinkSettings::new(config),
             extra_hop_count: (mix(!seed) % HOP_COUNT_SPREAD) as u32,
         }

@@ -48,6 +48,7 @@ pub struct Node {
     pub saved_role: Option<Role>,
     pub is_drained: bool,
     pub reports: Vec<WorkerReport>,
+    pub longest_ingress_wait: Duration,
     /// By time.
     inbox: VecDeque<(Timestamp, Input)>,
     egress: FifoDevice,
@@ -147,6 +148,7 @@ impl Cluster {
             saved_role: None,
             is_drained: false,
             reports: Vec::new(),
+            longest_ingress_wait: Duration::ZERO,
             inbox: VecDeque::new(),
             egress: FifoDevice::default(),
             ingress: FifoDevice::default(),
@@ -417,6 +419,8 @@ impl Cluster {
                 let at = self.nodes[index]
                     .ingress
                     .queue_ingress(now, duration, duration);
+                let longest_wait = &mut self.nodes[index].longest_ingress_wait;
+                *longest_wait = (at - now).max(*longest_wait);
                 self.queue_input(index, at, *input);
             }
             Input::Flow(message) => worker.handle_flow_message(now, message),

@@ -3,6 +3,7 @@
 mod acquisition;
 mod cluster;
 mod decode;
+mod devices;
 mod engine;
 mod faults;
 mod lifecycle;

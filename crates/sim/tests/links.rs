@@ -1,0 +1,29 @@
+//! Goodput on links that are slower than the configuration says.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{create_scenario, run_scenario};
+
+#[test]
+fn plans_follow_a_fall_of_every_link_to_a_quarter() {
+    const START_SECOND: usize = 5;
+    const ADAPTATION_SECONDS: usize = 10;
+    for latency in [Duration::from_micros(200), Duration::from_millis(2)] {
+        let fault = format!("{START_SECOND}s:slow-link=25%:workers:30s");
+        let mut scenario = create_scenario(8, 35, &[&fault]);
+        (scenario.has_real_payloads, scenario.network.latency) = (false, latency);
+        let report = run_scenario(&scenario);
+        report.require_no_violations().unwrap();
+        assert_eq!(report.total.counts.get_failed_count(), 0, "{latency:?}");
+        assert!(report.admitted_good_share >= 0.97, "{latency:?}");
+        let seconds = &report.by_second[START_SECOND + ADAPTATION_SECONDS..];
+        let offered: u64 = seconds.iter().map(|second| second.counts.offered).sum();
+        let good: u64 = seconds.iter().map(|second| second.counts.good).sum();
+        assert!(
+            1000 * good >= 995 * offered,
+            "{latency:?}: {good} of {offered}"
+        );
+    }
+}

@@ -1,0 +1,138 @@
+//! Transfers on links and SSDs whose rates the workers were not told.
+
+use std::ops::Range;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::*;
+
+use crate::assert_milliseconds;
+use crate::cluster::*;
+
+const DOCUMENT_BLOCKS: u32 = 300;
+const DOCUMENT_TOKENS: u32 = DOCUMENT_BLOCKS * 512 + 100;
+
+/// Changes the real links. Running workers keep their configuration.
+fn set_link_share(cluster: &mut Cluster, share: f64) {
+    let rate = &mut cluster.config.hardware.link_rate;
+    rate.0 = (share * Config::default().hardware.link_rate.0 as f64) as u64;
+}
+
+fn get_estimates(cluster: &mut Cluster, worker: usize) -> RateEstimates {
+    let load = cluster.nodes[worker].worker.get_load(cluster.now);
+    load.rates.unwrap()
+}
+
+#[track_caller]
+fn assert_share(rate: u64, nominal_rate: u64, expected: Range<f64>) {
+    let share = rate as f64 / nominal_rate as f64;
+    assert!(expected.contains(&share), "{share} is not in {expected:?}");
+}
+
+fn create_request(document: u32, prefill: usize, sources: &[usize], decode: usize) -> Request {
+    let tokens = create_tokens(document, DOCUMENT_TOKENS);
+    Request::new(tokens, prefill, &[(0..DOCUMENT_BLOCKS, sources)], decode)
+}
+
+/// Workers 1 to 4 fetch a new document from worker 0, and worker 0 another from them in turn.
+fn exchange_documents(cluster: &mut Cluster, round: u32, decode: usize) {
+    cluster.complete_request(create_request(10 * round, 0, &[], decode));
+    let readers: Vec<_> = (1..5)
+        .map(|reader| cluster.submit_request(create_request(10 * round, reader, &[0], decode)))
+        .collect();
+    readers
+        .into_iter()
+        .for_each(|reader| _ = cluster.expect_answer(reader));
+    for source in 1..5 {
+        cluster.complete_request(create_request(
+            10 * round + source as u32,
+            source,
+            &[],
+            decode,
+        ));
+    }
+    let fetches: Vec<_> = (1..5)
+        .map(|source| {
+            cluster.submit_request(create_request(
+                10 * round + source as u32,
+                0,
+                &[source],
+                decode,
+            ))
+        })
+        .collect();
+    fetches
+        .into_iter()
+        .for_each(|fetch| _ = cluster.expect_answer(fetch));
+}
+
+#[test]
+fn link_estimates_follow_the_real_rate_and_do_not_drift() {
+    let mut cluster = Cluster::new(Config::default(), 5, 1);
+    let nominal_rate = get_estimates(&mut cluster, 0).egress;
+    for (round, share) in (1..).zip([0.25, 2.0, 0.5]) {
+        set_link_share(&mut cluster, share);
+        exchange_documents(&mut cluster, 2 * round, 5);
+        exchange_documents(&mut cluster, 2 * round + 1, 5);
+        let estimates = get_estimates(&mut cluster, 0);
+        for rate in [estimates.egress, estimates.ingress] {
+            assert_share(rate, nominal_rate, 0.85 * share..1.15 * share);
+        }
+        cluster.run_for(milliseconds(30_000));
+        assert_eq!(get_estimates(&mut cluster, 0).egress, estimates.egress);
+    }
+}
+
+#[test]
+fn fan_in_from_many_holders_keeps_the_queue_short_and_the_due_order() {
+    const HOLDER_COUNT: usize = 60;
+    let decode = HOLDER_COUNT + 1;
+    let mut cluster = Cluster::new(Config::default(), decode, 1);
+    set_link_share(&mut cluster, 0.25);
+    exchange_documents(&mut cluster, 1, decode);
+    for holder in 1..=HOLDER_COUNT {
+        cluster.complete_request(create_request(1, holder, &[holder - 1], decode));
+    }
+    cluster.complete_request(create_request(2, 1, &[], decode));
+
+    cluster.nodes[0].longest_ingress_wait = Default::default();
+    let holders: Vec<_> = (1..=HOLDER_COUNT).collect();
+    let steps: Vec<_> = ((0..).step_by(5).zip(holders.chunks(1)))
+        .map(|(start, holder)| (start..start + 5, holder))
+        .collect();
+    let mut striped = Request::new(create_tokens(1, DOCUMENT_TOKENS), 0, &steps, decode);
+    striped.plan.prefill[0].due_after = milliseconds(1500);
+    let striped = cluster.submit_request(striped);
+    cluster.run_for(milliseconds(100));
+    let mut urgent = create_request(2, 0, &[1], decode);
+    urgent.plan.prefill[0].due_after = milliseconds(600);
+    // A document takes 440 ms on the link, and a decode step 13 ms.
+    assert_milliseconds(cluster.complete_request(urgent).run_times[0], 440..520);
+    assert_milliseconds(cluster.expect_answer(striped).run_times[0], 880..1000);
+    assert_milliseconds(cluster.nodes[0].longest_ingress_wait, 0..10);
+    cluster.expect_idle();
+}
+
+#[test]
+fn probes_find_a_slow_ssd_and_its_recovery_without_requests() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let nominal_rate = get_estimates(&mut cluster, 0).ssd_read;
+    cluster.config.hardware.ssd_read_rate.0 /= 20;
+    let mut request = create_request(1, 0, &[], 1);
+    request.plan.prefill[0].retention = Retention::Home;
+    cluster.complete_request(request);
+    cluster.run_for(milliseconds(120_000));
+    assert_share(
+        get_estimates(&mut cluster, 0).ssd_read,
+        nominal_rate,
+        0.04..0.06,
+    );
+    cluster.config.hardware.ssd_read_rate.0 *= 20;
+    cluster.run_for(milliseconds(15_000));
+    assert_share(
+        get_estimates(&mut cluster, 0).ssd_read,
+        nominal_rate,
+        0.5..1.05,
+    );
+    assert_eq!(cluster.get_counters(0).ssd_read_bytes, 0);
+    cluster.expect_idle();
+}
