@@ -39,3 +39,15 @@ At load 1.0 the two are identical. The code is the stronger baseline, so the com
 - Decoded messages were not validated. A plan request, shared plan or worker profile with a value
   out of range now closes its connection, and sums of peers' counters saturate. `tests/malformed.rs`
   sends seeded extreme values in the numeric fields that the scheduler computes with.
+
+## Review of the worker table and the plan queue
+
+A model that had not written [these changes](worker-eligibility.md) reviewed them.
+
+| Finding | Action |
+| --- | --- |
+| Each refusal renewed saturation, so bursts could keep an idle scheduler refusing. | Saturation now follows the share of time with a queue, and a test covers bursts after an overload. |
+| A request that was cancelled in the queue was logged and counted as `scheduler_overload`. | It is no longer a decision, and has its own counter. |
+| Two functions returned an unnamed `bool`. | They return a `Disposition`. |
+| The pool can remember the index of a removed worker, and indices are reused. | No change. Orders leave in the iteration that made them. A remembered stripe lasts a few seconds and removal takes 30 s, so only a worker that restarts at once inherits one. That delays the stripe's new home until the record expires. |
+| `FleetTracker` held the whole configuration, and exposes most of its fields. | It holds only the model's. Six fields stay visible within `state_machine`, because a decision borrows four of them at once. |

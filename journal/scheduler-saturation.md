@@ -41,15 +41,16 @@ home placement on another thread, prefetching the next queued request's index en
 ## Saturation
 
 A backlog used to form in sockets and channels, where nothing knew its age. The driver now reads ahead into a queue
-of the state machine, which skips a request whose cancellation is already there. As in CoDel, a queue that has not
-emptied for 100 ms is no burst, and new requests that have waited 4 ms are then refused. The scheduler grants no
-credit meanwhile, because it could not refuse the requests that credit admits.
+of the state machine, which skips a request whose cancellation is already there. A queue that exists for over 90% of
+the time, for about 100 ms, is no burst, and new requests that have waited 4 ms are then refused. The scheduler grants
+no credit meanwhile, because it could not refuse the requests that credit admits.
 
 | Option | Verdict |
 | --- | --- |
 | A fixed limit on the wait | A pause of the process would refuse a backlog that takes milliseconds to plan. So gaps between decisions count as 1 ms at most. |
 | Answer `unavailable`, so that the gateway asks a standby | Each scheduler books the other's plans, so the load would return. Not built. |
-| Saturation ends 100 ms after the last refusal | This is the likely cause of the 16 and 20 ms in the last row: near its capacity the queue empties now and then, and saturation has to be found again. It now lasts 1 s. |
+| As in CoDel, a queue that has not emptied for 100 ms | This is the likely cause of the 16 and 20 ms in the last row: near its capacity the queue empties now and then, and saturation has to be found again. |
+| The same, held for 1 s after each refusal | After one overload, a short burst each second would keep an idle scheduler refusing. |
 
 The first row was offered 2.1 to 2.4 times what it admitted. At most 0.2% of its plans took over 25 ms, it read all
 reports, and it suspended no worker.

@@ -1,4 +1,4 @@
-//! Software prefetching in the index, for loads whose addresses are known well before their use.
+//! Software prefetching, for loads whose addresses are known well before their use.
 
 /// Starts loading the cache line at `address`, which need not be valid.
 #[inline]

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{
-    Clock, Message, NetworkCommand, NetworkEvent, PoolAnswer, PoolQuery, Timestamp,
-};
+use kvfleet_protocol::{Clock, NetworkCommand, NetworkEvent, PoolAnswer, PoolQuery, Timestamp};
 use kvfleet_transport::Endpoint;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -153,11 +151,9 @@ impl DecisionLoop {
     fn answer_requests(&mut self) -> bool {
         let mut now = self.clock.now();
         let slice_end = now + SHORT_GATEWAY_SLICE;
-        while let Some(is_decided) = self.scheduler.answer_next_request(now) {
+        while let Some((disposition, refusal)) = self.scheduler.answer_next_request(now) {
             let started_at = std::mem::replace(&mut now, self.clock.now());
-            if is_decided {
-                self.metrics.record_duration(now - started_at);
-            }
+            (self.metrics).record_answer(disposition, refusal, now - started_at);
             if now >= slice_end {
                 return true;
             }
@@ -229,9 +225,6 @@ impl DecisionLoop {
         let orders = std::iter::from_fn(|| self.scheduler.poll_order());
         self.workers.next_batch.orders.extend(orders);
         while let Some(command) = self.scheduler.poll_output() {
-            if let NetworkCommand::Send(_, Message::PlanReply(reply)) = &command {
-                self.metrics.record_reply(reply);
-            }
             match command {
                 NetworkCommand::Send(peer, _) | NetworkCommand::Reset(peer)
                     if self.gateways.is_connected(peer) =>

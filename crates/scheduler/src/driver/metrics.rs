@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::PlanReply;
+use kvfleet_protocol::RefusalReason;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -13,6 +13,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
+use crate::state_machine::Disposition;
 use crate::status::{Overview, PredictionErrors};
 
 const DURATION_BUCKETS: [f64; 16] = [
@@ -26,6 +27,7 @@ pub(super) struct DecisionMetrics {
     decisions: Family<[(&'static str, &'static str); 1], Counter>,
     /// A series of `decisions`, which would take a lock and a hash to find.
     placements: Counter,
+    expirations: Counter,
     durations: Histogram,
     background_durations: Histogram,
     report_waits: Histogram,
@@ -38,6 +40,7 @@ impl DecisionMetrics {
         let metrics = Self {
             placements: decisions.get_or_create_owned(&[("result", "placed")]),
             decisions,
+            expirations: Counter::default(),
             durations: Histogram::new(DURATION_BUCKETS),
             background_durations: Histogram::new(DURATION_BUCKETS),
             report_waits: Histogram::new(WAIT_BUCKETS),
@@ -47,6 +50,11 @@ impl DecisionMetrics {
             "decisions",
             "Plan requests by result",
             metrics.decisions.clone(),
+        );
+        registry.register(
+            "expired_requests",
+            "Plan requests that were cancelled or timed out before their decision",
+            metrics.expirations.clone(),
         );
         registry.register(
             "decision_duration_seconds",
@@ -68,10 +76,6 @@ impl DecisionMetrics {
         metrics
     }
 
-    pub fn record_duration(&self, duration: Duration) {
-        self.durations.observe(duration.as_secs_f64());
-    }
-
     pub fn record_background_duration(&self, duration: Duration) {
         self.background_durations.observe(duration.as_secs_f64());
     }
@@ -80,10 +84,21 @@ impl DecisionMetrics {
         self.report_waits.observe(duration.as_secs_f64());
     }
 
-    pub fn record_reply(&self, reply: &PlanReply) {
-        match reply.result {
-            Ok(_) => self.placements.inc(),
-            Err(reason) => (self.decisions.get_or_create(&[("result", reason.as_str())])).inc(),
+    pub fn record_answer(
+        &self,
+        disposition: Disposition,
+        refusal: Option<RefusalReason>,
+        duration: Duration,
+    ) {
+        if disposition == Disposition::Decide {
+            self.durations.observe(duration.as_secs_f64());
+        }
+        match (disposition, refusal) {
+            (Disposition::Expire, _) => self.expirations.inc(),
+            (_, None) => self.placements.inc(),
+            (_, Some(reason)) => {
+                (self.decisions.get_or_create(&[("result", reason.as_str())])).inc()
+            }
         };
     }
 }

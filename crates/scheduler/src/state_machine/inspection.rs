@@ -147,7 +147,7 @@ impl Scheduler {
             .filter(|worker| {
                 worker.condition.is_available() || !decommissioned_names.contains(&*worker.name)
             });
-        let requests = &self.fleet.config.requests;
+        let requests = &self.config.requests;
         let mut status = SchedulerStatus {
             name: String::new(),
             verdict: Verdict::default(),
@@ -157,7 +157,7 @@ impl Scheduler {
                 first_token_seconds: requests.first_token_target.as_secs_f32(),
                 token_interval_seconds: requests.token_interval_target.as_secs_f32(),
             },
-            policy: self.fleet.config.policy.name,
+            policy: self.config.policy.name,
             uptime_seconds: (now - self.telemetry.started_at).as_secs_f64(),
             overview: self.get_overview(),
             gateway_names: self.gateways.iter_names().cloned().collect(),
@@ -201,7 +201,7 @@ impl Scheduler {
             let fingerprint = prefix[last_index].to_fingerprint();
             let mut hot_prefix = HotPrefix {
                 id: format!("{fingerprint:08x}"),
-                token_count: prefix.len() as u64 * u64::from(self.fleet.config.model.block_tokens),
+                token_count: prefix.len() as u64 * u64::from(self.config.model.block_tokens),
                 request_ratio,
                 dram_replica_count: 0,
                 ssd_replica_count: 0,

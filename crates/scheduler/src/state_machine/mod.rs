@@ -17,12 +17,13 @@ mod tracker;
 mod validation;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, PlanReply,
-    PoolAnswer, PoolOrder, PoolQuery, RefusalReason, Role, Timestamp, WorkerReport,
+    MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Plan, PlanReply,
+    PlanRequest, PoolAnswer, PoolOrder, PoolQuery, RefusalReason, Role, Timestamp, WorkerReport,
 };
 use smallvec::SmallVec;
 
@@ -33,6 +34,7 @@ use crate::planner::Headroom;
 use crate::prefetch::PrefetchStage;
 use gateways::GatewayTable;
 use monitoring::Telemetry;
+pub(crate) use plan_queue::Disposition;
 use plan_queue::{PlanQueue, QueuedRequest};
 use readiness::Readiness;
 use report_stream::{StreamSettings, select_report_interval};
@@ -50,6 +52,7 @@ const MAX_PRECONNECTED_WORKERS: usize = 1024;
 type Outputs = VecDeque<NetworkCommand>;
 
 pub struct Scheduler {
+    config: Config,
     fleet: FleetTracker,
     gateways: GatewayTable,
     plan_queue: PlanQueue,
@@ -70,6 +73,7 @@ impl Scheduler {
     /// `seed` must differ from that of every other process.
     pub fn new(config: &Config, seed: u64, now: Timestamp, log: Option<DurableLog>) -> Self {
         Self {
+            config: config.clone(),
             fleet: FleetTracker::new(config, seed, now),
             gateways: GatewayTable::default(),
             plan_queue: PlanQueue::default(),
@@ -112,17 +116,36 @@ impl Scheduler {
         }
     }
 
-    /// Answers the oldest queued plan request. Returns `None` if there was none, and otherwise
-    /// whether the planner decided on it.
-    pub(crate) fn answer_next_request(&mut self, now: Timestamp) -> Option<bool> {
-        let (
-            QueuedRequest {
-                gateway, request, ..
-            },
-            is_late,
-        ) = self.plan_queue.pop(now)?;
+    /// Answers the oldest queued plan request, if there is one. Returns what became of it, and the
+    /// refusal in the reply.
+    pub(crate) fn answer_next_request(
+        &mut self,
+        now: Timestamp,
+    ) -> Option<(Disposition, Option<RefusalReason>)> {
+        let (queued, disposition) = self.plan_queue.pop(now)?;
+        let result = match disposition {
+            // Nothing is recorded. The reply only shows the gateway that this scheduler runs.
+            Disposition::Expire => Err(RefusalReason::Unavailable),
+            _ => self.decide_request(now, &queued.request, disposition),
+        };
+        let (attempt, refusal) = (queued.request.attempt, result.as_ref().err().copied());
+        self.send(
+            queued.gateway,
+            Message::PlanReply(PlanReply { attempt, result }),
+        );
+        self.outputs
+            .extend(self.gateways.grant_credit(queued.gateway));
+        Some((disposition, refusal))
+    }
+
+    fn decide_request(
+        &mut self,
+        now: Timestamp,
+        request: &PlanRequest,
+        disposition: Disposition,
+    ) -> Result<Arc<Plan>, RefusalReason> {
         self.last_planned_at = now;
-        let (result, explanation) = if is_late {
+        let (result, explanation) = if disposition == Disposition::Shed {
             (Err(RefusalReason::SchedulerOverload), None)
         } else if !self.readiness.heartbeat.is_ready {
             (Err(RefusalReason::Unavailable), None)
@@ -135,17 +158,14 @@ impl Scheduler {
                 ..
             } = &mut self.fleet;
             let decision =
-                planner.plan(now, &request, &index_feed.get_index().read(), workers, pool);
+                planner.plan(now, request, &index_feed.get_index().read(), workers, pool);
             (decision.result, Some(decision.explanation))
         };
         let plan = result.as_deref().map_err(|&reason| reason);
         self.telemetry
-            .record_decision(now, &request, plan, explanation);
-        self.roles.manager.record_decision(&request, plan.err());
-        let attempt = request.attempt;
-        self.send(gateway, Message::PlanReply(PlanReply { attempt, result }));
-        self.outputs.extend(self.gateways.grant_credit(gateway));
-        Some(explanation.is_some())
+            .record_decision(now, request, plan, explanation);
+        self.roles.manager.record_decision(request, plan.err());
+        result
     }
 
     pub fn handle_pool_query(&mut self, query: &PoolQuery) -> PoolAnswer {
@@ -154,7 +174,8 @@ impl Scheduler {
         }
         self.telemetry.totals.pool_query_count += 1;
         let seed = self.telemetry.totals.pool_query_count;
-        pool_queries::answer_pool_query(&self.fleet, query, seed, &mut self.lookup)
+        let stripe_blocks = self.config.pool.stripe_blocks;
+        pool_queries::answer_pool_query(&self.fleet, query, stripe_blocks, seed, &mut self.lookup)
     }
 
     /// Does a bounded amount of work. While index events are queued, the next timeout has passed.
@@ -208,7 +229,7 @@ impl Scheduler {
 
     fn dispatch_event(&mut self, now: Timestamp, event: &mut NetworkEvent) {
         if let NetworkEvent::Received(peer, message) = event
-            && let Err(error) = validation::validate_message(message, &self.fleet.config.model)
+            && let Err(error) = validation::validate_message(message, &self.config.model)
         {
             tracing::warn!(%peer, error, "closing the connection of a peer with an invalid message");
             return self.outputs.push_back(NetworkCommand::Reset(*peer));
@@ -274,7 +295,7 @@ impl Scheduler {
 
     fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo) {
         // Without TLS, a handshake shares its round trip with the first fetch.
-        if self.fleet.config.security.certificate_directory.is_some() {
+        if self.config.security.certificate_directory.is_some() {
             let known = &self.fleet.workers;
             let skipped_count = known.get_count().saturating_sub(MAX_PRECONNECTED_WORKERS);
             let workers = Vec::from_iter(known.iter().skip(skipped_count).map(|entry| entry.1.id));
@@ -366,7 +387,7 @@ impl Scheduler {
         self.stream_settings = StreamSettings {
             report_interval: select_report_interval(
                 fleet.workers.get_count(),
-                fleet.config.scheduler.worker_timeout,
+                self.config.scheduler.worker_timeout,
                 now - self.last_planned_at,
             ),
             active_worker_count: readiness.heartbeat.active_worker_count,

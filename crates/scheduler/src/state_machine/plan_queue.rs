@@ -10,12 +10,12 @@ use rustc_hash::FxHashSet;
 
 use crate::prefetch::{prefetch_element, prefetch_value};
 
-/// The scheduler is saturated once it has worked for this long without emptying the queue. A
-/// shorter backlog is a burst, and is planned whole.
+/// The scheduler is saturated while its net busy time exceeds this. A shorter backlog is a burst, and
+/// is planned whole.
 const SATURATION_TIME: Duration = Duration::from_millis(100);
-/// Saturation lasts this long after a refusal. Just above its capacity, a scheduler empties the
-/// queue now and then, and a long backlog would form each time before saturation was found again.
-const SATURATION_HOLD_TIME: Duration = Duration::from_secs(1);
+/// Time with an empty queue cancels this multiple of busy time, so saturation needs a queue for 90%
+/// of the time.
+const IDLE_TIME_WEIGHT: u32 = 9;
 /// A longer gap between two decisions means that this process did not run, which is no saturation.
 const MAX_DECISION_GAP: Duration = Duration::from_millis(1);
 /// A saturated scheduler refuses new requests that have waited longer. With the network's round
@@ -30,19 +30,34 @@ pub(super) struct QueuedRequest {
     pub received_at: Timestamp,
 }
 
+/// What to do with a request that leaves the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Disposition {
+    Decide,
+    /// Refuse it, because the scheduler is saturated.
+    Shed,
+    /// Its gateway has cancelled it or stopped waiting.
+    Expire,
+}
+
 #[derive(Default)]
 pub(super) struct PlanQueue {
     requests: VecDeque<QueuedRequest>,
     /// Those of `requests` that are not cancelled.
     attempts: FxHashSet<AttemptId>,
-    /// The time of the decisions since the queue was last empty.
+    /// Net of idle time, and at most twice `SATURATION_TIME`.
     busy_time: Duration,
-    last_decision_at: Timestamp,
+    /// The end of the time that `busy_time` covers.
+    measured_until: Timestamp,
     last_shed_at: Option<Timestamp>,
 }
 
 impl PlanQueue {
     pub fn push(&mut self, queued: QueuedRequest) {
+        if self.requests.is_empty() {
+            let idle_time = self.measure_gap(queued.received_at);
+            self.busy_time = self.busy_time.saturating_sub(IDLE_TIME_WEIGHT * idle_time);
+        }
         self.attempts.insert(queued.request.attempt);
         self.requests.push_back(queued);
     }
@@ -51,29 +66,28 @@ impl PlanQueue {
         self.attempts.remove(&attempt);
     }
 
-    /// Returns the oldest request, and whether it is too late for a decision.
-    /// Such a request still gets a refusal, from which its gateway learns that the scheduler runs.
-    pub fn pop(&mut self, now: Timestamp) -> Option<(QueuedRequest, bool)> {
+    pub fn pop(&mut self, now: Timestamp) -> Option<(QueuedRequest, Disposition)> {
         let queued = self.requests.pop_front()?;
         if let Some(next) = self.requests.front() {
             prefetch_value(&*next.request);
         }
         prefetch_value(&queued.request.excluded_workers[..]);
         prefetch_element(&queued.request.chain, 0);
-        let gap = now - std::mem::replace(&mut self.last_decision_at, now);
-        self.busy_time = match self.requests.is_empty() {
-            true => Duration::ZERO,
-            false => self.busy_time + gap.min(MAX_DECISION_GAP),
-        };
-        let wait = now - queued.received_at;
-        let is_saturated = self.busy_time > SATURATION_TIME
-            || (self.last_shed_at).is_some_and(|shed_at| now - shed_at < SATURATION_HOLD_TIME);
-        let is_expired = !self.attempts.remove(&queued.request.attempt) || wait > REQUEST_TIMEOUT;
-        let is_shed = is_saturated && wait > MAX_SATURATED_WAIT && !queued.request.is_admitted;
-        if is_shed {
+        let gap = self.measure_gap(now).min(MAX_DECISION_GAP);
+        self.busy_time = (self.busy_time + gap).min(2 * SATURATION_TIME);
+        let (wait, is_saturated) = (now - queued.received_at, self.busy_time > SATURATION_TIME);
+        if !self.attempts.remove(&queued.request.attempt) || wait > REQUEST_TIMEOUT {
+            Some((queued, Disposition::Expire))
+        } else if is_saturated && wait > MAX_SATURATED_WAIT && !queued.request.is_admitted {
             self.last_shed_at = Some(now);
+            Some((queued, Disposition::Shed))
+        } else {
+            Some((queued, Disposition::Decide))
         }
-        Some((queued, is_expired || is_shed))
+    }
+
+    fn measure_gap(&mut self, now: Timestamp) -> Duration {
+        now - std::mem::replace(&mut self.measured_until, now)
     }
 
     /// Returns whether a request was recently refused for saturation.
@@ -130,7 +144,7 @@ mod tests {
     }
 
     #[test]
-    fn at_twice_the_capacity_plans_stay_timely_and_only_new_requests_are_refused() {
+    fn only_new_requests_are_shed_and_only_while_the_overload_lasts() {
         let (mut queue, mut now) = (PlanQueue::default(), Timestamp::ZERO);
         for step in 0..20_000 {
             now += DECISION_TIME;
@@ -138,8 +152,9 @@ mod tests {
             push_request(&mut queue, now, 2 * step + 1, step % 10 == 0);
             let decided = loop {
                 match queue.pop(now).unwrap() {
-                    (refused, true) => assert!(!refused.request.is_admitted),
-                    (decided, false) => break decided,
+                    (refused, Disposition::Shed) => assert!(!refused.request.is_admitted),
+                    (decided, Disposition::Decide) => break decided,
+                    (_, Disposition::Expire) => panic!("a request expired at {now:?}"),
                 }
             };
             if now > Timestamp::ZERO + 2 * SATURATION_TIME {
@@ -147,11 +162,21 @@ mod tests {
                 assert!(queue.is_shedding(now));
             }
         }
-        assert!(!queue.is_shedding(now + SATURATION_TIME));
+        while queue.pop(now).is_some() {}
+        // Afterwards, bursts that take 10 ms of each 70 ms are planned whole.
+        for _ in 0..30 {
+            now += Duration::from_millis(60);
+            (0..200).for_each(|number| _ = push_request(&mut queue, now, number, false));
+            while let Some((_, disposition)) = queue.pop(now) {
+                assert_eq!(disposition, Disposition::Decide);
+                now += DECISION_TIME;
+            }
+        }
+        assert!(!queue.is_shedding(now));
     }
 
     #[test]
-    fn after_a_pause_only_cancelled_and_expired_requests_are_refused() {
+    fn after_a_pause_only_cancelled_and_expired_requests_are_skipped() {
         let (mut queue, mut now) = (PlanQueue::default(), Timestamp::ZERO);
         push_request(&mut queue, now, 0, true);
         now += REQUEST_TIMEOUT;
@@ -159,11 +184,13 @@ mod tests {
             Vec::from_iter((1..1000).map(|number| push_request(&mut queue, now, number, false)));
         queue.cancel_attempt(attempts[6]);
         now += Duration::from_millis(300);
-        let mut refused_numbers = Vec::new();
-        while let Some((queued, is_late)) = queue.pop(now) {
+        let mut expired_numbers = Vec::new();
+        while let Some((queued, disposition)) = queue.pop(now) {
             now += DECISION_TIME;
-            refused_numbers.extend(is_late.then_some(queued.request.attempt.number));
+            assert_ne!(disposition, Disposition::Shed);
+            let is_expired = disposition == Disposition::Expire;
+            expired_numbers.extend(is_expired.then_some(queued.request.attempt.number));
         }
-        assert_eq!(refused_numbers, [0, 7]);
+        assert_eq!(expired_numbers, [0, 7]);
     }
 }

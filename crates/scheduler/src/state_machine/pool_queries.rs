@@ -36,6 +36,7 @@ fn visit_subranges(
 pub(super) fn answer_pool_query(
     fleet: &FleetTracker,
     query: &PoolQuery,
+    stripe_blocks: u32,
     seed: u64,
     lookup: &mut ChainLookup,
 ) -> PoolAnswer {
@@ -43,7 +44,9 @@ pub(super) fn answer_pool_query(
     (fleet.index_feed.get_index().read()).find_holdings(chain, seed, lookup);
     match query {
         PoolQuery::Locate { .. } => Some(locate_blocks(fleet, lookup, chain.len() as u32, seed)),
-        PoolQuery::Place { blocks, .. } => place_blocks(fleet, lookup, chain, blocks.clone()),
+        PoolQuery::Place { blocks, .. } => {
+            place_blocks(fleet, lookup, chain, blocks.clone(), stripe_blocks)
+        }
     }
 }
 
@@ -79,9 +82,9 @@ fn place_blocks(
     lookup: &ChainLookup,
     chain: &[BlockKey],
     blocks: BlockRange,
+    stripe_blocks: u32,
 ) -> PoolAnswer {
     let blocks = blocks.start..blocks.end.min(chain.len() as u32);
-    let stripe_blocks = fleet.config.pool.stripe_blocks;
     let mut steps = Vec::new();
     let mut is_complete = true;
     visit_subranges(lookup.get_holdings(), blocks, |mut subrange, holdings| {

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use kvfleet_config::Config;
+use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{
     INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeInfo, Role, Timestamp, WorkerReport,
 };
@@ -33,7 +34,7 @@ const FLEET_SNAPSHOT_CREDIT_BLOCKS: u32 = 4 << 20;
 const MAX_SNAPSHOT_CREDIT_BLOCKS: u32 = 16_384;
 
 pub(super) struct FleetTracker {
-    pub config: Config,
+    model: ModelConfig,
     pub workers: WorkerTable,
     pub sessions: WorkerMap<Session>,
     pub silence: SilenceMonitor,
@@ -46,7 +47,7 @@ pub(super) struct FleetTracker {
 impl FleetTracker {
     pub fn new(config: &Config, seed: u64, now: Timestamp) -> Self {
         Self {
-            config: config.clone(),
+            model: config.model.clone(),
             workers: WorkerTable::default(),
             sessions: WorkerMap::default(),
             silence: SilenceMonitor::new(&config.scheduler),
@@ -197,7 +198,7 @@ impl FleetTracker {
         };
         self.suspend_worker(now, worker, Suspension::Unsynchronized);
         let (session, state) = (&mut self.sessions[worker], &self.workers[worker]);
-        session.set_profile(now, &self.config.model, profile, report);
+        session.set_profile(now, &self.model, profile, report);
         session.stream.restart(self.index_feed.start_stream(worker));
         let role = report
             .role
