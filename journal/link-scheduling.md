@@ -1,0 +1,84 @@
+# Scheduling transfers on links of unknown rate
+
+## Problem
+
+Each worker's limiters emulated a device and ordered its transfers by due time. Where the real link was slower, the queue
+formed in the kernel, and plans used a rate that was not there. Release 65b9c36 on shaped links, 8+12 at load 0.9,
+30 s of warm-up, one run each:
+
+| Links | Good | Of admitted | p99 wait of a small message, out / in |
+| --- | --- | --- | --- |
+| Half rate, CUBIC, 20 ms buffer | 66.7% | 91.5% | 16 / 21 ms |
+| Half rate, BBR, 100 ms buffer | 77.3% | 96.0% | 34 / 79 ms |
+| Full rate, limiters off | 96.9% | 98.9% | 11 / 18 ms |
+| Half rate by the limiter alone (15 s of warm-up) | 100% | 100% | 0.1 / 0.1 ms |
+
+## The simulated link
+
+Each direction of a link is one time: when its queue will be empty. Sending costs no event, and receiving costs one only
+if the packet has to wait. With the old transport at half the rate, this gave 86.4% good and 96.5% of admitted. That is
+the right failure, but milder than the real 67 to 77%. The real runs differ by ten points with their buffers, and this
+queue neither overflows nor shares a link among connections as TCP does. I did not model either, because the new
+transport keeps queues too short for them to matter.
+
+## Ordering
+
+All figures in this section: simulator, 8+12 at a quarter of the rate and load 0.9, homes still striped, 60 s after 15 s
+of warm-up, one seed. Every link is about three quarters busy, which is the hard case. The first row is an upper bound,
+because the old limiters acted as a switch with endless buffers that serves by due time.
+
+| Design | Good | Good tokens | Of admitted | p99 queue, out / in |
+| --- | --- | --- | --- | --- |
+| Old limiters, told the rate | 97.9% | 93.5% | 100% | |
+| Windows at both ends, each delivery releasing the next slice | 91.2% | 80.3% | 95.2% | 14 / 18 ms |
+| The same, told the rate | 92.4% | 81.3% | 96.3% | 12 / 17 ms |
+| Pacing at both ends with a loose window, told the rate | 97.7% | 92.9% | 100% | 3 / 10 ms |
+| Pacing, with an estimate 8% too high | 81.4% | 67.8% | 83.6% | 13 / 10 ms |
+| Pacing, with the median of the samples | 96.0% | 89.2% | 99.0% | 8 / 7 ms |
+| Samples from whole backlogs, and plans at 95% of the estimate | 96.5% | 89.6% | 100% | 5 / 7 ms |
+
+I expected windows alone to be enough, since they tolerate a wrong rate. But grants and acknowledgements cross two other
+queues, each as long as the window, so a window that keeps the link busy is already too long for control messages. Pacing
+empties all four queues. It depends on an accurate rate, so the window-only mode stays as the way to measure.
+
+A grant that a busy holder cannot use wastes its reader's link, so holders announce and withdraw demand. A larger grant in
+advance saves messages, but bursts collide: half, one and two slices gave ingress queues of 6, 8 and 18 ms (with priced homes).
+
+Grants travel on the pair's shared connection and count bytes, not blocks. Large blocks therefore need only a send limit
+and a progress call in their byte path. With 1 MiB blocks on 1 Gbit/s and 100 ms of buffer, and an initial estimate 23
+times too high, the estimates were 934 to 966 Mbit/s and small messages waited 2.2 ms at p99.
+
+## What went wrong with the estimate
+
+| Symptom | Cause | Change and its own effect |
+| --- | --- | --- |
+| Egress estimates 8 to 16% high | Samples from scattered intervals selected bunched acknowledgements | Whole backlogs only. Also bounding them by the time of their issue, as BBR does, gave 17% low; 0.7 of that time gives 1.00 |
+| 94.2% good with 1% loss on shaped links | Each retransmission timeout became a sample | One long silence ends a backlog, and only measuring mode samples. 99.9%, but homes changed in between |
+| 46% good with 32+48 processes on 5 cores, against 100% before | Late timers and long round trips left links idle, which lowered estimates, which shrank slices and added messages | Deviation of round trips in the window: 83%. A quantum that grows with timer lateness: 100% |
+| Queues of 51 / 59 ms on busy links | That deviation term. Round trips contain other links' queues, so the loop's gain passed 1 | Removed: 7 / 8 ms. Fading it with utilization was stable, but worse than none in most cases. The window is also capped by the least round trip |
+| 1% good at a quarter of the configured rate with 20 ms round trips | The overestimate lengthened round trips until no window filled, so nothing was measured | The cap alone: 85%. With growing latency as evidence of a backlog: 92% |
+| That evidence, used while pacing, took overload goodput from 63% to 55% | Every link was measuring all the time | It counts only while measuring |
+| 95.5% of admitted good after the rate halved | Ten of 16 samples had to be replaced | Three samples off by 1.5 times drop the older ones. With the two rows above: 99.4% |
+
+Timer lateness works where jitter did not because no link queue feeds back into it.
+
+## Probes
+
+Health probes had bypassed the limiters. In a FIFO, the probes that a partition had held back blocked tokens for over
+250 ms when it healed, so they are now flows. They also had 24 blocks, which is 35 ms at a quarter of the rate, and their
+wait at the holder counted as network delay. Probing a busy worker then condemned it. On 100 machines with 50 Mbit/s at load
+1.05, many healthy prefill workers were degraded and 89% of requests were good. With probes of 8 ms, without that wait, and
+with the last four changes above, none was degraded and 98.4% were good.
+
+In one early run with 1% loss, fetches from one worker failed after 7 s and it stayed degraded. It had no debug log, and I
+did not find the cause. It did not recur in later runs with loss.
+
+A worker with a slow link is now used at its measured rate where it was degraded before. With 25 of 200 workers at 2% of the
+rate, goodput is the same, but p99 TTFT is 0.89 s instead of 0.33 s; priced homes came in between too.
+
+## Costs
+
+Grants and pacing timers raise a 400+600 simulation's events by 38% over release 65b9c36.
+
+Block ranges stay in our own inline set. On the `rangemap` crate, three paired 40+60 simulations with identical histories took
+11.3, 13.7 and 13.0 CPU-seconds, against 10.7, 11.1 and 9.6.
