@@ -173,6 +173,11 @@ pub fn build_layout(
                 );
             }
             if role == Role::Gateway {
+                // A certificate cannot name the random address of a node in advance.
+                let host = match config.security.certificate_directory {
+                    Some(_) => Ipv4Addr::LOCALHOST.into(),
+                    None => host,
+                };
                 let preferred_address = options
                     .preferred_http_port
                     .filter(|&port| port != 0)
