@@ -26,7 +26,7 @@ const BACKGROUND_SOURCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// One TCP stream moves a few GB/s, so a range is split into streams of at least this size.
 const MIN_STREAM_BYTES: u64 = 32 << 20;
 /// The most streams for one range of one source.
-const MAX_PARALLEL_STREAMS: u64 = 8;
+const MAX_PARALLEL_STREAMS: u64 = 16;
 /// A probe takes this long on its reader's link, so that probes never saturate a link.
 const PROBE_TIME: Duration = Duration::from_millis(8);
 /// A probe that is unanswered for this long has failed.

@@ -9,14 +9,20 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{FlowId, NodeId, Timestamp};
+use smallvec::SmallVec;
 
 use super::latency::{LatencyEstimator, ROUND_TRIP_INTERVAL};
 use super::rate::{BacklogEvidence, Delivery, RateEstimator};
 
 /// Larger blocks are sent in parts, which are multiples of this size.
 const MAX_UNIT_BYTES: u64 = 64 << 10;
-/// One connection keeps no more than this in flight, so a faster link serves several flows at once.
+/// A connection is no faster than one core, so a fast link's window is spread over this many flows.
+/// Each gets its share, within the bounds below.
+const PARALLEL_FLOW_COUNT: usize = 8;
+const MIN_FLOW_WINDOW_BYTES: u64 = 2 << 20;
 const MAX_FLOW_WINDOW_BYTES: u64 = 12 << 20;
+/// A connection reaches this rate even on a busy machine, unless its link is slower.
+const MIN_CONNECTION_BYTES_PER_SECOND: f64 = 5e8;
 /// The sizes of a slice, and of the window beyond one round trip, in quanta.
 const PACED_QUANTA: (f64, f64) = (1.0, 3.0);
 const MEASURING_QUANTA: (f64, f64) = (0.5, 1.2);
@@ -141,7 +147,12 @@ impl Window {
 
     /// Returns the most bytes of one flow that may be in flight.
     pub fn get_flow_bytes(&self) -> u64 {
-        self.byte_count.min(MAX_FLOW_WINDOW_BYTES)
+        self.byte_count.min(self.get_max_flow_bytes())
+    }
+
+    fn get_max_flow_bytes(&self) -> u64 {
+        (self.byte_count / PARALLEL_FLOW_COUNT as u64)
+            .clamp(MIN_FLOW_WINDOW_BYTES, MAX_FLOW_WINDOW_BYTES)
     }
 
     /// Returns the bytes that are sent or granted at a time.
@@ -322,7 +333,26 @@ impl Window {
         if used_bytes + self.slice_bytes.max(self.byte_count / 8) > self.byte_count {
             return Some(BacklogEvidence::FullWindow);
         }
-        (issued_at + queued_latency <= previous_at).then_some(BacklogEvidence::Latency)
+        (issued_at + queued_latency + self.compute_connection_latency() <= previous_at)
+            .then_some(BacklogEvidence::Latency)
+    }
+
+    /// Returns the latency that connections explain by themselves, if too few are in use to fill
+    /// the window. Their rate is that of their cores, and says nothing about the link.
+    fn compute_connection_latency(&self) -> Duration {
+        let flow_bytes = self.get_max_flow_bytes();
+        let mut flows = SmallVec::<[FlowId; PARALLEL_FLOW_COUNT]>::new();
+        let can_fill_window = self.byte_count <= flow_bytes
+            || self.segments.iter().any(|segment| {
+                if !flows.contains(&segment.flow) {
+                    flows.push(segment.flow);
+                }
+                flows.len() == PARALLEL_FLOW_COUNT
+            });
+        match can_fill_window {
+            true => Duration::ZERO,
+            false => Duration::from_secs_f64(flow_bytes as f64 / MIN_CONNECTION_BYTES_PER_SECOND),
+        }
     }
 
     fn measure_delivery(&mut self, delivery: Delivery, evidence: Option<BacklogEvidence>) {
@@ -358,12 +388,12 @@ impl Window {
         let slice_seconds = (slice_quanta * quantum_seconds).max(1.0 / units_per_second);
         let seconds = slice_seconds * window_quanta / slice_quanta
             + self.latency.get_covered_seconds(quantum_seconds);
-        let max_slice_bytes = (MAX_FLOW_WINDOW_BYTES / 3).next_multiple_of(unit_bytes);
         self.duration = Duration::from_nanos((1e9 * seconds) as u64);
         self.byte_count = to_bytes(seconds);
+        let max_slice_bytes = (self.get_max_flow_bytes() / 3).next_multiple_of(unit_bytes);
         self.slice_bytes = to_bytes(slice_seconds).min(max_slice_bytes);
         let advance_seconds =
             (ADVANCE_QUANTA * quantum_seconds).max(self.latency.get_round_trip_seconds() / 2.0);
-        self.advance_bytes = to_bytes(advance_seconds).min(MAX_FLOW_WINDOW_BYTES);
+        self.advance_bytes = to_bytes(advance_seconds).min(self.get_max_flow_bytes());
     }
 }
