@@ -1,8 +1,11 @@
 //! Fetches from other workers.
 
+use std::future::poll_fn;
 use std::io;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use kvfleet_protocol::{FetchReply, FetchRequest, MAX_POOL_VALUE_BYTES, NodeId, ReplyFrame};
@@ -14,6 +17,10 @@ use super::executors::TransferClass;
 use super::node::Node;
 use super::shared_fetches::read_shared_stream;
 use crate::FetchId;
+
+/// A stream reports its progress when it waits for bytes, and otherwise after this many, because
+/// each report takes the worker's lock.
+const PROGRESS_BATCH_BYTES: u64 = 1 << 20;
 
 pub(super) enum FetchError {
     Io(io::Error),
@@ -96,11 +103,18 @@ async fn read_dedicated_stream(
         _ => &node.fetch_client,
     };
     let mut stream = FetchStream::open(client, source, &request, blocks).await?;
-    let mut report_progress = |byte_count: usize| {
-        let byte_count = byte_count as u64;
-        node.receive_from_link(byte_count, move |worker, now| {
-            worker.handle_fetch_progress(now, fetch, byte_count)
-        });
+    let unreported_bytes = AtomicU64::new(0);
+    let report_progress = |min_bytes| {
+        if unreported_bytes.load(Relaxed) >= min_bytes {
+            let byte_count = unreported_bytes.swap(0, Relaxed);
+            node.receive_from_link(byte_count, move |worker, now| {
+                worker.handle_fetch_progress(now, fetch, byte_count)
+            });
+        }
+    };
+    let record_progress = |byte_count: usize| {
+        unreported_bytes.fetch_add(byte_count as u64, Relaxed);
+        report_progress(PROGRESS_BATCH_BYTES);
     };
     let deliver = |reply| {
         node.receive_from_link(0, move |worker, now| {
@@ -132,9 +146,10 @@ async fn read_dedicated_stream(
                     keys,
                     &lengths,
                     &node.memory,
-                    &mut report_progress,
+                    record_progress,
                 );
-                let (blocks, invalid_offset) = run.await?;
+                let (blocks, invalid_offset) =
+                    run_after_each_poll(run, || report_progress(1)).await?;
                 if let Some(offset) = invalid_offset.filter(|_| !node.ignores_checksums) {
                     return Err(reject(offset));
                 }
@@ -154,4 +169,14 @@ async fn read_dedicated_stream(
         }
         deliver(reply);
     }
+}
+
+async fn run_after_each_poll<T>(future: impl Future<Output = T>, callback: impl Fn()) -> T {
+    let mut future = pin!(future);
+    let poll_future = |context: &mut std::task::Context<'_>| {
+        let status = future.as_mut().poll(context);
+        callback();
+        status
+    };
+    poll_fn(poll_future).await
 }

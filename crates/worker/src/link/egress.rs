@@ -204,6 +204,7 @@ impl<S: Copy> Egress<S> {
         let window = &mut self.window;
         let slice_bytes = window.get_slice_bytes();
         let (mut is_preempted, mut is_deferred) = (false, false);
+        let mut urgent_window_bytes = 0;
         let slice_time = window.compute_paced_time(slice_bytes);
         let (mut issued_bytes, mut has_backlog) = ([0; 2], false);
         for (id, priority, flow) in self.flows.iter_mut() {
@@ -244,6 +245,10 @@ impl<S: Copy> Egress<S> {
             }
             let unsent_bytes = flow.ready_bytes - flow.sent_bytes;
             if unsent_bytes > slice_bytes {
+                urgent_window_bytes += window.get_flow_bytes();
+            }
+            // Flows whose own windows cannot fill the link leave the rest of it to later ones.
+            if unsent_bytes > slice_bytes && urgent_window_bytes >= window.get_byte_count() {
                 is_preempted |= flow.count_sendable_bytes(window) > 0;
                 is_deferred |= now < flow.last_sent_at + slice_time;
             }
