@@ -54,3 +54,14 @@ no credit meanwhile, because it could not refuse the requests that credit admits
 
 The first row was offered 2.1 to 2.4 times what it admitted. At most 0.2% of its plans took over 25 ms, it read all
 reports, and it suspended no worker.
+
+The final version was measured only with `--workers 1000 --blocks 24000000 --event-rate 10000 --seconds 4`, on five
+cores of a busy machine that it shared with the load. The two rates alternated, and both exceed its capacity there.
+
+| Offered/s | Admitted within 25 ms, each second | Admitted later | p99 round trip, ms |
+| --- | --- | --- | --- |
+| 25,000 | 20,917; 21,789; 20,818 | 288; 455; 438 | 30; 29; 32 |
+| 50,000 | 19,389; 20,837; 21,246 | 2,761; 386; 151 | 56; 28; 24 |
+
+An earlier version had p99s of 15 to 22 ms in the same runs, while the machine was less busy. A stall of the socket
+thread looks like idle time and ends saturation, which may explain part of the difference.
