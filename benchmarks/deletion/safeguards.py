@@ -133,7 +133,11 @@ SAFEGUARDS = [
     ),
 ]
 # These close races that no seed has reached, so the scheduler's unit tests script them.
-SCRIPTED_SAFEGUARDS = ["new-connection-restarts-round", "join-raises-generation"]
+SCRIPTED_SAFEGUARDS = [
+    "vouching-needs-listed-schedulers",
+    "new-connection-restarts-round",
+    "join-raises-generation",
+]
 
 
 def build_edited_copy() -> Path:

@@ -32,18 +32,18 @@ impl Schedulers {
             next_issuer: 0,
         };
         for node in 0..count {
-            schedulers.restart_with_empty_disk(node);
+            schedulers.restart_scheduler(node, SavedLog::default());
             (0..node).for_each(|peer| schedulers.connect_pair(node, peer));
         }
         schedulers.deliver_messages(|_, _| true);
         schedulers
     }
 
-    fn restart_with_empty_disk(&mut self, node: usize) {
+    fn restart_scheduler(&mut self, node: usize, saved: SavedLog<SchedulerMetadata>) {
         let log = DurableLog {
             name: node.to_string(),
             incarnation: 0,
-            saved: SavedLog::default(),
+            saved,
         };
         self.next_issuer += 1;
         let mut service = DeletionService::new(
@@ -133,14 +133,14 @@ fn answers_from_before_a_second_lost_disk_do_not_vouch_for_a_log() {
     let request = DeletionRequest::Delete(CacheScope::default());
     schedulers.send_message(GATEWAY, 0, DeletionMessage::Request(1, request));
     schedulers.deliver_messages(|node, peer| (node, peer) == (0, 1));
-    schedulers.restart_with_empty_disk(1);
+    schedulers.restart_scheduler(1, SavedLog::default());
     (2..5).for_each(|peer| schedulers.connect_pair(1, peer));
     schedulers.deliver_messages(|node, peer| node == 1 && peer != 0);
 
     // Scheduler 0 still counts the answer of 1, so after its own loss only 2 has the record.
     schedulers.deliver_messages(|node, peer| (node, peer) == (0, 2));
     assert_eq!(schedulers.services[0].get_status().totals.accepted_count, 1);
-    schedulers.restart_with_empty_disk(0);
+    schedulers.restart_scheduler(0, SavedLog::default());
     schedulers.connect_pair(0, 1);
     schedulers.deliver_messages(|node, peer| node == 1 && peer != 2);
     assert!(schedulers.services[1].get_status().obstacle.is_some());
@@ -165,4 +165,18 @@ fn a_delayed_decommission_does_not_remove_a_worker_that_has_joined_again() {
     for service in &schedulers.services {
         assert_eq!(service.get_status().roster, [WORKER.to_string()]);
     }
+}
+
+#[test]
+fn a_disk_from_when_its_scheduler_was_the_only_member_does_not_vouch_alone() {
+    let mut schedulers = Schedulers::start(3);
+    let mut saved = SavedLog::<SchedulerMetadata>::default();
+    saved.metadata.state = Schedulers::start(1).services[0]
+        .replica
+        .storage
+        .get_state()
+        .clone();
+    assert!(saved.metadata.has_cluster());
+    schedulers.restart_scheduler(0, saved);
+    assert!(schedulers.services[0].get_status().obstacle.is_some());
 }
