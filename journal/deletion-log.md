@@ -71,3 +71,50 @@ names, so those entries are keyed by name until a directory with an id joins und
 proves that a majority of disks went back in time, and one with another cluster id that all were lost. The first
 gives its records back, the second erases its blocks, and both make every deletion a 202 until an operator
 confirms the roster. If all logs are lost and only new workers have joined, nothing can tell.
+
+## What the seeds found
+
+`simulate --deletion-seeds` costs 36 ms a seed in the dev profile. Its checker knows only documents and answers.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 3 of 6,000 | Unverified blocks stayed readable while pinned, to spare running handoffs. An SSD write's pin exposed a deleted block. | They take no new pin at all. |
+| 2 of 6,000 | A gateway learned the cluster's id before the only scheduler had saved it. After a crash that looked like a lost log. | Without a verification, it gets the id only with an accepted record. |
+| 5 of 10,000 | A new probe of the SSD's rate pinned a deleted block at start, and the verification then revealed it. | Covered extents stay hidden, and probes skip them. |
+| 4 of 10,000 | Every log was lost while a worker that had never been verified held a deleted document in DRAM. | None is possible: no node knows the deletion, and the worker has no cluster id. The checker exempts exactly those documents. |
+
+Seeds 200000..210000 then passed: 240,923 faults, 121,546 answers of 200 and 118,132 of 202.
+
+Reading the code found one more. A verification compared the worker's *latest* version with the read, but another
+scheduler can send it a newer record meanwhile, which looked like a lost log (also seed 3143).
+
+`benchmarks/deletion/safeguards.py` removes 20 safeguards in turn, and 17 fail a seed. No seed in 10,000 reaches the
+other three, so scripted orders of messages fail for them: vouching needs the listed schedulers, a new connection
+restarts the round, and a join raises the generation.
+
+## Measurements
+
+Real processes in the dev profile on a shared machine, one run each, with `benchmarks/deletion/load.py`.
+
+| Run | Good | Hit ratio | Deletions |
+| --- | --- | --- | --- |
+| 8+12, load 1.0, 100 deletions/s, 13 retention periods of 20 s | 100% of 10,794 | 69.03% | 26,974 of 200 and 8 of 202, p99 0.76 s |
+| The same with 0.1 deletions/s | 100% | 69.11% | p99 0.42 s |
+| 4+6, load 0.8 | 100% of 2,136 | 69.75% | 200 |
+| One scheduler dead | 100% | 69.92% | 202 |
+| Two dead | 100% | 69.78% | 503 |
+| Two dead, and all workers restart within 47 s | 80.85%, none failed | 43.43% | 503 |
+
+The last row is the price of the design: without a majority, a restarted fleet starts from empty DRAM.
+
+At 100 deletions/s the log files stayed between 40 and 145 kB, and a new worker joined in 0.04 to 0.10 s. That run
+also showed a decommission waiting until the deletions stopped, because it wanted a moment without an erasure round.
+
+A million records take 57 MB of memory and 19 MB of disk on each node. A worker restarts with them in 1 to 2 s, and
+fetches them in 3 s; an empty scheduler takes 6 s. Followers that were behind first got one batch for each push, which
+left a fresh worker unconfirmed for over 10 s. Holding only a position on workers was considered and rejected: a
+worker must judge copies that arrive from stale peers, so it needs every retained epoch.
+
+Resident memory rises for some minutes before it levels off, so a separate run sent 744,000 deletions in 7 minutes
+with a retention of 3 s. Over the last 338,000, the three schedulers grew by 0.1 to 1.1 MB, to at most 21 MB, and the
+gateway and the workers by under 0.5 MB. Release 0.2.0 would have added 23 MB on each node.

@@ -1,5 +1,7 @@
 # Deletion without clocks or a leader
 
+The section "The log" describes release 0.2.0. `deletion-log.md` has the design that replaced it.
+
 ## Problem
 
 A deletion must cover the blocks of requests admitted before it, on workers that are down, cut off or
