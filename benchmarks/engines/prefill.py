@@ -1,7 +1,8 @@
 """Times cold prompts through a cluster and on one plain vLLM server, alternately.
 
 The plain server gets the cores of the cluster's prefill engine. With --one-layer the model computes
-almost nothing, so the difference between the two is the time that the cluster adds.
+little but attention, so that prompts can be long. `outside_steps` is the time before the engine's first
+step and after its last, which is free of the variance of the compute.
 """
 
 import argparse
@@ -17,6 +18,7 @@ from pathlib import Path
 from harness import (
     create_reference_tokenizer,
     open_directory,
+    read_metric,
     start_engines,
     start_vllm_cluster,
     time_completion,
@@ -24,6 +26,7 @@ from harness import (
 from transformers import LlamaConfig, LlamaForCausalLM
 
 VOCABULARY_SIZE = 49152
+STEP_TIME_METRIC = "vllm:request_prefill_time_seconds_sum"
 CASES = ["1x4000", "1x8000", "8x4000"]
 ONE_LAYER_CASES = ["1x25000", "1x50000", "1x100000", "1x200000"]
 
@@ -55,6 +58,31 @@ def time_prompts(url: str, prompt_count: int, token_count: int) -> float:
     return round(time.perf_counter() - start_time, 3)
 
 
+def measure_case(
+    systems: dict[str, tuple[str, str]], case: str, run_count: int
+) -> dict[str, object]:
+    """`systems` has the URL of each API, and that of the engine which prefills for it."""
+    prompt_count, token_count = map(int, case.split("x"))
+    seconds: dict[str, list[float]] = {name: [] for name in systems}
+    outside_steps: dict[str, list[float]] = {name: [] for name in systems}
+    for _ in range(run_count):
+        for name, (url, engine_url) in systems.items():
+            initial_step_seconds = read_metric(engine_url, STEP_TIME_METRIC)
+            seconds[name].append(time_prompts(url, prompt_count, token_count))
+            step_seconds = (
+                read_metric(engine_url, STEP_TIME_METRIC) - initial_step_seconds
+            )
+            if prompt_count == 1:
+                outside_steps[name].append(round(seconds[name][-1] - step_seconds, 3))
+    plain_median, median = map(statistics.median, seconds.values())
+    return {
+        "case": case,
+        "ratio": round(median / plain_median, 3),
+        "seconds": seconds,
+        "outside_steps": outside_steps,
+    }
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--one-layer", action="store_true")
@@ -72,28 +100,24 @@ def main() -> None:
         cluster = stack.enter_context(
             start_vllm_cluster(directory, *flags, model=model)
         )
+        prefill_engine = cluster.read_manifest()["engines"][0]
         binding = next(
             argument.removeprefix("VLLM_CPU_OMP_THREADS_BIND=")
-            for argument in cluster.read_manifest()["engines"][0]["argv"]
+            for argument in prefill_engine["argv"]
             if argument.startswith("VLLM_CPU_OMP_THREADS_BIND=")
         )
         cores = [int(core) for core in binding.split(",")]
         (plain,) = stack.enter_context(
             start_engines(directory, [None], [cores], model=model)
         )
-        urls = {"plain": plain.url, "kvfleet": cluster.get_url()}
-        for url in urls.values():
+        systems = {
+            "plain": (plain.url, plain.url),
+            "kvfleet": (cluster.get_url(), prefill_engine["url"]),
+        }
+        for url, _ in systems.values():
             time_prompts(url, 1, 4000)
         for case in cases:
-            seconds: dict[str, list[float]] = {name: [] for name in urls}
-            for _ in range(arguments.runs):
-                for name, url in urls.items():
-                    seconds[name].append(time_prompts(url, *map(int, case.split("x"))))
-            plain_median, median = map(statistics.median, seconds.values())
-            report: dict[str, object] = {"case": case, "seconds": seconds}
-            report["ratio"] = round(median / plain_median, 3)
-            report["added_seconds"] = round(median - plain_median, 3)
-            print(json.dumps(report), flush=True)
+            print(json.dumps(measure_case(systems, case, arguments.runs)), flush=True)
 
 
 if __name__ == "__main__":
