@@ -20,7 +20,7 @@ blocks, and a preemption waits for them.
 
 - **Chunks as completions.** The worker keeps its earliest-due-first queue and sends one chunk at a time,
   as a prompt that ends with the chunk. Giving vLLM whole prompts would leave the order to its FIFO
-  queue, which admission cannot predict.
+  queue, which admission cannot predict. This was later replaced: see `vllm-prefill.md`.
 - **The tail goes to the decode engine.** It must run at least one prompt token anyway, and a partial
   block has no key. A follow-up without a new full block never touches the prefill engine.
 - **Shared memory.** A file for each request, filled in advance, needs no protocol, but copies the whole
