@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use common::{create_scenario, run_scenario};
-use kvfleet_bench::{LoadStep, Report};
+use kvfleet_bench::{LoadStep, MissedTarget, Report};
 use kvfleet_sim::Scenario;
 
 /// Runs 8+12 workers for 20 s, and checks the promises.
@@ -22,7 +22,6 @@ fn run_faults(faults: &[&str], adjust: impl FnOnce(&mut Scenario)) -> Report {
 fn short_stalls_and_a_long_round_trip_refuse_nothing() {
     let reports = [
         run_faults(&["0s:stalls:schedulers:20s"], |_| {}),
-        run_faults(&["0s:stalls:gateways:20s"], |_| {}),
         run_faults(&[], |scenario| {
             scenario.network.latency = Duration::from_millis(16)
         }),
@@ -30,6 +29,15 @@ fn short_stalls_and_a_long_round_trip_refuse_nothing() {
     for report in reports {
         assert!(report.total.good_share >= 0.999, "{:?}", report.total);
     }
+}
+
+/// A pause of 70 ms inside an answer of two or three tokens exceeds its mean token interval, whatever
+/// the gateway does. Every other target must hold for every request.
+#[test]
+fn short_gateway_stalls_cost_at_most_the_token_interval_of_one_answer() {
+    let mut missed_targets = run_faults(&["0s:stalls:gateways:20s"], |_| {}).missed_targets;
+    assert!(missed_targets.remove(&MissedTarget::TokenInterval) <= Some(1));
+    assert!(missed_targets.is_empty(), "{missed_targets:?}");
 }
 
 #[test]
