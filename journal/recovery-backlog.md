@@ -61,6 +61,9 @@ It still missed on a later build, and so did two of the next 5,000 seeds. Three 
 
 On the 58 worst seeds, failed checks went from 3 to 0, completed requests from 12,793 to 12,888, and failed requests from 268 to 298.
 
+In 912549 the DRAM of both decode workers was pinned by handoffs, so few sequences ran, the pool looked idle, and it gave workers
+away. Pinned DRAM now counts as utilization: 39% of the healed phase completed before, and 68% after.
+
 Three other fresh seeds (802556, 803672, 804441) found a fault of the simulator: bytes that were queued on a slow link kept its
 rate after the fault had ended.
 

@@ -12,6 +12,7 @@ pub(crate) struct UsageMeter {
     pub role: Role,
     profile: WorkerProfile,
     window_start: WorkerCounters,
+    pinned_dram_ratio: f32,
     pub usage: WorkerUsage,
 }
 
@@ -21,6 +22,7 @@ impl UsageMeter {
             role,
             profile: profile.clone(),
             window_start: report.counters,
+            pinned_dram_ratio: 0.0,
             usage: WorkerUsage::default(),
         };
         meter.end_window(USAGE_WINDOW, report);
@@ -28,7 +30,7 @@ impl UsageMeter {
     }
 
     /// Returns the share of the worker's highest throughput that it had in the last window, or of
-    /// its incoming link if that is more.
+    /// its incoming link or its pinned DRAM if that is more.
     pub fn estimate_utilization(&self) -> f64 {
         let mut ratio = f64::from(self.usage.load_ratio);
         if self.role == Role::Decode && ratio > 0.0 {
@@ -39,7 +41,7 @@ impl UsageMeter {
                 profile.decode_memory_tokens as f64 * profile.decode_step_seconds_per_token;
             ratio *= (base_seconds + batch_seconds) / (base_seconds + batch_seconds * ratio);
         }
-        ratio.max(self.usage.ingress_ratio.into())
+        ratio.max(self.usage.ingress_ratio.max(self.pinned_dram_ratio).into())
     }
 
     /// Returns the blocks that requests read from SSDs during a window that this report ends.
@@ -57,6 +59,10 @@ impl UsageMeter {
                 rate as f64 * elapsed.as_secs_f64(),
             )
         };
+        self.pinned_dram_ratio = get_ratio(
+            load.dram_pinned_bytes as f64,
+            self.profile.dram_bytes as f64,
+        );
         let busy_time = end.busy_time.saturating_sub(start.busy_time);
         self.usage = WorkerUsage {
             load_ratio: match self.role {
