@@ -45,6 +45,6 @@ fn default_settings_hide_the_crash_of_a_decode_worker_from_its_streams() {
     scenario.has_real_payloads = false;
     let report = run_scenario(&scenario);
     report.require_no_violations().unwrap();
-    let stall = report.recovery.unwrap().stall;
+    let stall = report.recovery.unwrap().stream_stall;
     assert!(stall.p99.unwrap() < 0.25, "{stall:?}");
 }

@@ -86,6 +86,9 @@ pub struct RecoveryReport {
     /// Over all faults.
     pub affected: GroupReport,
     pub stall: LatencySummary,
+    /// `stall` of only the requests that had their first token before the fault. The others' includes
+    /// the rest of their prefill.
+    pub stream_stall: LatencySummary,
 }
 
 impl RecoveryReport {
@@ -101,6 +104,7 @@ impl RecoveryReport {
 struct AffectedStatistics {
     requests: GroupStatistics,
     stall: LatencyHistogram,
+    stream_stall: LatencyHistogram,
 }
 
 #[derive(Default)]
@@ -169,6 +173,9 @@ impl FaultTracker {
                         affected
                             .stall
                             .add_seconds(record.max_gap.max(first_token_at - fault.start));
+                        if first_token_at < fault.start {
+                            affected.stream_stall.add_seconds(record.max_gap);
+                        }
                     }
                 }
             }
@@ -195,6 +202,7 @@ impl FaultTracker {
             healed: self.healed.create_report(),
             affected: self.affected.requests.create_report(),
             stall: self.affected.stall.create_summary(),
+            stream_stall: self.affected.stream_stall.create_summary(),
         }
     }
 }

@@ -347,10 +347,11 @@ fn create_check_table(report: &Report) -> Table {
         add_row(
             "affected",
             format!(
-                "{} of {} completed, p99 stall {}; {} judged at the client",
+                "{} of {} completed, p99 stall {} ({} for running streams); {} judged at the client",
                 recovery.affected.counts.completed,
                 recovery.affected.counts.offered,
                 format_p99(&recovery.stall),
+                format_p99(&recovery.stream_stall),
                 check.client_judged_count
             ),
         );
