@@ -214,7 +214,8 @@ impl<C> RequestManager<C> {
     pub(super) fn handle_reservation_timeout(&mut self, now: Timestamp, slot: usize) {
         let request = &self.requests[slot];
         let is_speculative = !request.is_admitted;
-        if is_speculative && !self.retry_budget.can_speculate() {
+        let has_other_workers = self.workers.get_responsive_count() > request.participants.len();
+        if is_speculative && !(has_other_workers && self.retry_budget.can_speculate()) {
             return (self.requests).enter_phase(now, slot, Phase::Reserving, Timestamp::MAX);
         }
         for participant in request.participants.iter().filter(|entry| entry.is_pending) {

@@ -413,3 +413,21 @@ fn a_plan_that_barely_meets_the_target_is_refused_if_it_is_overdue() {
         assert_eq!(harness.events, [expected]);
     }
 }
+
+#[test]
+fn keeps_a_plan_whose_slow_workers_are_the_only_ones() {
+    let mut harness = Harness::new();
+    let heartbeat = SchedulerHeartbeat {
+        is_ready: true,
+        active_worker_count: 2,
+        ..SchedulerHeartbeat::default()
+    };
+    for rank in 0..3 {
+        harness.receive_membership(rank, Vec::new(), vec![get_prefill(1), get_decode(1)]);
+        harness.receive(get_scheduler(rank), Message::SchedulerHeartbeat(heartbeat));
+    }
+    harness.submit(REQUEST);
+    harness.receive_plan(0, get_attempt(1), 0);
+    harness.advance_milliseconds(40);
+    assert_eq!(harness.events, [Observed::Admitted]);
+}
