@@ -67,6 +67,17 @@ away. Pinned DRAM now counts as utilization: 39% of the healed phase completed b
 Three other fresh seeds (802556, 803672, 804441) found a fault of the simulator: bytes that were queued on a slow link kept its
 rate after the fault had ended.
 
+## Still open
+
+Of seeds 910000..920000, 9,996 passed and none broke a promise. 912549 is fixed above. 913694 exceeded the 60 s limit on a busy
+machine, and passes alone in 14 CPU-seconds. These still miss the recovery check:
+
+| Seed | Completed; without faults | Observation |
+| --- | --- | --- |
+| 919264 | 30 of 39; 39 | On two prefill workers, one resumed prompt that starts in idle time makes the next arrivals infeasible. Letting new work preempt it was not tried |
+| 919519 | 25 of 137; 96 | `least-loaded` has no admission control, and its queue stays at the 30 s deadlines |
+| 800247 | 69 of 99; 91 | New requests alone saturate prefill. It passes on some builds |
+
 ## Requests that engines fail under
 
 Migration carried a request that crashed an engine to each engine in turn. A plain limit of two engine failures would
