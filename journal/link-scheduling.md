@@ -76,9 +76,33 @@ did not find the cause. It did not recur in later runs with loss.
 A worker with a slow link is now used at its measured rate where it was degraded before. With 25 of 200 workers at 2% of the
 rate, goodput is the same, but p99 TTFT is 0.89 s instead of 0.33 s; priced homes came in between too.
 
+## Results on shaped links
+
+`benchmarks/shaped_links.py --set model.vocab_size=10 OPTIONS -- --http2 --load 0.9 --warm-up 50s --seed SEED`, with seeds 41
+to 43. Thirteen clusters of 8+12 shared 32 cores. The host took a part of the CPU during seed 41, which has the worst figures.
+
+| Links | Good, worst run | Of admitted | Longest p99 wait of a small message |
+| --- | --- | --- | --- |
+| 200 Mbit/s: CUBIC and BBR, 5 and 100 ms of buffer | 100% | 100% | 6.2 ms |
+| 100 Mbit/s: the same four | 99.97% | 100% | 7.7 ms |
+| 100 Mbit/s, `hot-prefix` | 100% | 100% | 6.7 ms |
+| 50 Mbit/s, `hot-prefix`, limiters off | 99.97% | 99.97% | 6.7 ms |
+| 200, 100 and 50 Mbit/s mixed | 100% | 100% | 6.7 ms |
+| 50 Mbit/s at load 2 | 63.6% | 99.70% | 14.3 ms; 7.1 and 7.4 in the other runs |
+| The 30 s after a fall from 100 to 50 Mbit/s | 99.63%; 98.1% in the first 5 s | 99.69% | 8.5 ms |
+| The 30 s after the return to 100 Mbit/s | 100% | 100% | |
+
+No admitted request failed. Full-size blocks on 4 Gbit/s with 100 ms of buffer, in one run of 45 uploads that started from an
+estimate 100 times too high, were all good, and small messages waited 2.8 ms at p99.
+
 ## Costs
 
-Grants and pacing timers raise a 400+600 simulation's events by 38% over release 65b9c36.
+A 400+600 simulation has 42% more events than in release 65b9c36. Three paired runs of 10 s on one thread took 1.24 to 1.36
+times the wall time, and 1.27 to 1.41 times the CPU time.
+
+Worker processes send more messages. With 40+60 of them on 5 saturated cores, one run each, the whole cluster took 8% more
+CPU than the release, although it moved half the bytes. 99.8% of requests were good against 100%, and p99 TTFT was 1.3 s
+against 0.8 s.
 
 Block ranges stay in our own inline set. On the `rangemap` crate, three paired 40+60 simulations with identical histories took
 11.3, 13.7 and 13.0 CPU-seconds, against 10.7, 11.1 and 9.6.
