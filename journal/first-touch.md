@@ -81,3 +81,20 @@ workers with 6.5 GB each and 16 cores, p99 TTFT was 3.5 s even before the first 
 
 With both changed, and the same seed, p99 TTFT of completed requests fell from 3.0 to 1.4 s, late first
 tokens from 16 to 0, and 100% were good after healing instead of 85%.
+
+## The whole capacity
+
+`transport.prefault_tokens` left the faults on the request path by default. With full-size blocks, 87 to 97% of
+requests were good, and 98.4% with the key raised. So the rejection above was wrong, and the key is gone: a worker
+now touches its whole capacity. Three workers with 20 GB each are ready after 1.4 to 2.1 s on 16 cores, or after
+14 to 17 s if the host has taken the memory back.
+
+- The objection was a local cluster whose capacities exceed the machine. Such a worker was killed once its cache
+  filled, so it now lowers its capacity to the memory that it got, and the launcher divides the machine in advance.
+- A slab of one size used to give its pages back before another size could use them. Free slabs now merge into one
+  resident range, from which any size is cut, best fit first.
+- The pages of an aborted zero-copy send of plaintext are still replaced, but a background thread touches the new
+  ones. Ciphertext needs no replacement.
+
+`kvfleet_buffer_pool_faulted_bytes_total` counts what is allocated beyond the resident memory, and
+`benchmarks/full_size.py` prints it. [Full-size blocks](full-size-blocks.md) has the runs.
