@@ -107,3 +107,25 @@ An SSD write adds a decryption, a checksum and three copies, and an SSD read a c
 For a get, only TCP and the copy from the socket remain beside the cipher's 0.023. Removing them needs RDMA or a
 network card that receives into the destination. A put is further from its bound, because the client writes its
 ciphertext to DRAM so that it can be spliced. That is four passes over DRAM instead of two.
+
+## Results
+
+`kvfleet bench-pool --seconds 1 --one-worker --value-size SIZE --clients N [--tls]` on 16 Zen 3 cores, in three
+rounds that alternate with Mooncake Store 0.3.15. That does not encrypt, and was tuned to 16 I/O threads, 16 lanes,
+slices of 1 MiB and Reno. Figures are GB/s, as the median and range.
+
+| Case | Unencrypted | `per-block` | Mooncake Store |
+| --- | --- | --- | --- |
+| Get, 1 MiB, 4 clients | 25.4 (24.1-31.1) | 24.2 (21.9-28.7) | 11.9 (11.3-13.0) |
+| Get, 16 MiB, 4 clients | 22.6 (22.1-27.6) | 24.2 (24.0-26.2) | 12.3 (11.7-12.5) |
+| Get, 1 MiB, 1 client | 17.5 (17.4-19.2) | 17.2 (15.3-17.3) | 6.0 (5.9-6.3) |
+| Get, 64 KiB, 4 clients | 17.9 (17.2-19.0) | 16.4 (16.1-17.4) | 2.6 (2.5-2.7) |
+| Get, 1 MiB, 1 Python client | 17.6 (14.8-18.5) | 16.4 (16.3-18.1) | as 1 client |
+| Put, 1 MiB, 4 clients | 19.9 (17.3-21.2) | 13.4 (13.0-14.2) | 12.2 (11.3-12.5) |
+| Put, 16 MiB, 4 clients | 18.4 (18.0-21.0) | 13.4 (13.2-13.5) | 12.7 (12.0-13.3) |
+| Put, 1 MiB, 1 client | 14.6 (14.5-15.3) | 10.5 (9.6-11.1) | 7.0 (7.0-7.2) |
+| Put, 64 KiB, 4 clients | 15.4 (14.1-16.1) | 9.0 (8.7-9.2) | 2.4 (2.2-2.4) |
+| Put, 1 MiB, 1 Python client | 15.5 (13.6-16.1) | 10.1 (9.0-10.8) | as 1 client |
+
+With 1 MiB and 4 clients, `tls` gets 10.4 (10.4-13.4) GB/s at 1.42 CPU-s/GB, against 0.63 for `per-block` and
+0.58 unencrypted. It puts 9.7 (8.8-11.8). [Full-size blocks](full-size-blocks.md) has the serving path.
