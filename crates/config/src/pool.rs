@@ -14,11 +14,11 @@ pub enum HomePlacement {
     /// it moves twice the bytes. Use it to compare. See journal/priced-homes.md.
     Striped,
     /// New blocks stay whole on their prefill or their decode worker. It needs the fewest streams, and
-    /// is off because one SSD must then read a long document. Use it to compare.
+    /// is off because one SSD must then read a long document. Use it to compare. See the same entry.
     Whole,
     /// New blocks are divided between those two workers, with no second copy. It writes the least to
     /// SSDs, and is off because it is slower on fast links and moves more on slow ones. Use it where
-    /// SSD wear matters most.
+    /// SSD wear matters most. See the same entry.
     Divided,
 }
 

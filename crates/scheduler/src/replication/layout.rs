@@ -176,32 +176,7 @@ impl LayoutSelector {
             ssd,
         }
     }
-}
 
-/// Returns the cost of computing again the hits that storing one block loses.
-fn price_storage(prices: &PriceForecast, reads: Reads, loss: StorageLoss) -> f64 {
-    let lost_hits = loss.displaced_hits + loss.overflow_probability * reads.ssd;
-    lost_hits.min(reads.dram + reads.ssd) * prices.compute_cost
-}
-
-/// Returns the cost of the link and SSD time of the later reads.
-fn price_devices(prices: &PriceForecast, reads: Reads, layout: Layout) -> f64 {
-    let (prefill, decode) = (&prices.prefill, &prices.decode);
-    let price_part = |block_count: u32, link_cost: f64, ssd_cost: f64| {
-        f64::from(block_count) * ((reads.dram + reads.ssd) * link_cost + reads.ssd * ssd_cost)
-    };
-    let to_prefill = decode.egress.cost + prefill.ingress.cost;
-    let to_decode = prefill.egress.cost + decode.ingress.cost;
-    price_part(
-        layout.striped,
-        to_prefill + to_decode,
-        prefill.ssd.cost.midpoint(decode.ssd.cost),
-    ) + price_part(layout.decode_only, to_prefill, decode.ssd.cost)
-        + price_part(layout.prefill_only, to_decode, prefill.ssd.cost)
-        + price_part(layout.duplicated, 0.0, prefill.ssd.cost + decode.ssd.cost)
-}
-
-impl LayoutSelector {
     /// Returns the new blocks' part of the cost of the later requests' latency, if the whole chain,
     /// which is `scale` times as long, has the same layout.
     fn price_delays(
@@ -232,4 +207,27 @@ impl LayoutSelector {
         (reads.dram * price(link_seconds) + reads.ssd * price(link_seconds.max(ssd_seconds)))
             / scale
     }
+}
+
+/// Returns the cost of computing again the hits that storing one block loses.
+fn price_storage(prices: &PriceForecast, reads: Reads, loss: StorageLoss) -> f64 {
+    let lost_hits = loss.displaced_hits + loss.overflow_probability * reads.ssd;
+    lost_hits.min(reads.dram + reads.ssd) * prices.compute_cost
+}
+
+/// Returns the cost of the link and SSD time of the later reads.
+fn price_devices(prices: &PriceForecast, reads: Reads, layout: Layout) -> f64 {
+    let (prefill, decode) = (&prices.prefill, &prices.decode);
+    let price_part = |block_count: u32, link_cost: f64, ssd_cost: f64| {
+        f64::from(block_count) * ((reads.dram + reads.ssd) * link_cost + reads.ssd * ssd_cost)
+    };
+    let to_prefill = decode.egress.cost + prefill.ingress.cost;
+    let to_decode = prefill.egress.cost + decode.ingress.cost;
+    price_part(
+        layout.striped,
+        to_prefill + to_decode,
+        prefill.ssd.cost.midpoint(decode.ssd.cost),
+    ) + price_part(layout.decode_only, to_prefill, decode.ssd.cost)
+        + price_part(layout.prefill_only, to_decode, prefill.ssd.cost)
+        + price_part(layout.duplicated, 0.0, prefill.ssd.cost + decode.ssd.cost)
 }

@@ -1,4 +1,4 @@
-//! Makes the workers' tiers one pool: one home for each block, and replicas of hot prefixes.
+//! Makes the workers' tiers one pool: homes for each block, and replicas of hot prefixes.
 //!
 //! The planner chooses a request's workers and sources. This module decides how long they keep
 //! their copies, and orders copies and removals outside any request. Orders are hints: a lost or

@@ -19,6 +19,7 @@ const MIN_IDLE_SHARE: f64 = 0.02;
 const LINK_SCARCITY_WEIGHT: f64 = 2.0;
 /// An SSD's price as a share of a link's. Reads have other sources more often than handoffs do.
 const SSD_PRICE_SHARE: f64 = 0.4;
+/// A long transfer is booked at once, so without this limit one sample could dominate a pool's mean.
 const MAX_SAMPLED_UTILIZATION: f64 = 2.0;
 /// Queueing is forecast for at most this utilization, since plans avoid longer queues.
 const MAX_QUEUEING_UTILIZATION: f64 = 0.6;
@@ -116,7 +117,6 @@ impl PlanHistory {
             };
             for (device, samples) in Device::ALL.into_iter().zip(samples) {
                 let calendar = device.get_calendar(&fleet[worker]);
-                // One long transfer is booked at once, and would stand for many full devices.
                 let utilization = calendar
                     .predict_utilization(context.now, 0)
                     .min(MAX_SAMPLED_UTILIZATION);
