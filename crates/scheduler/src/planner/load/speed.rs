@@ -48,7 +48,8 @@ impl Slowdown {
 /// A least-squares line through the time of a token against the context before it.
 #[derive(Clone, Copy, Debug, Default)]
 struct ContextFit {
-    sample_count: f64,
+    /// The sum of the samples' squared weights.
+    squared_weights: f64,
     /// Sums over the tokens of 1, context, time, context², context × time and time².
     sums: [f64; 6],
 }
@@ -67,7 +68,7 @@ impl ContextFit {
         for (sum, term) in self.sums.iter_mut().zip(terms) {
             *sum = *sum * retained + tokens * term;
         }
-        self.sample_count = self.sample_count * retained + 1.0;
+        self.squared_weights = self.squared_weights * retained * retained + tokens * tokens;
     }
 
     /// Returns the slope over the intercept, unless `prior_growth` explains the samples as well.
@@ -84,12 +85,14 @@ impl ContextFit {
         let slope = (product - context * seconds) / variance;
         let intercept = seconds - slope * context;
         let residual = (seconds_squared - seconds * seconds - slope * slope * variance).max(0.0);
+        // The effective sample size: many reports of a few tokens each are little evidence.
+        let sample_count = self.sums[0] * self.sums[0] / self.squared_weights;
         // A line fits a few samples by chance, so these do not count.
-        let free_count = self.sample_count - SIGNIFICANT_ERRORS.powi(2);
+        let free_count = sample_count - SIGNIFICANT_ERRORS.powi(2);
         let standard_error = (residual / variance / free_count).sqrt();
         let difference = (slope - prior_growth * intercept).abs();
-        (variance > 1.0 && intercept > 0.0 && difference > SIGNIFICANT_ERRORS * standard_error)
-            .then(|| (slope / intercept).max(0.0))
+        let is_significant = free_count > 0.0 && difference > SIGNIFICANT_ERRORS * standard_error;
+        (variance > 1.0 && intercept > 0.0 && is_significant).then(|| (slope / intercept).max(0.0))
     }
 }
 

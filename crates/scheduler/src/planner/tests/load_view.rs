@@ -200,6 +200,26 @@ fn growth_of_prefill_time_with_the_context_is_learned() {
 }
 
 #[test]
+fn jitter_of_two_large_reports_is_no_growth() {
+    for tiny_count in [0, 50] {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+        let mut report = WorkerReport::default();
+        let large_reports = [(4000, 2000, 0.9), (4000, 6000, 1.1)];
+        for (tokens, context, factor) in
+            std::iter::repeat_n((10, 4000, 1.0), tiny_count).chain(large_reports)
+        {
+            let counters = &mut report.counters;
+            counters.prefill_charged_tokens += tokens;
+            counters.prefill_context_token_products += tokens * context;
+            counters.busy_time += Duration::from_secs_f64(tokens as f64 * factor / 160_000.0);
+            harness.send_report(0, Duration::ZERO, &report);
+        }
+        harness.plan_document(1, 160_000).unwrap();
+        assert_close(harness.get_summary(0).prefill_backlog_seconds, 1.0, 0.1);
+    }
+}
+
+#[test]
 fn missed_budgets_are_counted_and_widen_the_margin() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
     let old_margin = harness.planner.accuracy.get_margin_seconds();
