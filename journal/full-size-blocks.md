@@ -42,7 +42,7 @@ Two more steps followed, measured with seeds 11, 12 and 13 for 60 s each:
 
 ## What remains
 
-The CPU target is met, at 1.20 times in the alternating runs after step 1. **The good share misses by 1.9 points,
+The CPU target is met, at 1.20 times in the alternating runs after step 1. **The good share is 2.4 points below the reference,
 and the median TTFT is 2.1 times the reference's.** The unencrypted runs miss both too, so the cipher is not the cause.
 
 - The reference has a link of 50 GB/s for each worker. These 16 cores move about 25 GB/s in total when they do
