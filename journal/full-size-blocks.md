@@ -53,3 +53,13 @@ and the median TTFT is 2.1 times the reference's.** The unencrypted runs miss bo
 - The lowest link estimate of a run is still 1.9 to 3.6 GB/s. The bound above suggests that this causes the extra
   refusals. A sample that was taken while the cores were saturated is not told apart from a slow link.
 - Plans do not count the time that a decode engine needs to read its blocks, which probably explains the late requests.
+
+## A real disk, and faults
+
+Both ran once after step 1, on five Zen 5 cores.
+
+- `--rate 2 --seconds 70 --documents 16 --seeds 7 --dram-capacity 12GB --ssd-capacity 10GB`, at 11,200 bytes a token:
+  all 118 admitted requests of 119 were good, with 1,112 blocks read from the disk.
+- `chaos` with full-size encrypted blocks on 2+2 workers, with 9 faults and 36 prompts under 60,000 tokens: every request
+  completed with the right answer and no promise was broken. Two first tokens were late, by up to 1.8 s.
+  `chaos` could not run with certificates before, because its gateways listened on random addresses.
