@@ -75,3 +75,37 @@ impl<T> FlowQueue<T> {
             || (self.is_background_first && self.background_credit > 0);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kvfleet_protocol::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn earliest_due_goes_first_and_background_gets_a_sixteenth() {
+        const SLICE_BYTES: u64 = 1500;
+        let mut queue = FlowQueue::new();
+        // Each flow is its remaining number of slices.
+        for (id, due_seconds, slice_count) in [(0, Some(2), 1000), (1, None, 1000), (2, Some(1), 5)]
+        {
+            let priority = Priority::new(Timestamp::ZERO, due_seconds.map(Duration::from_secs));
+            queue.insert(id, priority, slice_count);
+        }
+        let mut send_slice = || {
+            let (id, priority, slice_count) = queue.iter_mut().find(|flow| *flow.2 > 0).unwrap();
+            *slice_count -= 1;
+            let mut byte_counts = [0; 2];
+            byte_counts[usize::from(priority.is_background)] = SLICE_BYTES;
+            queue.record_bytes(byte_counts, 2 * SLICE_BYTES);
+            id
+        };
+        for (expected_id, slice_count) in [(2, 5), (0, 25), (1, 2), (0, 30), (1, 2), (0, 30)] {
+            for _ in 0..slice_count {
+                assert_eq!(send_slice(), expected_id);
+            }
+        }
+    }
+}
