@@ -178,5 +178,7 @@ pub(super) fn check_roster(
         add_worker(&entry.name, entry.confirmed_count >= required_count);
     }
     confirmations.unconfirmed_workers.sort_unstable();
+    // A worker that cannot open its directory has one entry for its DRAM and one for its disk.
+    confirmations.unconfirmed_workers.dedup();
     confirmations
 }
