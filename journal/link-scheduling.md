@@ -95,6 +95,17 @@ to 43. Thirteen clusters of 8+12 shared 32 cores. The host took a part of the CP
 No admitted request failed. Full-size blocks on 4 Gbit/s with 100 ms of buffer, in one run of 45 uploads that started from an
 estimate 100 times too high, were all good, and small messages waited 2.8 ms at p99.
 
+With the full 270 s of warm-up, on seed 11 alone, the share of good requests on shaped links and in the simulator was:
+
+| Links | Load 1.05 | Load 1.10 | Load 1.15 |
+| --- | --- | --- | --- |
+| 50 Mbit/s | 99.39%, simulated 99.84% | 99.06%, simulated 99.55% | 97.00%, simulated 97.73% |
+| 100 Mbit/s | 100%, simulated 99.97% | Simulated 99.62% | Simulated 98.90% |
+| 200 Mbit/s | 100%, simulated 100% | Simulated 99.50% | Simulated 99.09% |
+
+At 50 Mbit/s, capacity is load 1.10, and 1.12 by interpolation in the simulator. Release 65b9c36, with its limiter at that
+rate, was 95.3% good at load 0.9. At the other two rates, real capacity was not searched above load 1.05.
+
 ## Costs
 
 A 400+600 simulation has 42% more events than in release 65b9c36. Three paired runs of 10 s on one thread took 1.24 to 1.36
