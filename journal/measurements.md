@@ -1,21 +1,29 @@
 # The builds behind the figures
 
-docs/performance.md gives figures without their builds. Most of release 0.2.0 changed at once, so few of
-its figures are from the final commit. The page as of 17eee01 has measurements that were not repeated:
-the soak, the gateway's CPU for each request, SSD throughput against `fio`, TLS transfers, and 1,000
-workers on one machine.
+docs/performance.md gives figures without their builds. The code of release 0.3.0 is that of 01f0057. The page as of
+65b9c36 and of 17eee01 has measurements that were not repeated, and this file as of 65b9c36 names their builds.
 
 | Figures | Build | Seeds |
 | --- | --- | --- |
-| `rated` at 400+600: `kvfleet`, and `mooncake` at load 1.0 | about 10cb9d1 | 9002 |
-| `mooncake` above load 1.0 | 17eee01, so without cached answer blocks | 9001 |
-| `random` | 66b4e8a; two constants changed afterwards. The baselines ran on a slightly earlier build | 5000 to 5300 |
-| `bursty`, growing sessions | f512a88 | 9001 |
-| Elastic roles | see elastic-roles.md | |
-| 1,000 workers on separate machines | 05749b8; a fix for the late refusals followed and was not run at that size | 11 to 13 |
-| 80+120 on separate machines, faults on one machine | af20cdd | |
-| Deletion at 400+600, decommissioning | 9a2b105 | 9101, 5 |
-| Fault seeds, CPU and transfers | about 10cb9d1 | |
-| Real engines | 5a04e5e and f87375f; equal answers on 727c6e6 | |
+| `rated` at 400+600 on 50 GB/s, all three rows | 01f0057 | 9201 |
+| The same on 12.5 GB/s; `random` | aad07b2 | 31000 to 31099 for `random` |
+| 40+60 with 45 minutes of warm-up, and the plot | see priced-homes.md | 8101, 8102 |
+| Losing 5% at load 1.0 | an early build of priced homes, with 7 minutes of warm-up | |
+| Shaped links | see link-scheduling.md | 41 to 43 |
+| Separate machines | 01f0057 without link-time optimization, and 65b9c36 | 9102, 9103 |
+| Full-size blocks, pool throughput | dcd945b, on Zen 3; the CPU ratio is from one transfer fix earlier | 11 to 13 |
+| Fault seeds | shortly before f81dc5c. One more failure was fixed afterwards, and one was a timeout on a busy machine | 910000 to 919999, and 800247 |
+| Deletion seeds | 01f0057 | 300000 to 309999 |
+| Deletions under load | see deletion-log.md | |
+| Real engines | 894cf4d for answers; see vllm-prefill.md for times | |
+| The scheduler at 20,000 and 50,000 requests/s, for 5 s each | 01f0057 | |
+| The scheduler at 30,000 requests/s | before the last change to its saturation detector | |
 | The index | 17eee01 | |
-| Searches | 7c96593 and 5aff541 | |
+
+In the runs that alternated with those of 01f0057, the scheduler of 65b9c36 had a p99 of 2.1 to 3.7 s at 20,000 requests/s
+and of 6.1 to 6.7 s at 50,000, on a load without fetch samples, exclusions or cancellations. The run of 01f0057 with a p99 of
+778 ms was the first on its machine, and was not traced.
+
+An independent black-box check of 01f0057 sent 13,152 requests through 175 faults and 927 deletions, and found no wrong
+answer, lost outcome or deleted block after a 200. It shared its cores with other work, and five refusals took over 50 ms at
+its client. On idle cores and e9a1e80, the slowest of 1,176 refusals took 38 ms.

@@ -109,3 +109,23 @@ healthy generators. All 743 misses of the second were long gaps at a single gene
 With a wrong `--advertise`, gateways exclude the worker from every plan, also as a source. So no fetch from it failed,
 health saw nothing, and it kept getting homes. A scheduler now suspends a worker that every plan request has excluded for
 2 s. In the simulator, with three such workers of 20, the hit ratio went from 0.606 to 0.685; with three dead ones it is 0.686.
+
+## Capped links, one worker on each of 100 machines
+
+40+60 workers at 18 bytes a token, with TLS and an MTU of 9,000. One run for each row.
+
+| Build | Links | Warm-up; SSD rate | Load | Good |
+| --- | --- | --- | --- | --- |
+| 648d9f2 | 100 Mbit/s | 60 s; the real disk's | 1.0 | 100% |
+| 648d9f2 | 100 Mbit/s, 1% loss | 30 s; the real disk's | 1.0 | 99.98% |
+| 648d9f2 | 100 Mbit/s, five machines cut off | 30 s; the real disk's | 0.9 | 99.86% |
+| 648d9f2 | 50 Mbit/s | 40 s; the real disk's | 1.0 | 100% |
+| 648d9f2 | 50 Mbit/s | 270 s; emulated | 1.05 | 89.4% |
+| 754934e | 50 Mbit/s | 270 s; emulated | 1.05 | 98.4% |
+| 01f0057 | 50 Mbit/s | 340 s at load 1.0; emulated | 1.05 | 99.87% |
+| 65b9c36 | 50 Mbit/s | 270 s; emulated | 0.5 | 27.0% |
+
+The short warm-ups flattered the first build. In steady state, health degraded healthy prefill workers, and with local homes
+each degradation cost whole documents. 754934e sizes probes in link time (link-scheduling.md). The last build also keeps SSD
+reads in their booked order and demotes earlier after a burst (priced-homes.md). It had a lighter warm-up, so the last step is
+not all theirs.
