@@ -23,5 +23,9 @@ answer after 880 s:
 
 The 90 s came from one thread's speed with empty caches on an otherwise idle machine, which was a wrong
 guess by a factor of four. The model's smallest passing fleet was 33+50, and 32+52 missed the objective.
-That is only a few percent above the ceiling, so the model told little. Not yet tried: skip it, and run
-the ceiling plus 4% and plus 8% at full size on two seeds at once.
+That is only a few percent above the ceiling, so the model told little.
+
+**Skipping the model missed too.** A large search now first runs the ceiling plus 3% and plus 7% at full size, on two seeds at
+once. On 01f0057 it printed its estimate of 347+513 within a second, but none of the four runs had ended after 940 s on 32
+cores, of which the first two minutes were shared with tests. Four runs of seven threads each are too slow for 20 minutes of
+warm-up. Not yet tried: one fleet at a time on 14 threads, and a warm-up that fills the caches without simulating requests.
