@@ -21,8 +21,14 @@ from kvfleet._paged_cache import BlockView, GpuCache, MoveBlocks, view_pages
 from kvfleet._threads import TransferExecutor
 
 LAYOUTS = ["LBHNC", "LBNHC", "BLHNC", "BLNHC"]
-# Llama 3 8B in bfloat16: layers, blocks, heads, tokens, and bytes of K and V. The cache has 32 GiB.
-SIZES = {"L": 32, "B": 16384, "H": 8, "N": 16, "C": 512}
+# Layers, blocks, heads, tokens of a block, and bytes of one head's state for one token.
+MODEL_SIZES = {
+    # Llama 3 8B in bfloat16. This cache has 32 GiB.
+    "llama": {"L": 32, "B": 16384, "H": 8, "N": 16, "C": 512},
+    # DeepSeek-V3's latent attention in bfloat16, and in vLLM's format `fp8_ds_mla`.
+    "mla": {"L": 61, "B": 4096, "H": 1, "N": 64, "C": 1152},
+    "mla-fp8": {"L": 61, "B": 4096, "H": 1, "N": 64, "C": 656},
+}
 MATRIX_SIZE = 8192
 PRODUCTS_PER_STEP = 8
 
@@ -126,31 +132,32 @@ def format_samples(values: list[float]) -> str:
     return f"{statistics.median(values):.2f} ({min(values):.2f}-{max(values):.2f})"
 
 
-def measure_layout(
-    layout: str, token_counts: list[int], pinned_rates: dict[str, float]
-) -> None:
-    layers, pages = create_cache(layout, SIZES, "cuda")
+def measure_layout(model_name: str, layout: str, token_counts: list[int]) -> None:
+    sizes, pinned_rates = MODEL_SIZES[model_name], measure_pinned_rates()
+    layers, pages = create_cache(layout, sizes, "cuda")
     cache = GpuCache([pages])
     model = Model(cache)
-    block_ids = random.sample(range(SIZES["B"]), SIZES["B"])
+    block_ids = random.sample(range(sizes["B"]), sizes["B"])
     sources, destinations = block_ids[:500], block_ids[500:1000]
     expected, store = layers.clone(), MemoryStore({})
     expected[:, destinations] = layers[:, sources]
     model.run_transfers(cache.save_blocks, [sources], store.store_blocks)
     model.run_transfers(cache.load_blocks, [destinations], store.fill_blocks)
     if not all(map(torch.equal, layers, expected)):
-        raise RuntimeError(f"the cache of {layout} differs after a round trip")
+        raise RuntimeError(
+            f"the cache of {model_name} in {layout} differs after a round trip"
+        )
     model.step_milliseconds.clear()
     for _ in range(50):
         model.run_step()
     print(
-        f"{layout}: exact; step without transfers {format_samples(model.step_milliseconds)} ms"
+        f"{model_name} {layout}: exact; step without transfers {format_samples(model.step_milliseconds)} ms"
     )
     # The store takes no time, so that only the copy code is measured.
     run_transfers = partial(model.run_transfers, move=lambda _, views: len(views))
     calls: dict[str, MoveCall] = {"save": cache.save_blocks, "load": cache.load_blocks}
     for (name, call), token_count in itertools.product(calls.items(), token_counts):
-        ids = block_ids[: token_count // SIZES["N"]]
+        ids = block_ids[: token_count // sizes["N"]]
         gigabytes = len(ids) * cache.block_bytes / 1e9
         model.step_milliseconds.clear()
         rates = [gigabytes / run_transfers(call, [ids]) for _ in range(7)]
@@ -169,10 +176,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tokens", type=int, nargs="+", default=[8192, 65536])
     parser.add_argument("--layouts", nargs="+", default=LAYOUTS, choices=LAYOUTS)
+    parser.add_argument("--models", nargs="+", default=MODEL_SIZES, choices=MODEL_SIZES)
     arguments = parser.parse_args()
     print(torch.cuda.get_device_name())
-    for layout in arguments.layouts:
-        measure_layout(layout, arguments.tokens, measure_pinned_rates())
+    for model_name, layout in itertools.product(arguments.models, arguments.layouts):
+        measure_layout(model_name, layout, arguments.tokens)
 
 
 if __name__ == "__main__":
