@@ -3,6 +3,7 @@
 import itertools
 import logging
 import os
+import re
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,16 +19,35 @@ Completion = tuple[int, bool, str, list[bool]]
 _CONCURRENT_BATCHES = 8
 _CONCURRENT_CALLS = 16
 
+# `KvfleetLMCacheConnector` puts this before the model's name, which is the first field of a key.
+# Unlike the salt, that field cannot be set by a request.
+MODEL_NAME_PREFIX = "kvfleet:"
+# `lmcache bench l2` tests a configuration with numbered keys, which hold no engine's blocks.
+_TEST_KEY = re.compile("bench-model@[0-9a-f]+@0@0{16}")
+
 
 class KvfleetL2Adapter:
     """Stores each object as a chain of one key, since LMCache's keys already cover the prefix.
 
     Those keys omit the model's revision, the data type and the memory layout, so `namespace` must
-    identify them. They also omit the LoRA adapter, which `kvfleet.vllm.lmcache` adds in the engine.
-    The other arguments are those of `PoolClient`.
+    identify them. They cover LoRA adapters and weight updates only if `KvfleetLMCacheConnector`
+    built them. Other keys are refused, unless `assume_fixed_weights` states that no engine has
+    either. The other arguments are those of `PoolClient`.
     """
 
-    def __init__(self, namespace: str, **client_options: Any) -> None:
+    def __init__(
+        self,
+        namespace: str,
+        # Admits LMCache's own connectors. It is off because one LoRA request through them causes
+        # wrong answers (journal/engine-keys.md).
+        assume_fixed_weights: bool = False,
+        **client_options: Any,
+    ) -> None:
+        if not isinstance(assume_fixed_weights, bool):
+            raise TypeError(
+                f"assume_fixed_weights must be true or false, not {assume_fixed_weights!r}"
+            )
+        self._assume_fixed_weights = assume_fixed_weights
         self._key_prefix = f"lmcache:{len(namespace)}:{namespace}"
         self._pool = LazyClient(client_options, logger)
         self._batch_executor = ThreadPoolExecutor(_CONCURRENT_BATCHES, "kvfleet-batch")
@@ -79,12 +99,30 @@ class KvfleetL2Adapter:
         self._call_executor.shutdown()
         os.close(self._event_fd)
 
+    def _require_safe_key(self, key: str) -> None:
+        if not (
+            self._assume_fixed_weights
+            or key.startswith(MODEL_NAME_PREFIX)
+            or _TEST_KEY.match(key)
+        ):
+            raise ValueError(
+                f"kvfleet neither stores nor serves blocks of the model {key.partition('@')[0]!r}, "
+                "because its engine's connector gives all LoRA adapters the same keys. Start vLLM "
+                'with "kv_connector": "KvfleetLMCacheConnector" and "kv_connector_module_path": '
+                '"kvfleet.vllm.lmcache". If no engine uses LoRA or updates its weights, you can '
+                'instead add "assume_fixed_weights": true to adapter_params'
+            )
+
     def _submit_batch(
         self, keys: Sequence[str], call: Callable[[list[str], int], bool]
     ) -> int:
+        def run_call(key: str, index: int) -> bool:
+            self._require_safe_key(key)
+            return call([self._key_prefix + key], index)
+
         operation_id = next(self._operation_ids)
         futures = [
-            self._call_executor.submit(call, [self._key_prefix + key], index)
+            self._call_executor.submit(run_call, key, index)
             for index, key in enumerate(keys)
         ]
 

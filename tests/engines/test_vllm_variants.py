@@ -6,6 +6,8 @@ import os
 import re
 import shutil
 import sys
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -161,20 +163,30 @@ def test_a_cluster_with_two_ranks_answers_like_one_rank(
             assert len(re.findall(rf"TP{rank}.* Loaded 2 of 2 blocks", log)) == 10
 
 
+def start_lora_engines(
+    directory: Path, configs: list[dict[str, Any]]
+) -> AbstractContextManager[list[Engine]]:
+    path = directory / "adapter"
+    write_adapter(path, 1)
+    return start_engines(
+        directory,
+        configs,
+        CORE_SETS,
+        12,
+        [*FLAGS, "--enable-lora", "--lora-modules", f"adapter={path}"],
+        {"VLLM_SERVER_DEV_MODE": "1", "VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"},
+        model=create_model(directory),
+    )
+
+
 def test_a_lora_adapter_is_shared_until_its_files_change(
     pool: Cluster, tmp_path: Path
 ) -> None:
     path = tmp_path / "adapter"
-    write_adapter(path, 1)
-    with start_engines(
-        tmp_path,
-        build_writer_and_reader_configs(pool),
-        CORE_SETS,
-        12,
-        [*FLAGS, "--enable-lora", "--lora-modules", f"adapter={path}"],
-        {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"},
-        model=create_model(tmp_path),
-    ) as (writer, reader):
+    with start_lora_engines(tmp_path, build_writer_and_reader_configs(pool)) as (
+        writer,
+        reader,
+    ):
         original = complete(writer, PROMPT, "lora", model="adapter")
         wait_for_hit(reader, "lora", model="adapter").assert_matches(original)
         write_adapter(path, 2)
@@ -185,9 +197,10 @@ def test_a_lora_adapter_is_shared_until_its_files_change(
         complete(reader, PROMPT, "lora", model="adapter").assert_matches(expected)
 
 
-def test_lmcache_separates_adapters_and_resets(pool: Cluster, tmp_path: Path) -> None:
-    path, port = tmp_path / "adapter", find_free_port()
-    write_adapter(path, 1)
+@contextmanager
+def start_lmcache_server(pool: Cluster, log_path: Path) -> Iterator[dict[str, Any]]:
+    """Yield the configuration of LMCache's own connector for a server whose L2 tier is `pool`."""
+    port = find_free_port()
     command = [
         *(
             sys.executable,
@@ -210,27 +223,69 @@ def test_lmcache_separates_adapters_and_resets(pool: Cluster, tmp_path: Path) ->
         ),
         *("--disable-metrics", "--l2-adapter", build_adapter_config(pool)),
     ]
-    config = {
-        "kv_connector": "KvfleetLMCacheConnector",
-        "kv_connector_module_path": "kvfleet.vllm.lmcache",
-        "kv_role": "kv_both",
-        "kv_connector_extra_config": {
-            "lmcache.mp.host": "tcp://127.0.0.1",
-            "lmcache.mp.port": port,
-        },
-    }
-    flags = [*FLAGS, "--enable-lora", "--lora-modules", f"adapter={path}"]
-    environment = {"VLLM_SERVER_DEV_MODE": "1"}
-    model = create_model(tmp_path)
-    with start_process(command, tmp_path / "lmcache.log", environment) as server:
+    with start_process(command, log_path) as server:
         server.wait_until_ready(lambda: is_listening(port))
-        with start_engines(
-            tmp_path, [config], CORE_SETS[:1], 12, flags, environment, model=model
-        ) as (engine,):
+        yield {
+            "kv_connector": "LMCacheMPConnector",
+            "kv_connector_module_path": "lmcache.integration.vllm.lmcache_mp_connector",
+            "kv_role": "kv_both",
+            "kv_connector_extra_config": {
+                "lmcache.mp.host": "tcp://127.0.0.1",
+                "lmcache.mp.port": port,
+            },
+        }
+
+
+@contextmanager
+def start_lmcache_engines(
+    pool: Cluster, directory: Path, **overrides: str
+) -> Iterator[list[Engine]]:
+    """Each of the two engines has its own LMCache server, so they share only the pool."""
+    with (
+        start_lmcache_server(pool, directory / "lmcache-writer.log") as writer,
+        start_lmcache_server(pool, directory / "lmcache-reader.log") as reader,
+        start_lora_engines(
+            directory, [writer | overrides, reader | overrides]
+        ) as engines,
+    ):
+        yield engines
+
+
+def test_lmcache_separates_adapters_and_resets(pool: Cluster, tmp_path: Path) -> None:
+    with start_lmcache_engines(
+        pool,
+        tmp_path,
+        kv_connector="KvfleetLMCacheConnector",
+        kv_connector_module_path="kvfleet.vllm.lmcache",
+    ) as (writer, reader):
+        for options in [{}, {"model": "adapter"}]:
             with wait_for_saves(pool, 1):
-                original = complete(engine, PROMPT, "lmcache")
-            wait_for_hit(engine, "lmcache").assert_matches(original)
-            expected = complete(engine, PROMPT, "uncached", model="adapter")
-            wait_for_hit(engine, "lmcache", model="adapter").assert_matches(expected)
-            reset_caches(engine)
-            assert complete(engine, PROMPT, "lmcache").cached_tokens == 0
+                expected = complete(writer, PROMPT, "lmcache", **options)
+            answer = complete(reader, PROMPT, "lmcache", **options)
+            assert (expected.cached_tokens, answer.cached_tokens) == (
+                0,
+                2 * BLOCK_TOKENS,
+            )
+            answer.assert_matches(expected)
+        reset_caches(reader)
+        assert complete(reader, PROMPT, "lmcache").cached_tokens == 0
+
+
+def test_the_pool_does_not_mix_adapters_of_the_stock_lmcache_connector(
+    pool: Cluster, tmp_path: Path
+) -> None:
+    with start_lmcache_engines(pool, tmp_path) as (writer, reader):
+        block_count = pool.count_blocks()
+        adapter_answer = complete(writer, PROMPT, "stock", model="adapter")
+        log_path = tmp_path / "lmcache-writer.log"
+        wait_until(
+            "the block is stored, or its lookup and its store are refused",
+            lambda: (
+                pool.count_blocks() > block_count
+                or log_path.read_text().count("KvfleetLMCacheConnector") >= 2
+            ),
+        )
+        expected = complete(reader, PROMPT, "uncached")
+        assert expected.token_ids != adapter_answer.token_ids
+        complete(reader, PROMPT, "stock").assert_matches(expected)
+        assert pool.count_blocks() == block_count
