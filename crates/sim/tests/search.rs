@@ -173,7 +173,7 @@ fn a_large_fleet_is_sized_on_a_model_and_confirmed_at_full_size() {
         confirmations
             .map(|trial| (trial.seed, trial.is_scale_model))
             .collect::<Vec<_>>(),
-        [(1, false), (2, false)]
+        [(1, false)]
     );
 }
 
@@ -185,7 +185,7 @@ fn a_large_fleet_that_passes_near_its_ceiling_needs_no_model() {
     let [estimate, _] = estimate_busy_workers(&scenario).unwrap();
     let headroom = f64::from(report.plan.fleet.prefill_workers) / estimate;
     assert!((1.0..1.05).contains(&headroom), "{headroom}");
-    assert_eq!(report.search.unwrap().trials.len(), 2);
+    assert_eq!(report.search.unwrap().trials.len(), 1);
 }
 
 #[test]

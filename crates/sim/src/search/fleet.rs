@@ -8,9 +8,7 @@ use kvfleet_bench::{FleetSize, Report};
 
 use super::grid::Axis;
 use super::steady_state::add_warm_up;
-use super::{
-    FIRST_HEADROOM, Search, Trial, change_seed, describe_fleet, measure_workload, multiply_load,
-};
+use super::{FIRST_HEADROOM, Search, Trial, describe_fleet, measure_workload, multiply_load};
 use crate::Scenario;
 
 /// The ratio between neighboring worker counts, before rounding.
@@ -20,6 +18,8 @@ const MAX_WORKERS_PER_ROLE: f64 = 10_000.0;
 const MODEL_WORKER_COUNT: f64 = 80.0;
 /// A large fleet averages its load well, so these multiples of the busy workers usually suffice.
 const LARGE_FLEET_HEADROOMS: [f64; 2] = [1.03, 1.07];
+/// Large runs are limited by memory latency, so more of them at a time only delay the first result.
+const MAX_SIMULTANEOUS_LARGE_FLEETS: usize = 2;
 /// The multiples of a scale model's headroom that are tried at full size.
 const MODEL_HEADROOM_SHARES: [f64; 6] = [0.5, 1.0, 1.5, 2.0, 3.0, 5.0];
 
@@ -168,27 +168,22 @@ impl Search<'_> {
         self.search_grid(axes.collect(), &create_scenario, is_confirmed, trials)
     }
 
-    /// Runs `fleets` in order on two seeds, and returns the index of the first trial whose fleet
-    /// passed on both.
+    /// Runs the large `fleets` in order, and returns the index of the first trial that passed.
+    /// One seed suffices: the candidates are few, and each scores several times the requests of a
+    /// small fleet's run.
     fn find_first_passing_fleet(
         &self,
         scenario: &Scenario,
         fleets: &[[f64; 2]],
         trials: &mut Vec<Trial>,
     ) -> anyhow::Result<Option<usize>> {
-        let create_scenarios = |counts: &[f64; 2]| {
-            let scenario = resize_fleet(scenario, counts);
-            let second_scenario = change_seed(&scenario);
-            [scenario].into_iter().chain(second_scenario)
-        };
-        let seed_count = create_scenarios(&fleets[0]).count();
         let width = self.count_simultaneous_runs(&resize_fleet(scenario, &fleets[0]));
-        for fleets in fleets.chunks((width / seed_count).clamp(1, 2)) {
+        for fleets in fleets.chunks(width.min(MAX_SIMULTANEOUS_LARGE_FLEETS)) {
             let first_index = trials.len();
-            trials.extend(self.run_round(fleets.iter().flat_map(create_scenarios).collect())?);
-            let mut results = trials[first_index..].chunks(seed_count);
-            if let Some(position) = results.position(|runs| runs.iter().all(Trial::has_passed)) {
-                return Ok(Some(first_index + position * seed_count));
+            let scenarios = fleets.iter().map(|counts| resize_fleet(scenario, counts));
+            trials.extend(self.run_round(scenarios.collect())?);
+            if let Some(position) = trials[first_index..].iter().position(Trial::has_passed) {
+                return Ok(Some(first_index + position));
             }
         }
         Ok(None)
