@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use common::{create_scenario, run_scenario};
-use kvfleet_bench::{LoadStep, MissedTarget, Report};
+use kvfleet_bench::{LoadStep, Report};
 use kvfleet_sim::Scenario;
 
 /// Runs 8+12 workers for 20 s, and checks the promises.
@@ -22,6 +22,7 @@ fn run_faults(faults: &[&str], adjust: impl FnOnce(&mut Scenario)) -> Report {
 fn short_stalls_and_a_long_round_trip_refuse_nothing() {
     let reports = [
         run_faults(&["0s:stalls:schedulers:20s"], |_| {}),
+        run_faults(&["0s:stalls:gateways:20s"], |_| {}),
         run_faults(&[], |scenario| {
             scenario.network.latency = Duration::from_millis(16)
         }),
@@ -29,15 +30,6 @@ fn short_stalls_and_a_long_round_trip_refuse_nothing() {
     for report in reports {
         assert!(report.total.good_share >= 0.999, "{:?}", report.total);
     }
-}
-
-/// A pause of 70 ms inside an answer of two or three tokens exceeds its mean token interval, whatever
-/// the gateway does. Every other target must hold for every request.
-#[test]
-fn short_gateway_stalls_cost_at_most_the_token_interval_of_one_answer() {
-    let mut missed_targets = run_faults(&["0s:stalls:gateways:20s"], |_| {}).missed_targets;
-    assert!(missed_targets.remove(&MissedTarget::TokenInterval) <= Some(1));
-    assert!(missed_targets.is_empty(), "{missed_targets:?}");
 }
 
 #[test]
@@ -87,17 +79,32 @@ fn each_degradation_delays_the_requests_that_it_touches() {
     let run_kind = |kind: &str| {
         let fault = format!("0s:{kind}:workers:20s");
         let faults = [fault.as_str()];
-        let report = run_faults(&faults[..usize::from(!kind.is_empty())], |scenario| {
+        run_faults(&faults[..usize::from(!kind.is_empty())], |scenario| {
             scenario.workload.short_run = true;
             scenario.workload.warm_up = Some(Duration::ZERO);
             scenario.workload.load = 0.4;
             scenario.config.hardware.dram_capacity = bytesize::ByteSize::gb(160);
-        });
-        // The scheduler soon avoids a slow device, so a fault may touch under 1% of the requests.
-        report.total.completed_ttft.max.unwrap()
+        })
     };
-    let healthy_seconds = run_kind("");
-    for kind in ["slow-link=10%", "packet-loss=20%", "slow-disk=1%"] {
-        assert!(run_kind(kind) > 1.2 * healthy_seconds, "{kind}");
+    let is_delayed =
+        |degraded: Option<f64>, healthy: Option<f64>| degraded.unwrap() > 1.2 * healthy.unwrap();
+    let healthy = run_kind("");
+    let healthy_ttft = healthy.total.completed_ttft;
+    for kind in ["slow-link=10%", "packet-loss=20%"] {
+        let ttft = run_kind(kind).total.completed_ttft;
+        assert!(is_delayed(ttft.p99, healthy_ttft.p99), "{kind}");
     }
+    // Plans soon recompute the blocks of a slow SSD, which keeps the p99 low. So the fault must delay
+    // the requests that still read an SSD, and cost the others hits.
+    let slow_disk = run_kind("slow-disk=1%");
+    let get_ssd_median = |report: &Report| report.ssd_follow_ups.completed_ttft.p50;
+    assert!(is_delayed(
+        get_ssd_median(&slow_disk),
+        get_ssd_median(&healthy)
+    ));
+    assert!(is_delayed(
+        slow_disk.total.completed_ttft.max,
+        healthy_ttft.max
+    ));
+    assert!(slow_disk.total.hit_ratio < healthy.total.hit_ratio - 0.01);
 }

@@ -78,7 +78,6 @@ impl<C> RequestManager<C> {
                 .enter_phase(now, slot, Phase::Streaming, now + self.progress_timeout);
             let request = &mut self.requests[slot];
             request.placement = None;
-            request.first_token_at = request.first_token_at.min(now);
             request.starts_without_token = 0;
             request.avoided_workers.clear();
             let capacity = max_tokens.min(INITIAL_OUTPUT_CAPACITY);
@@ -88,7 +87,11 @@ impl<C> RequestManager<C> {
         request.output.extend_from_slice(tokens);
         // The timer is not moved: when it fires, it finds the later time and is set again.
         request.phase_ends_at = now + self.progress_timeout;
+        let arrived_at = request.submission.arrived_at;
         match run.finish_reason {
+            None if start == 0
+                && request.submission.is_streaming
+                && (self.playout).defer_start(now, &mut request.delivery, arrived_at) => {}
             None => {
                 let end = match request.submission.is_streaming {
                     true => self.playout.select_end(now, &request.delivery, end),

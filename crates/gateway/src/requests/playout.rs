@@ -9,11 +9,14 @@ use kvfleet_protocol::Timestamp;
 
 /// The time between searches for stalled streams.
 const SCAN_INTERVAL: Duration = Duration::from_millis(25);
+/// After a pause of this process, another one is expected for this long.
+const JITTER_WINDOW: Duration = Duration::from_secs(2);
 
 /// What one stream has passed to its client.
 #[derive(Default)]
 pub(super) struct Delivery {
     pub token_count: usize,
+    pub first_at: Timestamp,
     pub last_at: Timestamp,
     /// The longest time between two deliveries.
     pub max_gap: Duration,
@@ -22,8 +25,9 @@ pub(super) struct Delivery {
 impl Delivery {
     /// Returns the indices of the tokens that are delivered now, the last of which is before `end`.
     pub fn advance(&mut self, now: Timestamp, end: usize) -> Range<usize> {
-        if self.token_count > 0 {
-            self.max_gap = self.max_gap.max(now - self.last_at);
+        match self.token_count {
+            0 => self.first_at = now,
+            _ => self.max_gap = self.max_gap.max(now - self.last_at),
         }
         self.last_at = now;
         std::mem::replace(&mut self.token_count, end)..end
@@ -31,13 +35,19 @@ impl Delivery {
 }
 
 /// The reserve fills only from tokens that come faster than `requests.token_interval_target`, so it
-/// delays neither the first token nor the last, and never slows a stream below that rate.
+/// does not delay the last token, and never slows a stream below that rate.
+///
+/// No reserve covers a pause of the gateway itself, and one pause takes a short answer past that
+/// target. So after a pause, new streams start up to one token interval late.
 pub(super) struct Playout {
     token_interval: Duration,
     reserve_tokens: usize,
     /// A stream that has delivered nothing for this long has missed a chunk.
     stall_time: Duration,
+    /// A request that is older than this at its first token has no time to spare for a late start.
+    max_late_start_age: Duration,
     next_scan_at: Option<Timestamp>,
+    jitter_ends_at: Timestamp,
 }
 
 impl Playout {
@@ -51,8 +61,26 @@ impl Playout {
             token_interval,
             reserve_tokens: reserve_time.div_duration_f64(token_interval) as usize,
             stall_time: config.worker.stream_interval + token_interval,
+            max_late_start_age: config.requests.first_token_target / 4,
             next_scan_at: None,
+            jitter_ends_at: Timestamp::ZERO,
         }
+    }
+
+    /// Returns whether the first tokens of a request from `arrived_at` must wait for its next ones,
+    /// or for [`Self::select_stalled_end`].
+    pub fn defer_start(
+        &mut self,
+        now: Timestamp,
+        delivery: &mut Delivery,
+        arrived_at: Timestamp,
+    ) -> bool {
+        let is_deferred = now < self.jitter_ends_at && now - arrived_at < self.max_late_start_age;
+        if is_deferred {
+            delivery.last_at = now;
+            self.next_scan_at.get_or_insert(now + SCAN_INTERVAL);
+        }
+        is_deferred
     }
 
     /// Returns the end of the tokens to deliver now, of the `received_count` that have arrived. It is
@@ -86,7 +114,11 @@ impl Playout {
 
     /// Returns whether the caller must now pass every open stream to [`Self::select_stalled_end`].
     pub fn start_due_scan(&mut self, now: Timestamp) -> bool {
-        self.next_scan_at.take_if(|at| *at <= now).is_some()
+        let due_at = self.next_scan_at.take_if(|at| *at <= now);
+        if due_at.is_some_and(|at| now - at > SCAN_INTERVAL) {
+            self.jitter_ends_at = now + JITTER_WINDOW;
+        }
+        due_at.is_some()
     }
 
     /// Returns the end of the tokens that a stream must take from its reserve, if any.
@@ -103,6 +135,10 @@ impl Playout {
         self.next_scan_at.get_or_insert(now + SCAN_INTERVAL);
         let waited = now - delivery.last_at;
         let due_count = waited.div_duration_f64(self.token_interval) as usize;
-        (waited >= self.stall_time).then(|| received_count.min(delivery.token_count + due_count))
+        let timeout = match delivery.token_count {
+            0 => self.token_interval,
+            _ => self.stall_time,
+        };
+        (waited >= timeout).then(|| received_count.min(delivery.token_count + due_count))
     }
 }

@@ -91,7 +91,6 @@ pub(super) struct Request<C> {
     /// The evidence that the request makes engines fail.
     pub engine_failure_score: u32,
     pub computed_tokens: u32,
-    pub first_token_at: Timestamp,
 }
 
 impl<C> Request<C> {
@@ -125,7 +124,6 @@ impl<C> Request<C> {
             starts_without_token: 0,
             engine_failure_score: 0,
             computed_tokens: 0,
-            first_token_at: Timestamp::MAX,
             submission,
         }
     }

@@ -62,3 +62,32 @@ fn the_reserve_goes_out_with_the_last_token_or_before_a_failure() {
 fn a_stream_at_the_target_rate_keeps_no_reserve() {
     assert_eq!(list_tokens(&start_stream(2)), Vec::from_iter(0..7));
 }
+
+/// Returns a gateway that was paused, and `elapsed_milliseconds` later received a new stream's first token.
+fn start_stream_after_pause(elapsed_milliseconds: u32) -> Harness {
+    let mut harness = start_stream(5);
+    harness.now += Duration::from_millis(70);
+    harness.manager.handle_timeout(harness.now);
+    harness.receive_tokens(0, get_attempt(1), 16, &[16], true);
+    harness.advance_milliseconds(elapsed_milliseconds);
+    harness.submit(REQUEST);
+    harness.prefill_attempt(get_attempt(1), 0);
+    harness.events.clear();
+    harness.receive_tokens(0, get_attempt(1), 0, &[0], false);
+    harness
+}
+
+#[test]
+fn a_stream_starts_one_token_interval_late_only_soon_after_a_pause_of_the_gateway() {
+    let mut short = start_stream_after_pause(0);
+    short.advance_milliseconds(40);
+    assert_eq!(short.events, []);
+    short.receive_tokens(0, get_attempt(1), 1, &[1], true);
+    assert_eq!(list_tokens(&short), [0, 1]);
+
+    let mut long = start_stream_after_pause(0);
+    long.advance_milliseconds(75);
+    assert_eq!(long.events, [Observed::Tokens(vec![0])]);
+
+    assert_eq!(list_tokens(&start_stream_after_pause(2000)), [0]);
+}
