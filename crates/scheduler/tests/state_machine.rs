@@ -7,7 +7,8 @@ use std::time::Duration;
 use common::harness::{GATEWAY, Harness, REPORT_INTERVAL, get_node_id};
 use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::{
-    BlockKey, ExtentEvent, Message, NetworkCommand, NetworkEvent, RefusalReason, Role, Tier,
+    BlockKey, ExtentEvent, HandoverMessage, HandoverOffer, HandoverReply, HandoverResult, Message,
+    NetworkCommand, NetworkEvent, RefusalReason, Role, Tier,
 };
 use kvfleet_scheduler::index::IndexSize;
 
@@ -421,4 +422,57 @@ fn a_large_fleet_reports_less_often_and_least_to_a_standby() {
         harness.advance_time(Duration::from_millis(400));
     }
     assert_eq!(get_interval(&harness), Some(100));
+}
+
+#[test]
+fn the_open_offers_of_a_crashed_or_paused_receiver_are_declined_once() {
+    let (source, receiver) = (DECODE[0], DECODE[1]);
+    let list_handovers = |harness: &Harness, port| {
+        let messages = harness.get_messages_to(port);
+        Vec::from_iter(messages.filter_map(|message| match message {
+            Message::Handover(handover) => Some((**handover).clone()),
+            _ => None,
+        }))
+    };
+    let create_reply = |offer: &HandoverMessage, result| match *offer {
+        HandoverMessage::Offer(HandoverOffer {
+            source, offer_id, ..
+        }) => HandoverMessage::Reply(HandoverReply {
+            source,
+            offer_id,
+            result,
+        }),
+        _ => panic!("{offer:?} is not an offer"),
+    };
+    for is_crash in [true, false] {
+        let mut harness = start_fleet();
+        for offer_id in 0..16 {
+            let offer = HandoverMessage::Offer(HandoverOffer {
+                source: get_node_id(source),
+                offer_id,
+                attempt_index: 0,
+                requires_room: true,
+                run: Default::default(),
+                idle_for: Duration::ZERO,
+            });
+            harness.receive_message(source, Message::Handover(offer.into()));
+        }
+        let offers = list_handovers(&harness, receiver);
+        assert!((2..16).contains(&offers.len()), "{offers:?}");
+        let mut expected = vec![create_reply(&offers[0], HandoverResult::Stored)];
+        harness.receive_message(receiver, Message::Handover(expected[0].clone().into()));
+        harness.advance_time(Duration::from_secs(2));
+        assert_eq!(list_handovers(&harness, source), expected);
+
+        let open_offers = offers[1..].iter();
+        expected.extend(open_offers.map(|offer| create_reply(offer, HandoverResult::Declined)));
+        if is_crash {
+            harness.disconnect(receiver);
+        } else {
+            harness.get_worker_mut(receiver).is_paused = true;
+            harness.advance_time(2 * harness.config.scheduler.worker_timeout);
+            harness.receive_message(receiver, Message::Handover(expected[1].clone().into()));
+        }
+        assert_eq!(list_handovers(&harness, source), expected);
+    }
 }

@@ -16,7 +16,8 @@ const MAX_OPEN_OFFERS: usize = 16;
 const ROOM_ATTEMPTS: u32 = 8;
 /// A run is dropped after this many offers.
 const MAX_ATTEMPTS: u32 = 12;
-/// Longer than a receiver's own timeout for a copy.
+/// Longer than a receiver's own timeout for a copy. It ends only offers whose messages were lost,
+/// because a relay replies for a receiver that fails, and a silent relay is replaced.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(35);
 /// The pause before an offer that a receiver has declined although it needed no room.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -48,7 +49,7 @@ pub(crate) struct Decommission {
     waiting_runs: VecDeque<(HomeRun, Timestamp)>,
     offers: BTreeMap<u64, OpenOffer>,
     next_offer_id: u64,
-    /// The scheduler that relays new offers. It changes when it disconnects or loses one.
+    /// The scheduler that relays new offers. It changes when it is unreachable or loses one.
     relay: Option<NodeId>,
     stored_bytes: u64,
     dropped_bytes: u64,
@@ -111,7 +112,7 @@ impl Decommission {
         self.send_offers(now);
     }
 
-    /// `is_busy` says that a request or a copy may still add blocks.
+    /// `schedulers` are the reachable ones. `is_busy` says that a request or a copy may still add blocks.
     pub fn run_tick<P: Payload>(
         &mut self,
         now: Timestamp,
@@ -125,12 +126,7 @@ impl Decommission {
                 self.phase = Phase::Offering;
             }
             Phase::Offering => {
-                let is_lost = |offer: &OpenOffer| now >= offer.next_attempt_at;
-                let failed_relay = (self.offers.values().filter(|offer| is_lost(offer)))
-                    .find_map(|offer| offer.relay);
-                if self.relay.is_none() || self.relay == failed_relay {
-                    self.relay = schedulers.min_by_key(|&id| Some(id) == failed_relay);
-                }
+                self.replace_failed_relay(now, &Vec::from_iter(schedulers));
                 self.send_offers(now);
                 if self.offers.is_empty() && self.waiting_runs.is_empty() {
                     let starts_at = now + ERASURE_DELAY;
@@ -148,6 +144,18 @@ impl Decommission {
     #[inline]
     pub fn poll_command(&mut self) -> Option<NetworkCommand> {
         self.commands.pop_front()
+    }
+
+    fn replace_failed_relay(&mut self, now: Timestamp, schedulers: &[NodeId]) {
+        if let Some(relay) = self.relay.filter(|relay| !schedulers.contains(relay)) {
+            self.remove_scheduler(relay);
+        }
+        let failed_relay = (self.offers.values())
+            .filter(|offer| now >= offer.next_attempt_at)
+            .find_map(|offer| offer.relay);
+        if self.relay.is_none() || self.relay == failed_relay {
+            self.relay = (schedulers.iter().copied()).min_by_key(|&id| Some(id) == failed_relay);
+        }
     }
 
     fn close_offer(&mut self, offer_id: u64, is_stored: bool) {

@@ -62,7 +62,7 @@ impl DeletionSync {
         self.links.retain(|link| link.scheduler != scheduler);
     }
 
-    pub fn list_schedulers(&self) -> impl Iterator<Item = NodeId> {
+    fn list_schedulers(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().map(|link| link.scheduler)
     }
 

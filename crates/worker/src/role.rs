@@ -49,6 +49,7 @@ pub(crate) struct RoleState {
     drain_timeout: Duration,
     accepts_at: Timestamp,
     switch: Option<Switch>,
+    /// Sorted by rank.
     schedulers: Vec<SchedulerLink>,
 }
 
@@ -96,6 +97,7 @@ impl RoleState {
             rank,
             last_received_at: now,
         });
+        self.schedulers.sort_by_key(|link| link.rank);
     }
 
     pub fn remove_scheduler(&mut self, id: NodeId) {
@@ -115,18 +117,21 @@ impl RoleState {
         }
     }
 
+    /// Returns the connected schedulers that are not silent, the highest rank first.
+    pub fn iter_reachable_schedulers(&self, now: Timestamp) -> impl Iterator<Item = NodeId> {
+        (self.schedulers.iter())
+            .filter(move |link| now - link.last_received_at < SCHEDULER_TIMEOUT)
+            .map(|link| link.id)
+    }
+
     pub fn handle_proposal(
         &mut self,
         now: Timestamp,
         sender: NodeId,
         proposal: RoleProposal,
     ) -> ProposalOutcome {
-        let reachable =
-            (self.schedulers.iter()).filter(|link| now - link.last_received_at < SCHEDULER_TIMEOUT);
         let is_acceptable = self.is_elastic
-            && reachable
-                .min_by_key(|link| link.rank)
-                .is_some_and(|link| link.id == sender)
+            && self.iter_reachable_schedulers(now).next() == Some(sender)
             && proposal.epoch == self.epoch
             && self.get_engine_target().is_none()
             && (now >= self.accepts_at || proposal.is_pool_empty)

@@ -581,7 +581,7 @@ impl<E: Engine> Worker<E> {
         let is_busy = self.requests.has_attempts() || self.blocks.has_copies();
         let (store, schedulers) = (
             self.blocks.get_store_mut(),
-            self.deletion_sync.list_schedulers(),
+            self.role.iter_reachable_schedulers(now),
         );
         self.decommission.run_tick(now, store, schedulers, is_busy);
         (self.deletion_sync).announce_state(store, self.decommission.is_finished());

@@ -33,6 +33,7 @@ use crate::index::{ChainLookup, LiveEvents, SharedIndex};
 use crate::planner::Headroom;
 use crate::prefetch::PrefetchStage;
 use gateways::GatewayTable;
+use handover::HandoverRelay;
 use monitoring::Telemetry;
 pub(crate) use plan_queue::Disposition;
 use plan_queue::{PlanQueue, QueuedRequest};
@@ -57,6 +58,7 @@ pub struct Scheduler {
     gateways: GatewayTable,
     plan_queue: PlanQueue,
     deletions: DeletionService,
+    handovers: HandoverRelay,
     roles: RoleObserver,
     readiness: Readiness,
     stream_settings: StreamSettings,
@@ -78,6 +80,7 @@ impl Scheduler {
             gateways: GatewayTable::default(),
             plan_queue: PlanQueue::default(),
             deletions: DeletionService::new(config, seed, now, log),
+            handovers: HandoverRelay::default(),
             roles: RoleObserver::new(config, now),
             readiness: Readiness::default(),
             stream_settings: StreamSettings::default(),
@@ -244,11 +247,8 @@ impl Scheduler {
                 self.handle_report(now, *peer, report)
             }
             NetworkEvent::Received(peer, Message::Handover(message)) => {
-                if let Some((receiver, next)) =
-                    handover::route_handover(&self.fleet.workers, *peer, message)
-                {
-                    self.send(receiver, Message::Handover(next.into()));
-                }
+                let command = (self.handovers).route_message(&self.fleet.workers, *peer, message);
+                self.outputs.extend(command);
             }
             NetworkEvent::Received(peer, message) => {
                 if self.gateways.contains(*peer) {
@@ -279,6 +279,7 @@ impl Scheduler {
         self.gateways.remove(peer);
         if let Some(worker) = self.fleet.workers.find_index(peer) {
             self.fleet.handle_disconnection(now, worker);
+            (self.handovers).decline_lost_offers(&self.fleet.workers, &mut self.outputs);
         }
     }
 
@@ -375,6 +376,7 @@ impl Scheduler {
             self.telemetry.departures.record_removal(now, status);
             self.remove_worker(now, worker);
         }
+        (self.handovers).decline_lost_offers(&self.fleet.workers, &mut self.outputs);
         let (fleet, readiness) = (&self.fleet, &mut self.readiness);
         (self.roles).handle_tick(
             now,
