@@ -24,6 +24,17 @@ fn read_report(arguments: &str) -> serde_json::Value {
 }
 
 #[test]
+fn a_closed_standard_output_loses_no_report_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("report.json");
+    let (_, writer) = std::io::pipe().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kvfleet"));
+    command.args(["simulate", "--prefill=2", "--duration=1s", "--json"]);
+    command.arg(&path).stdout(writer).output().unwrap();
+    assert!(path.exists());
+}
+
+#[test]
 fn a_sweep_reports_each_policy_at_each_load() {
     let reports =
         read_report("--prefill 2 --duration 5s --loads 0.2,0.4 --policies kvfleet,mooncake");

@@ -79,6 +79,7 @@ fn a_trace_gives_the_same_arrivals_however_it_was_saved() {
     for text in [
         format!("\u{feff}{first}\r\n\r\n{second}"),
         format!("\n {second} \n{first}\n\n"),
+        format!("{first}\n{}", second.replace("[0, 1]", r#"["0", 1.0]"#)),
         format!(
             "{first}\n{}",
             second.replace("1024", "\"1024\"").replace('9', "9.0")

@@ -13,6 +13,7 @@ mod usage;
 mod verdict;
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -241,7 +242,8 @@ impl ReportOptions {
                 .and_then(|()| std::fs::write(path, content))
                 .with_context(|| format!("cannot write {}", path.display()))
         };
-        println!("{text}");
+        // Neither must a closed pipe, as after `| head`.
+        let print_result = writeln!(std::io::stdout(), "{text}");
         if let Some(path) = &self.json {
             write_file(path, serde_json::to_string_pretty(value)? + "\n")?;
         }
@@ -251,6 +253,6 @@ impl ReportOptions {
         if let Some(path) = &self.svg {
             write_file(path, render_svg()?)?;
         }
-        Ok(())
+        print_result.context("cannot print the report")
     }
 }

@@ -76,12 +76,16 @@ impl Scalar {
         Ok((time.as_microsecond() as f64, Some(TimeUnit::Microseconds)))
     }
 
+    /// The ids `5`, `5.0` and `"5"` have the same hash.
     fn compute_hash(&self) -> u64 {
         match self {
             Self::Unsigned(value) => *value,
             Self::Signed(value) => *value as u64,
+            Self::Float(value) if *value as i64 as f64 == *value => *value as i64 as u64,
             Self::Float(value) => value.to_bits(),
-            Self::Text(text) => kvfleet_model::compute_digest(text.as_bytes()),
+            Self::Text(text) => {
+                (text.parse()).unwrap_or_else(|_| kvfleet_model::compute_digest(text.as_bytes()))
+            }
         }
     }
 }
