@@ -37,3 +37,20 @@ differ, and a lost report loses nothing. Rates are differences between reports.
 
 A worker's loss was first dated by the clock that detects silence. That clock runs eight times slower while
 most workers are silent, so the page would have dated a mass failure wrongly.
+
+### Every refusal reason in a browser
+
+The first test compared three of the eight reasons. Gateways now export each reason at 0, so the test reads the list from
+`/metrics` and fails on one without a scenario. Two reasons were hard to cause on two cores:
+
+| Reason | Tried | Result |
+| --- | --- | --- |
+| `workers_busy` | One decode worker with a stricter token interval than the scheduler's | The second plan finds no worker, so the code is `decode_overload` |
+| | Four such workers | Chosen: they reject all four plans |
+| `scheduler_overload` | Real load | Not tried: it needs tens of thousands of requests a second |
+| | A debug log on a pipe that takes one line every 3 ms | Chosen: eight clients saturate it |
+
+Reading the verdict against each worker state found a hole. A worker reports a failed engine as a drain, and the verdict ignored
+drains, so a cluster whose engines were all dead would have read "Idle" with every worker available. Reports now give the cause, and
+a role is an outage when none of its workers takes requests. `kvfleet decommission` had the same hole: it counted a
+decommissioned worker that still ran as the role's other worker.

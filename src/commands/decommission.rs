@@ -112,8 +112,9 @@ async fn require_other_worker(schedulers: &Schedulers, name: &str) -> anyhow::Re
     let (own, others): (Vec<_>, Vec<_>) = workers
         .filter(|worker| worker.condition.is_available())
         .partition(|worker| &*worker.name == name);
+    let mut serving = others.iter().filter(|other| other.can_take_requests());
     match own.first().map(|worker| worker.role) {
-        Some(role) if others.iter().all(|other| other.role != role) => bail!(
+        Some(role) if !serving.any(|other| other.role == role) => bail!(
             "worker {name:?} is the last available {} worker, so requests would be refused without \
              it. Add another first, or pass --force",
             role.as_str()

@@ -13,7 +13,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry, Unit};
 
 use crate::monitoring::{GatewayStatus, TenantMetrics};
-use crate::requests::{ManagerStatus, RequestCounters};
+use crate::requests::{ManagerStatus, Refusal, RequestCounters};
 
 const ADMISSION_BUCKETS: [f64; 10] = [
     0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.1,
@@ -48,7 +48,7 @@ impl Metrics {
             registry.register_with_unit(name, help, Unit::Seconds, histogram.clone());
             histogram
         };
-        Self {
+        let metrics = Self {
             admission_seconds: add_histogram(
                 "admission",
                 "Time from arrival to admission",
@@ -96,7 +96,12 @@ impl Metrics {
                 "Requests submitted on an estimate of their length",
             ),
             tenants: TenantMetrics::new(registry),
+        };
+        // Prometheus's `rate` misses the first increments of a series that does not start at 0.
+        for code in Refusal::iter_codes() {
+            drop((metrics.requests).get_or_create(&[("outcome", "refused"), ("reason", code)]));
         }
+        metrics
     }
 
     pub fn record_prompt(&self, token_count: u32) {

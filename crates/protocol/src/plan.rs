@@ -120,7 +120,7 @@ pub struct Plan {
     pub first_token_limit: Duration,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::EnumIter)]
 #[serde(rename_all = "snake_case")]
 pub enum RefusalReason {
     /// The scheduler does not know the load yet, or reaches no worker of one role. The gateway

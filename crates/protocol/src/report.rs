@@ -110,7 +110,11 @@ pub struct RateEstimates {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct WorkerLoad {
+    /// It takes no requests.
     pub is_draining: bool,
+    /// The only cause of `is_draining` is that its engine is unavailable.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_engine_failed: bool,
     /// Reserved and started attempts, in service order.
     pub prefill_queue: Vec<QueuedPrefill>,
     pub running_sequences: u32,

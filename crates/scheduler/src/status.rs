@@ -230,7 +230,7 @@ pub enum WorkerCondition {
     /// Active, but its extents are not all in the index yet.
     Syncing,
     Draining,
-    /// It reports, but its peers cannot use it or its SSD is slow.
+    /// It reports, but its peers cannot use it, its SSD is slow or its engine is unavailable.
     Degraded,
     Suspended,
     Disconnected,
@@ -261,10 +261,19 @@ pub struct WorkerStatus {
     /// The evidence against a degraded worker, in words.
     #[serde(default)]
     pub degradation: Option<String>,
+    /// The scheduler plans no request on it, for any cause.
+    #[serde(default)]
+    pub is_excluded: bool,
     /// The time since the last report of a worker that is not available. Its figures are zero.
     pub absent_seconds: Option<f64>,
     pub report_age_seconds: f32,
     pub usage: WorkerUsage,
+}
+
+impl WorkerStatus {
+    pub fn can_take_requests(&self) -> bool {
+        self.condition.is_available() && !self.is_excluded
+    }
 }
 
 /// A worker's load during the last second. Ratios run from 0 to 1, and bytes are scaled bytes.

@@ -10,6 +10,7 @@ use kvfleet_protocol::{
     BlockRange, FetchStep, GatewayReport, Message, PoolQuery, RefusalReason, RequestId, Role, Tier,
     TrafficSummary,
 };
+use kvfleet_scheduler::status::WorkerCondition;
 use kvfleet_scheduler::telemetry::{DecisionResult, PlanState};
 
 fn start_fleet(worker_count: u16) -> Harness {
@@ -231,5 +232,26 @@ fn a_slow_ssd_is_shown_until_its_workers_estimate_rises() {
             status.overview.degraded_worker_count,
             u32::from(expected.is_some())
         );
+    }
+}
+
+#[test]
+fn a_failed_engine_is_a_fault_and_a_drain_is_not() {
+    use WorkerCondition::{Degraded, Disconnected, Draining, Stopped};
+    for (has_engine_failed, expected) in [
+        (true, [Degraded, Disconnected]),
+        (false, [Draining, Stopped]),
+    ] {
+        let mut harness = start_fleet(2);
+        let worker = harness.get_worker_mut(1);
+        (worker.is_draining, worker.has_engine_failed) = (true, has_engine_failed);
+        harness.advance_time(Duration::from_millis(100));
+        let connected = harness.scheduler.get_status(harness.now);
+        let problems = connected.verdict.problems.join(" ");
+        assert!(problems.contains("No prefill worker takes requests."));
+        assert_eq!(problems.contains("prefill-1"), has_engine_failed);
+        harness.disconnect(1);
+        let statuses = [connected, harness.scheduler.get_status(harness.now)];
+        assert_eq!(statuses.map(|status| status.workers[0].condition), expected);
     }
 }

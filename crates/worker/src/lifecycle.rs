@@ -55,6 +55,11 @@ impl Lifecycle {
         self.drain == DrainState::Serving && self.is_engine_available
     }
 
+    /// Returns false during a drain, in which the engine may be stopped on purpose.
+    pub fn has_engine_failed(&self) -> bool {
+        self.drain == DrainState::Serving && !self.is_engine_available
+    }
+
     /// Returns false if a drain has started before.
     pub fn start_drain(&mut self, now: Timestamp) -> bool {
         let is_first = matches!(

@@ -324,6 +324,7 @@ impl<E: Engine> Worker<E> {
         let engine_load = self.engine.get_load();
         let mut load = WorkerLoad {
             is_draining: !self.lifecycle.is_accepting(),
+            has_engine_failed: self.lifecycle.has_engine_failed(),
             running_sequences: engine_load.running_sequences,
             running_context_tokens: engine_load.running_context_tokens,
             ..WorkerLoad::default()

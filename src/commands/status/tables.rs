@@ -259,8 +259,9 @@ fn format_roles(workers: &[WorkerStatus]) -> String {
                 worker.role == role && worker.condition != WorkerCondition::Stopped
             })
         };
-        let degraded_count = members()
-            .filter(|worker| worker.condition == WorkerCondition::Degraded)
+        let available_count = members()
+            .filter(|worker| worker.can_take_requests())
+            .filter(|worker| worker.condition != WorkerCondition::Degraded)
             .count();
         let usages: Vec<_> = members()
             .filter(|worker| worker.condition.is_available())
@@ -272,7 +273,7 @@ fn format_roles(workers: &[WorkerStatus]) -> String {
             .map(|usage| usage.egress_ratio.max(usage.ingress_ratio));
         [
             role.as_str().to_owned(),
-            format!("{} / {}", usages.len() - degraded_count, members().count()),
+            format!("{} / {}", available_count, members().count()),
             format_ratio(load_sum / usages.len().max(1) as f32),
             format_ratio(link_ratios.fold(0.0, f32::max)),
             format_capacity(
@@ -383,8 +384,9 @@ fn format_workers(workers: &[WorkerStatus], is_all: bool) -> String {
     for worker in listed {
         if let Some(evidence) = &worker.degradation {
             lines.push(escape_controls(&format!(
-                "{} is degraded: {evidence}",
-                worker.name
+                "{} is {}: {evidence}",
+                worker.name,
+                format_state(worker.condition, None)
             )));
         }
     }

@@ -7,6 +7,7 @@ use kvfleet_protocol::{
     CacheScope, FinishReason, GatewayState, NetworkCommand, OutputLimits, Prompt, RefusalReason,
     RequestId, Timestamp,
 };
+use strum::IntoEnumIterator;
 
 /// The time from a request's arrival until it is admitted or refused, wherever in the gateway it then
 /// waits. It leaves 20 of a refusal's 50 ms for being scheduled and for delivery.
@@ -30,9 +31,10 @@ pub struct Submission {
 }
 
 /// Why a request was not admitted. No prefill work was done for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::EnumIter)]
 pub enum Refusal {
     /// A scheduler refused it. Never [`RefusalReason::Unavailable`].
+    #[strum(disabled)]
     Scheduler(RefusalReason),
     /// The planned workers rejected their reservations.
     WorkersBusy,
@@ -40,10 +42,17 @@ pub enum Refusal {
     GatewayOverload,
     /// No scheduler or no worker answered in time.
     Unavailable,
+    /// Only `/health` returns it.
+    #[strum(disabled)]
     Draining,
 }
 
 impl Refusal {
+    /// Returns each `error.code` with which a completion request can be refused, at least once.
+    pub(crate) fn iter_codes() -> impl Iterator<Item = &'static str> {
+        (Self::iter().map(Self::as_str)).chain(RefusalReason::iter().map(RefusalReason::as_str))
+    }
+
     /// Returns whether the HTTP status is 429. Otherwise it is 503.
     pub fn is_overload(self) -> bool {
         !matches!(self, Self::Unavailable | Self::Draining)

@@ -23,11 +23,12 @@ use crate::workers::{RoleCounts, Suspension, WorkerState};
 const TARGET_GOOD_RATIO: f32 = 0.99;
 
 fn get_condition(state: &WorkerState, is_degraded: bool) -> WorkerCondition {
+    let is_stopping = state.is_draining && !state.has_engine_failed;
     match state.suspension {
-        Some(Suspension::Disconnected) if state.is_draining => WorkerCondition::Stopped,
+        Some(Suspension::Disconnected) if is_stopping => WorkerCondition::Stopped,
         Some(Suspension::Disconnected) => WorkerCondition::Disconnected,
         Some(_) => WorkerCondition::Suspended,
-        None if state.is_draining => WorkerCondition::Draining,
+        None if is_stopping => WorkerCondition::Draining,
         None if is_degraded => WorkerCondition::Degraded,
         None if !state.is_indexed => WorkerCondition::Syncing,
         None => WorkerCondition::Active,
@@ -40,7 +41,10 @@ pub(super) fn get_worker_status(
     worker: WorkerIndex,
 ) -> WorkerStatus {
     let (state, session) = (&fleet.workers[worker], &fleet.sessions[worker]);
-    let degradation = fleet.workers.describe_degradation(worker);
+    let degradation = match state.has_engine_failed {
+        true => Some("its engine is unavailable".to_owned()),
+        false => fleet.workers.describe_degradation(worker),
+    };
     let mut status = WorkerStatus {
         name: session.name.clone(),
         address: state.id.to_address(),
@@ -49,6 +53,7 @@ pub(super) fn get_worker_status(
         condition: get_condition(state, degradation.is_some()),
         degradation: (state.suspension == Some(Suspension::Unreachable))
             .then(|| "no gateway reaches its advertised address".to_owned()),
+        is_excluded: !state.can_take_attempts(),
         absent_seconds: None,
         report_age_seconds: 0.0,
         usage: WorkerUsage::default(),

@@ -181,6 +181,7 @@ impl FleetTracker {
             state.role = session.role_status.role;
             state.is_switching = !session.role_status.can_take_work();
             state.is_draining = report.load.is_draining;
+            state.has_engine_failed = report.load.has_engine_failed;
             state.is_indexed = session.stream.is_indexed();
             state.slow_ssd_percent = session.get_slow_ssd_percent(report);
             state.max_context_tokens = session.get_max_context_tokens();

@@ -1,5 +1,7 @@
 //! Compares a scheduler's status with the targets, for the live page and `kvfleet status`.
 
+use kvfleet_protocol::Role;
+
 use crate::deletion::DeletionStatus;
 use crate::status::{
     GatewayCondition, SchedulerCondition, SchedulerStatus, Severity, Verdict, WorkerCondition,
@@ -32,22 +34,22 @@ fn is_recent(absent_seconds: Option<f64>) -> bool {
 fn find_outages(status: &SchedulerStatus) -> Vec<String> {
     let overview = &status.overview;
     let mut problems = Vec::new();
-    let is_pool_only = status.gateways.is_empty() && overview.totals.pool_query_count > 0;
-    if !is_pool_only
-        && !status
-            .gateways
-            .iter()
-            .any(|gateway| gateway.condition.is_serving())
-    {
-        problems.push("No gateway is serving.".to_owned());
-    }
     for (role, counts) in [
-        ("prefill", overview.prefill_workers),
-        ("decode", overview.decode_workers),
+        (Role::Prefill, overview.prefill_workers),
+        (Role::Decode, overview.decode_workers),
     ] {
+        let mut workers = status.workers.iter().filter(|worker| worker.role == role);
+        let role = role.as_str();
         if counts.active == 0 {
             problems.push(format!("This scheduler reaches no {role} worker."));
+        } else if !workers.any(|worker| worker.can_take_requests()) {
+            problems.push(format!("No {role} worker takes requests."));
         }
+    }
+    // This comes last, because a role without workers also makes every gateway unready.
+    let is_pool_only = status.gateways.is_empty() && overview.totals.pool_query_count > 0;
+    if !is_pool_only && !(status.gateways.iter()).any(|gateway| gateway.condition.is_serving()) {
+        problems.push("No gateway is serving.".to_owned());
     }
     problems
 }
@@ -62,9 +64,14 @@ fn find_missed_target(status: &SchedulerStatus) -> Option<String> {
         recent.completed_rate - recent.good_rate,
     ]
     .map(|rate| rate / total_rate * 100.0);
+    let main_refusal = (status.refusals.iter())
+        .filter(|refusal| refusal.recent_rate > 0.0)
+        .max_by(|left, right| left.recent_rate.total_cmp(&right.recent_rate))
+        .map(|refusal| format!(" The most frequent refusal code is `{}`.", refusal.reason))
+        .unwrap_or_default();
     Some(format!(
         "{:.1}% of requests are good, against a target of {:.0}%: {refused:.1}% were refused, \
-         {failed:.1}% failed and {slow:.1}% were slow.",
+         {failed:.1}% failed and {slow:.1}% missed a latency target.{main_refusal}",
         (good_ratio * 1000.0).floor() / 10.0,
         target * 100.0,
     ))
@@ -78,7 +85,9 @@ fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
     );
     let problems = [
         (status.obstacle.as_ref()).map(|cause| format!("Deletions are refused: {cause}.")),
-        describe_nodes(&kind, workers.map(|name| (name.as_str(), "unconfirmed"))),
+        describe_nodes(&kind, workers.map(|name| (name.as_str(), "unconfirmed"))).map(|text| {
+            text + " Start each on its disk or, if that is destroyed, run `kvfleet decommission NAME --absent`."
+        }),
         status.is_roster_unconfirmed.then(|| {
             "A deletion log was lost, so deletions stay pending until `kvfleet confirm-roster`."
                 .to_owned()
@@ -132,28 +141,33 @@ fn find_node_problems(status: &SchedulerStatus) -> Vec<String> {
 
 pub(crate) fn compute_verdict(status: &SchedulerStatus) -> Verdict {
     let (outages, missed_target) = (find_outages(status), find_missed_target(status));
-    let mut node_problems = find_node_problems(status);
-    node_problems.extend(find_deletion_problems(&status.deletions));
-    let has_traffic = status.recent_traffic.good_ratio.is_some();
+    let node_problems = find_node_problems(status);
+    let deletion_problems = find_deletion_problems(&status.deletions);
     let (severity, summary) = if !outages.is_empty() {
         (Severity::Critical, "Not serving")
     } else if missed_target.is_some() {
         (Severity::Critical, "Missing the target")
+    } else if status.recent_traffic.good_ratio.is_some() {
+        (Severity::Good, "Meeting the target")
+    } else if (status.gateways.iter()).any(|gateway| gateway.active_request_count > Some(0)) {
+        (Severity::Idle, "Requests in progress")
     } else {
-        match (node_problems.is_empty(), has_traffic) {
-            (false, true) => (Severity::Warning, "Meeting the target, with impaired nodes"),
-            (false, false) => (Severity::Warning, "Idle, with impaired nodes"),
-            (true, true) => (Severity::Good, "Meeting the target"),
-            (true, false) => (Severity::Idle, "Idle"),
-        }
+        (Severity::Idle, "Idle")
+    };
+    let (severity, qualifier) = match severity {
+        Severity::Critical => (severity, ""),
+        _ if !node_problems.is_empty() => (Severity::Warning, ", with impaired nodes"),
+        _ if !deletion_problems.is_empty() => (Severity::Warning, ", with deletions blocked"),
+        _ => (severity, ""),
     };
     Verdict {
         severity,
-        summary: summary.to_owned(),
+        summary: format!("{summary}{qualifier}"),
         problems: outages
             .into_iter()
             .chain(missed_target)
             .chain(node_problems)
+            .chain(deletion_problems)
             .collect(),
     }
 }

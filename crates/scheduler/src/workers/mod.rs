@@ -55,6 +55,8 @@ pub struct WorkerState {
     /// In seconds on the scheduler's clock.
     slow_start_end: f64,
     pub is_draining: bool,
+    /// The cause of `is_draining`, for display only.
+    pub has_engine_failed: bool,
     /// It is changing its role, or waits for its first one.
     pub is_switching: bool,
     /// All of its extents are in the index.
@@ -146,6 +148,7 @@ impl WorkerTable {
             degradation: None,
             slow_start_end: 0.0,
             is_draining: false,
+            has_engine_failed: false,
             is_switching: role == Role::Auto,
             is_indexed: false,
             slow_ssd_percent: None,

@@ -25,6 +25,7 @@ pub struct FakeWorker {
     pub sequence_number: u64,
     pub is_paused: bool,
     pub is_draining: bool,
+    pub has_engine_failed: bool,
     pub is_snapshot_complete: bool,
     pub report_delay: Duration,
     pub rates: Option<kvfleet_protocol::RateEstimates>,
@@ -130,6 +131,7 @@ impl Harness {
             }),
             load: WorkerLoad {
                 is_draining: worker.is_draining,
+                has_engine_failed: worker.has_engine_failed,
                 rates: worker.rates,
                 ..WorkerLoad::default()
             },

@@ -52,7 +52,8 @@ fn hung_engine_loses_its_requests_and_the_worker_returns_with_it() {
     );
     let stalled_at = record.submitted_at + *record.run_times.last().unwrap();
     assert_milliseconds(cluster.now - stalled_at, 5000..5200);
-    assert!((cluster.nodes[1].reports.iter()).any(|report| report.load.is_draining));
+    let mut loads = cluster.nodes[1].reports.iter().map(|report| &report.load);
+    assert!(loads.any(|load| load.is_draining && load.has_engine_failed));
     cluster.nodes[1].drops_engine_jobs = false;
     cluster.complete_request(create_reader(0, &[], 1));
     cluster.expect_idle();

@@ -29,6 +29,7 @@ const SEVERITIES = {
   overloaded: "warning",
   withdrawn: "warning",
   incomplete: "warning",
+  draining: "draining",
   stopped: "muted",
   unknown: "muted",
 };
@@ -39,7 +40,8 @@ let latestStatus = null;
 let receivedAt = null;
 
 function describeState(node) {
-  if (!isAbsent(node)) return node.degradation ? `${node.condition}: ${node.degradation}` : node.condition;
+  if (node.degradation) return `${node.condition}: ${node.degradation}`;
+  if (!isAbsent(node)) return node.condition;
   const seconds = node.absent_seconds;
   const [unit, length] = seconds < 120 ? ["s", 1] : seconds < 7200 ? ["min", 60] : ["h", 3600];
   const time = formatTime(receivedAt - seconds * 1000);
@@ -92,7 +94,8 @@ const WORKER_METRICS = {
   SSD: ({ usage }) => divide(usage.ssd_used_bytes, usage.ssd_capacity_bytes),
 };
 
-const describeRole = ({ role, next_role: next }) => (next ? `${role} → ${next}` : role);
+const isSwitching = (worker) => worker.next_role !== null && !isAbsent(worker);
+const describeRole = (worker) => (isSwitching(worker) ? `${worker.role} → ${worker.next_role}` : worker.role);
 
 const createNodeTable = (kind, textColumns, figureColumns) => ({
   columns: { Name: (node) => node.name, ...textColumns, State: describeState, ...figureColumns },
@@ -136,13 +139,25 @@ const GATEWAY_TABLE = createNodeTable(
 
 const SCHEDULER_TABLE = createNodeTable("scheduler", {}, { Workers: (node) => formatCount(node.active_worker_count) });
 
+const REFUSAL_CAUSES = {
+  prefill_overload: "Prefill queues, links or SSDs would make the first token late.",
+  decode_overload: "No decode worker has the memory or the step time.",
+  over_fair_share: "Other tenants or higher-ranked requests fill an overloaded resource.",
+  deadline_too_short: "The request's own deadline cannot be met.",
+  workers_busy: "The planned workers rejected it.",
+  scheduler_overload: "Requests arrive faster than the scheduler plans them.",
+  gateway_overload: "A gateway is out of connections, memory or CPU time.",
+  unavailable: "No scheduler, or no worker of one role, is available.",
+};
+
 const REFUSAL_TABLE = {
   columns: {
     Reason: (refusal) => refusal.reason,
+    Cause: (refusal) => REFUSAL_CAUSES[refusal.reason] ?? "",
     "Requests/s, last 15 s": (refusal) => formatRate(refusal.recent_rate),
     "Since the gateways started": (refusal) => formatCount(refusal.total_count),
   },
-  textColumnCount: 1,
+  textColumnCount: 2,
   getKey: (refusal) => refusal.reason,
   emptyText: "No request has been refused.",
 };
@@ -186,12 +201,12 @@ function renderCells(role, workers, metric) {
   });
   patchChildren(getElement(`${role}-cells`), cells);
   const ratios = expected.filter((worker) => !isAbsent(worker)).map(WORKER_METRICS[metric]);
-  const degradedCount = expected.filter((worker) => worker.condition === "degraded").length;
-  const stoppedCount = workers.length - expected.length;
+  const available = expected.filter((worker) => !worker.is_excluded && worker.condition !== "degraded");
+  const groups = Object.groupBy(workers, (worker) => (isSwitching(worker) ? "switching" : worker.condition));
+  const describeGroup = (name) => groups[name] && `${formatCount(groups[name].length)} ${name}`;
   const parts = [
-    `${formatCount(ratios.length - degradedCount)} of ${formatCount(expected.length)} ${role} available`,
-    degradedCount > 0 && `${formatCount(degradedCount)} degraded`,
-    stoppedCount > 0 && `${formatCount(stoppedCount)} stopped`,
+    `${formatCount(available.length)} of ${formatCount(expected.length)} ${role} available`,
+    ...["degraded", "switching", "draining", "stopped"].map(describeGroup),
     ratios.length > 0 && `mean ${formatRatio(addNumbers(ratios) / ratios.length)}`,
     ratios.length > 0 && `highest ${formatRatio(Math.max(...ratios))}`,
   ];
@@ -208,7 +223,7 @@ function renderWorkers() {
 
   const filter = getElement("filter").value.trim().toLowerCase();
   const getRatio = WORKER_METRICS[getElement("order").value] ?? (() => 0);
-  const getRank = (worker) => ({ critical: 3, warning: 2, muted: -1 })[getSeverity(worker)] ?? getRatio(worker);
+  const getRank = (worker) => ({ critical: 4, warning: 3, draining: 2, muted: -1 })[getSeverity(worker)] ?? getRatio(worker);
   const matches = workers
     .filter((worker) => `${worker.name} ${worker.address} ${worker.condition}`.toLowerCase().includes(filter))
     .sort((left, right) => getRank(right) - getRank(left));
@@ -222,8 +237,7 @@ function renderRoles({ overview, role_switches: switches }) {
     roles.needed_prefill_workers > 0 &&
       `The demand needs ${roles.needed_prefill_workers} prefill and ${roles.needed_decode_workers} decode workers. ` +
         `The best split of the present ones is ${roles.recommended_prefill_workers}+${roles.recommended_decode_workers}.`,
-    roles.elastic_worker_count > 0 &&
-      `Elastic workers: ${roles.elastic_worker_count}, of which switching: ${roles.switching_worker_count}.`,
+    roles.elastic_worker_count > 0 && `Elastic workers: ${roles.elastic_worker_count}.`,
   ];
   patchText(getElement("split"), sentences.filter(Boolean).join(" "));
   getElement("switch-section").hidden = roles.elastic_worker_count === 0 && switches.length === 0;
@@ -256,7 +270,8 @@ function renderStatus() {
     `bookings ${formatCount(overview.booking_count)}`,
   ];
   patchText(getElement("overview"), facts.join(" · "));
-  patchChildren(getElement("charts"), CHARTS.map((chart) => createChart(chart, history)));
+  const hasReportingGateway = !latestStatus.gateways.every(isAbsent);
+  patchChildren(getElement("charts"), CHARTS.map((chart) => createChart(chart, history, hasReportingGateway)));
   const ownRow = {
     name: `${name} (this one)`,
     address: "",

@@ -16,7 +16,8 @@ function createSvgElement(tag, attributes) {
   return element;
 }
 
-export function createChart({ title, format, maximum, series }, history) {
+// Without `isCurrent`, the latest sample is drawn but not printed.
+export function createChart({ title, format, maximum, series }, history, isCurrent) {
   const seconds = Math.max(history.length, MIN_HISTORY_SECONDS);
   const lines = series.map(([, , getValue]) => history.map(getValue));
   const top = maximum ?? (Math.max(0, ...lines.flat()) || 1);
@@ -30,7 +31,7 @@ export function createChart({ title, format, maximum, series }, history) {
     });
     const path = createSvgElement("path", { d: commands.join("") });
     svg.prepend(path);
-    const latest = values.at(-1) ?? null;
+    const latest = isCurrent ? (values.at(-1) ?? null) : null;
     const figure = createElement("div", "", createElement("b", "", latest === null ? "–" : format(latest)), label);
     path.style.color = figure.style.color = `var(--${color})`;
     return figure;
