@@ -34,7 +34,7 @@ pub struct ApiConfig {
     pub max_tokens_limit: Option<NonZeroU32>,
     /// The default of a request's `skip_special_tokens`.
     pub skip_special_tokens: bool,
-    /// The engines' defaults of `temperature` and its like. Only the engines apply them.
+    /// The engines' defaults of `temperature` and other sampling fields. Only the engines apply them.
     pub sampling_defaults: BTreeMap<String, f64>,
     /// The tokens at which the engines end an answer.
     pub eos_token_ids: Vec<u32>,
