@@ -36,6 +36,12 @@ impl Coverage {
         self.ids_by_scope.insert((scope, id));
     }
 
+    /// Indexes an extent whose owner was unknown by `scope`. It stays invalidated if it is.
+    pub fn set_scope(&mut self, id: ExtentId, scope: IndexedScope) {
+        self.ids_by_scope.remove(&(None, id));
+        self.add_extent(id, scope);
+    }
+
     pub fn remove_extent(&mut self, id: ExtentId, scope: IndexedScope) {
         self.ids_by_scope.remove(&(scope, id));
         self.covered_ids.remove(&id);

@@ -15,7 +15,8 @@ pub struct SsdRead {
     pub(crate) keys: Vec<BlockKey>,
     pub(crate) slot_bytes: u32,
     pub(crate) first_slot: u32,
-    pub(crate) started_at: Timestamp,
+    /// `None` for a probe, which is no use of the blocks and must not delay their expiry.
+    pub(crate) used_at: Option<Timestamp>,
     pub(crate) extent_range: ExtentRange,
     pub(crate) byte_count: u64,
     pub(crate) pin: Pin,

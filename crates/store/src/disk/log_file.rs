@@ -113,19 +113,22 @@ impl<M: LogMetadata> LogFile<M> {
         }
         file.write_all_at(&entry, self.length)?;
         file.sync_data()?;
-        self.length += entry.len() as u64;
+        let length = self.length + entry.len() as u64;
         let record_bytes = write.retained_count * RECORD_BYTES;
-        if self.length > 2 * (record_bytes + self.metadata_bytes) + COMPACTION_SLACK_BYTES {
-            self.compact()?;
+        if length > 2 * (record_bytes + self.metadata_bytes) + COMPACTION_SLACK_BYTES {
+            // After a failure, the next write overwrites this entry.
+            self.compact(length)?;
             self.metadata_bytes = self.length.saturating_sub(record_bytes);
+        } else {
+            self.length = length;
         }
         Ok(())
     }
 
     /// Replaces the file with one that has a single entry.
-    fn compact(&mut self) -> io::Result<()> {
+    fn compact(&mut self, expected_length: u64) -> io::Result<()> {
         let (saved, length) = read_log::<M>(&self.path)?;
-        if length < self.length {
+        if length < expected_length {
             let message = format!("{} is damaged at byte {length}", self.path.display());
             return Err(io::Error::other(message));
         }

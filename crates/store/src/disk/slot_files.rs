@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvfleet_protocol::{Block, Timestamp};
+use kvfleet_protocol::Block;
 use nix::libc;
 use nix::sys::uio::pwritev;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
@@ -124,12 +124,13 @@ impl SlotFiles {
         let mut records: Vec<_> = (record_bytes.iter().zip(job.first_slot..))
             .map_while(|(bytes, slot)| decode_record(bytes, self.slot_bytes as u32, slot))
             .collect();
-        let is_old = |last_use: Timestamp| job.started_at - last_use > self.renewal_interval;
-        if records.iter().any(|old| is_old(old.record.last_use)) {
+        if let Some(used_at) = job.used_at
+            && (records.iter()).any(|old| used_at - old.record.last_use > self.renewal_interval)
+        {
             if flags.contains(ReadWriteFlags::NOWAIT) {
                 return Vec::new();
             }
-            (records.iter_mut()).for_each(|old| old.record.last_use = job.started_at);
+            (records.iter_mut()).for_each(|old| old.record.last_use = used_at);
             // After a failure the blocks only expire sooner at the next start.
             _ = self.write_records(job.first_slot, records.iter().copied());
         }

@@ -122,8 +122,7 @@ impl<P: Payload> Store<P> {
         let extent = self.table.get_mut(id);
         self.queues.remove_extent(id, &mut extent.queue_positions);
         extent.owner = owner;
-        self.coverage.remove_extent(id, None);
-        self.coverage.add_extent(id, extent.get_scope());
+        self.coverage.set_scope(id, extent.get_scope());
         self.update_coverage(id);
     }
 

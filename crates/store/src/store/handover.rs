@@ -56,6 +56,7 @@ impl<P: Payload> Store<P> {
     }
 
     /// Removes every unpinned block, and returns whether none is left, on the disk either.
+    /// Every later insertion fails.
     pub fn erase_all_blocks(&mut self) -> bool {
         let ids = self.list_extent_ids();
         if !ids.is_empty() || self.emptying_round.is_none() {

@@ -38,6 +38,13 @@ impl<P: Payload> Store<P> {
             owner,
             retention,
         } = insertion;
+        // The worker leaves the roster after its erasure, so no deletion would wait for these blocks.
+        if self.emptying_round.is_some() {
+            return Err(StoreFull {
+                requested_bytes: self.sum_bytes(payloads),
+                available_bytes: 0,
+            });
+        }
         let blocks = first_index..first_index + payloads.len() as u32;
         let slice_payloads = |range: &BlockRange| {
             &payloads[(range.start - first_index) as usize..(range.end - first_index) as usize]

@@ -63,11 +63,11 @@ impl<P: Payload> Store<P> {
             blocks: blocks.start..end,
             ..*extent_range
         };
-        Some(self.create_ssd_read(now, extent_range, *first_span))
+        Some(self.create_ssd_read(Some(now), extent_range, *first_span))
     }
 
     /// Starts to read up to `max_blocks` of any blocks on SSD, to measure it. That is no use of them.
-    pub fn begin_probe_read(&mut self, now: Timestamp, max_blocks: u32) -> Option<SsdRead> {
+    pub fn begin_probe_read(&mut self, max_blocks: u32) -> Option<SsdRead> {
         let candidate = self
             .peek_queue(Queue::Ssd)
             .filter(|candidate| candidate.span.is_on_ssd())
@@ -76,13 +76,13 @@ impl<P: Payload> Store<P> {
         let span = candidate.span;
         let block_count = u64::from(max_blocks) * self.options.block_bytes
             / u64::from(self.ssd_space.get_slot_bytes(span.slot_class_index));
-        Some(self.create_ssd_read(now, candidate.take_tail(block_count.max(1)), span))
+        Some(self.create_ssd_read(None, candidate.take_tail(block_count.max(1)), span))
     }
 
     /// The blocks of `extent_range` are in consecutive slots, from one of `first_span`.
     fn create_ssd_read(
         &mut self,
-        now: Timestamp,
+        used_at: Option<Timestamp>,
         extent_range: ExtentRange,
         first_span: Span,
     ) -> SsdRead {
@@ -90,7 +90,7 @@ impl<P: Payload> Store<P> {
         let blocks = &extent_range.blocks;
         let mut job = SsdRead {
             slot_bytes,
-            started_at: now,
+            used_at,
             keys: self.table.get(extent_range.id).get_keys(blocks).to_vec(),
             first_slot: first_span.get_slot(blocks.start),
             byte_count: u64::from(count_blocks(blocks)) * u64::from(slot_bytes),

@@ -7,7 +7,10 @@ use std::time::Duration;
 use kvfleet_protocol::{
     BlockKey, CacheScope, ClusterId, DeletionLog, LogBatch, LogBounds, Retention,
 };
-use kvfleet_store::{Pin, RecoveredDisk, Store, StoreOptions};
+use kvfleet_store::{
+    Insertion, LogFile, LogIdentity, LogWrite, Pin, RecoveredDisk, ReservedBytes, Store,
+    StoreOptions,
+};
 use tempfile::tempdir;
 
 use crate::disk::{LOG_FILE_NAME, Tiers, copy_version_1_fixture, create_fixture_chains};
@@ -373,4 +376,88 @@ fn a_deletion_is_not_confirmed_before_a_queued_write_replaces_covered_bytes() {
     tiers.purge();
     assert!(!is_on_disk(directory.path(), &chain));
     assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+}
+
+#[test]
+fn a_probe_read_does_not_delay_expiry() {
+    let directory = tempdir().unwrap();
+    let options = StoreOptions {
+        max_idle_age: Duration::from_secs(100),
+        ..create_options(100, 100)
+    };
+    let open_tiers = |seconds| Tiers::open_at(directory.path(), options, convert_seconds(seconds));
+    let chain = extend_chain(&[], 1, 5);
+    open_tiers(1000).write_chain(&chain);
+
+    let mut tiers = open_tiers(1090);
+    let job = tiers.store.begin_probe_read(5).unwrap();
+    assert_eq!(tiers.disk.read(&job, |length| vec![0; length]).len(), 5);
+    drop(tiers);
+    open_tiers(1110).purge();
+    assert!(!is_on_disk(directory.path(), &chain));
+}
+
+#[test]
+fn an_erased_store_refuses_late_blocks() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+    tiers.store.erase_all_blocks();
+    tiers.purge();
+    assert!(tiers.store.erase_all_blocks());
+    let chain = extend_chain(&[], 1, 5);
+    let insertion = Insertion {
+        chain: &chain,
+        first_index: 0,
+        payloads: &create_blocks(&chain),
+        owner: Some(tiers.owner),
+        retention: Retention::Home,
+    };
+    let result = (tiers.store).insert(tiers.now, insertion, &mut ReservedBytes::default());
+    assert!(result.is_err());
+    assert_eq!(tiers.store.get_digest(), Default::default());
+}
+
+#[test]
+fn revealing_an_owner_does_not_keep_blocks_that_missed_a_deletion() {
+    let directory = tempdir().unwrap();
+    copy_version_1_fixture(directory.path());
+    let mut tiers = Tiers::open(directory.path(), create_options(20, 20));
+    let [chain, _] = create_fixture_chains();
+    let (mut log, mut pin) = (DeletionLog::default(), Pin::default());
+    let scope = CacheScope::new("a", Some("x"));
+    log.append(1, scope);
+    log.truncate(&log.get_version().clone(), 1);
+    tiers.store.pin(tiers.now, &chain, 0..2, &mut pin);
+    send_log(&mut tiers, &log, 1);
+
+    tiers.owner = log.get_owner(scope);
+    tiers.write_chain(&chain[..1]);
+    tiers.store.unpin(tiers.now, pin);
+    tiers.purge();
+    assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+    assert!(!is_on_disk(directory.path(), &chain[1..]));
+}
+
+#[test]
+fn retries_of_a_write_do_not_grow_a_log_that_cannot_be_compacted() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join(LOG_FILE_NAME);
+    let (mut file, _) = LogFile::open(path.clone()).unwrap();
+    let identity = LogIdentity {
+        cluster: None,
+        released_roster: vec![("x".repeat(100_000).into(), 0)],
+    };
+    let write = LogWrite::new(&DeletionLog::default(), &LogBounds::default(), identity);
+    let temporary_path = path.with_added_extension("tmp");
+    fs::create_dir(&temporary_path).unwrap();
+    let lengths = [(); 2].map(|()| {
+        file.append(&write).unwrap_err();
+        fs::metadata(&path).unwrap().len()
+    });
+    assert_eq!(lengths[0], lengths[1]);
+
+    fs::remove_dir(temporary_path).unwrap();
+    file.append(&write).unwrap();
+    let (_, saved) = LogFile::<LogIdentity>::open(path).unwrap();
+    assert_eq!(saved.metadata.released_roster.len(), 1);
 }

@@ -185,9 +185,7 @@ impl<P: Payload> Storage<P> {
 
     fn queue_probes(&mut self, now: Timestamp) {
         while self.outstanding_probe_count < MAX_OUTSTANDING_READS
-            && let Some(read) = self
-                .store
-                .begin_probe_read(now, self.reads.get_read_blocks())
+            && let Some(read) = self.store.begin_probe_read(self.reads.get_read_blocks())
         {
             self.outstanding_probe_count += 1;
             let reader = SsdReader::Probe;
