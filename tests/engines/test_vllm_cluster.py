@@ -184,6 +184,21 @@ def test_chat_answers_have_the_engines_format(
     assert is_equal(actual, expected), f"{actual} is not {expected}"
 
 
+def test_excluded_reasoning_is_in_no_field(cluster: Cluster) -> None:
+    body = {
+        "messages": [{"role": "user", "content": "Is Paris sunny?"}],
+        "reasoning_effort": "high",
+        "include_reasoning": False,
+        "logprobs": True,
+        "return_token_ids": True,
+        "logit_bias": {"683": 100},
+        "max_tokens": 4,
+    }
+    (choice,) = post_json(f"{cluster.get_url()}/v1/chat/completions", body)["choices"]
+    assert choice["message"]["reasoning"] is None
+    assert (choice["logprobs"], choice["token_ids"]) == (None, None)
+
+
 @pytest.mark.parametrize(
     "options", [{}, {"logprobs": 1, "structured_outputs": {"regex": "[0-9]{9}"}}]
 )

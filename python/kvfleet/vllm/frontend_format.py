@@ -5,11 +5,11 @@ continues an answer reaches the same state by formatting the earlier tokens agai
 """
 
 import asyncio
-import json
 from abc import ABC, abstractmethod
 from types import SimpleNamespace
 from typing import Any
 
+from pydantic_core import to_json
 from starlette.datastructures import State
 from vllm.entrypoints.openai.chat_completion.message_assembly import (
     assemble_chat_message_fields,
@@ -29,6 +29,8 @@ Json = dict[str, Any]
 
 
 class AnswerFormatter(ABC):
+    _excludes_reasoning = False
+
     def __init__(self, serving: Any, request: Any, prompt: list[int]) -> None:
         self._serving, self._request, self._prompt = serving, request, prompt
         self._tokenizer = serving.renderer.tokenizer
@@ -74,7 +76,8 @@ class AnswerFormatter(ABC):
                 output.finish_reason if index == len(output.token_ids) - 1 else None,
                 output.stop_reason,
             )
-            deltas.append(json.dumps(delta, separators=(",", ":")))
+            # `json.dumps` would write NaN and unpaired surrogates, which the gateway cannot parse.
+            deltas.append(to_json(delta, inf_nan_mode="null").decode())
             if reason := delta.get("finish_reason"):
                 finish_reason = "length" if reason == "length" else "stop"
                 break
@@ -93,7 +96,10 @@ class AnswerFormatter(ABC):
         delta: Json = {}
         if finish_reason:
             delta = {"finish_reason": finish_reason, "stop_reason": stop_reason}
-        if self.parameters.logprobs is not None:
+        if self._excludes_reasoning:
+            # Either field would reveal the reasoning.
+            delta |= {"logprobs": None, "token_ids": None}
+        elif self.parameters.logprobs is not None:
             delta["logprobs"] = self._format_logprobs(token, logprobs).model_dump()
         if self._request.stream or finish_reason:
             text = self._detokenizer.get_next_output_text(
@@ -134,6 +140,7 @@ class _ChatFormatter(AnswerFormatter):
             "parser_cls": serving.parser_cls,
         }
         self._stream = ChatStreamProcessor(request, self._parser, **self._tool_options)
+        self._excludes_reasoning = self._stream.hide_metadata
 
     def get_reasoning_options(self) -> Json:
         return dict(

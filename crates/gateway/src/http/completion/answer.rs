@@ -162,13 +162,17 @@ impl AnswerWriter {
         let is_first = self.usage.completion_tokens == 0;
         self.usage.completion_tokens += tokens.len() as u32;
         output.extend_from_slice(&self.envelope);
+        let mut returns_token_ids = self.options.returns_token_ids;
         match &self.deltas {
             Some(deltas) => {
-                self.write_engine_choice(deltas.take_fields(tokens.len()), is_first, output)
+                let fields = deltas.take_fields(tokens.len());
+                // The engine sets it to null if the ids would reveal excluded reasoning.
+                returns_token_ids &= !fields.contains_key("token_ids");
+                self.write_engine_choice(fields, is_first, output)
             }
             None => self.write_text_choice(tokens, completion, is_first, output),
         }
-        if self.options.returns_token_ids {
+        if returns_token_ids {
             output.extend_from_slice(br#","token_ids":"#);
             write_token_ids(tokens.iter().copied(), output);
         }
