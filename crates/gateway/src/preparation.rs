@@ -158,12 +158,12 @@ impl Preparer<'_> {
 
     fn continue_tokenizing(&self, options: Arc<RequestOptions>, text: TextPrompt) -> Step {
         let mut min_tokens = text.get_id_count();
-        let room = options.get_max_prompt_tokens().saturating_sub(min_tokens);
+        let remaining_tokens = options.get_max_prompt_tokens().saturating_sub(min_tokens);
         // Shorter segments end the work soon enough by themselves.
-        if text.get_next_segment().len() > STEP_BYTES.max(room) {
+        if text.get_next_segment().len() > STEP_BYTES.max(remaining_tokens) {
             min_tokens += self
                 .tokenizer
-                .count_min_tokens(text.get_next_segment(), room);
+                .count_min_tokens(text.get_next_segment(), remaining_tokens);
         }
         options.check_prompt_length(min_tokens, false)?;
         Ok(ControlFlow::Continue(Stage::Tokenize(options, text)))

@@ -122,14 +122,6 @@ impl LoadJob {
         })
     }
 
-    /// Returns the seconds since time 0, which are negative before it.
-    pub fn get_elapsed(&self) -> f64 {
-        match self.started_at.elapsed() {
-            Ok(elapsed) => elapsed.as_secs_f64(),
-            Err(error) => -error.duration().as_secs_f64(),
-        }
-    }
-
     /// Returns time 0 on the monotonic clock.
     pub fn get_origin(&self) -> anyhow::Result<Instant> {
         let now = Instant::now();

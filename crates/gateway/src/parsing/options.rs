@@ -128,7 +128,7 @@ impl RequestOptions {
         }
     }
 
-    /// Returns the room that the answer needs, and the field that asks for it.
+    /// Returns the token count that the answer needs, and the field that sets it.
     fn get_reserved_tokens(&self) -> (u32, &'static str) {
         match (self.max_tokens_field, self.limits.min_tokens) {
             (Some(field), _) => (self.limits.max_tokens, field),
