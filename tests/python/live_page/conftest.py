@@ -29,6 +29,10 @@ def page(browser):
         http_credentials={"username": "operator", "password": TOKEN},
         viewport={"width": 1400, "height": 1100},
     )
+    # The page polls four times as often, which shortens every wait.
+    page.add_init_script(
+        "const start = setTimeout; setTimeout = (run, delay) => start(run, delay / 4);"
+    )
     problems = []
     page.on("pageerror", problems.append)
     page.on("dialog", problems.append)

@@ -118,7 +118,7 @@ def test_a_role_whose_workers_all_drain_is_an_outage(start_cluster, page):
 
 
 def test_an_empty_role_is_an_outage_until_a_worker_has_switched(start_cluster, page):
-    cluster = start_cluster("--workers=5", "--set=hardware.role_switch_time=4s")
+    cluster = start_cluster("--workers=5", "--set=hardware.role_switch_time=3s")
     page.goto(cluster.get_page_url())
     tokens = count()
     with repeat_in_background(lambda: cluster.send_prompt([next(tokens)] * 4000), 0.05):
