@@ -101,7 +101,8 @@ impl<C> RequestManager<C> {
         let is_admitted = request.is_admitted;
         let reply_due_at = request.asked_at + self.round_trip.get_admitted_reply_timeout();
         if let Some(placement) = &request.placement {
-            self.schedulers.record_overdue_replies(now, placement);
+            self.schedulers
+                .record_overdue_replies(now, request.asked_at, placement);
         }
         if self.retry_budget.can_speculate() && self.ask_next_scheduler(now, slot) {
             self.retry_budget.record_speculation();

@@ -25,6 +25,7 @@ struct SchedulerLink {
     id: NodeId,
     rank: u32,
     heartbeat: SchedulerHeartbeat,
+    connected_at: Timestamp,
     last_received_at: Timestamp,
     /// When a plan request timed out, if no reply has come since. Heartbeats do not clear this,
     /// because they still arrive through a one-way partition.
@@ -40,8 +41,7 @@ impl SchedulerLink {
         self.reply_overdue_since.is_some() || now - self.last_received_at > HEARTBEAT_TIMEOUT
     }
 
-    /// The overdue reply usually shows the end of the fault. Probes cover one that never comes,
-    /// because its request was lost with an earlier connection.
+    /// The overdue reply usually shows the end of the fault. Probes cover one that never comes.
     fn should_receive_requests(&self, now: Timestamp) -> bool {
         (self.reply_overdue_since).is_none_or(|since| now - since < UNRESPONSIVE_TIMEOUT)
             || now - self.last_asked_at >= PROBE_INTERVAL
@@ -70,6 +70,7 @@ impl SchedulerSet {
             id,
             rank,
             heartbeat: SchedulerHeartbeat::default(),
+            connected_at: now,
             last_received_at: now,
             reply_overdue_since: None,
             last_asked_at: Timestamp::ZERO,
@@ -113,9 +114,16 @@ impl SchedulerSet {
         true
     }
 
-    pub fn record_overdue_replies(&mut self, now: Timestamp, placement: &Placement) {
+    /// A request from `asked_at` was lost if its scheduler has reconnected since. No reply would then
+    /// clear the mark, and the gateway would avoid that scheduler for as long as another one answers.
+    pub fn record_overdue_replies(
+        &mut self,
+        now: Timestamp,
+        asked_at: Timestamp,
+        placement: &Placement,
+    ) {
         for link in &mut self.links {
-            if placement.booking_schedulers.contains(&link.id) {
+            if link.connected_at <= asked_at && placement.booking_schedulers.contains(&link.id) {
                 link.reply_overdue_since.get_or_insert(now);
             }
         }

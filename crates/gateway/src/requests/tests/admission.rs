@@ -431,3 +431,19 @@ fn keeps_a_plan_whose_slow_workers_are_the_only_ones() {
     harness.advance_milliseconds(40);
     assert_eq!(harness.events, [Observed::Admitted]);
 }
+
+#[test]
+fn a_plan_request_lost_with_its_connection_does_not_demote_the_restarted_scheduler() {
+    let mut harness = Harness::new();
+    harness.submit(REQUEST);
+    harness.handle_event(NetworkEvent::Disconnected(get_scheduler(0)));
+    harness.advance_milliseconds(1);
+    harness.connect(get_scheduler(0), Some(0));
+    harness.receive_heartbeat(0, true);
+    harness.advance_milliseconds(15);
+    assert_eq!(harness.get_last_plan_request().0, get_scheduler(1));
+    harness.receive_plan(1, get_attempt(1), 0);
+
+    harness.submit(RequestId(REQUEST.0 + 1));
+    assert_eq!(harness.get_last_plan_request().0, get_scheduler(0));
+}
