@@ -228,18 +228,23 @@ impl Policy for LeastLoadedPolicy {
             .next()
             .ok_or(RefusalReason::PrefillOverload)?;
         let queue = &context.fleet[worker].prefill;
-        let seconds = queue.get_free_time(context.now) - context.now
-            + context.predict_compute_seconds(worker, 0);
-        build_plan(
-            context,
-            &PrefillChoice {
-                worker,
-                fetches: SmallVec::new(),
-                cached_blocks: 0,
-                seconds,
-            },
-            explanation,
-        )
+        let compute_seconds = context.predict_compute_seconds(worker, 0);
+        let prefill = PrefillChoice {
+            worker,
+            fetches: SmallVec::new(),
+            cached_blocks: 0,
+            seconds: queue.get_free_time(context.now) - context.now + compute_seconds,
+        };
+        let mut plan = build_plan(context, &prefill, explanation)?;
+        // A queue that may grow up to the deadline computes only prompts whose answers then time out,
+        // and never recovers. So a request leaves it once an answer of the mean length would be late.
+        let (request, fleet) = (context.request, context.fleet);
+        let decode_seconds = fleet.output_lengths.predict_mean_tokens(request.limits)
+            * (fleet[select_decode(context)?].decode).predict_full_step_seconds();
+        let limit_seconds = (request.deadline_after.as_secs_f64() - decode_seconds)
+            .max(compute_seconds + context.first_token_target);
+        plan.first_token_limit = convert_to_duration(limit_seconds).min(request.deadline_after);
+        Ok(plan)
     }
 }
 
