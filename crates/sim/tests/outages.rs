@@ -6,10 +6,13 @@ use common::{create_scenario, run_scenario};
 use kvfleet_sim::{check_fault_run, generate_scenario};
 
 /// One seed for each cause: a pause of the whole fleet, a backlog of stalled streams, an empty pool, a
-/// restarted scheduler's estimate of output lengths, and a slow link.
+/// restarted scheduler's estimate of output lengths, a slow link, a queue at the deadline, and
+/// (the last three) a prefill pool that cold prompts saturate.
 #[test]
 fn the_fleet_recovers_from_the_seeds_with_known_causes_of_a_slow_recovery() {
-    for seed in [700_527, 702_193, 305_533, 306_933, 803_672] {
+    for seed in [
+        700_527, 702_193, 305_533, 306_933, 803_672, 919_519, 919_264, 800_247, 1_000_275,
+    ] {
         let scenario = generate_scenario(seed);
         let result = check_fault_run(&scenario, &run_scenario(&scenario));
         assert!(result.is_ok(), "seed {seed}: {result:?}");

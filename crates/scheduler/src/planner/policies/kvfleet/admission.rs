@@ -33,6 +33,11 @@ const BASE_REQUEST_VALUE: f64 = 0.5;
 const MIN_LENGTH_SHARE: f64 = 0.65;
 /// The largest deficit, or surplus, of admissions that a length can have.
 const MAX_ADMISSION_DEFICIT: f64 = 4.0;
+/// A length with a larger deficit lacks its share. A rare length has no surplus, and so goes first.
+const MAX_DEFICIT_WITH_SHARE: f64 = -0.5;
+/// A request that uses a resource less than this share of the mean is not shed for that resource,
+/// since refusing it would free almost nothing.
+const NEGLIGIBLE_COST_SHARE: f64 = 0.05;
 
 /// The backlog that a resource would have if every request were admitted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -98,10 +103,13 @@ fn get_role(resource: Resource) -> Role {
     }
 }
 
-/// Returns the binary logarithms of the lengths of the prompt and of the answer.
+fn get_length_class(token_count: u32) -> usize {
+    token_count.max(1).ilog2() as usize
+}
+
+/// Returns the classes of the lengths of the prompt and of the answer.
 fn get_length_classes(context: &PlanContext, demand: &RequestDemand) -> [usize; 2] {
-    [context.request.prompt_tokens, demand.output_tokens as u32]
-        .map(|tokens| tokens.max(1).ilog2() as usize)
+    [context.request.prompt_tokens, demand.output_tokens as u32].map(get_length_class)
 }
 
 impl Admission {
@@ -120,6 +128,12 @@ impl Admission {
 
     pub fn is_overloaded(&self, now: f64, resource: Resource) -> bool {
         self.excess[resource as usize].get_overload(now, self.target) > 0.0
+    }
+
+    /// Returns whether prompts of the request's length have their share of the admissions.
+    pub fn has_prompt_length_share(&self, context: &PlanContext) -> bool {
+        let class = get_length_class(context.request.prompt_tokens);
+        self.admission_deficits[0][class] <= MAX_DEFICIT_WITH_SHARE
     }
 
     pub fn list_shed_tenants(&self, now: f64, fleet: &Fleet) -> Vec<TenantId> {
@@ -148,14 +162,21 @@ impl Admission {
             self.admission_deficits[0][prompt_class].max(self.admission_deficits[1][output_class]);
         let class = Class {
             priority: request.priority,
-            // A rare length has no admissions in advance, and so goes first.
-            has_share: deficit <= -0.5,
+            has_share: deficit <= MAX_DEFICIT_WITH_SHARE,
             cost_class: self.classify_cost(context, demand),
         };
         self.record_request(context, class, demand.cost);
         let draw = rng.random();
         for resource in Resource::ALL {
             if !self.is_overloaded(now, resource) {
+                continue;
+            }
+            let capacity = self.get_capacity(now, context.fleet, resource);
+            let mean_cost = self.excess[resource as usize]
+                .costs
+                .get_mean()
+                .unwrap_or(0.0);
+            if demand.cost[resource as usize] / capacity < mean_cost * NEGLIGIBLE_COST_SHARE {
                 continue;
             }
             let pressure = self.measure_pressure(context, resource, demand.wait_seconds);
@@ -170,7 +191,6 @@ impl Admission {
                 ),
             };
             *pool_pressure = pool_pressure.max(pressure as f32);
-            let capacity = self.get_capacity(now, context.fleet, resource);
             let rank = self.demand.get_rank(resource, request.tenant, class, draw);
             let admitted_rank = pressure.powi(-2).clamp(MIN_ADMITTED_RANK, f32::MAX.into());
             explanation.demand_rank = (rank.request / capacity) as f32;

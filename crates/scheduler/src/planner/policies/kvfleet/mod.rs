@@ -158,6 +158,20 @@ impl KvfleetPolicy {
         })
     }
 
+    /// A split costs compute, and pins the prompt on several workers. An overloaded pool with no idle
+    /// worker pays for that with refusals, so it splits only to give long prompts their share.
+    fn should_try_split(
+        &self,
+        context: &PlanContext,
+        options: &Options,
+        unsplit: &Pipeline,
+    ) -> bool {
+        let is_saturated = (self.admission).is_overloaded(context.now, Resource::PrefillTime)
+            && options.prefill.get_wait_seconds(context) > 0.0;
+        let is_needed = || unsplit.is_late && !self.admission.has_prompt_length_share(context);
+        self.can_split && (!is_saturated || is_needed())
+    }
+
     /// Returns the cheapest of `unsplit`, its splits, and the same with slow sources replaced by
     /// compute.
     fn place_prefill(
@@ -166,7 +180,9 @@ impl KvfleetPolicy {
         options: &Options,
         unsplit: Pipeline,
     ) -> (Pipeline, Routes) {
-        let improve = |placer: &PrefillPlacer, unsplit| match self.can_split {
+        let improve = |placer: &PrefillPlacer, unsplit| match self
+            .should_try_split(context, options, &unsplit)
+        {
             true => placer.place_split(&options.prefill, unsplit),
             false => unsplit,
         };

@@ -149,6 +149,8 @@ pub struct Pipeline {
     latency_cost: f64,
     /// Those two, with the handoff.
     pub cost: f64,
+    /// The handoff would miss the request's budget.
+    pub is_late: bool,
 }
 
 impl Pipeline {
@@ -273,8 +275,9 @@ impl PrefillPlacer<'_> {
             &context.fleet[last.worker],
             last.new_blocks + self.relayed_blocks,
         );
-        pipeline.latency_cost =
-            self.price_latency(last.predict_handoff(context, &view.egress, sent_blocks));
+        let handoff_time = last.predict_handoff(context, &view.egress, sent_blocks);
+        pipeline.latency_cost = self.price_latency(handoff_time);
+        pipeline.is_late = self.prices.is_too_late(handoff_time);
         pipeline.cost = pipeline.resource_cost
             + self
                 .prices

@@ -8,7 +8,7 @@ use crate::planner::load::DecayingRate;
 const BURST_SHARE: f64 = 0.55;
 /// Their share once they have spent `BURST_SECONDS`. A backlog that large has already missed its
 /// latency targets, and must not make the new requests miss theirs too.
-const SUSTAINED_SHARE: f64 = 0.05;
+const SUSTAINED_SHARE: f64 = 0.02;
 /// In seconds of the whole pool.
 const BURST_SECONDS: f64 = 3.0;
 /// Beyond this share of the decode memory, a large backlog competes with new requests for the rest.
