@@ -55,7 +55,9 @@ pub(super) fn create_simulated_engine(
             return Some(job.run(&*model));
         }
         let (model, results) = (model.clone(), results.clone());
-        executors.spawn_compute(move || _ = results.send(job.run(&*model)));
+        executors.spawn_compute(job.get_priority(), move || {
+            _ = results.send(job.run(&*model))
+        });
         None
     });
     (SimulatedEngine::new(config, speed_factor, seed), run_job)

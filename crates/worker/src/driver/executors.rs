@@ -3,12 +3,16 @@
 //! Each bulk thread has its own event loop, so a socket wakes the thread that serves it and the
 //! kernel balances the threads over the cores (journal/bulk-transfer.md).
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock};
 
 use kvfleet_transport::{MAX_INTERACTIVE_BYTES, deprioritize_current_thread};
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
+
+use crate::priority::Priority;
 
 /// From this size, work on model blocks could delay heartbeats and leaves the control thread.
 const LARGE_BLOCK_BYTES: u64 = 64 << 10;
@@ -33,6 +37,8 @@ struct TransferThread {
     load: Arc<()>,
 }
 
+type ComputeJob = Box<dyn FnOnce() + Send>;
+
 pub(super) struct Executors {
     /// The caller's runtime. Its blocking pool does the SSD I/O.
     pub control: Handle,
@@ -43,6 +49,8 @@ pub(super) struct Executors {
     bulk_threads: Vec<TransferThread>,
     /// Only its blocking pool is used.
     compute: OnceLock<Runtime>,
+    /// By priority. `compute` has one queued task for each.
+    waiting_jobs: Arc<Mutex<VecDeque<(Priority, ComputeJob)>>>,
 }
 
 impl Executors {
@@ -60,6 +68,7 @@ impl Executors {
             interactive_threads: create_threads(core_count),
             bulk_threads: create_threads(BULK_THREADS_PER_CORE * core_count),
             compute: OnceLock::new(),
+            waiting_jobs: Arc::default(),
         }
     }
 
@@ -102,7 +111,8 @@ impl Executors {
         runtime.spawn(counted_task).abort_handle()
     }
 
-    pub fn spawn_compute(&self, job: impl FnOnce() + Send + 'static) {
+    /// Runs `job` on an engine thread, before the waiting jobs of a lower `priority`.
+    pub fn spawn_compute(&self, priority: Priority, job: impl FnOnce() + Send + 'static) {
         let runtime = self.compute.get_or_init(|| {
             let runtime = Builder::new_current_thread()
                 .max_blocking_threads(self.core_count)
@@ -111,7 +121,15 @@ impl Executors {
                 .build();
             runtime.expect("a runtime without drivers needs no resources")
         });
-        runtime.spawn_blocking(job);
+        let mut jobs = self.waiting_jobs.lock();
+        let index = jobs.partition_point(|entry| entry.0 <= priority);
+        jobs.insert(index, (priority, Box::new(job)));
+        drop(jobs);
+        let waiting_jobs = self.waiting_jobs.clone();
+        runtime.spawn_blocking(move || {
+            let (_, job) = (waiting_jobs.lock().pop_front()).expect("each task has queued a job");
+            job();
+        });
     }
 }
 
@@ -125,5 +143,31 @@ impl Drop for Executors {
             .chain([&mut self.compute])
             .filter_map(OnceLock::take)
             .for_each(Runtime::shutdown_background);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use kvfleet_protocol::Timestamp;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn waiting_compute_jobs_run_in_due_order() {
+        let mut executors = Executors::new(LARGE_BLOCK_BYTES, false);
+        executors.core_count = 1;
+        let (blocker, blocked) = mpsc::channel::<()>();
+        executors.spawn_compute(Priority::HIGHEST, move || _ = blocked.recv());
+        let (sender, receiver) = mpsc::channel();
+        for seconds in [2, 3, 1] {
+            let priority = Priority::new(Timestamp::ZERO, Some(Duration::from_secs(seconds)));
+            let sender = sender.clone();
+            executors.spawn_compute(priority, move || sender.send(seconds).unwrap());
+        }
+        drop((blocker, sender));
+        assert_eq!(Vec::from_iter(receiver), [1, 2, 3]);
     }
 }

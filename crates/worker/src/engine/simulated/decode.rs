@@ -131,7 +131,7 @@ impl DecodeBatch {
         {
             sequence.submitted.insert_all(&held);
             for range in held.iter() {
-                outbox.push_block_jobs(range, |range| Work::Digest {
+                outbox.push_block_jobs(input.priority, range, |range| Work::Digest {
                     id,
                     prompt: sequence.prompt.clone(),
                     first_index: range.start,
@@ -219,7 +219,7 @@ impl DecodeBatch {
             sequence,
             token_count,
         };
-        outbox.push_job(block_count, work);
+        outbox.push_job(Priority::HIGHEST, block_count, work);
     }
 
     /// Returns the tokens that the worker has not taken.

@@ -8,6 +8,7 @@ use kvfleet_protocol::{BlockRange, FinishReason, Prompt};
 
 use super::block_model::BlockModel;
 use crate::engine::{DecodeId, EngineEvent, PrefillId};
+use crate::priority::Priority;
 
 /// The most bytes of one job, unless one block is larger.
 const MAX_JOB_BYTES: u64 = 16 << 20;
@@ -15,6 +16,7 @@ const MAX_JOB_BYTES: u64 = 16 << 20;
 #[derive(Debug)]
 pub struct Job<P> {
     byte_count: u64,
+    priority: Priority,
     work: Work<P>,
 }
 
@@ -82,21 +84,26 @@ impl<P> Outbox<P> {
     }
 
     /// Queues `work`, which touches the bytes of `block_count` blocks.
-    pub fn push_job(&mut self, block_count: u32, work: Work<P>) {
+    pub fn push_job(&mut self, priority: Priority, block_count: u32, work: Work<P>) {
         let byte_count = u64::from(block_count) * self.block_bytes;
-        self.jobs.push_back(Job { byte_count, work });
+        self.jobs.push_back(Job {
+            byte_count,
+            priority,
+            work,
+        });
     }
 
     /// Divides `blocks` into jobs of bounded size.
     pub fn push_block_jobs(
         &mut self,
+        priority: Priority,
         blocks: BlockRange,
         create_work: impl Fn(BlockRange) -> Work<P>,
     ) {
         let job_blocks = (MAX_JOB_BYTES / self.block_bytes).max(1) as u32;
         for start in blocks.clone().step_by(job_blocks as usize) {
             let range = start..blocks.end.min(start + job_blocks);
-            self.push_job(range.len() as u32, create_work(range));
+            self.push_job(priority, range.len() as u32, create_work(range));
         }
     }
 }
@@ -105,6 +112,11 @@ impl<P> Job<P> {
     /// Returns the block bytes that the job touches, so that a driver can run small jobs inline.
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
+    }
+
+    /// Returns the order in which a driver runs the jobs that wait for a thread.
+    pub fn get_priority(&self) -> Priority {
+        self.priority
     }
 
     pub fn run<M: BlockModel<Payload = P>>(self, model: &M) -> JobResult<P> {

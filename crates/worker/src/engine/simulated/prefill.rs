@@ -193,7 +193,7 @@ impl PrefillQueue {
         let finished = (request.computed).take_range(0..unfinished.get_start().unwrap_or(u32::MAX));
         request.published.insert_all(&finished);
         for range in finished.iter() {
-            outbox.push_block_jobs(range, |blocks| Work::Compute {
+            outbox.push_block_jobs(request.priority, range, |blocks| Work::Compute {
                 id: Some(id),
                 prompt: request.prompt.clone(),
                 blocks,

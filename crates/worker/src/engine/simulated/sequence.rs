@@ -7,6 +7,7 @@ use kvfleet_protocol::{FinishReason, Prompt};
 
 use super::job::{Generation, Outbox, Work};
 use crate::engine::DecodeId;
+use crate::priority::Priority;
 
 /// More tokens are generated when this few are left.
 pub(super) const REFILL_TOKENS: u32 = 32;
@@ -125,7 +126,7 @@ impl RunningSequence {
         self.tokens_offset += unneeded_count;
         self.block_end += block_tokens;
         let id = None;
-        outbox.push_job(1, Work::Compute { id, prompt, blocks });
+        outbox.push_job(Priority::HIGHEST, 1, Work::Compute { id, prompt, blocks });
     }
 
     /// Returns the model state and its context length, if more tokens must be generated.
