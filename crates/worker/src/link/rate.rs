@@ -22,6 +22,12 @@ const ESTIMATE_QUANTILE: f64 = 0.6;
 /// estimate by this factor in one direction. The samples before them are then dropped.
 const CHANGE_SAMPLE_COUNT: usize = 3;
 const MIN_CHANGE_FACTOR: f64 = 1.5;
+/// From this rate on, transfers take a large part of a core or more, and a sample shows what other work
+/// has left of the cores and the memory bus. Backlogs form when that is least, so samples are too low.
+const MIN_CPU_BOUND_BYTES_PER_SECOND: f64 = 1e9;
+/// Such an estimate is at least this share of the highest of the last `MAX_SAMPLE_COUNT` samples. Where
+/// the link is the limit, no sample is that far above the estimate.
+const MIN_PEAK_SHARE: f64 = 0.8;
 /// Without a full window, bytes count if their delivery takes this many times as long as their
 /// issue.
 const MIN_DISPERSION: f64 = 1.25;
@@ -99,6 +105,8 @@ pub(super) struct RateEstimator {
     bytes_per_second: f64,
     /// Oldest first. The initial rate is a sample without a peer.
     samples: VecDeque<Sample>,
+    /// The last samples, dropped ones included, by their sequence number modulo the length.
+    recent_rates: [f32; MAX_SAMPLE_COUNT],
     backlog: Option<Backlog>,
     // Of the unfinished sample.
     byte_count: u64,
@@ -112,9 +120,12 @@ impl RateEstimator {
             peer: None,
             bytes_per_second,
         };
+        let mut recent_rates = [0.0; MAX_SAMPLE_COUNT];
+        recent_rates[0] = bytes_per_second as f32;
         Self {
             bytes_per_second,
             samples: [initial].into(),
+            recent_rates,
             backlog: None,
             byte_count: 0,
             elapsed: Duration::ZERO,
@@ -222,5 +233,37 @@ impl RateEstimator {
             .collect();
         let index = (ESTIMATE_QUANTILE * rates.len() as f64) as usize;
         self.bytes_per_second = *rates.select_nth_unstable_by(index, f64::total_cmp).1;
+        self.recent_rates[sequence_number as usize % MAX_SAMPLE_COUNT] = bytes_per_second as f32;
+        if self.bytes_per_second >= MIN_CPU_BOUND_BYTES_PER_SECOND {
+            let peak_rate = self.recent_rates.into_iter().fold(0.0, f32::max);
+            self.bytes_per_second =
+                (self.bytes_per_second).max(MIN_PEAK_SHARE * f64::from(peak_rate));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use super::*;
+
+    /// Adds samples of `unit` times each of `rates`, from two peers in turn. Returns the estimate in `unit`.
+    fn add_samples(estimator: &mut RateEstimator, unit: f64, rates: &[f64]) -> f64 {
+        for (port, rate) in [1, 2].into_iter().cycle().zip(rates) {
+            let peer = SocketAddr::from(([127, 0, 0, 1], port)).into();
+            estimator.add_sample(Some(peer), rate * unit);
+        }
+        (estimator.get_rate() / unit).round()
+    }
+
+    #[test]
+    fn short_slowdown_lowers_only_an_estimate_that_cores_cannot_explain() {
+        for (unit, expected) in [(1e9, 16.0), (1e6, 4.0)] {
+            let estimator = &mut RateEstimator::new(50.0 * unit);
+            assert_eq!(add_samples(estimator, unit, &[20.0; 16]), 20.0);
+            assert_eq!(add_samples(estimator, unit, &[4.0; 6]), expected);
+            assert_eq!(add_samples(estimator, unit, &[4.0; 10]), 4.0);
+        }
     }
 }

@@ -330,7 +330,9 @@ impl Window {
                 .min(self.least_latency + self.quantum.mul_f64(MIN_QUEUE_QUANTA)),
             false => self.duration,
         };
-        if used_bytes + self.slice_bytes.max(self.byte_count / 8) > self.byte_count {
+        // The flows of one fetch may be too few to fill the window of a very high estimate.
+        let full_bytes = (self.byte_count).min(PARALLEL_FLOW_COUNT as u64 * MAX_FLOW_WINDOW_BYTES);
+        if used_bytes + self.slice_bytes.max(full_bytes / 8) > full_bytes {
             return Some(BacklogEvidence::FullWindow);
         }
         (issued_at + queued_latency + self.compute_connection_latency() <= previous_at)
