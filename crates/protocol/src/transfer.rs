@@ -23,6 +23,9 @@ pub struct FetchRequest {
     pub blocks: BlockRange,
     /// `None` is background priority, which yields the link to requests.
     pub due_after: Option<Duration>,
+    /// Other streams carry the rest of the range, so this one is not a small fetch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
     /// Makes the request a probe, which `Padding` of this size in all answers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub probe_bytes: Option<u32>,

@@ -402,19 +402,11 @@ impl Acquisition {
             if shortfall > 0 {
                 self.reserve_dram(now, store, shortfall);
             }
-            for range in candidates
-                .iter()
-                .flat_map(|range| InboundStreams::<P>::split_range(settings, range))
-            {
-                let fetch = (context.streams).open_stream(
-                    now,
-                    settings,
-                    context.id,
-                    &self.options,
-                    source,
-                    range,
+            for range in candidates.iter() {
+                let (streams, options) = (&mut *context.streams, &self.options);
+                (self.fetches).extend(
+                    streams.open_streams(now, settings, context.id, options, source, range),
                 );
-                self.fetches.push(fetch);
             }
         }
     }

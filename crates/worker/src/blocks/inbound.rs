@@ -13,6 +13,7 @@ use super::acquisition::AcquisitionOptions;
 use super::command::{AcquisitionId, BlockCommand, FetchId};
 use super::fetch_meters::FetchMeters;
 use super::settings::Settings;
+use super::stream_ranges::split_into_streams;
 use crate::link::Ingress;
 use crate::priority::Priority;
 use crate::range_set::RangeSet;
@@ -23,10 +24,6 @@ const SOURCE_TIMEOUT: Duration = Duration::from_millis(200);
 const LAST_SOURCE_TIMEOUT: Duration = Duration::from_millis(400);
 /// The silence after which the source of a copy has failed. A live one sends every 600 ms at least.
 const BACKGROUND_SOURCE_TIMEOUT: Duration = Duration::from_millis(800);
-/// One TCP stream moves a few GB/s, so a range is split into streams of at least this size.
-const MIN_STREAM_BYTES: u64 = 32 << 20;
-/// The most streams for one range of one source.
-const MAX_PARALLEL_STREAMS: u64 = 16;
 /// A probe takes this long on its reader's link, so that probes never saturate a link.
 const PROBE_TIME: Duration = Duration::from_millis(8);
 /// A probe that is unanswered for this long has failed.
@@ -130,36 +127,22 @@ impl<P: Payload> InboundStreams<P> {
         self.link.raise_priority(self.streams[id].flow, priority);
     }
 
-    /// Returns the ranges of the streams that fetch `blocks` from one source.
-    pub fn split_range(
-        settings: &Settings,
-        blocks: BlockRange,
-    ) -> impl Iterator<Item = BlockRange> + use<P> {
-        let block_count = blocks.end - blocks.start;
-        let stream_count = (settings.get_byte_count(block_count) / MIN_STREAM_BYTES)
-            .clamp(1, MAX_PARALLEL_STREAMS);
-        let stream_blocks = block_count.div_ceil(stream_count as u32);
-        (blocks.clone().step_by(stream_blocks as usize))
-            .map(move |start| start..blocks.end.min(start + stream_blocks))
-    }
-
-    pub fn open_stream(
+    /// Opens the streams that fetch `range` from `source`.
+    pub fn open_streams(
         &mut self,
         now: Timestamp,
         settings: &Settings,
         owner: AcquisitionId,
         options: &AcquisitionOptions,
         source: NodeId,
-        blocks: BlockRange,
-    ) -> FetchId {
-        let (chain, priority) = (options.chain.clone(), options.priority);
-        let fetch = self.meters.open_meter(now, source);
+        range: BlockRange,
+    ) -> impl Iterator<Item = FetchId> {
         let link_priority =
-            settings.get_link_priority(priority, blocks.len() as u32, self.link.get_rate());
-        let opening = self.link.open_flow(now, fetch, source, link_priority);
-        self.streams.insert(
-            fetch,
-            InboundStream {
+            settings.get_link_priority(options.priority, range.len() as u32, self.link.get_rate());
+        split_into_streams(range.clone(), settings.block_bytes).map(move |blocks| {
+            let fetch = self.meters.open_meter(now, source);
+            let opening = self.link.open_flow(now, fetch, source, link_priority);
+            let stream = InboundStream {
                 owner,
                 source,
                 unanswered: blocks.clone().into(),
@@ -170,21 +153,23 @@ impl<P: Payload> InboundStreams<P> {
                 last_received_at: now,
                 measured_since: now,
                 measured_blocks: 0,
-            },
-        );
-        let request = FetchRequest {
-            chain,
-            blocks,
-            due_after: priority.get_due_after(now),
-            probe_bytes: None,
-            flow: Some(Box::new(opening)),
-        };
-        self.commands.push_back(BlockCommand::OpenFetch {
-            fetch,
-            source,
-            request,
-        });
-        fetch
+            };
+            self.streams.insert(fetch, stream);
+            let request = FetchRequest {
+                chain: options.chain.clone(),
+                is_partial: blocks != range,
+                blocks,
+                due_after: options.priority.get_due_after(now),
+                probe_bytes: None,
+                flow: Some(Box::new(opening)),
+            };
+            self.commands.push_back(BlockCommand::OpenFetch {
+                fetch,
+                source,
+                request,
+            });
+            fetch
+        })
     }
 
     pub fn open_probe(&mut self, now: Timestamp, source: NodeId) {

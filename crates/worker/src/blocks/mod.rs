@@ -17,6 +17,7 @@ mod root_index;
 mod settings;
 mod ssd_reads;
 mod storage;
+mod stream_ranges;
 
 use std::time::Duration;
 

@@ -109,11 +109,13 @@ impl<P: Payload> OutboundStreams<P> {
             chain,
             blocks,
             due_after,
+            is_partial,
             probe_bytes,
             flow,
         } = request;
         let priority = match probe_bytes {
             Some(_) => Priority::HIGHEST,
+            None if is_partial => Priority::new(now, due_after),
             None => settings.get_link_priority(
                 Priority::new(now, due_after),
                 blocks.len() as u32,

@@ -46,7 +46,7 @@ fn large_blocks_use_parallel_streams_and_short_generation_jobs() {
     let attempt = cluster
         .submit_request(Request::new(create_tokens(1, 16_800), 0, &[], 1).with_max_tokens(200));
     cluster.run_for(milliseconds(5));
-    assert_eq!(cluster.nodes[1].worker.get_state().transfer_count, 2);
+    assert_eq!(cluster.nodes[1].worker.get_state().transfer_count, 4);
     cluster.expect_answer(attempt);
 }
 
