@@ -208,6 +208,12 @@ impl Planner {
         let mut missing_blocks = assignment.block_count - held_blocks;
         let mut received = booking.create_transfer(assignment, 0);
         for step in &assignment.fetches {
+            if step.sources.is_empty() {
+                let recomputed_blocks = local.count_blocks(&step.blocks, None)
+                    - local.count_blocks(&step.blocks, Some(Tier::Dram));
+                missing_blocks += recomputed_blocks;
+                local_ssd_blocks = local_ssd_blocks.saturating_sub(recomputed_blocks);
+            }
             let source =
                 (step.sources.first()).and_then(|&id| self.find_worker(booking.workers, id));
             let Some(source) = source.filter(|&source| source != worker) else {

@@ -370,4 +370,28 @@ impl<P: Payload> Acquirer<P> {
             self.fail_fetch(fetch);
         }
     }
+
+    /// Cancels the pending SSD reads of one request, if they would end late and `recompute` is faster.
+    /// The next tick sees what that has added to the queue.
+    pub fn check_ssd_reads(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        bytes_per_second: f64,
+        recompute: RecomputeTime,
+    ) {
+        let is_too_slow = |entry: &Acquisition| {
+            let (options, block_count) = (entry.get_options(), entry.count_unread_blocks());
+            let timeout =
+                (recompute.get_source_timeout(block_count)).max(options.priority.due_at - now);
+            options.request.is_some()
+                && settings.get_byte_count(block_count) as f64
+                    > bytes_per_second * timeout.as_secs_f64()
+        };
+        let slow_id = (self.incomplete.iter()).find(|&id| is_too_slow(&self.entries[id]));
+        if let Some(id) = slow_id {
+            self.entries[id].cancel_pending_reads(settings.id);
+            self.queue_update(id);
+        }
+    }
 }

@@ -350,6 +350,10 @@ impl Acquisition {
         for step_index in 0..self.options.steps.len() {
             let step = self.options.steps[step_index].clone();
             let mut step_blocks = blocks.take_range(step.blocks);
+            if step.sources.is_empty() && self.options.fallback == Fallback::Compute {
+                self.claim_for_compute(&step_blocks);
+                continue;
+            }
             for source in step.sources {
                 self.claim_from_source(context, source, &mut step_blocks);
             }
@@ -357,10 +361,7 @@ impl Acquisition {
         }
         self.claim_from_source(context, context.settings.id, &mut blocks);
         match self.options.fallback {
-            Fallback::Compute => {
-                self.claimed.insert_all(&blocks);
-                self.to_compute.insert_all(&blocks);
-            }
+            Fallback::Compute => self.claim_for_compute(&blocks),
             Fallback::Handoff(source) => {
                 // That worker pins every block until the first token.
                 if let Some(source) = source {
@@ -373,6 +374,11 @@ impl Acquisition {
             Fallback::Abandon => return blocks,
         }
         RangeSet::default()
+    }
+
+    fn claim_for_compute(&mut self, blocks: &RangeSet) {
+        self.claimed.insert_all(blocks);
+        self.to_compute.insert_all(blocks);
     }
 
     /// Claims the part of `blocks` that `source` may deliver, and leaves the rest in `blocks`.
@@ -432,6 +438,12 @@ impl Acquisition {
     pub fn finish_ssd_read(&mut self, worker: NodeId, failed: &RangeSet) {
         self.ssd_reads.outstanding_count -= 1;
         self.record_failure(worker, failed);
+    }
+
+    /// Finds another source for the blocks whose read from the SSD of this `worker` has not begun.
+    pub fn cancel_pending_reads(&mut self, worker: NodeId) {
+        let blocks = std::mem::take(&mut self.ssd_reads.pending);
+        self.record_failure(worker, &blocks);
     }
 
     pub fn count_unread_blocks(&self) -> u32 {

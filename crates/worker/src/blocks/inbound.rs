@@ -36,6 +36,13 @@ pub(crate) struct RecomputeTime {
     pub time_per_block: Duration,
 }
 
+impl RecomputeTime {
+    /// Returns the time that a source gets for `block_count` blocks before it counts as too slow.
+    pub(super) fn get_source_timeout(&self, block_count: u32) -> Duration {
+        (self.time_per_block.saturating_mul(block_count)).max(SOURCE_TIMEOUT) + self.queue_time
+    }
+}
+
 /// What the reader of a stream can do without it.
 pub(super) struct StreamUrgency {
     pub priority: Priority,
@@ -372,10 +379,8 @@ impl<P: Payload> InboundStreams<P> {
                 continue;
             }
             let block_count = stream.unanswered.count_blocks() + stream.measured_blocks;
-            let interval = (recompute.time_per_block.saturating_mul(block_count))
-                .max(SOURCE_TIMEOUT)
-                + SOURCE_TIMEOUT.saturating_mul(stream.hop_count)
-                + recompute.queue_time;
+            let interval = recompute.get_source_timeout(block_count)
+                + SOURCE_TIMEOUT.saturating_mul(stream.hop_count);
             if now - stream.measured_since >= interval && failed.is_empty() {
                 if 3 * stream.measured_blocks < block_count {
                     failed.push(id);

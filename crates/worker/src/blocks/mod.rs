@@ -413,9 +413,14 @@ impl<P: Payload> BlockManager<P> {
         pause: Duration,
         estimate_recompute_time: impl FnOnce() -> RecomputeTime,
     ) {
-        if self.acquirer.streams.count_streams() > 0 {
+        let is_reading = self.storage.has_outstanding_reads();
+        if is_reading || self.acquirer.streams.count_streams() > 0 {
             let recompute = estimate_recompute_time();
             self.acquirer.check_fetches(now, pause, recompute);
+            if is_reading {
+                let read_rate = self.storage.get_read_rate();
+                (self.acquirer).check_ssd_reads(now, &self.settings, read_rate, recompute);
+            }
         }
         self.acquirer.streams.run_tick(now, pause);
         (self.outbound).check_streams(now, pause, &self.settings, &self.acquirer);

@@ -86,6 +86,10 @@ impl ReadQueue {
         (self.recent_bytes / self.recent_seconds).min(upper_bound)
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.outstanding_count > 0
+    }
+
     pub fn get_busy_time(&self) -> Duration {
         self.busy_time
     }

@@ -74,6 +74,10 @@ impl<P: Payload> Storage<P> {
         self.reads.get_rate()
     }
 
+    pub fn has_outstanding_reads(&self) -> bool {
+        self.reads.is_busy()
+    }
+
     /// Returns the unfinished writes and probes, each of which holds a pin.
     pub fn count_own_jobs(&self) -> u32 {
         self.outstanding_write_count + self.outstanding_probe_count

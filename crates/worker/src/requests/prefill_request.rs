@@ -45,13 +45,14 @@ impl PrefillRequest {
         priority: Priority,
         shortfall: Shortfall,
     ) -> Self {
-        let mut pending = shortfall.unexpected;
-        pending.remove_all(&shortfall.on_ssd);
+        let (mut pending, mut read_from_ssd) = (shortfall.unexpected, shortfall.on_ssd);
         for step in &attempt.get_assignment().fetches {
-            if !step.sources.is_empty() {
-                pending.remove(step.blocks.clone());
+            match step.sources.is_empty() {
+                true => read_from_ssd.remove(step.blocks.clone()),
+                false => pending.remove(step.blocks.clone()),
             }
         }
+        pending.remove_all(&read_from_ssd);
         Self {
             gateway: Some(gateway),
             acquisition,

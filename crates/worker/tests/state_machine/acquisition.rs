@@ -9,14 +9,11 @@ use crate::cluster::*;
 const DOCUMENT_BLOCKS: u32 = 100;
 const DOCUMENT_TOKENS: u64 = 51_200;
 
-/// Returns a request for document 1, with a question of 100 tokens.
+/// Returns a request for document 1, with a question of 100 tokens. Without `sources`, its plan has no
+/// step for the document.
 pub fn create_reader(prefill: usize, sources: &[usize], decode: usize) -> Request {
-    Request::new(
-        create_tokens(1, 51_300),
-        prefill,
-        &[(0..DOCUMENT_BLOCKS, sources)],
-        decode,
-    )
+    let step = (!sources.is_empty()).then_some((0..DOCUMENT_BLOCKS, sources));
+    Request::new(create_tokens(1, 51_300), prefill, step.as_slice(), decode)
 }
 
 fn order_copy(cluster: &mut Cluster, worker: usize, blocks: BlockRange, source: usize) {

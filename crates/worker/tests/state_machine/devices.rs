@@ -112,6 +112,41 @@ fn fan_in_from_many_holders_keeps_the_queue_short_and_the_due_order() {
     cluster.expect_idle();
 }
 
+/// Returns a cluster whose only prefill worker has document 1 on an SSD of `1 / slowdown` of the
+/// nominal read rate, and not in DRAM.
+fn demote_document(slowdown: u64) -> Cluster {
+    let mut config = Config::default();
+    config.hardware.dram_capacity.0 = u64::from(DOCUMENT_TOKENS) * 35_840;
+    let mut cluster = Cluster::new(config, 1, 1);
+    cluster.config.hardware.ssd_read_rate.0 /= slowdown;
+    for document in [1, 2] {
+        let tokens = create_tokens(document, DOCUMENT_TOKENS);
+        cluster.complete_request(Request::new(tokens, 0, &[], 1));
+        cluster.run_for(milliseconds(5000));
+    }
+    cluster
+}
+
+#[test]
+fn step_without_sources_computes_blocks_that_are_on_the_local_ssd() {
+    let mut cluster = demote_document(1);
+    let tokens = create_tokens(1, DOCUMENT_TOKENS);
+    let record = cluster.complete_request(Request::new(tokens, 0, &[(200..300, &[])], 1));
+    assert_eq!(record.computed_tokens, 100 * 512 + 100);
+    assert_eq!(cluster.get_counters(0).ssd_hit_blocks, 200);
+    cluster.expect_idle();
+}
+
+#[test]
+fn read_of_a_far_too_slow_local_ssd_is_replaced_on_both_workers() {
+    let mut cluster = demote_document(20);
+    let mut request = Request::new(create_tokens(1, DOCUMENT_TOKENS), 0, &[], 1);
+    request.plan.decode.fetches.clear();
+    // The read would take 16 s, and the compute takes 960 ms.
+    assert_milliseconds(cluster.complete_request(request).run_times[0], 900..1400);
+    cluster.expect_idle();
+}
+
 #[test]
 fn probes_find_a_slow_ssd_and_its_recovery_without_requests() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);

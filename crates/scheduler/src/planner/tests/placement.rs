@@ -56,6 +56,21 @@ fn blocks_behind_a_long_ssd_queue_are_recomputed() {
 }
 
 #[test]
+fn prefill_worker_computes_blocks_behind_the_long_queue_of_its_own_ssd() {
+    let mut harness = create_harness(1, 2);
+    let request = harness.create_request(1, 20_000);
+    harness.store_blocks(0, &request, 0..39, Tier::Ssd);
+    let mut report = WorkerReport::default();
+    report.load.ssd_read_backlog_bytes = 1_000_000;
+    harness.send_report(0, Duration::ZERO, &report);
+    let steps = &harness.plan(&request).unwrap().prefill[0].fetches;
+    let steps =
+        Vec::from_iter((steps.iter()).map(|step| (step.blocks.clone(), step.sources.len())));
+    assert_eq!(steps, [(0..39, 0)]);
+    assert_close(harness.get_summary(0).prefill_backlog_seconds, 0.125, 0.01);
+}
+
+#[test]
 fn follow_up_overtakes_an_upload() {
     let mut harness = create_harness(1, 2);
     let upload = harness.plan_document(1, 200_000).unwrap();

@@ -49,6 +49,20 @@ pub fn create_assignment(
     }
 }
 
+/// Fills the gaps between the steps with steps that have no source. A worker reads its own SSD for a
+/// block that no step names.
+fn insert_compute_steps(assignment: &mut Assignment) {
+    let steps = &mut assignment.fetches;
+    for index in (0..=steps.len()).rev() {
+        let start = steps[..index].last().map_or(0, |step| step.blocks.end);
+        let end = (steps.get(index)).map_or(assignment.block_count, |step| step.blocks.start);
+        if start < end {
+            let (blocks, sources) = (start..end, SmallVec::new());
+            steps.insert(index, FetchStep { blocks, sources });
+        }
+    }
+}
+
 pub fn create_prefill_assignments(
     context: &PlanContext,
     segments: &[Segment],
@@ -79,6 +93,9 @@ pub fn create_prefill_assignments(
                 sources: smallvec![previous.worker],
             };
             assignment.fetches.insert(0, step);
+        }
+        if segment.bypasses_ssd {
+            insert_compute_steps(&mut assignment);
         }
         assignments.push(assignment);
     }

@@ -102,6 +102,8 @@ pub struct Segment {
     computed_blocks: u32,
     /// The same, with those of earlier segments.
     new_blocks: u32,
+    /// It computes blocks that are on its own SSD.
+    pub bypasses_ssd: bool,
     /// When the first segment starts to compute.
     first_compute_time: f64,
     /// When it holds every block that it does not compute.
@@ -303,6 +305,7 @@ impl PrefillPlacer<'_> {
             mut cost,
             mut received_blocks,
             computed_blocks,
+            bypasses_ssd,
         } = predict_reception(context, candidate, self.routes, first_block..block_count);
         if let Some(previous) = previous {
             let (sender, missing_blocks) = (
@@ -352,6 +355,7 @@ impl PrefillPlacer<'_> {
             received_blocks,
             computed_blocks,
             new_blocks: computed_blocks + previous.map_or(0, |previous| previous.new_blocks),
+            bypasses_ssd,
             first_compute_time: previous
                 .map_or(position.start_time, |previous| previous.first_compute_time),
             receive_time,

@@ -9,12 +9,13 @@ use crate::planner::context::PlanContext;
 pub struct Reception {
     /// When the worker has every block that it does not compute.
     pub time: f64,
-    /// The cost at the sources. It is infinite if the routes omit a block that is on the worker's SSD,
-    /// because the worker would read that block instead of computing it.
+    /// The cost at the sources.
     pub cost: f64,
     /// The blocks that cross its link.
     pub received_blocks: u32,
     pub computed_blocks: u32,
+    /// Some of the computed blocks are on the worker's own SSD.
+    pub bypasses_ssd: bool,
 }
 
 /// Follows the parts of `routes` that are within `blocks` to `candidate`.
@@ -28,19 +29,19 @@ pub fn predict_reception(
         time: context.get_start_time().max(candidate.arrival_time),
         cost: 0.0,
         received_blocks: 0,
-        computed_blocks: blocks.len() as u32 - candidate.local.count_blocks(&blocks, None),
+        computed_blocks: candidate.count_absent_from_dram(blocks.clone()),
+        bypasses_ssd: false,
     };
-    let absent_blocks = candidate.count_absent_from_dram(blocks.clone());
-    let mut routed_blocks = 0;
+    let mut unheld_blocks = blocks.len() as u32 - candidate.local.count_blocks(&blocks, None);
     for route in routes {
         let part = route.blocks.start.max(blocks.start)..route.blocks.end.min(blocks.end);
         if part.is_empty() {
             continue;
         }
-        reception.computed_blocks -= part.len() as u32 - candidate.local.count_blocks(&part, None);
+        unheld_blocks -= part.len() as u32 - candidate.local.count_blocks(&part, None);
         let block_count = candidate.count_absent_from_dram(part);
         let (time, cost) = route.predict_delivery(candidate.worker);
-        routed_blocks += block_count;
+        reception.computed_blocks -= block_count;
         reception.received_blocks += u32::from(route.source != candidate.worker) * block_count;
         reception.cost += cost * f64::from(block_count) / route.blocks.len() as f64;
         if block_count > 0 {
@@ -51,8 +52,6 @@ pub fn predict_reception(
                 .max(time.min(candidate.get_ready_time(context)));
         }
     }
-    if absent_blocks > routed_blocks + reception.computed_blocks {
-        reception.cost = f64::INFINITY;
-    }
+    reception.bypasses_ssd = reception.computed_blocks > unheld_blocks;
     reception
 }
