@@ -32,19 +32,12 @@ struct Slot<T> {
 
 /// Linear probing.
 #[derive(Debug, Default)]
-struct Shard<T, const IS_FILTERED: bool> {
+struct Shard<T> {
     slots: Box<[Slot<T>]>,
-    /// If `IS_FILTERED`: for each position, the `get_filter_bit` of every entry whose home it is.
-    filter: Box<[u8]>,
     entry_count: usize,
 }
 
-#[inline]
-fn get_filter_bit(hash: u32) -> u8 {
-    1 << (hash % u8::BITS)
-}
-
-impl<T: Default, const IS_FILTERED: bool> Shard<T, IS_FILTERED> {
+impl<T: Default> Shard<T> {
     /// Large slots need shorter probes to stay within the prefetched cache lines.
     const MAX_LOAD_PERCENT: usize = if size_of::<Slot<T>>() > 16 { 50 } else { 70 };
 
@@ -65,9 +58,6 @@ impl<T: Default, const IS_FILTERED: bool> Shard<T, IS_FILTERED> {
     #[inline]
     fn find_position(&self, hash: u32, is_match: impl Fn(&T) -> bool) -> Option<usize> {
         let mut position = self.get_home_position(hash);
-        if IS_FILTERED && self.filter.get(position)? & get_filter_bit(hash) == 0 {
-            return None;
-        }
         loop {
             let slot = self.slots.get(position).filter(|slot| slot.hash != 0)?;
             if slot.hash == hash && is_match(&slot.value) {
@@ -79,9 +69,6 @@ impl<T: Default, const IS_FILTERED: bool> Shard<T, IS_FILTERED> {
 
     fn insert_slot(&mut self, slot: Slot<T>) {
         let mut position = self.get_home_position(slot.hash);
-        if IS_FILTERED {
-            self.filter[position] |= get_filter_bit(slot.hash);
-        }
         while self.slots[position].hash != 0 {
             position = self.get_next_position(position);
         }
@@ -96,9 +83,6 @@ impl<T: Default, const IS_FILTERED: bool> Shard<T, IS_FILTERED> {
         let kept_count = self.slots.iter().filter(|slot| is_kept(slot)).count();
         let slots = (0..kept_count * 150 / Self::MAX_LOAD_PERCENT + 4).map(|_| Slot::default());
         self.entry_count = 0;
-        if IS_FILTERED {
-            self.filter = vec![0; slots.len()].into();
-        }
         for slot in std::mem::replace(&mut self.slots, slots.collect()) {
             if is_kept(&slot) {
                 self.insert_slot(slot);
@@ -126,38 +110,18 @@ impl<T: Default, const IS_FILTERED: bool> Shard<T, IS_FILTERED> {
             position = self.get_next_position(position);
         }
         self.entry_count -= 1;
-        let removed = std::mem::take(&mut self.slots[vacancy]);
-        if IS_FILTERED {
-            self.recompute_filter(self.get_home_position(removed.hash));
-        }
-        removed.value
-    }
-
-    fn recompute_filter(&mut self, home: usize) {
-        self.filter[home] = 0;
-        let mut position = home;
-        while let hash @ 1.. = self.slots[position].hash {
-            if self.get_home_position(hash) == home {
-                self.filter[home] |= get_filter_bit(hash);
-            }
-            position = self.get_next_position(position);
-        }
+        std::mem::take(&mut self.slots[vacancy]).value
     }
 }
 
 /// A table of `2^SHARD_BITS` shards. They grow one at a time, so that no insertion pauses the
 /// scheduler.
-///
-/// With `IS_FILTERED`, most probes for absent keys read only an array of one byte for each slot,
-/// which stays in the cache longer.
 #[derive(Debug)]
-pub(crate) struct ShardedTable<T, const SHARD_BITS: u32, const IS_FILTERED: bool = false> {
-    shards: Box<[Shard<T, IS_FILTERED>]>,
+pub(crate) struct ShardedTable<T, const SHARD_BITS: u32> {
+    shards: Box<[Shard<T>]>,
 }
 
-impl<T: Default, const SHARD_BITS: u32, const IS_FILTERED: bool> Default
-    for ShardedTable<T, SHARD_BITS, IS_FILTERED>
-{
+impl<T: Default, const SHARD_BITS: u32> Default for ShardedTable<T, SHARD_BITS> {
     fn default() -> Self {
         Self {
             shards: (0..1 << SHARD_BITS).map(|_| Shard::default()).collect(),
@@ -165,9 +129,7 @@ impl<T: Default, const SHARD_BITS: u32, const IS_FILTERED: bool> Default
     }
 }
 
-impl<T: Default, const SHARD_BITS: u32, const IS_FILTERED: bool>
-    ShardedTable<T, SHARD_BITS, IS_FILTERED>
-{
+impl<T: Default, const SHARD_BITS: u32> ShardedTable<T, SHARD_BITS> {
     /// Returns the shard index and the stored hash of `key`.
     #[inline]
     fn split_hash(key: u64) -> (usize, u32) {
@@ -181,9 +143,6 @@ impl<T: Default, const SHARD_BITS: u32, const IS_FILTERED: bool>
         let (shard, hash) = Self::split_hash(key);
         let shard = &self.shards[shard];
         let position = shard.get_home_position(hash);
-        if IS_FILTERED {
-            prefetch_line(shard.filter.as_ptr().wrapping_add(position));
-        }
         let home = shard.slots.as_ptr().wrapping_add(position);
         let last_offset = (3 * size_of::<Slot<T>>()).max(64) - 1;
         for offset in (0..last_offset).step_by(64).chain([last_offset]) {
@@ -215,9 +174,7 @@ impl<T: Default, const SHARD_BITS: u32, const IS_FILTERED: bool>
     pub fn insert_expiring(&mut self, key: u64, value: T, is_expired: impl Fn(&T) -> bool) {
         let (shard, hash) = Self::split_hash(key);
         let shard = &mut self.shards[shard];
-        if (shard.entry_count + 1) * 100
-            > shard.slots.len() * Shard::<T, IS_FILTERED>::MAX_LOAD_PERCENT
-        {
+        if (shard.entry_count + 1) * 100 > shard.slots.len() * Shard::<T>::MAX_LOAD_PERCENT {
             shard.rebuild(is_expired);
         }
         shard.insert_slot(Slot { hash, value });
@@ -244,16 +201,8 @@ mod tests {
 
     #[test]
     fn a_table_matches_a_set_through_growth_and_removals() {
-        compare_with_set::<false>();
-        compare_with_set::<true>();
-    }
-
-    fn compare_with_set<const IS_FILTERED: bool>() {
         let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
-        let (mut table, mut expected) = (
-            ShardedTable::<u64, 10, IS_FILTERED>::default(),
-            BTreeSet::new(),
-        );
+        let (mut table, mut expected) = (ShardedTable::<u64, 10>::default(), BTreeSet::new());
         for _ in 0..600_000 {
             let value = random.random_range(0..60_000);
             // Three values share each key, as if their hashes had collided.

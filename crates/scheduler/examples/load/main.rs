@@ -28,6 +28,7 @@ use kvfleet_transport::{Connection, Connector, HandshakeRequest};
 use rustc_hash::FxHashMap;
 use worker::{FakeWorker, Inbox};
 
+const THREAD_NAMES: [&str; 4] = ["decisions", "planner", "gateways", "relay"];
 const GATEWAY_COUNT: usize = 4;
 /// The rated requests per second of one default worker.
 const RATED_WORKER_RATE: f64 = 3.0;
@@ -170,18 +171,16 @@ impl Target {
             * 1024.0)
     }
 
-    /// Returns the CPU seconds of the decision thread, the gateways' thread, the relay and the rest.
-    fn read_cpu_seconds(&self) -> Result<[f64; 4]> {
-        let mut seconds = [0.0; 4];
+    /// Returns the CPU seconds of each of `THREAD_NAMES`, and of the other threads.
+    fn read_cpu_seconds(&self) -> Result<[f64; 5]> {
+        let mut seconds = [0.0; 5];
         for task in std::fs::read_dir(self.get_process_directory().join("task"))? {
             let path = task?.path();
             let name = std::fs::read_to_string(path.join("comm"))?;
-            let group = ["decisions", "gateways", "relay"]
-                .iter()
-                .position(|&group| group == name.trim());
+            let group = THREAD_NAMES.iter().position(|&group| group == name.trim());
             let statistics = std::fs::read_to_string(path.join("schedstat"))?;
             let nanoseconds = statistics.split(' ').next().context("no CPU time")?;
-            seconds[group.unwrap_or(3)] += nanoseconds.parse::<f64>()? * 1e-9;
+            seconds[group.unwrap_or(THREAD_NAMES.len())] += nanoseconds.parse::<f64>()? * 1e-9;
         }
         Ok(seconds)
     }
@@ -231,7 +230,7 @@ impl Target {
              per second: {:.0} admitted ({:.0} after {PLAN_TIMEOUT:?}), {:.0} refused, {:.0} reports, {:.0} events, {:.0} orders\n  \
              round trip: p50 {:.2?}, p99 {:.2?}, p99.9 {:.2?}, maximum {:.2?}\n  \
              {}\n  {}\n  {}\n  \
-             cores: {:.2} for decisions, {:.2} for gateways, {:.2} for the relay and index updates, {:.2} for workers; {} suspensions",
+             cores: {:.2} for decisions, {:.2} for the planner, {:.2} for gateways, {:.2} for the relay and index updates, {:.2} for workers; {} suspensions",
             admission_count as f64 / seconds,
             late_count as f64 / seconds,
             refusal_count as f64 / seconds,
@@ -249,6 +248,7 @@ impl Target {
             (cpu_after[1] - cpu_before[1]) / seconds,
             (cpu_after[2] - cpu_before[2]) / seconds,
             (cpu_after[3] - cpu_before[3]) / seconds,
+            (cpu_after[4] - cpu_before[4]) / seconds,
             get_increase("suspensions_total"),
         );
         Ok(())

@@ -2,175 +2,156 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Clock, NetworkCommand, NetworkEvent, PoolAnswer, PoolQuery, Timestamp};
+use kvfleet_protocol::{Clock, NetworkCommand, NetworkEvent, Timestamp};
 use kvfleet_transport::Endpoint;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::log_writer::LogWriter;
 use super::metrics::DecisionMetrics;
+use super::planner_thread::PlannerThread;
 use super::relay::{EventBatch, Relay};
 use crate::Scheduler;
+use crate::planner::PlannerTask;
+use crate::state_machine::Disposition;
 use crate::status::Overview;
 
-/// The time that one iteration gives to gateways. Reports can wait for a burst of plan requests.
-const GATEWAY_SLICE: Duration = Duration::from_millis(3);
-/// The same while reports lag, without which every worker would be suspended. Replies also leave
-/// at this interval, so that several wake the gateways' thread once.
-const SHORT_GATEWAY_SLICE: Duration = Duration::from_micros(150);
-/// The time that one iteration gives to reports, and again to timeouts.
-const BACKGROUND_SLICE: Duration = Duration::from_micros(150);
+/// One iteration gives the planner this many requests and one batch of reports. So a saturated
+/// scheduler still reads reports, without which it would suspend every worker.
+const DECISIONS_PER_BATCH: usize = 8;
+/// Keeps the planner busy for about a millisecond. Further requests wait in the state machine's
+/// queue, which measures their wait.
+const MAX_SUBMITTED_BATCHES: usize = 8;
+/// An idle planner executes this many tasks in less time than it takes to wake its thread.
+const MAX_INLINE_TASKS: usize = 4;
+/// Far more than one iteration decides, so that no backlog forms in the gateways' sockets.
+const GATEWAY_EVENTS_PER_BATCH: usize = 1024;
+/// The time that one iteration gives to timeouts.
+const TIMEOUT_SLICE: Duration = Duration::from_micros(150);
 /// While reports wait this long, their senders' silence is this process's fault.
 const BACKLOGGED_REPORT_WAIT: Duration = Duration::from_millis(50);
-/// Reports lag from this wait on. Bookings keep the load view accurate until then.
-const MAX_REPORT_WAIT: Duration = Duration::from_millis(100);
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An admin request, which runs between decisions.
 pub(super) type Inspection = Box<dyn FnOnce(&mut Scheduler, Timestamp) + Send>;
 
 pub(super) struct DecisionLoop {
-    clock: Clock,
-    scheduler: Scheduler,
-    gateways: Endpoint,
-    workers: Relay,
-    pool_queries: mpsc::Receiver<(PoolQuery, oneshot::Sender<PoolAnswer>)>,
-    inspections: mpsc::Receiver<Inspection>,
-    overview: watch::Sender<Overview>,
+    pub clock: Clock,
+    pub scheduler: Scheduler,
+    pub planner: PlannerThread,
+    pub gateways: Endpoint,
+    pub workers: Relay,
+    pub inspections: mpsc::Receiver<Inspection>,
+    pub overview: watch::Sender<Overview>,
+    pub metrics: DecisionMetrics,
+    pub log_writer: Option<LogWriter>,
+    pub state: LoopState,
+}
+
+#[derive(Default)]
+pub(super) struct LoopState {
     next_overview_at: Timestamp,
-    /// The wait of the last batch of workers' events, or zero if none is queued.
-    report_wait: Duration,
-    metrics: DecisionMetrics,
-    log_writer: Option<LogWriter>,
+    /// The batches that the planner's thread has not returned.
+    submitted_count: usize,
+    worker_commands: Vec<NetworkCommand>,
 }
 
 impl DecisionLoop {
-    pub fn new(
-        clock: Clock,
-        scheduler: Scheduler,
-        gateways: Endpoint,
-        workers: Relay,
-        metrics: DecisionMetrics,
-        inspections: mpsc::Receiver<Inspection>,
-        overview: watch::Sender<Overview>,
-    ) -> Self {
-        Self {
-            clock,
-            scheduler,
-            pool_queries: gateways.accept_pool_queries(),
-            gateways,
-            workers,
-            inspections,
-            overview,
-            next_overview_at: Timestamp::ZERO,
-            report_wait: Duration::ZERO,
-            metrics,
-            log_writer: None,
-        }
-    }
-
-    pub fn with_log_writer(self, log_writer: Option<LogWriter>) -> Self {
-        Self { log_writer, ..self }
-    }
-
     pub async fn run(mut self, shutdown: CancellationToken) -> Endpoint {
+        let mut pool_queries = self.gateways.accept_pool_queries();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut cancellation = std::pin::pin!(shutdown.cancelled());
         loop {
-            let has_requests = self.serve_gateways();
-            let started_at = self.clock.now();
-            let has_events = self.handle_queued_worker_events();
-            self.send_outputs();
-            if !has_events {
-                self.report_wait = Duration::ZERO;
-            }
-            self.scheduler
-                .set_input_backlogged(self.report_wait > BACKLOGGED_REPORT_WAIT);
-            let timeout = self.handle_timeouts();
-            self.workers.send_batch();
-            self.metrics
-                .record_background_duration(self.clock.now() - started_at);
-            let is_busy = timeout.is_none() || has_events || has_requests;
+            let is_busy = self.has_planner_capacity() && self.start_inputs();
+            let timeout = self.start_timeouts();
+            self.submit_work();
             if let Some(deadline) = timeout.map(|at| self.clock.to_instant(at).into())
                 && deadline != timer.deadline()
             {
                 timer.as_mut().reset(deadline);
             }
+            let has_capacity = self.has_planner_capacity();
             tokio::select! {
                 biased;
                 () = &mut cancellation => return self.gateways,
                 Some(inspect) = self.inspections.recv() => inspect(&mut self.scheduler, self.clock.now()),
-                Some((query, answer)) = self.pool_queries.recv() => {
+                tasks = self.planner.completions.recv() => {
+                    self.state.submitted_count -= 1;
+                    self.complete_tasks(tasks.expect("the planner's thread panicked"));
+                }
+                Some((query, answer)) = pool_queries.recv() => {
                     let _ = answer.send(self.scheduler.handle_pool_query(&query));
                 }
-                () = async {}, if is_busy => tokio::task::consume_budget().await,
-                event = self.gateways.receive(), if !is_busy => {
-                    self.handle_gateway_event(event);
-                }
-                Some(events) = self.workers.events.recv(), if !is_busy => self.handle_worker_events(events),
+                () = async {}, if is_busy || timeout.is_none() => tokio::task::consume_budget().await,
+                event = self.gateways.receive(), if has_capacity => self.handle_gateway_event(event),
+                Some(events) = self.workers.events.recv(), if has_capacity => self.handle_worker_events(events),
                 () = &mut timer => {}
             }
-        }
-    }
-
-    /// Returns whether plan requests may still be waiting.
-    fn serve_gateways(&mut self) -> bool {
-        let slice_end = self.clock.now() + GATEWAY_SLICE;
-        loop {
-            self.receive_gateway_events();
-            let has_requests = self.answer_requests();
-            self.send_outputs();
-            if !has_requests || self.report_wait > MAX_REPORT_WAIT || self.clock.now() >= slice_end
-            {
-                return has_requests;
+            while let Ok(tasks) = self.planner.completions.try_recv() {
+                self.state.submitted_count -= 1;
+                self.complete_tasks(tasks);
             }
         }
     }
 
-    /// Reads ahead of the decisions, so that a backlog forms in the state machine, which measures it.
-    fn receive_gateway_events(&mut self) {
-        let slice_end = self.clock.now() + GATEWAY_SLICE;
-        while let Some(event) = self.gateways.try_receive()
-            && self.handle_gateway_event(event) < slice_end
-        {}
+    fn has_planner_capacity(&self) -> bool {
+        self.state.submitted_count < MAX_SUBMITTED_BATCHES
     }
 
-    /// Returns the time at which the handling of `event` started.
-    fn handle_gateway_event(&mut self, event: NetworkEvent) -> Timestamp {
+    /// Returns whether requests or reports may still be waiting.
+    fn start_inputs(&mut self) -> bool {
+        self.receive_gateway_events();
+        let start_request = || self.scheduler.start_next_request(self.clock.now());
+        let decision_count = std::iter::from_fn(start_request)
+            .inspect(|&disposition| self.metrics.record_disposition(disposition))
+            .filter(|&disposition| disposition == Disposition::Decide)
+            .take(DECISIONS_PER_BATCH)
+            .count();
+        let Ok(events) = self.workers.events.try_recv() else {
+            self.scheduler.set_input_backlogged(false);
+            return decision_count == DECISIONS_PER_BATCH;
+        };
+        self.handle_worker_events(events);
+        true
+    }
+
+    fn submit_work(&mut self) {
+        let (mut tasks, live_events) = self.scheduler.take_work();
+        if self.state.submitted_count == 0 && tasks.len() <= MAX_INLINE_TASKS {
+            (self.scheduler.get_planner().lock()).execute_tasks(&mut tasks, &|| self.clock.now());
+            self.complete_tasks(tasks);
+        } else if !tasks.is_empty() {
+            self.state.submitted_count += 1;
+            _ = self.planner.submissions.send(tasks);
+        }
+        self.send_outputs();
+        let commands = std::mem::take(&mut self.state.worker_commands);
+        if !commands.is_empty() || !live_events.is_empty() {
+            _ = self.workers.outputs.send((commands, live_events));
+        }
+    }
+
+    fn complete_tasks(&mut self, tasks: Vec<PlannerTask>) {
+        self.metrics.record_decisions(&tasks);
+        self.scheduler.complete_tasks(self.clock.now(), tasks);
+        self.send_outputs();
+    }
+
+    fn receive_gateway_events(&mut self) {
+        for _ in 0..GATEWAY_EVENTS_PER_BATCH {
+            match self.gateways.try_receive() {
+                Some(event) => self.handle_gateway_event(event),
+                None => return,
+            }
+        }
+    }
+
+    fn handle_gateway_event(&mut self, event: NetworkEvent) {
         if let NetworkEvent::Connected { peer, .. } = &event {
             // A worker that had this address is gone.
-            let commands = &mut self.workers.next_batch.commands;
-            commands.push(NetworkCommand::Reset(peer.id));
+            (self.state.worker_commands).push(NetworkCommand::Reset(peer.id));
         }
-        let now = self.clock.now();
-        self.scheduler.handle_network_events(now, &mut [event]);
-        now
-    }
-
-    /// Returns whether plan requests may still be waiting.
-    fn answer_requests(&mut self) -> bool {
-        let mut now = self.clock.now();
-        let slice_end = now + SHORT_GATEWAY_SLICE;
-        while let Some((disposition, refusal)) = self.scheduler.answer_next_request(now) {
-            let started_at = std::mem::replace(&mut now, self.clock.now());
-            (self.metrics).record_answer(disposition, refusal, now - started_at);
-            if now >= slice_end {
-                return true;
-            }
-        }
-        false
-    }
-
-    /// Returns whether events may still be waiting.
-    fn handle_queued_worker_events(&mut self) -> bool {
-        let slice_end = self.clock.now() + BACKGROUND_SLICE;
-        while let Ok(events) = self.workers.events.try_recv() {
-            self.handle_worker_events(events);
-            if self.clock.now() >= slice_end {
-                return true;
-            }
-        }
-        false
+        self.scheduler.start_event(self.clock.now(), event);
     }
 
     fn handle_worker_events(&mut self, (received_at, mut events): EventBatch) {
@@ -186,32 +167,33 @@ impl DecisionLoop {
             _ => true,
         });
         let now = self.clock.now();
-        self.report_wait = now - self.clock.to_timestamp(received_at);
-        self.metrics.record_report_wait(self.report_wait);
-        self.scheduler.handle_network_events(now, &mut events);
-        let batch = &mut self.workers.next_batch;
-        self.scheduler.take_live_events(&mut batch.live_events);
-        batch.handled_events.push(events);
+        let wait = now - self.clock.to_timestamp(received_at);
+        (self.scheduler).set_input_backlogged(wait > BACKLOGGED_REPORT_WAIT);
+        self.scheduler.prefetch_reports(&events);
+        for event in events {
+            self.scheduler.start_event(now, event);
+        }
+        self.metrics.record_report_wait(wait);
     }
 
     /// Returns the next timeout, or `None` if one is still due.
-    fn handle_timeouts(&mut self) -> Option<Timestamp> {
+    fn start_timeouts(&mut self) -> Option<Timestamp> {
         let mut now = self.clock.now();
-        if now >= self.next_overview_at {
-            self.next_overview_at = now + OVERVIEW_INTERVAL;
+        if now >= self.state.next_overview_at {
+            self.state.next_overview_at = now + OVERVIEW_INTERVAL;
             self.overview.send_replace(self.scheduler.get_overview());
             (self.scheduler.get_deletions_mut())
                 .set_scheduler_count(self.gateways.count_schedulers());
         }
-        let slice_end = now + BACKGROUND_SLICE;
+        let slice_end = now + TIMEOUT_SLICE;
         while now < slice_end {
             let timeout = self.scheduler.poll_timeout().unwrap_or(Timestamp::MAX);
             if timeout > now {
-                return Some(timeout.min(self.next_overview_at));
+                return Some(timeout.min(self.state.next_overview_at));
             }
-            self.scheduler.handle_timeout(now);
-            self.send_outputs();
-            now = self.clock.now();
+            self.scheduler.start_timeout(now);
+            let started_at = std::mem::replace(&mut now, self.clock.now());
+            self.metrics.record_background_duration(now - started_at);
         }
         None
     }
@@ -222,8 +204,6 @@ impl DecisionLoop {
         {
             _ = writer.send(write);
         }
-        let orders = std::iter::from_fn(|| self.scheduler.poll_order());
-        self.workers.next_batch.orders.extend(orders);
         while let Some(command) = self.scheduler.poll_output() {
             match command {
                 NetworkCommand::Send(peer, _) | NetworkCommand::Reset(peer)
@@ -231,7 +211,7 @@ impl DecisionLoop {
                 {
                     self.gateways.execute(command);
                 }
-                _ => self.workers.next_batch.commands.push(command),
+                _ => self.state.worker_commands.push(command),
             }
         }
     }

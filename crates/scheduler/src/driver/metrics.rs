@@ -13,6 +13,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
+use crate::planner::PlannerTask;
 use crate::state_machine::Disposition;
 use crate::status::{Overview, PredictionErrors};
 
@@ -58,13 +59,12 @@ impl DecisionMetrics {
         );
         registry.register(
             "decision_duration_seconds",
-            "Time that the decision thread spent on one plan request",
+            "Time that the planner spent on one plan request",
             metrics.durations.clone(),
         );
         registry.register(
             "background_duration_seconds",
-            "Time that the decision thread spent on other work between two checks for plan \
-             requests",
+            "Time that the decision thread spent on one slice of periodic work",
             metrics.background_durations.clone(),
         );
         registry.register(
@@ -84,22 +84,28 @@ impl DecisionMetrics {
         self.report_waits.observe(duration.as_secs_f64());
     }
 
-    pub fn record_answer(
-        &self,
-        disposition: Disposition,
-        refusal: Option<RefusalReason>,
-        duration: Duration,
-    ) {
-        if disposition == Disposition::Decide {
-            self.durations.observe(duration.as_secs_f64());
+    pub fn record_disposition(&self, disposition: Disposition) {
+        match disposition {
+            Disposition::Decide => {}
+            Disposition::Refuse(reason) => self.record_refusal(reason),
+            Disposition::Expire => _ = self.expirations.inc(),
         }
-        match (disposition, refusal) {
-            (Disposition::Expire, _) => self.expirations.inc(),
-            (_, None) => self.placements.inc(),
-            (_, Some(reason)) => {
-                (self.decisions.get_or_create(&[("result", reason.as_str())])).inc()
+    }
+
+    pub fn record_decisions(&self, executed_tasks: &[PlannerTask]) {
+        for task in executed_tasks {
+            if let PlannerTask::Decide(_, decision) = task {
+                self.durations.observe(decision.duration.as_secs_f64());
+                match decision.result {
+                    Ok(_) => _ = self.placements.inc(),
+                    Err(reason) => self.record_refusal(reason),
+                }
             }
-        };
+        }
+    }
+
+    fn record_refusal(&self, reason: RefusalReason) {
+        (self.decisions.get_or_create(&[("result", reason.as_str())])).inc();
     }
 }
 

@@ -1,8 +1,8 @@
 //! Runs the scheduler as a process.
 //!
-//! One thread owns the state machine, one serves the gateways' sockets, a few serve the workers'
-//! sockets, and one relays between those and the first. The caller's runtime
-//! does handshakes, pool clients and the admin port.
+//! The decision thread owns the state machine, and a second thread runs its planner. One serves the
+//! gateways' sockets, a few serve the workers' sockets, and one relays between those and the first.
+//! The caller's runtime does handshakes, pool clients and the admin port.
 
 mod decision_loop;
 mod deletion_metrics;
@@ -10,6 +10,7 @@ mod inspector;
 mod log_writer;
 mod lookup;
 mod metrics;
+mod planner_thread;
 mod relay;
 mod routes;
 mod socket_threads;
@@ -31,6 +32,7 @@ use crate::status::Overview;
 use decision_loop::DecisionLoop;
 use inspector::Inspector;
 use metrics::DecisionMetrics;
+use planner_thread::PlannerThread;
 use relay::Relay;
 use socket_threads::SocketThreads;
 
@@ -82,16 +84,18 @@ pub async fn run_scheduler(
     let scheduler = Scheduler::new(&config, rand::random(), clock.now(), log);
     let index = scheduler.get_index().clone();
     let (relay, relay_task) = Relay::spawn(socket_threads.get_relay_runtime(), endpoint, index);
-    let decision_loop = DecisionLoop::new(
+    let decision_loop = DecisionLoop {
         clock,
+        planner: PlannerThread::spawn(scheduler.get_planner().clone(), clock)?,
         scheduler,
         gateways,
-        relay,
-        metrics,
+        workers: relay,
         inspections,
-        overview_sender,
-    )
-    .with_log_writer(log_writer.transpose()?);
+        overview: overview_sender,
+        metrics,
+        log_writer: log_writer.transpose()?,
+        state: Default::default(),
+    };
 
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()

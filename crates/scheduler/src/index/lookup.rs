@@ -1,6 +1,7 @@
 //! Finds the extents that hold blocks of a chain.
 
 use kvfleet_protocol::{BlockKey, BlockRange, Tier};
+use smallvec::SmallVec;
 
 use super::BlockIndex;
 use super::run::{CopyClass, Holder, NO_RUN, RunId};
@@ -11,6 +12,9 @@ use crate::table::mix_bits;
 /// The most holdings that a lookup lists for one run and one of: surplus copies in DRAM, home
 /// copies in DRAM, SSD copies.
 pub const SAMPLED_HOLDERS_PER_CLASS: usize = 8;
+
+/// Holds the stripes of a long document without an allocation.
+type PerExtent<T> = SmallVec<[T; 12]>;
 
 /// The part of one extent that matches a chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +30,8 @@ struct MatchedRun {
     run: RunId,
     /// The matching branch. Holders that continue there are listed with that run.
     next_run: RunId,
+    /// That of `run`, whose slot another run may take later.
+    key: u64,
     extent_start: u32,
     run_start: u32,
     block_count: u32,
@@ -53,19 +59,13 @@ impl MatchedRun {
     }
 }
 
-/// The result of [`BlockIndex::find_holdings`], valid until the index changes. Reusing one avoids
-/// allocation.
+/// The result of [`BlockIndex::find_holdings`]. Later changes of the index only make it outdated.
 #[derive(Clone, Debug, Default)]
 pub struct ChainLookup {
     /// Sorted by `extent_start`.
-    runs: Vec<MatchedRun>,
-    holdings: Vec<Holding>,
-    /// `holdings` may omit some.
+    runs: PerExtent<MatchedRun>,
+    holdings: PerExtent<Holding>,
     is_sampled: bool,
-    /// Scratch space: the blocks at which an extent may start.
-    heads: Vec<(usize, u64)>,
-    /// Scratch space: the blocks at which one does.
-    first_runs: Vec<(usize, RunId)>,
 }
 
 impl ChainLookup {
@@ -73,6 +73,11 @@ impl ChainLookup {
     /// in at least one for each tier and retention that it has.
     pub fn get_holdings(&self) -> &[Holding] {
         &self.holdings
+    }
+
+    /// Returns whether `get_holdings` may omit some.
+    pub fn is_sampled(&self) -> bool {
+        self.is_sampled
     }
 }
 
@@ -101,7 +106,7 @@ impl BlockIndex {
         lookup: &mut ChainLookup,
     ) {
         // Several passes, so that the cache misses of each overlap.
-        lookup.heads.clear();
+        let (mut heads, mut first_runs) = (PerExtent::new(), PerExtent::new());
         for base in (0..chain.len()).step_by(self.head_period.0 as usize) {
             let mut mask = head_mask;
             while mask != 0 {
@@ -109,20 +114,18 @@ impl BlockIndex {
                 mask &= mask - 1;
                 if let Some(key) = chain.get(start) {
                     self.table.prefetch_slot(key.to_head_fingerprint());
-                    lookup.heads.push((start, key.to_head_fingerprint()));
+                    heads.push((start, key.to_head_fingerprint()));
                 }
             }
         }
-        lookup
-            .heads
-            .retain(|&(_, head)| self.table.prefetch_run(head).is_some());
-        for &(start, head) in &lookup.heads {
+        heads.retain(|&mut (_, head)| self.table.prefetch_run(head).is_some());
+        for &(start, head) in &heads {
             if let Some(run) = self.table.find_run(head) {
                 self.table.runs[run].body.prefetch();
-                lookup.first_runs.push((start, run));
+                first_runs.push((start, run));
             }
         }
-        for (start, run) in lookup.first_runs.drain(..) {
+        for (start, run) in first_runs {
             self.match_path(chain, start, run, &mut lookup.runs);
         }
         for matched in &lookup.runs {
@@ -156,7 +159,7 @@ impl BlockIndex {
         let Some(owner) = owner.filter(|&owner| self.get_active_worker(owner).is_some()) else {
             return;
         };
-        for matched in &lookup.runs {
+        for matched in self.iter_remaining_runs(lookup) {
             let run = &self.table.runs[matched.run];
             for tier in [Tier::Dram, Tier::Ssd] {
                 if let Some(position) = run.find_holder(tier, owner)
@@ -175,7 +178,7 @@ impl BlockIndex {
         block_index: u32,
         mut visit: impl FnMut(WorkerIndex, Tier, bool),
     ) {
-        for matched in &lookup.runs {
+        for matched in self.iter_remaining_runs(lookup) {
             let blocks = matched.run_start..matched.run_start + matched.block_count;
             if !blocks.contains(&block_index) {
                 continue;
@@ -191,8 +194,19 @@ impl BlockIndex {
         }
     }
 
+    fn iter_remaining_runs(&self, lookup: &ChainLookup) -> impl Iterator<Item = MatchedRun> {
+        let runs = lookup.runs.iter().copied();
+        runs.filter(|matched| self.table.runs[matched.run].key == matched.key)
+    }
+
     /// Follows `chain` from block `start` through run `id` and its branches.
-    fn match_path(&self, chain: &[BlockKey], start: usize, id: RunId, runs: &mut Vec<MatchedRun>) {
+    fn match_path(
+        &self,
+        chain: &[BlockKey],
+        start: usize,
+        id: RunId,
+        runs: &mut PerExtent<MatchedRun>,
+    ) {
         let (mut id, mut run_start) = (id, start);
         while id != NO_RUN {
             let run = &self.table.runs[id];
@@ -210,6 +224,7 @@ impl BlockIndex {
                 .unwrap_or(NO_RUN);
             runs.push(MatchedRun {
                 run: id,
+                key: run.key,
                 next_run,
                 extent_start: start as u32,
                 run_start: run_start as u32,
@@ -219,7 +234,7 @@ impl BlockIndex {
         }
     }
 
-    fn sample_holders(&self, matched: &MatchedRun, seed: u64, holdings: &mut Vec<Holding>) {
+    fn sample_holders(&self, matched: &MatchedRun, seed: u64, holdings: &mut PerExtent<Holding>) {
         let run = &self.table.runs[matched.run];
         let create_holding = |&holder: &Holder| {
             let worker = self.get_active_worker(holder.get_owner())?;

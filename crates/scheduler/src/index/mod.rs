@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::WorkerIndex;
 pub use lookup::{ChainLookup, Holding, SAMPLED_HOLDERS_PER_CLASS};
 use run::{MAX_OWNERS, OwnerId, RunId, RunTable};
-pub(crate) use shared::{LiveEvents, SharedIndex};
+pub(crate) use shared::{SharedIndex, StreamEvents};
 
 #[derive(Default)]
 struct Owner {

@@ -253,7 +253,7 @@ pub(super) struct RunTable {
     pub runs: ChunkedSlab<Run>,
     run_ids: ShardedTable<RunId, SHARD_BITS>,
     /// Keyed by hash alone: roots that collide share an entry, which costs probes only.
-    roots: ShardedTable<RootEntry, SHARD_BITS, true>,
+    roots: ShardedTable<RootEntry, SHARD_BITS>,
 }
 
 impl RunTable {

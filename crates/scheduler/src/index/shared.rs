@@ -1,4 +1,4 @@
-//! The index behind a lock, so that a second thread can apply events while decisions read it.
+//! The index behind a lock, so that one thread can apply events while others read it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -11,15 +11,13 @@ use super::BlockIndex;
 use crate::WorkerIndex;
 use crate::prefetch::{PrefetchStage, prefetch_value};
 
-/// Holds the write lock for 5 to 20 us, unless a reader waits.
-const EVENTS_PER_LOCK: usize = 16;
-/// The progress that the writer makes between two decisions of a burst.
-const MIN_EVENTS_PER_LOCK: usize = 4;
+/// Holds the write lock for about 4 us.
+const EVENTS_PER_LOCK: usize = 8;
 /// About 100 us. A longer wait means that the holder is not running.
 const MAX_SPIN_COUNT: u32 = 4000;
 
-/// The events of one report that follows its stream's snapshot.
-pub(crate) struct LiveEvents {
+/// Consecutive events of one worker.
+pub(crate) struct StreamEvents {
     pub worker: WorkerIndex,
     /// From [`BlockIndex::add_worker`]. The events are ignored if that stream has ended.
     pub stream_number: u64,
@@ -28,7 +26,7 @@ pub(crate) struct LiveEvents {
 
 /// Clones share the index.
 ///
-/// Both threads hold the lock for less time than a wake-up takes, so they spin before they block.
+/// Threads hold the lock for less time than a wake-up takes, so they spin before they block.
 #[derive(Clone)]
 pub(crate) struct SharedIndex(Arc<IndexLock>);
 
@@ -36,8 +34,6 @@ struct IndexLock {
     index: RwLock<BlockIndex>,
     /// Readers yield to these, because a burst of decisions leaves no gap.
     spinning_writer_count: AtomicU32,
-    /// `apply_live_events` interrupts a batch for these.
-    spinning_reader_count: AtomicU32,
 }
 
 fn spin_until_some<T>(poll: impl Fn() -> Option<T>) -> Option<T> {
@@ -54,7 +50,6 @@ impl SharedIndex {
         Self(Arc::new(IndexLock {
             index: RwLock::new(index),
             spinning_writer_count: AtomicU32::new(0),
-            spinning_reader_count: AtomicU32::new(0),
         }))
     }
 
@@ -64,12 +59,7 @@ impl SharedIndex {
             0 => self.0.index.try_read(),
             _ => None,
         };
-        try_read().unwrap_or_else(|| {
-            self.0.spinning_reader_count.fetch_add(1, Ordering::Relaxed);
-            let guard = spin_until_some(try_read);
-            self.0.spinning_reader_count.fetch_sub(1, Ordering::Relaxed);
-            guard.unwrap_or_else(|| self.0.index.read())
-        })
+        spin_until_some(try_read).unwrap_or_else(|| self.0.index.read())
     }
 
     pub fn write(&self) -> RwLockWriteGuard<'_, BlockIndex> {
@@ -79,8 +69,8 @@ impl SharedIndex {
         guard.unwrap_or_else(|| self.0.index.write())
     }
 
-    /// Applies and removes `reports` in order. The cache misses are taken under the read lock.
-    pub fn apply_live_events(&self, reports: &mut Vec<LiveEvents>) {
+    /// Applies `reports` in order. The cache misses are taken under the read lock.
+    pub fn apply_events(&self, reports: &[StreamEvents]) {
         let mut events = reports.iter().enumerate().flat_map(|(position, report)| {
             if let Some(upcoming) = reports.get(position + EVENTS_PER_LOCK) {
                 prefetch_value(&upcoming.events[..1]);
@@ -101,21 +91,13 @@ impl SharedIndex {
                 }
             }
             drop(index);
-            let has_no_reader = || self.0.spinning_reader_count.load(Ordering::Relaxed) == 0;
             let mut index = self.write();
-            for (position, (report, event)) in batch.drain(..).enumerate() {
-                if position > 0 && position % MIN_EVENTS_PER_LOCK == 0 && !has_no_reader() {
-                    drop(index);
-                    spin_until_some(|| has_no_reader().then_some(()));
-                    index = self.write();
-                }
+            for (report, event) in batch.drain(..) {
                 if index.get_stream_number(report.worker) == Some(report.stream_number) {
                     index.apply_event(report.worker, event);
                 }
             }
         }
-        drop(batch);
-        reports.clear();
     }
 }
 
@@ -125,7 +107,7 @@ mod tests {
 
     use super::*;
 
-    fn create_report(stream_number: u64, heads: std::ops::Range<u64>) -> LiveEvents {
+    fn create_report(stream_number: u64, heads: std::ops::Range<u64>) -> StreamEvents {
         let create_event = |head| ExtentEvent::Stored {
             tier: Tier::Dram,
             head,
@@ -135,7 +117,7 @@ mod tests {
             fingerprints: vec![head as u32],
             is_home: true,
         };
-        LiveEvents {
+        StreamEvents {
             worker: 0,
             stream_number,
             events: heads.map(create_event).collect(),
@@ -146,12 +128,12 @@ mod tests {
     fn events_of_an_ended_stream_are_ignored_while_another_thread_reads() {
         let index = SharedIndex::new(BlockIndex::default());
         let [ended, current] = [(); 2].map(|()| index.write().add_worker(0));
-        let mut reports = vec![
+        let reports = vec![
             create_report(ended, 0..50),
             create_report(current, 50..5000),
         ];
         std::thread::scope(|scope| {
-            let writer = scope.spawn(|| index.apply_live_events(&mut reports));
+            let writer = scope.spawn(|| index.apply_events(&reports));
             while !writer.is_finished() {
                 let size = index.read().get_size();
                 assert_eq!(size.block_count, size.run_count);

@@ -3,16 +3,14 @@
 //! Everything is derived from the plan, so a standby books a shared plan as its author did.
 
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{Assignment, FetchStep, NodeId, Plan, PlanRequest, Tier};
+use kvfleet_protocol::{Assignment, FetchStep, Plan, PlanRequest, Tier};
 use smallvec::SmallVec;
 
 use super::Planner;
 use super::bookings::{Booking, Participant};
-use super::context::Delays;
+use super::context::{ChainSources, Delays};
 use super::load::{BookedSequence, PrefillJob, Transfer};
 use crate::WorkerIndex;
-use crate::index::BlockIndex;
-use crate::workers::WorkerTable;
 
 /// An admitted booking that no report ends expires this long after twice its predicted time.
 const EXPIRY_SLACK_SECONDS: f64 = 2.0;
@@ -28,8 +26,7 @@ struct PlanBooking<'a> {
     now: f64,
     request: &'a PlanRequest,
     plan: &'a Plan,
-    index: &'a BlockIndex,
-    workers: &'a WorkerTable,
+    sources: &'a ChainSources<'a>,
     /// When the workers receive their reservations, from which the plan's times count.
     origin_time: f64,
     /// When the workers begin.
@@ -76,24 +73,22 @@ impl PlanBooking<'_> {
 }
 
 impl Planner {
-    /// `self.sources` must describe the request's chain. An admitted plan has already started.
+    /// Returns the booking to insert. An admitted plan has already started.
     pub(super) fn book_plan(
         &mut self,
         now: f64,
         request: &PlanRequest,
         plan: &Plan,
-        index: &BlockIndex,
-        workers: &WorkerTable,
+        sources: &ChainSources,
         is_admitted: bool,
-    ) {
+    ) -> Booking {
         let delays = Delays::new(request, self.forwarding_seconds);
         let decision_time = now - f64::from(is_admitted) * delays.get_start_seconds();
         let mut booking = PlanBooking {
             now,
             request,
             plan,
-            index,
-            workers,
+            sources,
             origin_time: decision_time + delays.get_reservation_seconds(),
             start_time: decision_time + delays.get_start_seconds(),
             participants: SmallVec::new(),
@@ -103,11 +98,11 @@ impl Planner {
         };
         let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
         for (position, assignment) in plan.prefill.iter().chain([&plan.decode]).enumerate() {
-            let Some(worker) = self.find_worker(workers, assignment.worker) else {
+            let Some(worker) = self.fleet.find_index(assignment.worker) else {
                 continue;
             };
             let missing_blocks = self.book_fetches(&mut booking, worker, assignment);
-            self.book_pins(now, now + predicted_seconds, worker, assignment);
+            self.book_pins(&booking, now + predicted_seconds, worker, assignment);
             let ready_time = booking.get_ready_time(assignment);
             if position < plan.prefill.len() {
                 booking.computed_blocks += missing_blocks;
@@ -132,20 +127,14 @@ impl Planner {
                 is_finished: false,
             });
         }
-        let booking = Booking {
+        Booking {
             attempt: request.attempt,
             chain: request.chain.clone(),
             participants: booking.participants,
             is_admitted,
             expiry_time: now + 2.0 * predicted_seconds + EXPIRY_SLACK_SECONDS,
             prediction: None,
-        };
-        self.bookings.insert(now, booking);
-    }
-
-    /// Another scheduler's plan can name a worker that has not reported to this one.
-    fn find_worker(&self, workers: &WorkerTable, id: NodeId) -> Option<WorkerIndex> {
-        (workers.find_index(id)).filter(|&worker| self.fleet.get_worker(worker).is_some())
+        }
     }
 
     /// Books the compute of the segment at `position`.
@@ -201,7 +190,7 @@ impl Planner {
         worker: WorkerIndex,
         assignment: &Assignment,
     ) -> u32 {
-        let local = self.sources.get_local_blocks(booking.index, worker);
+        let local = booking.sources.get_local_blocks(worker);
         let all_blocks = 0..assignment.block_count;
         let held_blocks = local.count_blocks(&all_blocks, None);
         let mut local_ssd_blocks = held_blocks - local.count_blocks(&all_blocks, Some(Tier::Dram));
@@ -214,8 +203,7 @@ impl Planner {
                 missing_blocks += recomputed_blocks;
                 local_ssd_blocks = local_ssd_blocks.saturating_sub(recomputed_blocks);
             }
-            let source =
-                (step.sources.first()).and_then(|&id| self.find_worker(booking.workers, id));
+            let source = (step.sources.first()).and_then(|&id| self.fleet.find_index(id));
             let Some(source) = source.filter(|&source| source != worker) else {
                 continue;
             };
@@ -270,10 +258,10 @@ impl Planner {
         let now = booking.now;
         let mut transfer = booking.create_transfer(reader, block_count);
         let view = &mut self.fleet[source];
-        let mut in_flight = self.sources.get_in_flight_sources().iter();
+        let mut in_flight = booking.sources.get_in_flight_sources().iter();
         let in_flight =
             in_flight.find(|other| other.worker == source && other.blocks.end >= step.blocks.end);
-        let held = self.sources.get_stored_blocks(booking.index, source);
+        let held = booking.sources.get_stored_blocks(source);
         let held_blocks = held.count_blocks(&step.blocks, None);
         let arrival_time = (in_flight.and_then(|in_flight| in_flight.ready_time))
             .filter(|_| held_blocks < step.blocks.len() as u32);
@@ -312,13 +300,19 @@ impl Planner {
     }
 
     /// Blocks that are in flight to the worker are pinned already.
-    fn book_pins(&mut self, now: f64, end_time: f64, worker: WorkerIndex, assignment: &Assignment) {
-        let in_flight = self.sources.get_in_flight_sources().iter();
+    fn book_pins(
+        &mut self,
+        booking: &PlanBooking,
+        end_time: f64,
+        worker: WorkerIndex,
+        assignment: &Assignment,
+    ) {
+        let in_flight = booking.sources.get_in_flight_sources().iter();
         let in_flight = in_flight.filter(|source| source.worker == worker);
         let shared_blocks = in_flight.map(|source| source.blocks.end).max().unwrap_or(0);
         let block_count = assignment.block_count.saturating_sub(shared_blocks);
         self.fleet[worker]
             .pins
-            .book_blocks(now, end_time, block_count);
+            .book_blocks(booking.now, end_time, block_count);
     }
 }

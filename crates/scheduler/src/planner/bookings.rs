@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kvfleet_protocol::{AttemptId, BlockKey, Chain};
+use kvfleet_protocol::{AttemptId, BlockKey, Chain, PlanRequest};
 use rustc_hash::FxHashMap;
 use slotmap::{DefaultKey, SlotMap};
 use smallvec::SmallVec;
@@ -88,6 +88,16 @@ impl Bookings {
     pub fn prefetch_booking(&self, attempt: AttemptId) {
         if let Some(&key) = self.keys.get(&attempt) {
             prefetch_value(&self.entries[key]);
+        }
+    }
+
+    pub fn prefetch_request(&self, request: &PlanRequest) {
+        iter_checkpoints(&request.chain).for_each(|entry| prefetch_value(&self.buckets[entry.0]));
+    }
+
+    pub fn admit(&mut self, attempt: AttemptId) {
+        if let Some(booking) = self.get_mut(attempt) {
+            booking.is_admitted = true;
         }
     }
 

@@ -1,13 +1,15 @@
 //! What a policy sees of one request.
 
 use kvfleet_protocol::{BlockRange, PlanRequest, Role, Tier};
+use parking_lot::RwLockReadGuard;
 use smallvec::SmallVec;
 
+use super::LocatedRequest;
 use super::bookings::Bookings;
 use super::load::{Fleet, get_certain_tokens};
 use crate::WorkerIndex;
-use crate::index::{BlockIndex, ChainLookup, SAMPLED_HOLDERS_PER_CLASS};
-use crate::workers::WorkerTable;
+use crate::index::{BlockIndex, SharedIndex};
+use crate::workers::WorkerState;
 
 /// A decision can compare this many random workers of each role.
 pub const SAMPLED_WORKERS_PER_ROLE: usize = 3;
@@ -97,53 +99,47 @@ impl LocalBlocks {
     }
 }
 
-/// Where the blocks of one chain are. Reusing one avoids allocation.
-#[derive(Debug, Default)]
-pub struct ChainSources {
-    pub lookup: ChainLookup,
+/// The workers from which one request can get blocks.
+pub struct ChainSources<'a> {
+    located: &'a LocatedRequest,
     /// The usable holdings, then the blocks in flight.
     pub sources: Vec<Source>,
     first_in_flight: usize,
-    /// The lookup may have left holdings out.
-    is_sampled: bool,
+    /// Present if the lookup has left holdings out.
+    index: Option<RwLockReadGuard<'a, BlockIndex>>,
 }
 
-impl ChainSources {
-    /// With `bookings`, blocks in flight count as sources.
-    pub fn find_sources(
-        &mut self,
-        request: &PlanRequest,
-        fleet: &Fleet,
-        workers: &WorkerTable,
-        index: &BlockIndex,
-        bookings: Option<&Bookings>,
-        seed: u64,
-    ) {
-        index.find_holdings(&request.chain, seed, &mut self.lookup);
-        let holdings = self.lookup.get_holdings();
+impl<'a> ChainSources<'a> {
+    pub fn new(located: &'a LocatedRequest, fleet: &Fleet, index: &'a SharedIndex) -> Self {
+        let holdings = located.lookup.get_holdings();
+        let mut found = Self {
+            located,
+            sources: Vec::with_capacity(holdings.len()),
+            first_in_flight: 0,
+            index: located.lookup.is_sampled().then(|| index.read()),
+        };
         for holding in holdings {
-            fleet[holding.worker].prefetch_as_source(holding.tier);
-        }
-        self.is_sampled = holdings.windows(SAMPLED_HOLDERS_PER_CLASS).any(|window| {
-            window[0].blocks.start == window[SAMPLED_HOLDERS_PER_CLASS - 1].blocks.start
-        });
-        self.sources.clear();
-        self.sources.extend(
-            holdings
-                .iter()
-                .filter(|holding| workers.is_source(holding.worker))
-                .map(|holding| Source {
+            if found.is_usable(&fleet[holding.worker].state) {
+                found.sources.push(Source {
                     worker: holding.worker,
                     blocks: holding.blocks.clone(),
                     tier: holding.tier,
                     is_home: holding.is_home,
                     ready_time: None,
-                }),
-        );
-        self.first_in_flight = self.sources.len();
-        let Some(bookings) = bookings else {
-            return;
-        };
+                });
+            }
+        }
+        found.first_in_flight = found.sources.len();
+        found
+    }
+
+    /// Returns whether the request may fetch from the worker of `state`.
+    pub fn is_usable(&self, state: &WorkerState) -> bool {
+        state.can_serve_fetches() && !self.located.excluded.contains(state.id)
+    }
+
+    pub fn add_in_flight_blocks(&mut self, fleet: &Fleet, bookings: &Bookings) {
+        let request = &self.located.request;
         bookings.visit_overlapping(&request.chain, |booking, common_blocks| {
             // An earlier attempt of this request is being released.
             if booking.attempt.request == request.attempt.request || common_blocks == 0 {
@@ -151,10 +147,8 @@ impl ChainSources {
             }
             // The last segment and the decode worker get the whole chain.
             for participant in booking.participants.iter().rev().take(2) {
-                if workers.is_source(participant.worker)
-                    && (fleet.get_worker(participant.worker))
-                        .is_some_and(|view| view.generation == participant.generation)
-                {
+                let view = &fleet[participant.worker];
+                if view.generation == participant.generation && self.is_usable(&view.state) {
                     self.sources.push(Source {
                         worker: participant.worker,
                         blocks: 0..common_blocks.min(participant.block_count),
@@ -172,33 +166,28 @@ impl ChainSources {
     }
 
     /// Returns what `worker` holds or is booked to hold.
-    pub fn get_local_blocks(&self, index: &BlockIndex, worker: WorkerIndex) -> LocalBlocks {
-        self.collect_blocks(index, worker, self.get_in_flight_sources())
+    pub fn get_local_blocks(&self, worker: WorkerIndex) -> LocalBlocks {
+        self.collect_blocks(worker, self.get_in_flight_sources())
     }
 
     /// Returns what `worker` holds.
-    pub fn get_stored_blocks(&self, index: &BlockIndex, worker: WorkerIndex) -> LocalBlocks {
-        self.collect_blocks(index, worker, &[])
+    pub fn get_stored_blocks(&self, worker: WorkerIndex) -> LocalBlocks {
+        self.collect_blocks(worker, &[])
     }
 
-    fn collect_blocks(
-        &self,
-        index: &BlockIndex,
-        worker: WorkerIndex,
-        in_flight: &[Source],
-    ) -> LocalBlocks {
+    fn collect_blocks(&self, worker: WorkerIndex, in_flight: &[Source]) -> LocalBlocks {
         let mut ranges = SmallVec::new();
         let stored = &self.sources[..self.first_in_flight];
         for source in in_flight
             .iter()
-            .chain(if self.is_sampled { &[] } else { stored })
+            .chain(if self.index.is_some() { &[] } else { stored })
         {
             if source.worker == worker {
                 ranges.push((source.blocks.clone(), source.tier));
             }
         }
-        if self.is_sampled {
-            index.visit_worker_holdings(&self.lookup, worker, |holding| {
+        if let Some(index) = &self.index {
+            index.visit_worker_holdings(&self.located.lookup, worker, |holding| {
                 ranges.push((holding.blocks, holding.tier))
             });
         }
@@ -217,10 +206,8 @@ pub struct PlanContext<'a> {
     /// The plans that have not started to decode.
     pub booking_count: usize,
     pub fleet: &'a Fleet,
-    pub index: &'a BlockIndex,
-    pub sources: &'a ChainSources,
+    pub sources: &'a ChainSources<'a>,
     pub sampled_workers: &'a [WorkerIndex],
-    pub workers: &'a WorkerTable,
     /// A worker is a candidate only if its weight exceeds this.
     pub min_weight: f64,
 }
@@ -259,7 +246,7 @@ impl PlanContext<'_> {
     }
 
     pub fn get_local_blocks(&self, worker: WorkerIndex) -> LocalBlocks {
-        self.sources.get_local_blocks(self.index, worker)
+        self.sources.get_local_blocks(worker)
     }
 
     /// Returns when `worker` has received the blocks that other requests are bringing to it.
@@ -268,7 +255,7 @@ impl PlanContext<'_> {
         let awaited = in_flight
             .filter(|source| source.worker == worker)
             .filter(|source| {
-                let stored = self.sources.get_stored_blocks(self.index, worker);
+                let stored = self.sources.get_stored_blocks(worker);
                 stored.count_blocks(&source.blocks, Some(Tier::Dram)) < source.blocks.end
             });
         let Some(ready_time) = awaited
@@ -283,11 +270,11 @@ impl PlanContext<'_> {
 
     /// Returns whether `worker` may take part in this attempt in `role`.
     pub fn is_candidate(&self, worker: WorkerIndex, role: Role) -> bool {
-        let state = &self.workers[worker];
+        let state = &self.fleet[worker].state;
         state.role == role
             && state.can_take_attempts()
             && state.get_weight(self.now) > self.min_weight
-            && self.workers.is_source(worker)
+            && self.sources.is_usable(state)
             && !self.request.busy_workers.contains(&state.id)
     }
 

@@ -10,27 +10,23 @@ mod context;
 pub mod control;
 mod load;
 mod policies;
+mod task;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, NodeId, Plan, PlanRequest, RefusalReason, Role, TenantId, Timestamp,
-    WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, Plan, RefusalReason, Role, TenantId, Timestamp, WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
-use crate::index::BlockIndex;
-use crate::prefetch::PrefetchStage;
+use crate::index::SharedIndex;
 use crate::prices::PriceForecast;
-use crate::replication::Pool;
-use crate::workers::{WorkerState, WorkerTable};
 pub use accuracy::PredictionErrors;
 use accuracy::{Accuracy, Prediction};
 use bookings::Bookings;
@@ -40,6 +36,7 @@ pub use control::Headroom;
 use load::Fleet;
 pub(crate) use load::{DecayingRate, RecentSamples};
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
+pub use task::{Decision, LocatedRequest, PlannerTask};
 
 type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -51,7 +48,6 @@ trait Policy: Send {
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason>;
 
-    /// Returns `None` under a policy that has no prices, and so leaves homes to its plans.
     fn forecast_prices(&self) -> Option<PriceForecast> {
         None
     }
@@ -102,16 +98,10 @@ pub enum ShedCause {
     Cost,
 }
 
-#[derive(Clone, Debug)]
-pub struct Decision {
-    pub result: Result<Arc<Plan>, RefusalReason>,
-    pub explanation: Explanation,
-}
-
 pub struct Planner {
     policy: Box<dyn Policy>,
-    /// Only under the `kvfleet` policy do plans use the pool. It places puts under all.
-    is_pool_managed: bool,
+    /// The baselines do not know of blocks in flight.
+    uses_in_flight_blocks: bool,
     block_tokens: u32,
     first_token_target: f64,
     /// The link time of one slice of a transfer.
@@ -119,7 +109,7 @@ pub struct Planner {
     accuracy: Accuracy,
     fleet: Fleet,
     bookings: Bookings,
-    sources: ChainSources,
+    index: SharedIndex,
     rng: PlannerRng,
 }
 
@@ -135,7 +125,7 @@ fn iter_finished_attempts(report: &WorkerReport) -> impl Iterator<Item = Attempt
 }
 
 impl Planner {
-    pub fn new(config: &Config, seed: u64) -> Self {
+    pub fn new(config: &Config, seed: u64, index: SharedIndex) -> Self {
         let mut rng = PlannerRng::seed_from_u64(seed);
         let policy: Box<dyn Policy> = match config.policy.name {
             PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(config)),
@@ -151,69 +141,26 @@ impl Planner {
         };
         Self {
             policy,
-            is_pool_managed: config.policy.name == PolicyName::Kvfleet,
+            uses_in_flight_blocks: config.policy.name == PolicyName::Kvfleet,
             block_tokens: config.model.block_tokens,
             first_token_target: config.requests.first_token_target.as_secs_f64(),
             forwarding_seconds: config.worker.transfer_quantum.as_secs_f64(),
             accuracy: Accuracy::new(config.requests.first_token_target.as_secs_f64()),
             fleet: Fleet::new(config, rng.random()),
             bookings: Bookings::default(),
-            sources: ChainSources::default(),
+            index,
             rng,
         }
     }
 
-    /// Replaces all that was known under the worker's index. Plans use it after `apply_state`.
-    pub fn add_worker(
+    fn handle_report(
         &mut self,
         now: Timestamp,
         worker: WorkerIndex,
-        id: NodeId,
-        role: Role,
-        profile: &WorkerProfile,
-    ) {
-        self.fleet
-            .add_worker(now.as_secs_f64(), worker, id, role, profile);
-    }
-
-    /// Call it after the index has removed the worker.
-    pub fn remove_worker(&mut self, worker: WorkerIndex) {
-        self.fleet.remove_worker(worker);
-    }
-
-    /// Ranks the worker in the pool of its role, if it can take attempts.
-    pub fn apply_state(&mut self, now: Timestamp, worker: WorkerIndex, state: &WorkerState) {
-        self.fleet.apply_state(now.as_secs_f64(), worker, state);
-    }
-
-    pub fn prefetch_report(
-        &self,
-        stage: PrefetchStage,
-        worker: WorkerIndex,
+        written_at: Timestamp,
         report: &WorkerReport,
     ) {
-        match stage {
-            PrefetchStage::First => self.fleet.prefetch_worker(worker),
-            PrefetchStage::Second => self
-                .fleet
-                .get_worker(worker)
-                .into_iter()
-                .for_each(|view| view.prefetch_arrays()),
-            PrefetchStage::Third => iter_finished_attempts(report)
-                .for_each(|attempt| self.bookings.prefetch_booking(attempt)),
-        }
-    }
-
-    /// Applies the load, counters and updates of a report that was written `age` ago.
-    pub fn handle_report(
-        &mut self,
-        now: Timestamp,
-        worker: WorkerIndex,
-        age: Duration,
-        report: &WorkerReport,
-    ) {
-        self.fleet
-            .reconcile_report(now.as_secs_f64(), worker, (now - age).as_secs_f64(), report);
+        (self.fleet).reconcile_report(now.as_secs_f64(), worker, written_at.as_secs_f64(), report);
         for update in &report.updates {
             if let AttemptUpdate::DecodeStarted { attempt, at_step } = *update
                 && let Some(view) = self.fleet.get_worker(worker)
@@ -229,27 +176,17 @@ impl Planner {
         }
     }
 
-    /// Decides on `request` and books the plan, in place of any earlier one for its attempt. `pool`
-    /// decides which of the plan's blocks stay on which worker.
-    pub fn plan(
+    /// Decides on a request and books the plan, in place of any earlier one for its attempt.
+    fn plan(
         &mut self,
         now: Timestamp,
-        request: &PlanRequest,
-        index: &BlockIndex,
-        workers: &mut WorkerTable,
-        pool: &mut Pool,
-    ) -> Decision {
-        let mut explanation = Explanation::default();
+        located: &LocatedRequest,
+        explanation: &mut Explanation,
+    ) -> Result<Plan, RefusalReason> {
+        let (request, index) = (&*located.request, self.index.clone());
         let sampled_workers = self.sample_workers();
-        self.prepare_attempt(now, request, index, workers);
-        (sampled_workers.iter().step_by(SAMPLED_WORKERS_PER_ROLE))
-            .for_each(|&worker| self.fleet[worker].prefetch_arrays());
-        let Some(min_weight) = self.select_min_weight(now, workers) else {
-            return Decision {
-                result: Err(RefusalReason::Unavailable),
-                explanation,
-            };
-        };
+        let sources = self.prepare_attempt(now, located, &index);
+        let min_weight = self.select_min_weight(now, &sources);
         let delays = Delays::new(request, self.forwarding_seconds);
         let context = PlanContext {
             now: now.as_secs_f64(),
@@ -260,67 +197,30 @@ impl Planner {
             margin_seconds: self.accuracy.get_margin_seconds(),
             booking_count: self.bookings.get_count(),
             fleet: &self.fleet,
-            index,
-            sources: &self.sources,
+            sources: &sources,
             sampled_workers: &sampled_workers,
-            workers,
-            min_weight,
+            min_weight: min_weight.ok_or(RefusalReason::Unavailable)?,
         };
-        let result = self
-            .policy
-            .plan(&context, &mut self.rng, &mut explanation)
-            .map(|mut plan| {
-                if let Some(prices) = self.policy.forecast_prices() {
-                    pool.prepare_plan(
-                        now,
-                        request,
-                        &self.sources.lookup,
-                        &prices,
-                        workers,
-                        &mut plan,
-                    );
-                }
-                self.book_plan(now.as_secs_f64(), request, &plan, index, workers, false);
-                if let Some(booking) = self.bookings.get_mut(request.attempt) {
-                    let (now, budget_seconds) =
-                        (now.as_secs_f64(), explanation.first_token_budget_seconds);
-                    booking.prediction = (!request.is_admitted).then(|| Prediction {
-                        first_token_time: now + plan.predicted_first_token_after.as_secs_f64(),
-                        latest_time: now + f64::from(budget_seconds),
-                    });
-                }
-                Arc::new(plan)
-            });
-        Decision {
-            result,
-            explanation,
-        }
-    }
-
-    pub fn handle_admitted(&mut self, attempt: AttemptId) {
-        if let Some(booking) = self.bookings.get_mut(attempt) {
-            booking.is_admitted = true;
-        }
+        let plan = self.policy.plan(&context, &mut self.rng, explanation)?;
+        let now = now.as_secs_f64();
+        let mut booking = self.book_plan(now, request, &plan, &sources, false);
+        booking.prediction = (!request.is_admitted).then(|| Prediction {
+            first_token_time: now + plan.predicted_first_token_after.as_secs_f64(),
+            latest_time: now + f64::from(explanation.first_token_budget_seconds),
+        });
+        self.bookings.insert(now, booking);
+        Ok(plan)
     }
 
     /// Books an admitted plan of another scheduler, in place of any own one for its attempt.
-    pub fn handle_shared(
-        &mut self,
-        now: Timestamp,
-        request: &PlanRequest,
-        plan: &Plan,
-        index: &BlockIndex,
-        workers: &mut WorkerTable,
-        pool: &mut Pool,
-    ) {
-        self.prepare_attempt(now, request, index, workers);
-        self.book_plan(now.as_secs_f64(), request, plan, index, workers, true);
-        if self.is_pool_managed {
-            pool.handle_shared(now, request, &self.sources.lookup);
-        }
+    fn handle_shared(&mut self, now: Timestamp, located: &LocatedRequest, plan: &Plan) {
+        let index = self.index.clone();
+        let sources = self.prepare_attempt(now, located, &index);
+        let booking = self.book_plan(now.as_secs_f64(), &located.request, plan, &sources, true);
+        self.bookings.insert(now.as_secs_f64(), booking);
     }
 
-    pub fn release_booking(&mut self, now: Timestamp, attempt: AttemptId) {
+    fn release_booking(&mut self, now: Timestamp, attempt: AttemptId) {
         let now = now.as_secs_f64();
         for participant in self
             .bookings
@@ -367,35 +267,28 @@ impl Planner {
 
     /// Returns a random weight that candidates must exceed, or 0 if that would leave a role without
     /// a worker. Returns `None` if a role has no worker at all.
-    fn select_min_weight(&mut self, now: Timestamp, workers: &WorkerTable) -> Option<f64> {
+    fn select_min_weight(&mut self, now: Timestamp, sources: &ChainSources) -> Option<f64> {
         [self.rng.random(), 0.0].into_iter().find(|&min_weight| {
             let is_usable = |worker| {
-                workers.is_source(worker)
-                    && workers[worker].get_weight(now.as_secs_f64()) > min_weight
+                let state = &self.fleet[worker].state;
+                sources.is_usable(state) && state.get_weight(now.as_secs_f64()) > min_weight
             };
             self.fleet.prefill_ranking.iter().any(is_usable)
                 && self.fleet.decode_ranking.iter().any(is_usable)
         })
     }
 
-    fn prepare_attempt(
+    fn prepare_attempt<'a>(
         &mut self,
         now: Timestamp,
-        request: &PlanRequest,
-        index: &BlockIndex,
-        workers: &mut WorkerTable,
-    ) {
-        workers.set_exclusions(now, &request.excluded_workers);
-        self.release_booking(now, request.attempt);
-        // The baselines do not know of blocks in flight.
-        let bookings = self.is_pool_managed.then_some(&self.bookings);
-        self.sources.find_sources(
-            request,
-            &self.fleet,
-            workers,
-            index,
-            bookings,
-            self.rng.random(),
-        );
+        located: &'a LocatedRequest,
+        index: &'a SharedIndex,
+    ) -> ChainSources<'a> {
+        self.release_booking(now, located.request.attempt);
+        let mut sources = ChainSources::new(located, &self.fleet, index);
+        if self.uses_in_flight_blocks {
+            sources.add_in_flight_blocks(&self.fleet, &self.bookings);
+        }
+        sources
     }
 }

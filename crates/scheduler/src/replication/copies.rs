@@ -196,10 +196,11 @@ impl Pool {
             .min(MAX_ORDERS_PER_ROUND)
         {
             let key = self.replicator.rng.random();
-            let Some(worker) = self
-                .placement
-                .select_worker(key, |worker| !holders.contains(&workers[worker].id))
-            else {
+            let Some(worker) = self.placement.select_worker(key, |worker| {
+                workers
+                    .get_active_id(worker)
+                    .is_some_and(|id| !holders.contains(&id))
+            }) else {
                 return CHECK_INTERVAL;
             };
             holders.extend(workers.get_active_id(worker));

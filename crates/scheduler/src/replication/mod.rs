@@ -189,10 +189,13 @@ impl Pool {
         workers: &WorkerTable,
         plan: &mut Plan,
     ) {
-        let participants =
-            [&plan.prefill[plan.prefill.len() - 1], &plan.decode].map(|assignment| {
-                (workers.find_index(assignment.worker)).expect("a plan names known workers")
-            });
+        let assignments = [&plan.prefill[plan.prefill.len() - 1], &plan.decode];
+        let [Some(prefill), Some(decode)] = assignments.map(|part| workers.find_index(part.worker))
+        else {
+            // A worker was removed after the decision, so its reservation will fail.
+            return;
+        };
+        let participants = [prefill, decode];
         let demand = self.demand.record_request(now, &request.chain, lookup);
         let is_hot = self.replicator.observe_demand(now, request, &demand, true);
         let keep_for = if is_hot {

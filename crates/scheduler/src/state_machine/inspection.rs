@@ -40,10 +40,10 @@ pub(super) fn get_worker_status(
     fleet: &FleetTracker,
     worker: WorkerIndex,
 ) -> WorkerStatus {
-    let (state, session) = (&fleet.workers[worker], &fleet.sessions[worker]);
+    let (state, session) = (&fleet.get_workers()[worker], fleet.get_session(worker));
     let degradation = match state.has_engine_failed {
         true => Some("its engine is unavailable".to_owned()),
-        false => fleet.workers.describe_degradation(worker),
+        false => fleet.get_workers().describe_degradation(worker),
     };
     let mut status = WorkerStatus {
         name: session.name.clone(),
@@ -71,17 +71,19 @@ pub(super) fn get_worker_status(
 
 impl Scheduler {
     pub fn get_state(&self) -> SchedulerState {
+        // The planner may wait for the index, so it is never locked while the index is.
+        let booking_count = self.planner.lock().get_booking_count();
         let (fleet, index) = (&self.fleet, self.get_index().read());
         let connected = fleet
-            .workers
+            .get_workers()
             .iter()
             .filter(|(_, state)| state.is_connected());
         SchedulerState {
-            booking_count: fleet.planner.get_booking_count(),
+            booking_count,
             index: connected
                 .map(|(worker, _)| {
                     (
-                        fleet.sessions[worker].name.to_string(),
+                        fleet.get_session(worker).name.to_string(),
                         index.get_digest(worker),
                     )
                 })
@@ -106,29 +108,29 @@ impl Scheduler {
     }
 
     pub fn get_overview(&self) -> Overview {
-        let fleet = &self.fleet;
+        let (fleet, planner) = (&self.fleet, self.planner.lock());
         let count_workers = |role| {
             let RoleCounts {
                 active, suspended, ..
-            } = fleet.workers.get_role_counts(role);
+            } = fleet.get_workers().get_role_counts(role);
             WorkerCounts { active, suspended }
         };
         Overview {
-            prediction_errors: fleet.planner.get_prediction_errors(),
+            prediction_errors: planner.get_prediction_errors(),
             is_ready: self.readiness.heartbeat.is_ready,
             is_index_complete: self.readiness.heartbeat.is_index_complete,
             peer_worker_count: self.readiness.get_peer_worker_count(),
             gateway_count: self.gateways.iter_names().len() as u32,
             prefill_workers: count_workers(Role::Prefill),
             decode_workers: count_workers(Role::Decode),
-            degraded_worker_count: fleet.workers.sum_counts(|counts| counts.impaired),
-            booking_count: fleet.planner.get_booking_count(),
-            queued_event_count: fleet.index_feed.get_backlog().get_event_count() as u64,
+            degraded_worker_count: fleet.get_workers().sum_counts(|counts| counts.impaired),
+            booking_count: planner.get_booking_count(),
+            queued_event_count: fleet.get_queued_event_count() as u64,
             index: self.get_index().read().get_size(),
             roles: self.roles.manager.summary,
             role_switch_count: self.telemetry.switch_log.switch_count,
             totals: Totals {
-                suspension_count: fleet.workers.suspension_count,
+                suspension_count: fleet.get_workers().suspension_count,
                 ..self.telemetry.totals
             },
         }
@@ -144,7 +146,7 @@ impl Scheduler {
             recent_traffic.first_token_p50_seconds = None;
             recent_traffic.first_token_p99_seconds = None;
         }
-        let workers = (self.fleet.workers.iter())
+        let workers = (self.fleet.get_workers().iter())
             .map(|(index, _)| get_worker_status(now, &self.fleet, index));
         let decommissioned_names = self.deletions.list_decommissioned_names();
         let workers = workers
@@ -210,10 +212,7 @@ impl Scheduler {
                 request_ratio,
                 dram_replica_count: 0,
                 ssd_replica_count: 0,
-                target_replica_count: self
-                    .fleet
-                    .pool
-                    .get_target_copy_count(now, prefix[last_index]),
+                target_replica_count: self.pool.get_target_copy_count(now, prefix[last_index]),
             };
             let index = self.get_index().read();
             index.find_holdings(prefix, 0, &mut lookup);

@@ -1,6 +1,9 @@
 //! The scheduler's state machine: membership, the index and the planner, without I/O.
+//!
+//! An input passes three stages: the fleet tracker turns it into planner tasks, the planner executes
+//! those, and `complete_tasks` applies them to the pool and replies. [`Scheduler::handle_network_event`]
+//! runs all three at once. A driver can instead run the second on another thread.
 
-mod backlog;
 mod gateways;
 mod handover;
 mod index_feed;
@@ -20,18 +23,20 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_config::Config;
+use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
     MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Plan, PlanReply,
-    PlanRequest, PoolAnswer, PoolOrder, PoolQuery, RefusalReason, Role, Timestamp, WorkerReport,
+    PlanRequest, PoolAnswer, PoolQuery, RefusalReason, Role, Timestamp, WorkerReport,
 };
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::WorkerIndex;
 use crate::deletion::{DeletionService, DurableLog};
-use crate::index::{ChainLookup, LiveEvents, SharedIndex};
-use crate::planner::Headroom;
+use crate::index::{SharedIndex, StreamEvents};
+use crate::planner::{Decision, Explanation, Headroom, Planner, PlannerTask};
 use crate::prefetch::PrefetchStage;
+use crate::replication::Pool;
 use gateways::GatewayTable;
 use handover::HandoverRelay;
 use monitoring::Telemetry;
@@ -40,7 +45,6 @@ use plan_queue::{PlanQueue, QueuedRequest};
 use readiness::Readiness;
 use report_stream::{StreamSettings, select_report_interval};
 use roles::RoleObserver;
-use silence::SilenceLimit;
 use tracker::FleetTracker;
 
 /// The time between checks of workers' silence and of readiness.
@@ -55,6 +59,9 @@ type Outputs = VecDeque<NetworkCommand>;
 pub struct Scheduler {
     config: Config,
     fleet: FleetTracker,
+    /// A driver may execute tasks on another thread, so only ticks and inspections lock it here.
+    planner: Arc<Mutex<Planner>>,
+    pool: Pool,
     gateways: GatewayTable,
     plan_queue: PlanQueue,
     deletions: DeletionService,
@@ -63,8 +70,6 @@ pub struct Scheduler {
     readiness: Readiness,
     stream_settings: StreamSettings,
     telemetry: Telemetry,
-    /// A buffer for pool queries.
-    lookup: ChainLookup,
     outputs: Outputs,
     last_tick_at: Timestamp,
     last_planned_at: Timestamp,
@@ -74,9 +79,12 @@ pub struct Scheduler {
 impl Scheduler {
     /// `seed` must differ from that of every other process.
     pub fn new(config: &Config, seed: u64, now: Timestamp, log: Option<DurableLog>) -> Self {
+        let fleet = FleetTracker::new(config, seed, now);
         Self {
             config: config.clone(),
-            fleet: FleetTracker::new(config, seed, now),
+            planner: Arc::new(Planner::new(config, seed, fleet.get_index().clone()).into()),
+            fleet,
+            pool: Pool::new(config, !seed),
             gateways: GatewayTable::default(),
             plan_queue: PlanQueue::default(),
             deletions: DeletionService::new(config, seed, now, log),
@@ -85,7 +93,6 @@ impl Scheduler {
             readiness: Readiness::default(),
             stream_settings: StreamSettings::default(),
             telemetry: Telemetry::new(config, now),
-            lookup: ChainLookup::default(),
             outputs: VecDeque::new(),
             last_tick_at: now,
             last_planned_at: now,
@@ -93,19 +100,37 @@ impl Scheduler {
         }
     }
 
-    pub fn handle_network_event(&mut self, now: Timestamp, mut event: NetworkEvent) {
-        self.dispatch_event(now, &mut event);
-        self.fleet.index_feed.apply_live_events();
-        self.answer_next_request(now);
+    pub fn handle_network_event(&mut self, now: Timestamp, event: NetworkEvent) {
+        self.start_event(now, event);
+        self.start_next_request(now);
+        self.finish_input(now);
     }
 
-    /// Handles `events` in order. They stay allocated, so that a driver can free them on another
-    /// thread. The driver must also apply `take_live_events` and call `answer_next_request`.
-    pub(crate) fn handle_network_events(&mut self, now: Timestamp, events: &mut [NetworkEvent]) {
+    /// Does a bounded amount of work. While index events are queued, the next timeout has passed.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.start_timeout(now);
+        self.finish_input(now);
+    }
+
+    /// Does what a driver that calls the `start_` methods does on other threads.
+    fn finish_input(&mut self, now: Timestamp) {
+        let (mut tasks, events) = self.take_work();
+        self.get_index().apply_events(&events);
+        self.planner.lock().execute_tasks(&mut tasks, &|| now);
+        self.complete_tasks(now, tasks);
+    }
+
+    /// Returns the tasks for the planner and the events for the index. Each must keep its order.
+    pub(crate) fn take_work(&mut self) -> (Vec<PlannerTask>, Vec<StreamEvents>) {
+        (self.fleet.take_tasks(), self.fleet.take_live_events())
+    }
+
+    /// Starts loading what the reports among `events` read, so that their cache misses overlap.
+    pub(crate) fn prefetch_reports(&self, events: &[NetworkEvent]) {
         let reports =
             SmallVec::<[_; 32]>::from_iter(events.iter().filter_map(|event| match event {
                 NetworkEvent::Received(peer, Message::Report(report)) => {
-                    Some((self.fleet.workers.find_index(*peer)?, &**report))
+                    Some((self.fleet.get_workers().find_index(*peer)?, &**report))
                 }
                 _ => None,
             }));
@@ -113,62 +138,94 @@ impl Scheduler {
             (reports.iter())
                 .for_each(|&(worker, report)| self.fleet.prefetch_report(stage, worker, report));
         }
-        drop(reports);
-        for event in events {
-            self.dispatch_event(now, event);
+    }
+
+    /// Takes the oldest queued plan request, if there is one, and returns what becomes of it.
+    pub(crate) fn start_next_request(&mut self, now: Timestamp) -> Option<Disposition> {
+        let (queued, mut disposition) = self.plan_queue.pop(now)?;
+        let (gateway, request) = (queued.gateway, queued.request);
+        if disposition == Disposition::Decide && !self.readiness.heartbeat.is_ready {
+            disposition = Disposition::Refuse(RefusalReason::Unavailable);
+        }
+        match disposition {
+            Disposition::Decide => {
+                let decision = Decision::new(self.fleet.locate_request(now, request));
+                (self.fleet).queue_task(PlannerTask::Decide(gateway, decision.into()));
+            }
+            Disposition::Refuse(reason) => {
+                self.record_decision(now, &request, Err(reason), None);
+                self.send_reply(gateway, &request, Err(reason));
+            }
+            // Nothing is recorded. The reply only shows the gateway that this scheduler runs.
+            Disposition::Expire => {
+                self.send_reply(gateway, &request, Err(RefusalReason::Unavailable))
+            }
+        }
+        Some(disposition)
+    }
+
+    /// Takes the tasks that the planner has executed, in order.
+    pub(crate) fn complete_tasks(&mut self, now: Timestamp, tasks: Vec<PlannerTask>) {
+        for task in tasks {
+            let pool = &mut self.pool;
+            match task {
+                PlannerTask::AddWorker(worker, _, profile) => pool.add_worker(worker, &profile),
+                PlannerTask::ApplyState(worker, state) if !state.is_active() => {
+                    pool.handle_suspension(now, worker)
+                }
+                PlannerTask::ApplyReport(worker, _, report) => {
+                    if let Some(state) = self.fleet.get_workers().get(worker) {
+                        pool.handle_report(now, worker, &report, state);
+                    }
+                }
+                PlannerTask::Decide(gateway, decision) => {
+                    self.complete_decision(now, gateway, decision)
+                }
+                PlannerTask::BookShared(located, _)
+                    if self.config.policy.name == PolicyName::Kvfleet =>
+                {
+                    pool.handle_shared(now, &located.request, &located.lookup)
+                }
+                PlannerTask::Admit(attempt) => pool.handle_admitted(now, attempt),
+                PlannerTask::Cancel(attempt) => pool.handle_cancelled(attempt),
+                PlannerTask::RemoveWorker(_)
+                | PlannerTask::ApplyState(..)
+                | PlannerTask::BookShared(..) => {}
+            }
         }
     }
 
-    /// Answers the oldest queued plan request, if there is one. Returns what became of it, and the
-    /// refusal in the reply.
-    pub(crate) fn answer_next_request(
-        &mut self,
-        now: Timestamp,
-    ) -> Option<(Disposition, Option<RefusalReason>)> {
-        let (queued, disposition) = self.plan_queue.pop(now)?;
-        let result = match disposition {
-            // Nothing is recorded. The reply only shows the gateway that this scheduler runs.
-            Disposition::Expire => Err(RefusalReason::Unavailable),
-            _ => self.decide_request(now, &queued.request, disposition),
-        };
-        let (attempt, refusal) = (queued.request.attempt, result.as_ref().err().copied());
-        self.send(
-            queued.gateway,
-            Message::PlanReply(PlanReply { attempt, result }),
-        );
-        self.outputs
-            .extend(self.gateways.grant_credit(queued.gateway));
-        Some((disposition, refusal))
+    fn complete_decision(&mut self, now: Timestamp, gateway: NodeId, mut decision: Box<Decision>) {
+        let (request, lookup) = (&decision.located.request, &decision.located.lookup);
+        if let (Ok(plan), Some(prices)) = (&mut decision.result, &decision.prices) {
+            (self.pool).prepare_plan(now, request, lookup, prices, self.fleet.get_workers(), plan);
+        }
+        let plan = decision.result.as_ref().map_err(|&reason| reason);
+        self.record_decision(now, request, plan, Some(decision.explanation));
+        self.send_reply(gateway, request, decision.result.map(Arc::new));
     }
 
-    fn decide_request(
+    fn record_decision(
         &mut self,
         now: Timestamp,
         request: &PlanRequest,
-        disposition: Disposition,
-    ) -> Result<Arc<Plan>, RefusalReason> {
+        plan: Result<&Plan, RefusalReason>,
+        explanation: Option<Explanation>,
+    ) {
         self.last_planned_at = now;
-        let (result, explanation) = if disposition == Disposition::Shed {
-            (Err(RefusalReason::SchedulerOverload), None)
-        } else if !self.readiness.heartbeat.is_ready {
-            (Err(RefusalReason::Unavailable), None)
-        } else {
-            let FleetTracker {
-                planner,
-                workers,
-                pool,
-                index_feed,
-                ..
-            } = &mut self.fleet;
-            let decision =
-                planner.plan(now, request, &index_feed.get_index().read(), workers, pool);
-            (decision.result, Some(decision.explanation))
-        };
-        let plan = result.as_deref().map_err(|&reason| reason);
-        self.telemetry
-            .record_decision(now, request, plan, explanation);
+        (self.telemetry).record_decision(now, request, plan, explanation);
         self.roles.manager.record_decision(request, plan.err());
-        result
+    }
+
+    fn send_reply(
+        &mut self,
+        gateway: NodeId,
+        request: &PlanRequest,
+        result: Result<Arc<Plan>, RefusalReason>,
+    ) {
+        let attempt = request.attempt;
+        self.send(gateway, Message::PlanReply(PlanReply { attempt, result }));
+        self.outputs.extend(self.gateways.grant_credit(gateway));
     }
 
     pub fn handle_pool_query(&mut self, query: &PoolQuery) -> PoolAnswer {
@@ -178,13 +235,16 @@ impl Scheduler {
         self.telemetry.totals.pool_query_count += 1;
         let seed = self.telemetry.totals.pool_query_count;
         let stripe_blocks = self.config.pool.stripe_blocks;
-        pool_queries::answer_pool_query(&self.fleet, query, stripe_blocks, seed, &mut self.lookup)
+        pool_queries::answer_pool_query(&self.fleet, &self.pool, query, stripe_blocks, seed)
     }
 
-    /// Does a bounded amount of work. While index events are queued, the next timeout has passed.
-    pub fn handle_timeout(&mut self, now: Timestamp) {
+    pub(crate) fn start_timeout(&mut self, now: Timestamp) {
         if now >= self.last_tick_at + TICK_INTERVAL {
             self.handle_tick(now);
+        }
+        if self.pool.poll_timeout().is_some_and(|due| due <= now) {
+            let index = self.fleet.get_index().read();
+            (self.pool).handle_timeout(now, &index, self.fleet.get_workers());
         }
         self.fleet.handle_timeout(now);
     }
@@ -192,67 +252,59 @@ impl Scheduler {
     /// A driver sets this while it cannot keep up with reports. Suspending their senders would
     /// turn its own overload into refusals and repair work.
     pub fn set_input_backlogged(&mut self, is_backlogged: bool) {
-        self.fleet.silence.is_input_backlogged = is_backlogged;
+        self.fleet.set_input_backlogged(is_backlogged);
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let tick_at = self.last_tick_at + TICK_INTERVAL;
-        self.fleet.poll_timeout().into_iter().chain([tick_at]).min()
+        let timeouts = [self.fleet.poll_timeout(), self.pool.poll_timeout()];
+        timeouts.into_iter().flatten().chain([tick_at]).min()
     }
 
     pub fn poll_output(&mut self) -> Option<NetworkCommand> {
-        let output = (self.outputs.pop_front()).or_else(|| self.deletions.poll_command());
-        output.or_else(|| {
-            let (worker, order) = self.poll_order()?;
-            Some(NetworkCommand::Send(
-                worker,
-                Message::PoolOrder(order.into()),
-            ))
-        })
-    }
-
-    /// Returns the outputs that are orders, for a driver that boxes them on another thread.
-    pub(crate) fn poll_order(&mut self) -> Option<(NodeId, PoolOrder)> {
-        loop {
-            let (worker, order) = self.fleet.pool.poll_order()?;
-            if let Some(id) = self.fleet.workers.get_active_id(worker) {
+        let mut output = (self.outputs.pop_front()).or_else(|| self.deletions.poll_command());
+        while output.is_none() {
+            let (worker, order) = self.pool.poll_order()?;
+            output = self.fleet.get_workers().get_active_id(worker).map(|id| {
                 self.telemetry.totals.pool_order_count += 1;
-                return Some((id, order));
-            }
+                NetworkCommand::Send(id, Message::PoolOrder(order.into()))
+            });
         }
+        output
     }
 
     pub(crate) fn get_index(&self) -> &SharedIndex {
-        self.fleet.index_feed.get_index()
+        self.fleet.get_index()
     }
 
-    pub(crate) fn take_live_events(&mut self, destination: &mut Vec<LiveEvents>) {
-        self.fleet.index_feed.take_live_events(destination);
+    pub(crate) fn get_planner(&self) -> &Arc<Mutex<Planner>> {
+        &self.planner
     }
 
-    fn dispatch_event(&mut self, now: Timestamp, event: &mut NetworkEvent) {
-        if let NetworkEvent::Received(peer, message) = event
+    pub(crate) fn start_event(&mut self, now: Timestamp, event: NetworkEvent) {
+        if let NetworkEvent::Received(peer, message) = &event
             && let Err(error) = validation::validate_message(message, &self.config.model)
         {
             tracing::warn!(%peer, error, "closing the connection of a peer with an invalid message");
             return self.outputs.push_back(NetworkCommand::Reset(*peer));
         }
-        self.telemetry.observe_connection(now, event);
-        self.deletions.handle_event(now, event);
+        self.telemetry.observe_connection(now, &event);
+        self.deletions.handle_event(now, &event);
         match event {
-            NetworkEvent::Connected { peer, .. } => self.handle_connection(now, peer),
+            NetworkEvent::Connected { peer, .. } => self.handle_connection(now, &peer),
             NetworkEvent::SchedulerRankChanged { .. } => {}
-            NetworkEvent::Disconnected(peer) => self.handle_disconnection(now, *peer),
+            NetworkEvent::Disconnected(peer) => self.handle_disconnection(peer),
             NetworkEvent::Received(peer, Message::Report(report)) => {
-                self.handle_report(now, *peer, report)
+                self.handle_report(now, peer, report)
             }
             NetworkEvent::Received(peer, Message::Handover(message)) => {
-                let command = (self.handovers).route_message(&self.fleet.workers, *peer, message);
+                let command =
+                    (self.handovers).route_message(self.fleet.get_workers(), peer, &message);
                 self.outputs.extend(command);
             }
             NetworkEvent::Received(peer, message) => {
-                if self.gateways.contains(*peer) {
-                    self.handle_gateway_message(now, *peer, message);
+                if self.gateways.contains(peer) {
+                    self.handle_gateway_message(now, peer, &message);
                 }
             }
         }
@@ -260,12 +312,12 @@ impl Scheduler {
 
     fn handle_connection(&mut self, now: Timestamp, peer: &NodeInfo) {
         // An address can return as another process, even with another role.
-        match self.fleet.workers.find_index(peer.id) {
-            Some(worker) if !peer.role.is_worker() => self.remove_worker(now, worker),
-            Some(worker) if self.fleet.sessions[worker].incarnation == peer.incarnation => {
-                return self.fleet.handle_reconnection(now, worker);
+        match self.fleet.get_workers().find_index(peer.id) {
+            Some(worker) if !peer.role.is_worker() => self.remove_worker(worker),
+            Some(worker) if self.fleet.get_session(worker).incarnation == peer.incarnation => {
+                return self.fleet.handle_reconnection(worker);
             }
-            Some(worker) => self.fleet.remove_worker(now, worker, &mut self.telemetry),
+            Some(worker) => self.fleet.remove_worker(worker, &mut self.telemetry),
             None => {}
         }
         match peer.role {
@@ -275,18 +327,23 @@ impl Scheduler {
         }
     }
 
-    fn handle_disconnection(&mut self, now: Timestamp, peer: NodeId) {
+    fn handle_disconnection(&mut self, peer: NodeId) {
         self.gateways.remove(peer);
-        if let Some(worker) = self.fleet.workers.find_index(peer) {
-            self.fleet.handle_disconnection(now, worker);
-            (self.handovers).decline_lost_offers(&self.fleet.workers, &mut self.outputs);
+        if let Some(worker) = self.fleet.get_workers().find_index(peer) {
+            self.fleet.handle_disconnection(worker);
+            (self.handovers).decline_lost_offers(self.fleet.get_workers(), &mut self.outputs);
         }
     }
 
     fn add_gateway(&mut self, peer: &NodeInfo) {
         self.gateways.insert(peer);
         let update = MembershipUpdate {
-            added: self.fleet.workers.iter().map(|entry| entry.1.id).collect(),
+            added: self
+                .fleet
+                .get_workers()
+                .iter()
+                .map(|entry| entry.1.id)
+                .collect(),
             removed: Vec::new(),
         };
         self.send(peer.id, Message::Membership(update));
@@ -297,7 +354,7 @@ impl Scheduler {
     fn add_worker(&mut self, now: Timestamp, peer: &NodeInfo) {
         // Without TLS, a handshake shares its round trip with the first fetch.
         if self.config.security.certificate_directory.is_some() {
-            let known = &self.fleet.workers;
+            let known = self.fleet.get_workers();
             let skipped_count = known.get_count().saturating_sub(MAX_PRECONNECTED_WORKERS);
             let workers = Vec::from_iter(known.iter().skip(skipped_count).map(|entry| entry.1.id));
             self.send(peer.id, Message::Preconnect { workers });
@@ -309,30 +366,25 @@ impl Scheduler {
         }));
     }
 
-    fn remove_worker(&mut self, now: Timestamp, worker: WorkerIndex) {
+    fn remove_worker(&mut self, worker: WorkerIndex) {
         self.send_to_gateways(Message::Membership(MembershipUpdate {
             added: Vec::new(),
-            removed: vec![self.fleet.workers[worker].id],
+            removed: vec![self.fleet.get_workers()[worker].id],
         }));
-        self.fleet.remove_worker(now, worker, &mut self.telemetry);
+        self.fleet.remove_worker(worker, &mut self.telemetry);
     }
 
-    fn handle_report(&mut self, now: Timestamp, peer: NodeId, report: &mut WorkerReport) {
-        let Self {
-            fleet,
-            telemetry,
-            outputs,
-            ..
-        } = self;
-        if let Some(worker) = fleet.workers.find_index(peer)
-            && fleet.workers[worker].is_connected()
+    fn handle_report(&mut self, now: Timestamp, peer: NodeId, report: Box<WorkerReport>) {
+        let (fleet, telemetry) = (&mut self.fleet, &mut self.telemetry);
+        if let Some(worker) = fleet.get_workers().find_index(peer)
+            && fleet.get_workers()[worker].is_connected()
         {
-            if report.profile.is_some() && fleet.sessions[worker].meter.is_none() {
+            if report.profile.is_some() && fleet.get_session(worker).meter.is_none() {
                 self.readiness.record_join(now);
             }
             (self.readiness).record_peer_worker_count(report.peer_worker_count);
             let settings = self.stream_settings;
-            fleet.handle_report(now, worker, report, settings, telemetry, outputs);
+            fleet.handle_report(now, worker, report, settings, telemetry, &mut self.outputs);
         }
     }
 
@@ -344,19 +396,15 @@ impl Scheduler {
                 request: request.clone(),
                 received_at: now,
             }),
-            Message::PlanAdmitted(attempt) => {
-                fleet.planner.handle_admitted(attempt);
-                fleet.pool.handle_admitted(now, attempt);
-            }
+            Message::PlanAdmitted(attempt) => fleet.queue_task(PlannerTask::Admit(attempt)),
             Message::PlanShared(ref request, ref plan) => {
                 self.roles.manager.record_shared_plan();
-                let (index, pool) = (fleet.index_feed.get_index().read(), &mut fleet.pool);
-                (fleet.planner).handle_shared(now, request, plan, &index, &mut fleet.workers, pool);
+                let located = fleet.locate_request(now, request.clone());
+                fleet.queue_task(PlannerTask::BookShared(located.into(), plan.clone()));
             }
             Message::PlanCancelled(attempt) => {
                 self.plan_queue.cancel_attempt(attempt);
-                fleet.planner.release_booking(now, attempt);
-                fleet.pool.handle_cancelled(attempt);
+                fleet.queue_task(PlannerTask::Cancel(attempt));
             }
             _ => {}
         }
@@ -368,38 +416,43 @@ impl Scheduler {
         self.telemetry.traffic.handle_tick(now);
         self.deletions.handle_tick(now);
         let quiet_count = self.fleet.handle_tick(now, tick_gap, &mut self.outputs);
-        while let Some(worker) = self.fleet.silence.poll_exceeded(SilenceLimit::Removal) {
+        while let Some(worker) = self.fleet.poll_lost_worker() {
             let status = inspection::get_worker_status(now, &self.fleet, worker);
             tracing::info!(worker = ?status.name, "removing a worker");
             // If the worker still runs, it reconnects and starts a new stream.
-            (self.outputs).push_back(NetworkCommand::Reset(self.fleet.workers[worker].id));
+            (self.outputs).push_back(NetworkCommand::Reset(self.fleet.get_workers()[worker].id));
             self.telemetry.departures.record_removal(now, status);
-            self.remove_worker(now, worker);
+            self.remove_worker(worker);
         }
-        (self.handovers).decline_lost_offers(&self.fleet.workers, &mut self.outputs);
+        (self.handovers).decline_lost_offers(self.fleet.get_workers(), &mut self.outputs);
         let (fleet, readiness) = (&self.fleet, &mut self.readiness);
+        let mut planner = self.planner.lock();
+        planner.remove_expired_bookings(now);
+        let (demand, headroom) = (planner.get_demand_totals(), planner.get_headroom(now));
+        drop(planner);
         (self.roles).handle_tick(
             now,
             self.last_planned_at,
+            demand,
             fleet,
             &self.gateways,
             &mut self.outputs,
         );
-        let has_readiness_changed = readiness.update_heartbeat(now, &fleet.workers, quiet_count);
+        let has_readiness_changed =
+            readiness.update_heartbeat(now, fleet.get_workers(), quiet_count);
         self.stream_settings = StreamSettings {
             report_interval: select_report_interval(
-                fleet.workers.get_count(),
+                fleet.get_workers().get_count(),
                 self.config.scheduler.worker_timeout,
                 now - self.last_planned_at,
             ),
             active_worker_count: readiness.heartbeat.active_worker_count,
         };
         // A saturated scheduler could not place the requests that its credit admits.
-        let can_grant_credit = readiness.heartbeat.is_ready
-            && !fleet.silence.is_majority_quiet
-            && !self.plan_queue.is_shedding(now);
+        let can_grant_credit =
+            readiness.heartbeat.is_ready && quiet_count == 0 && !self.plan_queue.is_shedding(now);
         self.gateways.set_headroom(match can_grant_credit {
-            true => fleet.planner.get_headroom(now),
+            true => headroom,
             false => Headroom::default(),
         });
         if has_readiness_changed || now >= self.next_heartbeat_at {

@@ -177,10 +177,11 @@ impl Telemetry {
         requests: &[RequestId],
         fleet: &FleetTracker,
     ) -> Vec<LookupFinding> {
-        let get_worker_name = |address: SocketAddr| match fleet.workers.find_index(address.into()) {
-            Some(index) => fleet.sessions[index].name.to_string(),
-            None => address.to_string(),
-        };
+        let get_worker_name =
+            |address: SocketAddr| match fleet.get_workers().find_index(address.into()) {
+                Some(index) => fleet.get_session(index).name.to_string(),
+                None => address.to_string(),
+            };
         let mut findings = Vec::new();
         for &request in requests {
             for record in self.decisions.find_decisions(request) {

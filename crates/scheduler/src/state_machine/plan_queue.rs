@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvfleet_protocol::{AttemptId, NodeId, PlanRequest, Timestamp};
+use kvfleet_protocol::{AttemptId, NodeId, PlanRequest, RefusalReason, Timestamp};
 use rustc_hash::FxHashSet;
 
 use crate::prefetch::{prefetch_element, prefetch_value};
@@ -34,8 +34,7 @@ pub(super) struct QueuedRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Disposition {
     Decide,
-    /// Refuse it, because the scheduler is saturated.
-    Shed,
+    Refuse(RefusalReason),
     /// Its gateway has cancelled it or stopped waiting.
     Expire,
 }
@@ -80,7 +79,8 @@ impl PlanQueue {
             Some((queued, Disposition::Expire))
         } else if is_saturated && wait > MAX_SATURATED_WAIT && !queued.request.is_admitted {
             self.last_shed_at = Some(now);
-            Some((queued, Disposition::Shed))
+            let reason = RefusalReason::SchedulerOverload;
+            Some((queued, Disposition::Refuse(reason)))
         } else {
             Some((queued, Disposition::Decide))
         }
@@ -152,7 +152,7 @@ mod tests {
             push_request(&mut queue, now, 2 * step + 1, step % 10 == 0);
             let decided = loop {
                 match queue.pop(now).unwrap() {
-                    (refused, Disposition::Shed) => assert!(!refused.request.is_admitted),
+                    (refused, Disposition::Refuse(_)) => assert!(!refused.request.is_admitted),
                     (decided, Disposition::Decide) => break decided,
                     (_, Disposition::Expire) => panic!("a request expired at {now:?}"),
                 }
@@ -187,7 +187,7 @@ mod tests {
         let mut expired_numbers = Vec::new();
         while let Some((queued, disposition)) = queue.pop(now) {
             now += DECISION_TIME;
-            assert_ne!(disposition, Disposition::Shed);
+            assert!(!matches!(disposition, Disposition::Refuse(_)));
             let is_expired = disposition == Disposition::Expire;
             expired_numbers.extend(is_expired.then_some(queued.request.attempt.number));
         }

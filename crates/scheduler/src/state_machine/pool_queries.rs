@@ -6,6 +6,7 @@ use smallvec::{SmallVec, smallvec};
 use super::tracker::FleetTracker;
 use crate::chain::append_fetch_step;
 use crate::index::{ChainLookup, Holding};
+use crate::replication::Pool;
 
 type Sources = SmallVec<[NodeId; 2]>;
 
@@ -35,17 +36,18 @@ fn visit_subranges(
 /// `seed` must differ between queries.
 pub(super) fn answer_pool_query(
     fleet: &FleetTracker,
+    pool: &Pool,
     query: &PoolQuery,
     stripe_blocks: u32,
     seed: u64,
-    lookup: &mut ChainLookup,
 ) -> PoolAnswer {
+    let lookup = &mut ChainLookup::default();
     let (PoolQuery::Locate { chain } | PoolQuery::Place { chain, .. }) = query;
-    (fleet.index_feed.get_index().read()).find_holdings(chain, seed, lookup);
+    (fleet.get_index().read()).find_holdings(chain, seed, lookup);
     match query {
         PoolQuery::Locate { .. } => Some(locate_blocks(fleet, lookup, chain.len() as u32, seed)),
         PoolQuery::Place { blocks, .. } => {
-            place_blocks(fleet, lookup, chain, blocks.clone(), stripe_blocks)
+            place_blocks(fleet, pool, lookup, chain, blocks.clone(), stripe_blocks)
         }
     }
 }
@@ -67,7 +69,7 @@ fn locate_blocks(
         holdings.sort_by_key(|holding| holding.tier);
         let mut sources = Sources::new();
         for holding in holdings {
-            let id = fleet.workers[holding.worker].id;
+            let id = fleet.get_workers()[holding.worker].id;
             if sources.len() < sources.inline_size() && !sources.contains(&id) {
                 sources.push(id);
             }
@@ -79,6 +81,7 @@ fn locate_blocks(
 
 fn place_blocks(
     fleet: &FleetTracker,
+    pool: &Pool,
     lookup: &ChainLookup,
     chain: &[BlockKey],
     blocks: BlockRange,
@@ -89,15 +92,15 @@ fn place_blocks(
     let mut is_complete = true;
     visit_subranges(lookup.get_holdings(), blocks, |mut subrange, holdings| {
         let home = holdings.iter().find_map(|holding| {
-            (holding.is_home && !fleet.workers[holding.worker].is_draining)
+            (holding.is_home && !fleet.get_workers()[holding.worker].is_draining)
                 .then_some(holding.worker)
         });
         while !subrange.is_empty() {
             let stripe_start = subrange.start - subrange.start % stripe_blocks;
             let end = subrange.end.min(stripe_start.saturating_add(stripe_blocks));
-            match home.or_else(|| fleet.pool.select_home(chain[stripe_start as usize])) {
-                Some(worker) => {
-                    let id = fleet.workers[worker].id;
+            let worker = home.or_else(|| pool.select_home(chain[stripe_start as usize]));
+            match worker.and_then(|worker| fleet.get_workers().get_active_id(worker)) {
+                Some(id) => {
                     let (blocks, sources) = (subrange.start..end, smallvec![id]);
                     append_fetch_step(&mut steps, FetchStep { blocks, sources });
                 }

@@ -54,20 +54,17 @@ pub(super) struct ReportStream {
     /// The last `ReportInterval` that was sent on this stream.
     requested_interval: Duration,
     report_age: Duration,
-    /// The index's number for this stream.
-    number: u64,
     is_snapshot_received: bool,
     is_indexed: bool,
 }
 
 impl ReportStream {
-    /// Expects the first report of the stream that the index knows as `number`.
-    pub fn restart(&mut self, number: u64) {
+    /// Expects the first report of a stream.
+    pub fn restart(&mut self) {
         *self = Self {
             next_sequence_number: Some(0),
             ping_sent_at: self.ping_sent_at,
             report_age: self.report_age,
-            number,
             ..Self::default()
         };
     }
@@ -79,11 +76,6 @@ impl ReportStream {
     /// Returns whether the stream's snapshot has been received and applied.
     pub fn is_indexed(&self) -> bool {
         self.is_indexed
-    }
-
-    /// Returns the stream's number once its events may bypass the backlog.
-    pub fn get_live_number(&self) -> Option<u64> {
-        self.is_indexed.then_some(self.number)
     }
 
     /// Returns an upper bound of the last report's age on arrival.

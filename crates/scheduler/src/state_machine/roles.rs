@@ -8,6 +8,7 @@ use kvfleet_protocol::{Message, NetworkCommand, Role, Timestamp};
 use super::Outputs;
 use super::gateways::GatewayTable;
 use super::tracker::FleetTracker;
+use crate::planner::control::DemandTotals;
 use crate::roles::{DemandMeter, Observation, PoolMember, RoleManager};
 
 /// A scheduler that has planned nothing for this long is a standby, or its fleet is idle.
@@ -35,6 +36,7 @@ impl RoleObserver {
         &mut self,
         now: Timestamp,
         last_planned_at: Timestamp,
+        totals: DemandTotals,
         fleet: &FleetTracker,
         gateways: &GatewayTable,
         outputs: &mut Outputs,
@@ -43,9 +45,9 @@ impl RoleObserver {
             return;
         };
         let mut observation = Observation::default();
-        let mut members = Vec::with_capacity(fleet.workers.get_count());
-        for (worker, state) in fleet.workers.iter() {
-            let session = &fleet.sessions[worker];
+        let mut members = Vec::with_capacity(fleet.get_workers().get_count());
+        for (worker, state) in fleet.get_workers().iter() {
+            let session = fleet.get_session(worker);
             let is_member = state.is_active() && !state.is_draining;
             let Some(meter) = session.meter.as_ref().filter(|_| is_member) else {
                 continue;
@@ -60,9 +62,8 @@ impl RoleObserver {
                 load: utilization + queued_workers,
             });
         }
-        let (totals, seconds) = (fleet.planner.get_demand_totals(), elapsed.as_secs_f64());
         observation.offered_workers =
-            (self.demand_meter).measure_demand(totals, seconds, members.len());
+            (self.demand_meter).measure_demand(totals, elapsed.as_secs_f64(), members.len());
         let is_planning = now - last_planned_at < PLANNING_TIMEOUT;
         for (worker, proposal) in
             (self.manager).propose_roles(now, observation, is_planning, &members)

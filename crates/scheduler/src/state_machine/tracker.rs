@@ -1,15 +1,18 @@
 //! Follows the workers: applies their connections, reports and silence to the worker table, and
-//! keeps the index, the planner, the pool and the health monitor in step with it.
+//! keeps the index and the health monitor in step with it. The planner and the pool follow through
+//! the tasks that it queues.
 //!
 //! Suspension is local to this scheduler. Gateways hear only of removal, and keep a worker while
 //! any scheduler lists it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_model::ModelConfig;
 use kvfleet_protocol::{
-    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeInfo, Role, Timestamp, WorkerReport,
+    INITIAL_SNAPSHOT_BLOCKS, Message, NetworkCommand, NodeInfo, PlanRequest, Role, Timestamp,
+    WorkerReport,
 };
 
 use super::Outputs;
@@ -20,9 +23,9 @@ use super::session::Session;
 use super::silence::{SilenceLimit, SilenceMonitor};
 use crate::WorkerIndex;
 use crate::health::{HealthAction, HealthMonitor};
-use crate::planner::Planner;
+use crate::index::{SharedIndex, StreamEvents};
+use crate::planner::{LocatedRequest, PlannerTask};
 use crate::prefetch::{PrefetchStage, prefetch_value};
-use crate::replication::Pool;
 use crate::workers::{Suspension, WorkerMap, WorkerTable};
 
 /// Beyond this backlog of one worker, a resync is cheaper than catching up.
@@ -35,12 +38,11 @@ const MAX_SNAPSHOT_CREDIT_BLOCKS: u32 = 16_384;
 
 pub(super) struct FleetTracker {
     model: ModelConfig,
-    pub workers: WorkerTable,
-    pub sessions: WorkerMap<Session>,
-    pub silence: SilenceMonitor,
-    pub index_feed: IndexFeed,
-    pub planner: Planner,
-    pub pool: Pool,
+    workers: WorkerTable,
+    sessions: WorkerMap<Session>,
+    silence: SilenceMonitor,
+    index_feed: IndexFeed,
+    tasks: Vec<PlannerTask>,
     health: HealthMonitor,
 }
 
@@ -52,10 +54,51 @@ impl FleetTracker {
             sessions: WorkerMap::default(),
             silence: SilenceMonitor::new(&config.scheduler),
             index_feed: IndexFeed::new(config.pool.stripe_blocks, now),
-            planner: Planner::new(config, seed),
-            pool: Pool::new(config, !seed),
+            tasks: Vec::new(),
             health: HealthMonitor::new(seed),
         }
+    }
+
+    pub fn get_workers(&self) -> &WorkerTable {
+        &self.workers
+    }
+
+    pub fn get_session(&self, worker: WorkerIndex) -> &Session {
+        &self.sessions[worker]
+    }
+
+    pub fn get_index(&self) -> &SharedIndex {
+        self.index_feed.get_index()
+    }
+
+    pub fn get_queued_event_count(&self) -> usize {
+        self.index_feed.get_queued_event_count()
+    }
+
+    pub fn set_input_backlogged(&mut self, is_backlogged: bool) {
+        self.silence.is_input_backlogged = is_backlogged;
+    }
+
+    pub fn take_live_events(&mut self) -> Vec<StreamEvents> {
+        self.index_feed.take_live_events()
+    }
+
+    pub fn locate_request(&mut self, now: Timestamp, request: Arc<PlanRequest>) -> LocatedRequest {
+        let excluded = (self.workers).record_exclusions(now, &request.excluded_workers);
+        LocatedRequest::new(request, excluded, &self.get_index().read())
+    }
+
+    pub fn queue_task(&mut self, task: PlannerTask) {
+        self.tasks.push(task);
+    }
+
+    pub fn take_tasks(&mut self) -> Vec<PlannerTask> {
+        std::mem::take(&mut self.tasks)
+    }
+
+    /// Returns the next worker that has been silent for `scheduler.worker_removal_timeout`.
+    pub fn poll_lost_worker(&mut self) -> Option<WorkerIndex> {
+        self.silence.poll_exceeded(SilenceLimit::Removal)
     }
 
     /// No known worker may have the address of `peer`.
@@ -65,33 +108,28 @@ impl FleetTracker {
         self.silence.record_message(worker);
     }
 
-    pub fn remove_worker(
-        &mut self,
-        now: Timestamp,
-        worker: WorkerIndex,
-        telemetry: &mut Telemetry,
-    ) {
+    pub fn remove_worker(&mut self, worker: WorkerIndex, telemetry: &mut Telemetry) {
         telemetry
             .switch_log
             .remove_worker(&self.sessions[worker].name);
-        self.suspend_worker(now, worker, Suspension::Disconnected);
+        self.suspend_worker(worker, Suspension::Disconnected);
         self.workers.remove(worker);
         self.sessions.remove(worker);
         self.silence.remove_worker(worker);
         self.health.remove_worker(worker);
         self.index_feed.remove_worker(worker);
-        self.planner.remove_worker(worker);
+        self.tasks.push(PlannerTask::RemoveWorker(worker));
     }
 
     /// The same process has connected again, and will start a new stream.
-    pub fn handle_reconnection(&mut self, now: Timestamp, worker: WorkerIndex) {
+    pub fn handle_reconnection(&mut self, worker: WorkerIndex) {
         self.sessions[worker].stream = ReportStream::default();
         self.silence.record_message(worker);
-        self.suspend_worker(now, worker, Suspension::Unsynchronized);
+        self.suspend_worker(worker, Suspension::Unsynchronized);
     }
 
-    pub fn handle_disconnection(&mut self, now: Timestamp, worker: WorkerIndex) {
-        self.suspend_worker(now, worker, Suspension::Disconnected);
+    pub fn handle_disconnection(&mut self, worker: WorkerIndex) {
+        self.suspend_worker(worker, Suspension::Disconnected);
         // The next connection starts a new stream, which sends every extent again.
         self.index_feed.remove_worker(worker);
     }
@@ -103,7 +141,6 @@ impl FleetTracker {
         worker: WorkerIndex,
         report: &WorkerReport,
     ) {
-        (self.planner).prefetch_report(stage, worker, report);
         match stage {
             PrefetchStage::First => {
                 prefetch_value(report);
@@ -111,11 +148,7 @@ impl FleetTracker {
                 self.health.prefetch_worker(worker);
                 self.workers.prefetch_state(worker);
             }
-            PrefetchStage::Second => {
-                prefetch_value(&report.fetches[..]);
-                prefetch_value(&report.updates[..]);
-                prefetch_value(&report.load.prefill_queue[..]);
-            }
+            PrefetchStage::Second => prefetch_value(&report.fetches[..]),
             PrefetchStage::Third => (report.fetches.iter())
                 .filter_map(|sample| self.workers.find_index(sample.source))
                 .for_each(|source| {
@@ -129,7 +162,7 @@ impl FleetTracker {
         &mut self,
         now: Timestamp,
         worker: WorkerIndex,
-        report: &mut WorkerReport,
+        mut report: Box<WorkerReport>,
         settings: StreamSettings,
         telemetry: &mut Telemetry,
         outputs: &mut Outputs,
@@ -137,20 +170,20 @@ impl FleetTracker {
         let id = self.workers[worker].id;
         let mut send = |message| outputs.push_back(NetworkCommand::Send(id, message));
         self.silence.record_message(worker);
-        self.start_new_stream(now, worker, report);
+        self.start_new_stream(now, worker, &report);
         let session = &mut self.sessions[worker];
-        let queued_event_count = self.index_feed.get_backlog().get_worker_event_count(worker);
-        if !session.stream.is_next(report) || queued_event_count > MAX_QUEUED_EVENTS {
+        let queued_event_count = self.index_feed.count_queued_events(worker);
+        if !session.stream.is_next(&report) || queued_event_count > MAX_QUEUED_EVENTS {
             if session.stream.abandon(now) {
                 telemetry.totals.resync_count += 1;
                 send(Message::Resync);
             }
             // Attempt updates are missing as well as events, so the worker gets no work meanwhile.
-            return self.suspend_worker(now, worker, Suspension::Unsynchronized);
+            return self.suspend_worker(worker, Suspension::Unsynchronized);
         }
         session
             .stream
-            .accept_report(now, report, queued_event_count == 0);
+            .accept_report(now, &report, queued_event_count == 0);
         session.stream.send_due_ping(now, settings, &mut send);
         if !report.is_snapshot_complete && queued_event_count == 0 {
             let share = FLEET_SNAPSHOT_CREDIT_BLOCKS / self.workers.get_count() as u32;
@@ -161,23 +194,24 @@ impl FleetTracker {
             (telemetry.switch_log).record_status(now, &session.name, &session.role_status, status);
             session.role_status.clone_from(status);
         }
-        telemetry.record_report(report, session.record_usage(now, report));
+        telemetry.record_report(&report, session.record_usage(now, &report));
         let events = std::mem::take(&mut report.events);
-        (self.index_feed).submit_events(worker, session.stream.get_live_number(), events);
+        (self.index_feed).submit_events(worker, session.stream.is_indexed(), events);
+        let written_at = now - session.stream.get_report_age();
+        self.update_state(now, worker, &report);
         // A report that changes the role can end attempts of the old one, so its load applies first.
-        (self.planner).handle_report(now, worker, session.stream.get_report_age(), report);
-        self.update_state(now, worker, report);
-        (self.pool).handle_report(now, worker, report, &self.workers[worker]);
+        self.queue_task(PlannerTask::ApplyReport(worker, written_at, report));
+        self.apply_changes();
     }
 
     fn update_state(&mut self, now: Timestamp, worker: WorkerIndex, report: &WorkerReport) {
         let is_unreachable = self.workers.is_unreachable(now, worker);
-        if is_unreachable {
-            self.suspend_worker(now, worker, Suspension::Unreachable);
+        if is_unreachable && self.workers[worker].is_active() {
+            self.suspend_worker(worker, Suspension::Unreachable);
         }
         let session = &self.sessions[worker];
         self.workers.update_state(worker, |state| {
-            state.suspension = state.suspension.filter(|_| is_unreachable);
+            state.suspension = is_unreachable.then_some(Suspension::Unreachable);
             state.role = session.role_status.role;
             state.is_switching = !session.role_status.can_take_work();
             state.is_draining = report.load.is_draining;
@@ -189,7 +223,7 @@ impl FleetTracker {
         for sample in &report.fetches {
             (self.health).record_fetch(now, worker, sample, &self.workers);
         }
-        self.apply_changes(now);
+        self.apply_changes();
     }
 
     /// If `report` is the first of a stream, replaces all that was known of the worker.
@@ -197,17 +231,14 @@ impl FleetTracker {
         let (0, Some(profile)) = (report.sequence_number, &report.profile) else {
             return;
         };
-        self.suspend_worker(now, worker, Suspension::Unsynchronized);
-        let (session, state) = (&mut self.sessions[worker], &self.workers[worker]);
+        self.suspend_worker(worker, Suspension::Unsynchronized);
+        let (session, mut state) = (&mut self.sessions[worker], self.workers[worker]);
         session.set_profile(now, &self.model, profile, report);
-        session.stream.restart(self.index_feed.start_stream(worker));
-        let role = report
-            .role
-            .as_ref()
-            .map_or(state.role, |status| status.role);
-        self.planner
-            .add_worker(now, worker, state.id, role, profile);
-        self.pool.add_worker(worker, profile);
+        session.stream.restart();
+        self.index_feed.start_stream(worker);
+        state.role = (report.role.as_ref()).map_or(state.role, |status| status.role);
+        let profile = Box::new(profile.clone());
+        self.queue_task(PlannerTask::AddWorker(worker, state, profile));
         self.health.add_worker(worker);
     }
 
@@ -219,11 +250,10 @@ impl FleetTracker {
         tick_gap: Duration,
         outputs: &mut Outputs,
     ) -> u32 {
-        self.planner.remove_expired_bookings(now);
         self.silence.advance_time(tick_gap);
         while let Some(worker) = self.silence.poll_exceeded(SilenceLimit::Suspension) {
             if self.workers[worker].is_active() {
-                self.suspend_worker(now, worker, Suspension::Silent);
+                self.suspend_worker(worker, Suspension::Silent);
             }
         }
         for action in self.health.handle_tick(now, &mut self.workers) {
@@ -241,7 +271,7 @@ impl FleetTracker {
                 }
             }
         }
-        self.apply_changes(now);
+        self.apply_changes();
         let quiet = self
             .silence
             .iter_quiet()
@@ -255,32 +285,27 @@ impl FleetTracker {
 
     /// Does a bounded amount of work.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        if self.pool.poll_timeout().is_some_and(|due| due <= now) {
-            (self.pool).handle_timeout(now, &self.index_feed.get_index().read(), &self.workers);
-        }
         self.index_feed.handle_timeout(now);
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        let timeouts = [self.pool.poll_timeout(), self.index_feed.poll_timeout()];
-        timeouts.into_iter().flatten().min()
+        self.index_feed.poll_timeout()
     }
 
-    fn suspend_worker(&mut self, now: Timestamp, worker: WorkerIndex, cause: Suspension) {
+    fn suspend_worker(&mut self, worker: WorkerIndex, cause: Suspension) {
         if self.workers[worker].is_active() {
             tracing::info!(worker = ?self.sessions[worker].name, ?cause, "suspending a worker");
-            self.pool.handle_suspension(now, worker);
         }
         (self.workers).update_state(worker, |state| state.suspension = Some(cause));
-        self.apply_changes(now);
+        self.apply_changes();
     }
 
     /// Updates the filter of index lookups and the planner's rankings, which derive from the table.
-    fn apply_changes(&mut self, now: Timestamp) {
+    fn apply_changes(&mut self) {
         while let Some(worker) = self.workers.poll_change() {
             let state = &self.workers[worker];
             (self.index_feed.get_index().write()).set_suspended(worker, !state.is_active());
-            self.planner.apply_state(now, worker, state);
+            self.tasks.push(PlannerTask::ApplyState(worker, *state));
         }
     }
 }

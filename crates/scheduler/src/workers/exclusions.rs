@@ -3,6 +3,7 @@
 //! No plan uses the blocks of a worker that no gateway reaches, as with a wrong `--advertise`. No
 //! fetch fails, so health measurement sees nothing, and only these lists keep new homes off it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{NodeId, Timestamp};
@@ -14,21 +15,35 @@ const EXCLUSION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A gateway that excludes this share of the fleet or more is itself at fault.
 const MAX_EXCLUDED_SHARE: f64 = 0.25;
 
+/// The workers that one request excludes, and since when every request has excluded each. That is
+/// `Timestamp::MAX` if only faulty gateways have.
+#[derive(Clone, Default)]
+pub struct ExcludedWorkers(Arc<FxHashMap<NodeId, Timestamp>>);
+
+impl ExcludedWorkers {
+    pub fn contains(&self, worker: NodeId) -> bool {
+        self.0.contains_key(&worker)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Exclusions {
     /// That of the last request. Most requests repeat it.
     list: Vec<NodeId>,
     /// The gateway of the last request is not at fault.
     is_trusted: bool,
-    /// For each worker in `list`, since when every request has excluded it. It is `Timestamp::MAX`
-    /// if only faulty gateways have.
-    excluded_since: FxHashMap<NodeId, Timestamp>,
+    excluded: ExcludedWorkers,
     /// The last request of a gateway that is not at fault.
     last_request_at: Timestamp,
 }
 
 impl Exclusions {
-    pub fn record_request(&mut self, now: Timestamp, excluded: &[NodeId], worker_count: usize) {
+    pub fn record_request(
+        &mut self,
+        now: Timestamp,
+        excluded: &[NodeId],
+        worker_count: usize,
+    ) -> ExcludedWorkers {
         let is_trusted = (excluded.len() as f64) < MAX_EXCLUDED_SHARE * worker_count as f64;
         let mut start = Timestamp::MAX;
         if is_trusted {
@@ -38,18 +53,15 @@ impl Exclusions {
             || self.list != excluded
         {
             excluded.clone_into(&mut self.list);
-            let get_start = |id| (self.excluded_since.get(id)).map_or(start, |&old| start.min(old));
-            self.excluded_since = excluded.iter().map(|id| (*id, get_start(id))).collect();
+            let get_start = |id| (self.excluded.0.get(id)).map_or(start, |&old| start.min(old));
+            self.excluded.0 = Arc::new(excluded.iter().map(|id| (*id, get_start(id))).collect());
         }
-    }
-
-    pub fn contains(&self, worker: NodeId) -> bool {
-        self.excluded_since.contains_key(&worker)
+        self.excluded.clone()
     }
 
     pub fn is_unreachable(&self, now: Timestamp, worker: NodeId) -> bool {
         now - self.last_request_at < EXCLUSION_TIMEOUT
-            && (self.excluded_since.get(&worker))
+            && (self.excluded.0.get(&worker))
                 .is_some_and(|&since| self.last_request_at - since >= EXCLUSION_TIMEOUT)
     }
 }

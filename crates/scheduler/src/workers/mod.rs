@@ -16,6 +16,7 @@ use slab::Slab;
 
 use crate::WorkerIndex;
 use crate::prefetch::prefetch_value;
+pub use exclusions::ExcludedWorkers;
 use exclusions::Exclusions;
 pub use map::WorkerMap;
 
@@ -197,15 +198,9 @@ impl WorkerTable {
         self.changes.pop_front()
     }
 
-    /// Sets the workers that the current request's gateway does not reach.
-    pub fn set_exclusions(&mut self, now: Timestamp, excluded: &[NodeId]) {
-        (self.exclusions).record_request(now, excluded, self.states.len());
-    }
-
-    /// Returns whether the current request may fetch from `worker`, which need not exist.
-    pub fn is_source(&self, worker: WorkerIndex) -> bool {
-        (self.get(worker))
-            .is_some_and(|state| state.can_serve_fetches() && !self.exclusions.contains(state.id))
+    /// Records the workers that the gateway of a request does not reach.
+    pub fn record_exclusions(&mut self, now: Timestamp, excluded: &[NodeId]) -> ExcludedWorkers {
+        (self.exclusions).record_request(now, excluded, self.states.len())
     }
 
     /// `worker` need not exist.

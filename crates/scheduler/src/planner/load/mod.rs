@@ -18,6 +18,7 @@ use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{NodeId, Role, Tier, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use rustc_hash::FxHashMap;
 
 pub use average::{DecayingRate, RecentSamples};
 pub use calendar::{Calendar, Transfer};
@@ -29,8 +30,8 @@ use ranking::Ranking;
 use speed::PrefillSpeed;
 
 use crate::WorkerIndex;
-use crate::prefetch::prefetch_value;
-use crate::workers::{WorkerMap, WorkerState};
+use crate::prefetch::{prefetch_element, prefetch_value};
+use crate::workers::WorkerState;
 
 /// A booking ends if a report written this long after it does not list its attempt.
 const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
@@ -93,12 +94,9 @@ struct WorkCounters {
 
 #[derive(Clone, Debug)]
 pub struct WorkerView {
-    pub id: NodeId,
-    /// The role whose load its reports describe.
-    pub role: Role,
-    /// It is in the ranking of `role` and in the totals.
-    is_ranked: bool,
-    /// Distinguishes the workers and report streams that have had one index.
+    /// A copy of its entry in the worker table, as of the task that is being executed.
+    pub state: WorkerState,
+    /// Distinguishes the workers and report streams that have had one index. It is 0 in a vacant view.
     pub generation: u64,
     pub egress: Calendar,
     pub ssd: Calendar,
@@ -113,35 +111,13 @@ pub struct WorkerView {
     counters: WorkCounters,
 }
 
-impl WorkerView {
-    /// Starts loading what a decision reads of a source.
-    pub fn prefetch_as_source(&self, tier: Tier) {
-        prefetch_value(&self.id);
-        prefetch_value(&self.egress);
-        if tier == Tier::Ssd {
-            prefetch_value(&self.ssd);
-        }
-    }
-
-    /// Starts loading the arrays that the fields point to.
-    pub fn prefetch_arrays(&self) {
-        [&self.egress, &self.ssd, &self.ingress]
-            .into_iter()
-            .for_each(Calendar::prefetch_arrays);
-        if self.role == Role::Prefill {
-            self.prefill.prefetch_arrays();
-        } else {
-            self.decode.prefetch_forecast();
-        }
-    }
-}
-
 pub struct Fleet {
     pub block_bytes: u64,
     pub targets: Targets,
     /// Whether the decode ranking is by forecast memory. The baselines use committed memory.
     is_ranked_by_forecast: bool,
-    workers: WorkerMap<WorkerView>,
+    workers: Vec<WorkerView>,
+    indices: FxHashMap<NodeId, WorkerIndex>,
     next_generation: u64,
     rng: Xoshiro256PlusPlus,
     /// Available prefill workers, the earliest free first.
@@ -158,14 +134,14 @@ impl Index<WorkerIndex> for Fleet {
     type Output = WorkerView;
 
     fn index(&self, worker: WorkerIndex) -> &WorkerView {
-        &self.workers[worker]
+        &self.workers[worker as usize]
     }
 }
 
 /// For changes to the calendars and pins, which do not affect the rankings.
 impl IndexMut<WorkerIndex> for Fleet {
     fn index_mut(&mut self, worker: WorkerIndex) -> &mut WorkerView {
-        &mut self.workers[worker]
+        &mut self.workers[worker as usize]
     }
 }
 
@@ -180,7 +156,8 @@ impl Fleet {
             targets,
             is_ranked_by_forecast: config.policy.name == PolicyName::Kvfleet,
             prefill_usage: DecayingRate::new(targets.first_token_seconds),
-            workers: WorkerMap::default(),
+            workers: Vec::new(),
+            indices: FxHashMap::default(),
             next_generation: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             prefill_ranking: Ranking::default(),
@@ -191,11 +168,39 @@ impl Fleet {
     }
 
     pub fn get_worker(&self, worker: WorkerIndex) -> Option<&WorkerView> {
-        self.workers.get(worker)
+        (self.workers.get(worker as usize)).filter(|view| view.generation > 0)
+    }
+
+    pub fn find_index(&self, id: NodeId) -> Option<WorkerIndex> {
+        self.indices.get(&id).copied()
     }
 
     pub fn prefetch_worker(&self, worker: WorkerIndex) {
-        self.workers.prefetch_record(worker);
+        prefetch_element(&self.workers, worker as usize);
+    }
+
+    /// Starts loading what a decision reads of a source.
+    pub fn prefetch_source(&self, worker: WorkerIndex, tier: Tier) {
+        if let Some(view) = self.workers.get(worker as usize) {
+            prefetch_value(&view.state);
+            prefetch_value(&view.egress);
+            if tier == Tier::Ssd {
+                prefetch_value(&view.ssd);
+            }
+        }
+    }
+
+    /// Starts loading the arrays that the view of `worker` points to.
+    pub fn prefetch_arrays(&self, worker: WorkerIndex) {
+        if let Some(view) = self.workers.get(worker as usize) {
+            for calendar in [&view.egress, &view.ssd, &view.ingress] {
+                calendar.prefetch_arrays();
+            }
+            match view.state.role == Role::Prefill {
+                true => view.prefill.prefetch_arrays(),
+                false => view.decode.prefetch_forecast(),
+            }
+        }
     }
 
     pub fn get_ranking(&self, role: Role) -> &Ranking {
@@ -231,8 +236,7 @@ impl Fleet {
         &mut self,
         now: f64,
         worker: WorkerIndex,
-        id: NodeId,
-        role: Role,
+        state: WorkerState,
         profile: &WorkerProfile,
     ) {
         self.remove_worker(worker);
@@ -250,10 +254,8 @@ impl Fleet {
         );
         self.next_generation += 1;
         let view = WorkerView {
-            id,
-            role,
+            state,
             generation: self.next_generation,
-            is_ranked: false,
             counters: WorkCounters::default(),
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(speed),
@@ -264,25 +266,29 @@ impl Fleet {
             available_tokens: 0.0,
             ssd,
         };
-        self.workers.insert(worker, view);
+        while self.workers.len() <= worker as usize {
+            self.workers.push(WorkerView {
+                generation: 0,
+                ..view.clone()
+            });
+        }
+        self[worker] = view;
+        self.indices.insert(state.id, worker);
     }
 
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
-        self.update_worker(0.0, worker, |view, _| view.is_ranked = false);
-        self.workers.remove(worker);
+        if let Some(id) = self.get_worker(worker).map(|view| view.state.id) {
+            self.indices.remove(&id);
+            self.update_worker(0.0, worker, |view, _| view.generation = 0);
+        }
     }
 
     /// A worker whose role has changed has no attempt left in the old one.
-    pub fn apply_state(&mut self, now: f64, worker: WorkerIndex, state: &WorkerState) {
-        if self
-            .get_worker(worker)
-            .is_some_and(|view| view.role != state.role)
-        {
-            self.update_worker(now, worker, |view, _| view.is_ranked = false);
+    pub fn apply_state(&mut self, now: f64, worker: WorkerIndex, state: WorkerState) {
+        if (self.get_worker(worker)).is_some_and(|view| view.state.role != state.role) {
+            self.update_worker(now, worker, |view, _| view.state.is_switching = true);
         }
-        self.update_worker(now, worker, |view, _| {
-            (view.role, view.is_ranked) = (state.role, state.can_take_attempts());
-        });
+        self.update_worker(now, worker, |view, _| view.state = state);
     }
 
     pub fn reconcile_report(
@@ -324,7 +330,7 @@ impl Fleet {
                 let backlog_blocks = backlog_bytes as f64 / block_bytes;
                 calendar.reconcile_backlog(now, report_time, backlog_blocks, tolerance_seconds);
             }
-            if view.role == Role::Prefill {
+            if view.state.role == Role::Prefill {
                 let tokens = counters
                     .prefill_charged_tokens
                     .saturating_sub(previous.prefill_charged_tokens);
@@ -334,7 +340,7 @@ impl Fleet {
                     .speed
                     .record_work(busy_seconds, tokens, products);
                 view.prefill.reconcile_report(report_time, report);
-            } else if view.role == Role::Decode {
+            } else if view.state.role == Role::Decode {
                 view.decode.record_work(
                     busy_seconds,
                     counters.decode_steps.saturating_sub(previous.decode_steps),
@@ -355,16 +361,17 @@ impl Fleet {
         worker: WorkerIndex,
         change: impl FnOnce(&mut WorkerView, &mut OutputLengths),
     ) {
-        let Some(view) = self.workers.get_mut(worker) else {
+        let view = self.workers.get_mut(worker as usize);
+        let Some(view) = view.filter(|view| view.generation > 0) else {
             return;
         };
         change(view, &mut self.output_lengths);
         self.totals.add_scaled(&view.totals, -1.0);
         view.totals = FleetTotals::default();
-        if !view.is_ranked {
+        if view.generation == 0 || !view.state.can_take_attempts() {
             self.prefill_ranking.remove_worker(worker);
             self.decode_ranking.remove_worker(worker);
-        } else if view.role == Role::Prefill {
+        } else if view.state.role == Role::Prefill {
             view.totals.prefill_tokens_per_second =
                 1.0 / view.prefill.speed.get_seconds_per_token(0.0);
             let key = convert_to_prefill_key(view.prefill.get_free_time(now));
@@ -374,7 +381,7 @@ impl Fleet {
                 let rate = view.totals.prefill_tokens_per_second;
                 (self.prefill_ranking).set_key(worker, key, rate, &mut self.rng);
             }
-        } else if view.role == Role::Decode {
+        } else if view.state.role == Role::Decode {
             let capacity_tokens = view.decode.get_capacity_tokens();
             view.totals.decode_capacity_tokens = capacity_tokens;
             view.totals.decode_committed_tokens = view.decode.get_committed_tokens();

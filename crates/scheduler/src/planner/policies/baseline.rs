@@ -302,13 +302,13 @@ fn build_plan(
     let fleet = context.fleet;
     let block_count = context.get_block_count();
     let create_assignment = |worker: WorkerIndex, fetches: &[Fetch]| Assignment {
-        worker: fleet[worker].id,
+        worker: fleet[worker].state.id,
         block_count,
         fetches: fetches
             .iter()
             .map(|(source, blocks)| FetchStep {
                 blocks: blocks.clone(),
-                sources: smallvec![fleet[*source].id],
+                sources: smallvec![fleet[*source].state.id],
             })
             .collect(),
         retention: Retention::Home,

@@ -302,7 +302,7 @@ fn calendar_delays_a_transfer_only_within_its_slack() {
 fn suspended_draining_and_removed_workers_get_no_work() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 4, 1);
     harness.update_state(0, |state| state.suspension = Some(Suspension::Silent));
-    harness.planner.remove_worker(1);
+    harness.planner.fleet.remove_worker(1);
     harness.update_state(2, |state| state.is_draining = true);
     for document in 0..5 {
         assert_eq!(

@@ -18,9 +18,9 @@ use kvfleet_protocol::{
     RefusalReason, RequestId, Role, TenantId, Tier, Timestamp, WorkerLoad, WorkerReport,
 };
 
-use super::Planner;
+use super::{Decision, LocatedRequest, Planner, PlannerTask};
 use crate::WorkerIndex;
-use crate::index::BlockIndex;
+use crate::index::SharedIndex;
 use crate::replication::Pool;
 use crate::workers::{Severity, Suspension, WorkerState, WorkerTable};
 
@@ -45,7 +45,7 @@ struct WorkerSummary {
 /// Prefill workers have the first indices.
 struct Harness {
     planner: Planner,
-    index: BlockIndex,
+    index: SharedIndex,
     workers: WorkerTable,
     pool: Pool,
     now: Timestamp,
@@ -73,9 +73,10 @@ impl Harness {
     }
 
     fn with_config(config: &Config, prefill_count: u32, decode_count: u32) -> Self {
+        let index = SharedIndex::new(Default::default());
         let mut harness = Self {
-            planner: Planner::new(config, 1),
-            index: BlockIndex::default(),
+            planner: Planner::new(config, 1, index.clone()),
+            index,
             workers: WorkerTable::default(),
             pool: Pool::new(config, 2),
             now: Timestamp::ZERO + Duration::from_secs(100),
@@ -104,8 +105,12 @@ impl Harness {
     fn add_worker(&mut self, role: Role, profile: &kvfleet_protocol::WorkerProfile) {
         let id = get_id(self.workers.get_count() as WorkerIndex);
         let worker = self.workers.insert(id, role);
-        self.index.add_worker(worker);
-        self.planner.add_worker(self.now, worker, id, role, profile);
+        self.index.write().add_worker(worker);
+        self.execute_task(PlannerTask::AddWorker(
+            worker,
+            self.workers[worker],
+            profile.clone().into(),
+        ));
         self.pool.add_worker(worker, profile);
         self.update_state(worker, |state| state.suspension = None);
     }
@@ -113,7 +118,7 @@ impl Harness {
     fn update_state(&mut self, worker: WorkerIndex, change: impl FnOnce(&mut WorkerState)) {
         self.workers.update_state(worker, change);
         while let Some(worker) = self.workers.poll_change() {
-            (self.planner).apply_state(self.now, worker, &self.workers[worker]);
+            self.execute_task(PlannerTask::ApplyState(worker, self.workers[worker]));
         }
     }
 
@@ -163,26 +168,42 @@ impl Harness {
             fingerprints: keys.iter().map(|key| key.to_fingerprint()).collect(),
             is_home: true,
         };
-        self.index.apply_event(worker, &event);
+        self.index.write().apply_event(worker, &event);
+    }
+
+    fn execute_task(&mut self, mut task: PlannerTask) -> PlannerTask {
+        (self.planner).execute_tasks(std::slice::from_mut(&mut task), &|| self.now);
+        task
+    }
+
+    fn locate_request(&mut self, request: &PlanRequest) -> LocatedRequest {
+        let excluded = (self.workers).record_exclusions(self.now, &request.excluded_workers);
+        LocatedRequest::new(request.clone().into(), excluded, &self.index.read())
     }
 
     /// Returns a plan that no gateway has admitted.
     fn propose_plan(&mut self, request: &PlanRequest) -> Result<Arc<Plan>, RefusalReason> {
-        let (workers, pool) = (&mut self.workers, &mut self.pool);
-        (self
-            .planner
-            .plan(self.now, request, &self.index, workers, pool))
-        .result
+        let decision = Decision::new(self.locate_request(request)).into();
+        let PlannerTask::Decide(_, mut decision) =
+            self.execute_task(PlannerTask::Decide(get_id(0), decision))
+        else {
+            unreachable!("a task keeps its kind");
+        };
+        if let (Ok(plan), Some(prices)) = (&mut decision.result, &decision.prices) {
+            let lookup = &decision.located.lookup;
+            (self.pool).prepare_plan(self.now, request, lookup, prices, &self.workers, plan);
+        }
+        decision.result.map(Arc::new)
     }
 
     fn share_plan(&mut self, request: &PlanRequest, plan: &Plan) {
-        let (workers, pool) = (&mut self.workers, &mut self.pool);
-        (self.planner).handle_shared(self.now, request, plan, &self.index, workers, pool);
+        let located = self.locate_request(request).into();
+        self.execute_task(PlannerTask::BookShared(located, plan.clone().into()));
     }
 
     fn plan(&mut self, request: &PlanRequest) -> Result<Arc<Plan>, RefusalReason> {
         let plan = self.propose_plan(request)?;
-        self.planner.handle_admitted(request.attempt);
+        self.execute_task(PlannerTask::Admit(request.attempt));
         self.pool.handle_admitted(self.now, request.attempt);
         assert_valid_plan(request, &plan);
         Ok(plan)
@@ -203,7 +224,8 @@ impl Harness {
     }
 
     fn send_report(&mut self, worker: WorkerIndex, age: Duration, report: &WorkerReport) {
-        self.planner.handle_report(self.now, worker, age, report);
+        self.planner
+            .handle_report(self.now, worker, self.now - age, report);
     }
 
     fn report_decode_tokens(&mut self, worker: WorkerIndex, running_context_tokens: u64) {

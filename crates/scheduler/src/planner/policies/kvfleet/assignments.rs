@@ -29,7 +29,7 @@ pub fn create_assignment(
             source
                 .into_iter()
                 .chain(fallback)
-                .map(|source| context.fleet[source].id),
+                .map(|source| context.fleet[source].state.id),
         );
         if !blocks.is_empty() && !sources.is_empty() {
             append_fetch_step(&mut fetches, FetchStep { blocks, sources });
@@ -38,7 +38,7 @@ pub fn create_assignment(
     // A worker counts from the arrival of its reservation.
     let origin_time = context.now + context.delays.get_reservation_seconds();
     Assignment {
-        worker: context.fleet[worker].id,
+        worker: context.fleet[worker].state.id,
         block_count: blocks.end,
         fetches,
         // The pool sets the retention.

@@ -67,6 +67,7 @@ pub fn extend_candidates(
     let blocks = 0..context.get_block_count();
     for worker in workers {
         if list.iter().all(|other| other.worker != worker) {
+            context.fleet.prefetch_worker(worker);
             let local = context.get_local_blocks(worker);
             list.push(Candidate {
                 worker,
@@ -84,7 +85,7 @@ pub fn find_holders(context: &PlanContext, role: Role) -> impl Iterator<Item = W
     // Each worker's blocks on SSD, in DRAM and in flight, which may be the same ones.
     let mut holders = SmallVec::<[(WorkerIndex, [usize; 3]); 24]>::new();
     for source in &context.sources.sources {
-        if context.workers[source.worker].role != role {
+        if context.fleet[source.worker].state.role != role {
             continue;
         }
         let index = holders.iter().position(|holder| holder.0 == source.worker);

@@ -220,7 +220,8 @@ impl Prices {
         let calendar = device.get_calendar(view);
         // The price at the middle of the transfer stands for its mean.
         let utilization = calendar.predict_utilization(self.now, blocks.start.midpoint(blocks.end));
-        let scarcity = self.scarcities[usize::from(view.role != Role::Prefill)][device as usize];
+        let scarcity =
+            self.scarcities[usize::from(view.state.role != Role::Prefill)][device as usize];
         calendar.convert_to_seconds(blocks.len() as u32)
             * (device.price_second(utilization) + scarcity)
     }

@@ -144,6 +144,9 @@ impl KvfleetPolicy {
             budget.get_latest_time(context.now),
             1.5 * step_seconds + context.delays.message_seconds,
         );
+        for candidate in prefill.list.iter().chain(&decode) {
+            context.fleet.prefetch_arrays(candidate.worker);
+        }
         let routes = self
             .router
             .route_prefill_blocks(context, &prices, prefill.holder);

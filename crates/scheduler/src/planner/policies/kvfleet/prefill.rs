@@ -24,7 +24,7 @@ const DUE_TIME_RESOLUTION: f64 = 0.002;
 
 /// The prefill workers that hold the most of the prompt, are free first, or were drawn at random.
 pub struct Candidates {
-    list: CandidateList,
+    pub list: CandidateList,
     /// The one that holds the most of the prompt.
     pub holder: Option<WorkerIndex>,
     /// The first free worker that is no straggler, unless all are.

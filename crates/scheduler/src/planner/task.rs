@@ -1,0 +1,139 @@
+//! The planner's inputs. It shares no other state with the rest of the scheduler than the index, so
+//! a driver can execute them on a thread of their own. See `journal/scheduler-pipeline.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvfleet_protocol::{
+    AttemptId, NodeId, Plan, PlanRequest, RefusalReason, Timestamp, WorkerProfile, WorkerReport,
+};
+
+use super::{Explanation, Planner, iter_finished_attempts};
+use crate::WorkerIndex;
+use crate::index::{BlockIndex, ChainLookup};
+use crate::prefetch::{PrefetchStage, prefetch_value};
+use crate::prices::PriceForecast;
+use crate::table::hash_identifier;
+use crate::workers::{ExcludedWorkers, WorkerState};
+
+pub enum PlannerTask {
+    AddWorker(WorkerIndex, WorkerState, Box<WorkerProfile>),
+    RemoveWorker(WorkerIndex),
+    ApplyState(WorkerIndex, WorkerState),
+    /// With the time at which the report was written.
+    ApplyReport(WorkerIndex, Timestamp, Box<WorkerReport>),
+    /// With the gateway that asks.
+    Decide(NodeId, Box<Decision>),
+    BookShared(Box<LocatedRequest>, Arc<Plan>),
+    Admit(AttemptId),
+    Cancel(AttemptId),
+}
+
+/// A request, and where its blocks are.
+pub struct LocatedRequest {
+    pub request: Arc<PlanRequest>,
+    pub excluded: ExcludedWorkers,
+    pub lookup: ChainLookup,
+}
+
+/// The planner sets the fields after `located`.
+pub struct Decision {
+    pub located: LocatedRequest,
+    pub result: Result<Plan, RefusalReason>,
+    pub explanation: Explanation,
+    /// `None` under a policy that has no prices, and so leaves homes to its plans.
+    pub prices: Option<PriceForecast>,
+    pub duration: Duration,
+}
+
+impl LocatedRequest {
+    pub fn new(request: Arc<PlanRequest>, excluded: ExcludedWorkers, index: &BlockIndex) -> Self {
+        let mut lookup = ChainLookup::default();
+        index.find_holdings(
+            &request.chain,
+            hash_identifier(request.attempt),
+            &mut lookup,
+        );
+        Self {
+            request,
+            excluded,
+            lookup,
+        }
+    }
+}
+
+impl Decision {
+    pub fn new(located: LocatedRequest) -> Self {
+        Self {
+            located,
+            result: Err(RefusalReason::Unavailable),
+            explanation: Explanation::default(),
+            prices: None,
+            duration: Duration::ZERO,
+        }
+    }
+}
+
+impl Planner {
+    /// Executes `tasks` in order.
+    pub fn execute_tasks(&mut self, tasks: &mut [PlannerTask], get_time: &dyn Fn() -> Timestamp) {
+        for stage in PrefetchStage::ALL {
+            tasks
+                .iter()
+                .for_each(|task| self.prefetch_task(stage, task));
+        }
+        for task in tasks {
+            let now = get_time();
+            let seconds = now.as_secs_f64();
+            match task {
+                PlannerTask::AddWorker(worker, state, profile) => {
+                    self.fleet.add_worker(seconds, *worker, *state, profile)
+                }
+                PlannerTask::RemoveWorker(worker) => self.fleet.remove_worker(*worker),
+                PlannerTask::ApplyState(worker, state) => {
+                    self.fleet.apply_state(seconds, *worker, *state)
+                }
+                PlannerTask::ApplyReport(worker, written_at, report) => {
+                    self.handle_report(now, *worker, *written_at, report)
+                }
+                PlannerTask::Decide(_, decision) => {
+                    decision.result = self.plan(now, &decision.located, &mut decision.explanation);
+                    decision.prices = self.policy.forecast_prices();
+                    decision.duration = get_time() - now;
+                }
+                PlannerTask::BookShared(located, plan) => self.handle_shared(now, located, plan),
+                PlannerTask::Admit(attempt) => self.bookings.admit(*attempt),
+                PlannerTask::Cancel(attempt) => self.release_booking(now, *attempt),
+            }
+        }
+    }
+
+    /// Starts loading what `task` reads. In a large fleet, none of it is in the cache.
+    fn prefetch_task(&self, stage: PrefetchStage, task: &PlannerTask) {
+        match (task, stage) {
+            (PlannerTask::ApplyReport(worker, _, report), PrefetchStage::First) => {
+                prefetch_value(&**report);
+                self.fleet.prefetch_worker(*worker);
+            }
+            (PlannerTask::ApplyReport(worker, _, report), PrefetchStage::Second) => {
+                prefetch_value(&report.updates[..]);
+                prefetch_value(&report.load.prefill_queue[..]);
+                self.fleet.prefetch_arrays(*worker);
+            }
+            (PlannerTask::ApplyReport(_, _, report), PrefetchStage::Third) => {
+                iter_finished_attempts(report).for_each(|id| self.bookings.prefetch_booking(id))
+            }
+            (PlannerTask::Decide(_, decision), PrefetchStage::First) => prefetch_value(&**decision),
+            (PlannerTask::Decide(_, decision), PrefetchStage::Second) => {
+                prefetch_value(&*decision.located.request);
+                for holding in decision.located.lookup.get_holdings() {
+                    self.fleet.prefetch_source(holding.worker, holding.tier);
+                }
+            }
+            (PlannerTask::Decide(_, decision), PrefetchStage::Third) => {
+                self.bookings.prefetch_request(&decision.located.request)
+            }
+            _ => {}
+        }
+    }
+}
