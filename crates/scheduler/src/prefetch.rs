@@ -18,6 +18,15 @@ pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
     prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
+/// Starts loading a vector's elements, and the slot that its next one will take.
+#[inline]
+pub(crate) fn prefetch_vector<T>(elements: &[T]) {
+    prefetch_bytes(
+        elements.as_ptr().cast(),
+        size_of_val(elements) + size_of::<T>(),
+    );
+}
+
 #[inline]
 fn prefetch_bytes(start: *const u8, byte_count: usize) {
     if byte_count == 0 {

@@ -8,6 +8,7 @@ use kvfleet_protocol::{
     AttemptId, NodeId, Plan, PlanRequest, RefusalReason, Timestamp, WorkerProfile, WorkerReport,
 };
 
+use super::load::Calendar;
 use super::{Explanation, Planner, iter_finished_attempts};
 use crate::WorkerIndex;
 use crate::index::{BlockIndex, ChainLookup};
@@ -127,11 +128,15 @@ impl Planner {
             (PlannerTask::Decide(_, decision), PrefetchStage::Second) => {
                 prefetch_value(&*decision.located.request);
                 for holding in decision.located.lookup.get_holdings() {
-                    self.fleet.prefetch_source(holding.worker, holding.tier);
+                    self.fleet.prefetch_source(holding, prefetch_value);
                 }
             }
             (PlannerTask::Decide(_, decision), PrefetchStage::Third) => {
-                self.bookings.prefetch_request(&decision.located.request)
+                self.bookings.prefetch_request(&decision.located.request);
+                for holding in decision.located.lookup.get_holdings() {
+                    self.fleet
+                        .prefetch_source(holding, Calendar::prefetch_arrays);
+                }
             }
             _ => {}
         }

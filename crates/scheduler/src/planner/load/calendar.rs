@@ -3,12 +3,10 @@
 //! The device serves the earliest due time first, and can be preempted. Such an order meets every
 //! due time if any order does, so the calendar only has to keep one feasible order.
 
-use std::collections::VecDeque;
-
 use smallvec::SmallVec;
 
 use super::average::DecayingRate;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::prefetch_vector;
 
 /// A calendar with more intervals merges its two closest ones.
 const MAX_INTERVALS: usize = 16;
@@ -47,7 +45,7 @@ pub struct Calendar {
     intervals: SmallVec<[Interval; 4]>,
     utilization: DecayingRate,
     /// The time and the length of each booking since the last report was written.
-    recent_bookings: VecDeque<(f64, f64)>,
+    recent_bookings: Vec<(f64, f64)>,
 }
 
 impl Calendar {
@@ -56,14 +54,14 @@ impl Calendar {
         Self {
             seconds_per_block,
             intervals: SmallVec::new(),
-            recent_bookings: VecDeque::new(),
+            recent_bookings: Vec::new(),
             utilization: DecayingRate::new(window_seconds),
         }
     }
 
     pub fn prefetch_arrays(&self) {
-        prefetch_value(&self.intervals[..]);
-        prefetch_value(self.recent_bookings.as_slices().0);
+        prefetch_vector(&self.intervals);
+        prefetch_vector(&self.recent_bookings);
     }
 
     pub fn convert_to_seconds(&self, block_count: u32) -> f64 {
@@ -115,7 +113,7 @@ impl Calendar {
         }
         let seconds = self.convert_to_seconds(transfer.block_count) / FOREGROUND_SHARE;
         self.utilization.add_amount(now, seconds);
-        self.recent_bookings.push_back((now, seconds));
+        self.recent_bookings.push((now, seconds));
         self.intervals.retain(|interval| interval.end > now);
         let release_time = self.find_latest_release(transfer.supply_time, seconds);
         let release_time = release_time.max(transfer.release_time);
@@ -134,11 +132,7 @@ impl Calendar {
         if backlog_blocks == 0.0 && self.intervals.is_empty() && self.recent_bookings.is_empty() {
             return;
         }
-        while self
-            .recent_bookings
-            .pop_front_if(|booking| booking.0 <= report_time)
-            .is_some()
-        {}
+        (self.recent_bookings).retain(|booking| booking.0 > report_time);
         let recent_seconds: f64 = self.recent_bookings.iter().map(|booking| booking.1).sum();
         let reported_end =
             (report_time + backlog_blocks * self.seconds_per_block + recent_seconds).max(now);

@@ -10,7 +10,7 @@ use super::memory_forecast::{MemoryForecast, SequenceShape, find_free_slot_step}
 use super::output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 use super::speed::Slowdown;
 use super::{Targets, UNCLAIMED_TIMEOUT_SECONDS};
-use crate::prefetch::prefetch_value;
+use crate::prefetch::{prefetch_value, prefetch_vector};
 
 /// The share of the token interval target that a predicted step may take. The rest covers jitter.
 const STEP_TARGET_SHARE: f64 = 0.9;
@@ -57,7 +57,7 @@ pub struct DecodeLoad {
     /// The sum of `final_tokens` over `sequences`.
     final_tokens: u64,
     /// The sequences that no report has listed yet, with the time of their booking.
-    unreported_sequences: FxHashMap<AttemptId, (Sequence, f64)>,
+    unreported_sequences: Vec<(Sequence, AttemptId, f64)>,
     /// The sum of `final_tokens` over `unreported_sequences`.
     unreported_tokens: u64,
     running_tokens: u64,
@@ -109,7 +109,7 @@ impl DecodeLoad {
             slowdown: Slowdown::new(targets.first_token_seconds),
             sequences: FxHashMap::default(),
             final_tokens: 0,
-            unreported_sequences: FxHashMap::default(),
+            unreported_sequences: Vec::new(),
             unreported_tokens: 0,
             running_tokens: 0,
             reserved_tokens: 0,
@@ -125,7 +125,8 @@ impl DecodeLoad {
         load
     }
 
-    pub fn prefetch_forecast(&self) {
+    pub fn prefetch_arrays(&self) {
+        prefetch_vector(&self.unreported_sequences);
         prefetch_value(&*self.forecast);
     }
 
@@ -266,13 +267,12 @@ impl DecodeLoad {
         booking: BookedSequence,
         lengths: &OutputLengths,
     ) {
-        if self.sequences.contains_key(&attempt) || self.unreported_sequences.contains_key(&attempt)
-        {
+        if self.sequences.contains_key(&attempt) || self.find_unreported(attempt).is_some() {
             return;
         }
         let sequence = Sequence::new(booking, lengths);
         self.unreported_tokens += u64::from(sequence.final_tokens);
-        self.unreported_sequences.insert(attempt, (sequence, now));
+        self.unreported_sequences.push((sequence, attempt, now));
         (self.forecast).add_sequence(&self.create_shape(&booking, None), lengths);
     }
 
@@ -316,7 +316,7 @@ impl DecodeLoad {
             self.record_running_tokens(lengths);
         }
         self.unreported_sequences
-            .retain(|_, (sequence, booking_time)| {
+            .retain(|(sequence, _, booking_time)| {
                 let is_expired = report_time - *booking_time >= UNCLAIMED_TIMEOUT_SECONDS;
                 self.unreported_tokens -= u64::from(is_expired) * u64::from(sequence.final_tokens);
                 !is_expired
@@ -400,7 +400,7 @@ impl DecodeLoad {
     }
 
     fn iter_shapes(&self) -> impl Iterator<Item = SequenceShape> {
-        let unreported = self.unreported_sequences.values().map(|entry| &entry.0);
+        let unreported = self.unreported_sequences.iter().map(|entry| &entry.0);
         (self.sequences.values().chain(unreported)).map(|sequence| {
             self.create_shape(
                 &sequence.booking,
@@ -437,8 +437,12 @@ impl DecodeLoad {
         }
     }
 
+    fn find_unreported(&self, attempt: AttemptId) -> Option<usize> {
+        (self.unreported_sequences.iter()).position(|entry| entry.1 == attempt)
+    }
+
     fn take_unreported(&mut self, attempt: AttemptId) -> Option<Sequence> {
-        let (sequence, _) = self.unreported_sequences.remove(&attempt)?;
+        let (sequence, ..) = (self.unreported_sequences).remove(self.find_unreported(attempt)?);
         self.unreported_tokens -= u64::from(sequence.final_tokens);
         Some(sequence)
     }

@@ -18,7 +18,6 @@ use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{NodeId, Role, Tier, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use rustc_hash::FxHashMap;
 
 pub use average::{DecayingRate, RecentSamples};
 pub use calendar::{Calendar, Transfer};
@@ -30,7 +29,9 @@ use ranking::Ranking;
 use speed::PrefillSpeed;
 
 use crate::WorkerIndex;
+use crate::index::Holding;
 use crate::prefetch::{prefetch_element, prefetch_value};
+use crate::table::{ShardedTable, hash_identifier};
 use crate::workers::WorkerState;
 
 /// A booking ends if a report written this long after it does not list its attempt.
@@ -117,7 +118,7 @@ pub struct Fleet {
     /// Whether the decode ranking is by forecast memory. The baselines use committed memory.
     is_ranked_by_forecast: bool,
     workers: Vec<WorkerView>,
-    indices: FxHashMap<NodeId, WorkerIndex>,
+    indices: ShardedTable<WorkerIndex, 1>,
     next_generation: u64,
     rng: Xoshiro256PlusPlus,
     /// Available prefill workers, the earliest free first.
@@ -157,7 +158,7 @@ impl Fleet {
             is_ranked_by_forecast: config.policy.name == PolicyName::Kvfleet,
             prefill_usage: DecayingRate::new(targets.first_token_seconds),
             workers: Vec::new(),
-            indices: FxHashMap::default(),
+            indices: ShardedTable::default(),
             next_generation: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             prefill_ranking: Ranking::default(),
@@ -172,7 +173,8 @@ impl Fleet {
     }
 
     pub fn find_index(&self, id: NodeId) -> Option<WorkerIndex> {
-        self.indices.get(&id).copied()
+        let is_match = |&worker: &WorkerIndex| self[worker].state.id == id;
+        self.indices.find(hash_identifier(id), is_match).copied()
     }
 
     pub fn prefetch_worker(&self, worker: WorkerIndex) {
@@ -180,12 +182,12 @@ impl Fleet {
     }
 
     /// Starts loading what a decision reads of a source.
-    pub fn prefetch_source(&self, worker: WorkerIndex, tier: Tier) {
-        if let Some(view) = self.workers.get(worker as usize) {
+    pub fn prefetch_source(&self, holding: &Holding, prefetch_calendar: impl Fn(&Calendar)) {
+        if let Some(view) = self.workers.get(holding.worker as usize) {
             prefetch_value(&view.state);
-            prefetch_value(&view.egress);
-            if tier == Tier::Ssd {
-                prefetch_value(&view.ssd);
+            prefetch_calendar(&view.egress);
+            if holding.tier == Tier::Ssd {
+                prefetch_calendar(&view.ssd);
             }
         }
     }
@@ -198,8 +200,10 @@ impl Fleet {
             }
             match view.state.role == Role::Prefill {
                 true => view.prefill.prefetch_arrays(),
-                false => view.decode.prefetch_forecast(),
+                false => view.decode.prefetch_arrays(),
             }
+            self.prefill_ranking.prefetch_worker(worker);
+            self.decode_ranking.prefetch_worker(worker);
         }
     }
 
@@ -273,12 +277,12 @@ impl Fleet {
             });
         }
         self[worker] = view;
-        self.indices.insert(state.id, worker);
+        self.indices.insert(hash_identifier(state.id), worker);
     }
 
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
         if let Some(id) = self.get_worker(worker).map(|view| view.state.id) {
-            self.indices.remove(&id);
+            (self.indices).remove(hash_identifier(id), |&other| other == worker);
             self.update_worker(0.0, worker, |view, _| view.generation = 0);
         }
     }

@@ -4,7 +4,7 @@ use kvfleet_protocol::{AttemptId, AttemptUpdate, WorkerReport};
 
 use super::UNCLAIMED_TIMEOUT_SECONDS;
 use super::speed::PrefillSpeed;
-use crate::prefetch::prefetch_value;
+use crate::prefetch::prefetch_vector;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PrefillJob {
@@ -44,8 +44,8 @@ impl PrefillQueue {
     }
 
     pub fn prefetch_arrays(&self) {
-        prefetch_value(&self.jobs[..]);
-        prefetch_value(&self.unreported_jobs[..]);
+        prefetch_vector(&self.jobs);
+        prefetch_vector(&self.unreported_jobs);
     }
 
     pub fn get_free_time(&self, now: f64) -> f64 {

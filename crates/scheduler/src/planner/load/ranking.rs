@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 
 use crate::WorkerIndex;
+use crate::prefetch::prefetch_element;
 
 const NO_WORKER: WorkerIndex = WorkerIndex::MAX;
 
@@ -35,6 +36,10 @@ pub struct Ranking {
 impl Ranking {
     pub fn get_worker_count(&self) -> usize {
         self.members.len()
+    }
+
+    pub fn prefetch_worker(&self, worker: WorkerIndex) {
+        prefetch_element(&self.nodes, worker as usize);
     }
 
     pub fn get_key(&self, worker: WorkerIndex) -> Option<i64> {
