@@ -54,7 +54,8 @@ pub async fn run_scheduler(
         AdminServer::bind(options.admin_listen, &config.security, &options.reloader).await?;
     let mut endpoint =
         Endpoint::bind_and_dial(&config, &options, Role::Scheduler, saved_log.is_some()).await?;
-    let socket_threads = SocketThreads::start(&endpoint)?;
+    let mut socket_threads = SocketThreads::default();
+    let relay_runtime = socket_threads.start_threads(&endpoint)?;
     tracing::info!(
         name = ?endpoint.info().name,
         address = %endpoint.get_listen_address(),
@@ -83,7 +84,7 @@ pub async fn run_scheduler(
     deletion_metrics::register_deletion_metrics(&mut registry, inspector.clone());
     let scheduler = Scheduler::new(&config, rand::random(), clock.now(), log);
     let index = scheduler.get_index().clone();
-    let (relay, relay_task) = Relay::spawn(socket_threads.get_relay_runtime(), endpoint, index);
+    let (relay, relay_task) = Relay::spawn(&relay_runtime, endpoint, index);
     let decision_loop = DecisionLoop {
         clock,
         planner: PlannerThread::spawn(scheduler.get_planner().clone(), clock)?,
