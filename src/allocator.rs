@@ -35,25 +35,3 @@ pub async fn collect_heap_periodically() {
         mimalloc::collect(true);
     }
 }
-
-/// Moves a large heap into huge pages, at intervals. With a large fleet, most of a scheduler's
-/// loads miss the TLB. Unlike huge pages at each page fault, this leaves a small heap alone, and
-/// compacts memory on no thread that serves requests. See `journal/scheduler-saturation.md`.
-#[cfg(target_os = "linux")]
-pub fn collapse_heap_periodically() -> anyhow::Result<()> {
-    const MIN_RESIDENT_BYTES: u64 = 256 << 20;
-    /// Of all mappings, only the allocator's arenas are this large.
-    const MIN_ARENA_BYTES: u64 = 512 << 20;
-    let process = procfs::process::Process::myself()?;
-    loop {
-        std::thread::sleep(Duration::from_secs(2));
-        if process.statm()?.resident * procfs::page_size() < MIN_RESIDENT_BYTES {
-            continue;
-        }
-        let ranges = process.maps()?.into_iter().map(|map| map.address);
-        for (start, end) in ranges.filter(|(start, end)| end - start >= MIN_ARENA_BYTES) {
-            // SAFETY: this advice changes no contents. It fails harmlessly before Linux 6.1.
-            unsafe { nix::libc::madvise(start as _, (end - start) as _, nix::libc::MADV_COLLAPSE) };
-        }
-    }
-}

@@ -23,8 +23,6 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
     keep_freed_memory();
-    #[cfg(target_os = "linux")]
-    std::thread::spawn(crate::allocator::collapse_heap_periodically);
     reload_on_hangup(&args.config, &config, &args.node)?;
     kvfleet_scheduler::run_scheduler(config, args.node, args.data_dir, watch_shutdown_signals()?)
         .await
