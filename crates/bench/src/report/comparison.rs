@@ -376,20 +376,25 @@ impl fmt::Display for Comparison {
         for (name, get_p99) in percentiles {
             let ratios = (pairs.clone())
                 .filter_map(|(own, baseline)| Some(get_p99(own)? / get_p99(baseline)?));
-            if let Some((ratio, count)) = compute_geometric_mean(ratios) {
-                let count_infinite = |runs: Vec<&RunSummary>| {
-                    runs.into_iter()
-                        .filter(|run| get_p99(run).is_none())
-                        .count()
-                };
-                let (own_runs, baseline_runs) = pairs.clone().unzip();
+            let (ratio, count) = compute_geometric_mean(ratios).unzip();
+            let count_infinite = |runs: Vec<&RunSummary>| {
+                runs.into_iter()
+                    .filter(|run| get_p99(run).is_none())
+                    .count()
+            };
+            let (own_runs, baseline_runs) = pairs.clone().unzip();
+            let [own_count, baseline_count] = [own_runs, baseline_runs].map(count_infinite);
+            if ratio.is_some() || own_count > 0 {
                 rows.push(vec![
                     format!("load {LATENCY_LOAD}: half of {LATENCY_BASELINE}'s p99 TTFT, {name}"),
-                    format_verdict(ratio <= 0.5),
+                    // The mean omits the seeds with an infinite percentile.
+                    format_verdict(
+                        ratio.is_some_and(|ratio| ratio <= 0.5) && own_count <= baseline_count,
+                    ),
                     format!(
-                        "{ratio:.3} over {count} seeds; infinite in {}, against {}",
-                        count_infinite(own_runs),
-                        count_infinite(baseline_runs)
+                        "{} over {} seeds; infinite in {own_count}, against {baseline_count}",
+                        ratio.map_or("-".to_owned(), |ratio| format!("{ratio:.3}")),
+                        count.unwrap_or(0)
                     ),
                 ]);
             }

@@ -133,6 +133,29 @@ fn a_comparison_lists_the_seeds_that_miss_each_criterion() {
 }
 
 #[test]
+fn seeds_with_an_infinite_p99_count_against_the_latency_criterion() {
+    let base = RunSummary::new(&create_outage_report(), 0.85, String::new());
+    for (own, baseline, expected) in [
+        ([Some(0.4), None], [Some(1.0); 2], "MISSED"),
+        ([None; 2], [Some(1.0); 2], "MISSED"),
+        ([Some(0.4), None], [Some(1.0), None], "met"),
+    ] {
+        let mut runs = Vec::new();
+        for (policy, percentiles) in [("kvfleet", own), ("mooncake", baseline)] {
+            runs.extend((0..).zip(percentiles).map(|(seed, p99_ttft)| RunSummary {
+                seed,
+                policy: policy.to_owned(),
+                p99_ttft,
+                ..base.clone()
+            }));
+        }
+        let text = Comparison::new(runs).to_string();
+        let row = text.lines().find(|line| line.contains("p99 TTFT, offered"));
+        assert!(row.is_some_and(|row| row.contains(expected)), "{text}");
+    }
+}
+
+#[test]
 fn report_gives_shares_percentiles_the_ceiling_and_fault_windows() {
     let fault = Fault {
         description: "outage".to_owned(),
