@@ -10,7 +10,7 @@ use kvfleet_protocol::{BlockRange, Chain, FetchReply, Payload, Timestamp};
 use slotmap::SlotMap;
 
 use super::acquisition::{Acquisition, AcquisitionOptions, Fallback, SourceContext};
-use super::command::{AcquisitionId, FetchId};
+use super::command::{AcquisitionId, FetchId, SsdReader};
 use super::inbound::{InboundStream, InboundStreams, RecomputeTime, ReplyEffect, StreamUrgency};
 use super::root_index::RootIndex;
 use super::settings::Settings;
@@ -229,7 +229,7 @@ impl<P: Payload> Acquirer<P> {
     ) {
         let mut unclaimed = self.entries[id].take_unclaimed_blocks();
         if !unclaimed.is_empty() {
-            self.share_claims(id, &mut unclaimed);
+            self.share_claims(storage, id, &mut unclaimed);
         }
         let (entry, streams) = (&mut self.entries[id], &mut self.streams);
         let mut context = SourceContext {
@@ -269,7 +269,12 @@ impl<P: Payload> Acquirer<P> {
     }
 
     /// Removes from `unclaimed` the blocks that other acquisitions bring in. Those inherit its priority.
-    fn share_claims(&mut self, id: AcquisitionId, unclaimed: &mut RangeSet) {
+    fn share_claims(
+        &mut self,
+        storage: &mut Storage<P>,
+        id: AcquisitionId,
+        unclaimed: &mut RangeSet,
+    ) {
         let options = self.entries[id].get_options();
         let (priority, mut is_earlier) = (options.priority, true);
         for other_id in self.incomplete.find_related(&options.chain) {
@@ -281,6 +286,7 @@ impl<P: Payload> Acquirer<P> {
                 self.entries[other_id].find_provided_blocks(&self.entries[id], is_earlier);
             if !unclaimed.intersect(&provided).is_empty() {
                 if self.entries[other_id].inherit_priority(&mut self.streams, priority) {
+                    storage.set_read_priority(SsdReader::Acquisition(other_id), priority);
                     self.queue_update(other_id);
                 }
                 unclaimed.remove_all(&provided);

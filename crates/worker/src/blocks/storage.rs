@@ -123,6 +123,13 @@ impl<P: Payload> Storage<P> {
         unreadable
     }
 
+    /// Changes the priority of the reader's reads that the driver has not received.
+    pub fn set_read_priority(&mut self, reader: SsdReader, priority: Priority) {
+        for job in self.reads.cancel_reads(reader) {
+            self.reads.push(priority, job);
+        }
+    }
+
     /// Cancels the reader's reads that the driver has not received.
     pub fn cancel_reads(&mut self, reader: SsdReader, reads: &SsdReads) {
         if reads.outstanding_count > 0 {

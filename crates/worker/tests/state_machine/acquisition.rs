@@ -313,3 +313,28 @@ fn copy_order_does_not_renew_the_idle_age() {
     cluster.run_for(milliseconds(2500));
     assert_eq!(count_blocks(&cluster), 0);
 }
+
+#[test]
+fn queued_ssd_reads_of_a_copy_inherit_the_priority_of_a_request() {
+    let mut config = Config::default();
+    config.hardware.dram_capacity.0 = 250_000 * 35_840;
+    let mut cluster = Cluster::new(config, 1, 2);
+    for (document, token_count) in (1..).zip([51_300, 150_000, 150_000, 150_000]) {
+        let tokens = create_tokens(document, token_count);
+        cluster.complete_request(Request::new(tokens, 0, &[], 1));
+        cluster.run_for(milliseconds(5000));
+    }
+    let submit_request = |cluster: &mut Cluster, tokens, due_milliseconds| {
+        let mut request = Request::new(tokens, 0, &[], 2);
+        request.plan.prefill[0].due_after = milliseconds(due_milliseconds);
+        cluster.submit_request(request)
+    };
+    let later = submit_request(&mut cluster, create_tokens(2, 150_000), 1800);
+    cluster.run_for(milliseconds(20));
+    order_copy(&mut cluster, 0, 0..100, 0);
+    let urgent = submit_request(&mut cluster, create_tokens(1, 51_300), 600);
+    // The SSD reads the first document in 260 ms, and the second in 770 ms.
+    assert_milliseconds(cluster.expect_answer(urgent).run_times[0], 260..600);
+    cluster.expect_answer(later);
+    cluster.expect_idle();
+}
