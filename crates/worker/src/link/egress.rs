@@ -159,7 +159,7 @@ impl<S: Copy> Egress<S> {
     }
 
     /// Repeats the demand of each flow that has waited for `get_interval`. Its reader answers, so
-    /// both ends know that the other is alive.
+    /// both ends know that the other is alive, and a message that a connection lost is replaced.
     pub fn run_tick(
         &mut self,
         now: Timestamp,
@@ -168,8 +168,7 @@ impl<S: Copy> Egress<S> {
     ) {
         self.window.run_tick(now, lateness);
         for (id, priority, flow) in self.flows.iter_mut() {
-            if flow.received_bytes == flow.sent_bytes
-                && flow.sent_bytes < flow.ready_bytes
+            if flow.sent_bytes < flow.ready_bytes
                 && now - flow.last_sent_at >= get_interval(priority)
             {
                 let action = flow.announce_demand(now, id, flow.announced_window_bytes);

@@ -148,9 +148,13 @@ impl<S: Copy> Ingress<S> {
         self.flows.raise_priority(id, priority);
     }
 
-    /// Returns the flow's stream if it is open.
+    /// Returns the flow's stream if it is open and the demand shows that it is alive.
     pub fn handle_demand(&mut self, now: Timestamp, demand: FlowDemand) -> Option<S> {
         let flow = self.flows.get_mut(demand.flow)?;
+        // The bytes may use another connection than the repeated demands, and that one may be dead.
+        let is_stalled = demand.sent_bytes > flow.received_bytes
+            && (flow.ready_bytes, flow.holder_window_bytes)
+                == (demand.ready_bytes, demand.window_bytes);
         (flow.ready_bytes, flow.holder_window_bytes) = (demand.ready_bytes, demand.window_bytes);
         flow.needs_grant |= now - flow.granted_at >= KEEPALIVE_INTERVAL;
         if demand.window_bytes == 0 {
@@ -166,7 +170,7 @@ impl<S: Copy> Ingress<S> {
             (self.window).issue_bytes(now, (demand.flow, flow.holder), offsets, false);
         }
         self.schedule_at = Timestamp::ZERO;
-        Some(flow.stream)
+        (!is_stalled).then_some(flow.stream)
     }
 
     /// The flow has brought `received_bytes` in all, which with `is_reply_end` complete a reply.

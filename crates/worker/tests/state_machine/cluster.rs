@@ -63,6 +63,9 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     pub verifies_checksums: bool,
     pub is_gateway_paused: bool,
+    /// Large blocks and their flow messages use different connections, which can fail separately.
+    pub drops_flow_messages: bool,
+    pub drops_fetch_replies: bool,
     /// Added to every timer of every worker.
     pub timer_lateness: Duration,
     /// Of the workers that start from now on.
@@ -85,6 +88,8 @@ impl Cluster {
             nodes: Vec::new(),
             verifies_checksums: true,
             is_gateway_paused: false,
+            drops_flow_messages: false,
+            drops_fetch_replies: false,
             timer_lateness: Duration::ZERO,
             speed_factor: 1.0,
             prefill_count,
@@ -318,6 +323,8 @@ impl Cluster {
 
     fn send_over_link(&mut self, sender: usize, receiver: usize, input: Input) {
         let byte_count = match &input {
+            Input::Flow(_) if self.drops_flow_messages => return,
+            Input::Reply(..) if self.drops_fetch_replies => return,
             Input::Reply(_, reply) => reply.count_bytes(self.config.model.get_block_bytes()),
             _ => 0,
         };

@@ -82,6 +82,33 @@ fn link_estimates_follow_the_real_rate_and_do_not_drift() {
     }
 }
 
+/// Returns a cluster in which worker 1 has received a part of a document from worker 0.
+fn start_fetch() -> (Cluster, AttemptId) {
+    let mut cluster = Cluster::new(Config::default(), 2, 1);
+    cluster.complete_request(create_request(1, 0, &[], 2));
+    let attempt = cluster.submit_request(create_request(1, 1, &[0], 2));
+    cluster.run_until(|cluster| cluster.get_counters(1).remote_dram_hit_blocks > 50);
+    (cluster, attempt)
+}
+
+#[test]
+fn a_fetch_continues_after_lost_grants() {
+    let (mut cluster, attempt) = start_fetch();
+    cluster.drops_flow_messages = true;
+    cluster.run_for(milliseconds(40));
+    cluster.drops_flow_messages = false;
+    assert_milliseconds(cluster.expect_answer(attempt).run_times[0], 110..400);
+    assert_eq!(cluster.get_counters(1).failed_fetches, 0);
+}
+
+#[test]
+fn repeated_demands_do_not_keep_a_fetch_whose_bytes_are_lost() {
+    let (mut cluster, _) = start_fetch();
+    cluster.drops_fetch_replies = true;
+    cluster.run_for(milliseconds(350));
+    assert_eq!(cluster.get_counters(1).failed_fetches, 1);
+}
+
 #[test]
 fn fan_in_from_many_holders_keeps_the_queue_short_and_the_due_order() {
     const HOLDER_COUNT: usize = 60;
