@@ -45,7 +45,10 @@ deletions. So a worker is verified by a round that starts after it connected, ne
 **The roster.** A worker writes nothing to its disk before it is verified, and by then a majority has it on the
 roster. One that only caches in DRAM is on the roster of each scheduler that it has reached, and a 200 has read
 all of those. Each verification raises the entry's generation, and a decommissioned worker removes only the
-generation that it was told, so a delayed removal cannot undo a later join.
+generation that it was told, so a delayed removal cannot undo a later join. A scheduler restores the entry of a
+connected worker, and did so when a peer relayed the removal before the worker's own message came, which left the worker
+on the roster for good. Removing whatever the scheduler had restored was rejected, because a later join could have
+that same generation. So joins take multiples of 64, restorations the values between, and a removal covers its own 64.
 
 **Membership.** Members are names, because `up` changes addresses and an empty disk has no id. The log holds a
 set of memberships, and a round needs a majority of each. A scheduler adds one when all listed schedulers report
@@ -65,7 +68,9 @@ after a deletion, so a truncated issuer keeps one digest for each tenant that it
 
 **Released directories.** Their records keep their issuers and indices, so copies deduplicate and the epochs, and
 with them the keys, stay the same. A scheduler pulls them before it verifies the worker. Their rosters have only
-names, so those entries are keyed by name until a directory with an id joins under that name.
+names, so those entries are keyed by name until a converted directory, or a worker without one, joins under that name.
+At first any directory removed the entry, so an empty one let a 200 skip the old disk. The removal has a generation above
+any in such a roster, because the directories that list the name may join later.
 
 **Lost logs.** Workers receive only accepted records. So a worker that has a record which a fresh read lacks
 proves that a majority of disks went back in time, and one with another cluster id that all were lost. The first

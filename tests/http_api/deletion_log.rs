@@ -358,10 +358,14 @@ fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
     let (mut cluster, client) = start_with_documents("--schedulers 1");
     cluster.stop();
     std::fs::remove_dir_all(get_directory(&cluster, "scheduler-0")).unwrap();
-    let roster_change = [&[2; 8][..], &[0; 4], &[1], &[0; 4], b"decode-7"];
+    let encode_join = |name: &[u8]| [&[2; 8][..], &[0; 4], &[1], &[0; 4], name].concat();
     write_released_log(
         &get_directory(&cluster, "prefill-0"),
-        &[encode_released_deletion(0, SALT), roster_change.concat()],
+        &[
+            encode_released_deletion(0, SALT),
+            encode_join(b"decode-0"),
+            encode_join(b"decode-7"),
+        ],
     );
     write_released_log(&get_directory(&cluster, "decode-0"), &[]);
 

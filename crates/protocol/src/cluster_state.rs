@@ -19,9 +19,14 @@ pub struct ClusterId(pub u64);
 pub struct WorkerId(pub u64);
 
 impl WorkerId {
-    /// Returns the id of a worker whose directory has none.
+    /// Returns the id of a worker that has no open directory.
     pub fn from_name(name: &str) -> Self {
         Self(XxHash3_64::oneshot(name.as_bytes()))
+    }
+
+    /// Returns the id of a worker of release 0.2.0, and of its directory until that is converted.
+    pub fn from_released_name(name: &str) -> Self {
+        Self(XxHash3_64::oneshot_with_seed(1, name.as_bytes()))
     }
 }
 

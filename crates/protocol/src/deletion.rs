@@ -56,6 +56,8 @@ pub struct WorkerLogState {
     pub is_decommissioned: bool,
     /// In the first state: the names and generations in a directory of release 0.2.0.
     pub released_roster: Vec<(Arc<str>, u32)>,
+    /// In the first state: the directory is from release 0.2.0, and no cluster has adopted it.
+    pub is_converted: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -63,13 +63,20 @@ impl Coverage {
         self.invalidated_ids.insert(id);
     }
 
+    /// Leaves the extent's coverage to the log again, and returns whether it was invalidated.
+    pub fn revalidate_extent(&mut self, id: ExtentId) -> bool {
+        self.invalidated_ids.remove(&id)
+    }
+
     pub fn get_covered_ids(&self) -> &BTreeSet<ExtentId> {
         &self.covered_ids
     }
 
     pub fn set_cluster(&mut self, cluster: ClusterId) {
-        self.identity.cluster = Some(cluster);
-        self.identity.released_roster = Vec::new();
+        self.identity = LogIdentity {
+            cluster: Some(cluster),
+            ..LogIdentity::default()
+        };
     }
 
     pub fn merge_segment(&mut self, segment: &LogSegment) {

@@ -53,6 +53,7 @@ impl DeletionSync {
         });
         let worker = WorkerLogState {
             released_roster: store.get_identity().released_roster.clone(),
+            is_converted: store.get_identity().is_converted,
             ..self.get_worker_state(store)
         };
         self.send_state(scheduler, store, worker, true);

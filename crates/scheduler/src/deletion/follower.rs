@@ -10,6 +10,10 @@ use kvfleet_protocol::{
 use super::replica::Replica;
 use super::storage::LogStorage;
 
+/// A join raises a roster entry's generation to a multiple of this. The generations up to the next
+/// multiple are for restoring the entry while the same process is connected.
+const GENERATIONS_PER_JOIN: u32 = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verification {
     /// Waits for a round that reads what was accepted before the follower connected.
@@ -71,6 +75,7 @@ impl Follower {
         self.state.as_ref().filter(|_| self.is_worker)?;
         Some(match self.get_worker_state().map(|state| state.directory) {
             Some(DataDirectory::Open(id)) => id,
+            _ if self.is_previous_release() => WorkerId::from_released_name(&self.name),
             _ => WorkerId::from_name(&self.name),
         })
     }
@@ -155,12 +160,17 @@ impl Follower {
             return;
         };
         let entry = storage.get_state().roster.get(&id);
+        let current_generation = entry.map_or(0, |entry| entry.generation);
         let generation = match self.get_worker_state() {
-            // A later process on the same directory gets a higher generation, which this cannot undo.
-            Some(state) if state.is_decommissioned => {
-                state.verified_generation.map(|even| even | 1)
-            }
+            // A scheduler that has this removal from a peer first restores the entry, which this
+            // undoes. It cannot undo the join of a later process on the same directory.
+            Some(state) if state.is_decommissioned => state.verified_generation.map(|verified| {
+                current_generation.clamp(verified, verified | (GENERATIONS_PER_JOIN - 1)) | 1
+            }),
             _ if entry.is_some_and(RosterEntry::is_member) => None,
+            Some(state) if state.verified_generation.is_some() => {
+                Some((current_generation | 1).saturating_add(1))
+            }
             _ => Some(compute_next_generation(entry)),
         };
         if let Some(generation) = generation {
@@ -197,7 +207,9 @@ impl Follower {
     }
 }
 
-/// Returns the next generation that makes a worker a member.
+/// Returns the generation of a worker that joins.
 fn compute_next_generation(entry: Option<&RosterEntry>) -> u32 {
-    entry.map_or(0, |entry| (entry.generation | 1).saturating_add(1))
+    entry.map_or(0, |entry| {
+        (entry.generation | (GENERATIONS_PER_JOIN - 1)).saturating_add(1)
+    })
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    ClusterId, ClusterState, DeletionMessage, FollowerState, LogBatch, LogBounds, NetworkCommand,
-    NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId,
+    ClusterId, ClusterState, DataDirectory, DeletionMessage, FollowerState, LogBatch, LogBounds,
+    NetworkCommand, NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId, WorkerLogState,
 };
 
 use super::follower::{Follower, Verification};
@@ -23,6 +23,8 @@ const MIN_PUSH_INTERVAL: Duration = Duration::from_millis(100);
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The records that all followers together get in one tick, give or take a batch.
 const MAX_RECORDS_PER_TICK: usize = 1 << 17;
+/// Removes a roster entry of release 0.2.0. No directory that joins later has a higher generation.
+const REPLACED_GENERATION: u32 = u32::MAX / 2;
 
 #[derive(Default)]
 pub(super) struct Followers {
@@ -70,7 +72,7 @@ impl Followers {
         };
         let mut state = state.clone();
         if let Some(worker) = &mut state.worker {
-            adopt_released_roster(std::mem::take(&mut worker.released_roster), replica);
+            adopt_released_roster(&follower.name, worker, &mut replica.storage);
         }
         let previous = follower.state.take();
         state.requests_batch |= previous.as_ref().is_some_and(|state| state.requests_batch);
@@ -234,8 +236,8 @@ impl Followers {
         }
     }
 
-    /// Restores the entries of connected workers that were declared absent. Removes an entry that
-    /// has only a name once a directory with an id has joined under that name.
+    /// Restores the entries of connected workers that were declared absent. Removes the entry of
+    /// a worker without a directory once one with a directory has joined under its name.
     fn update_roster(&self, storage: &mut LogStorage) {
         let mut replaced_ids = BTreeSet::new();
         for follower in self.followers.values() {
@@ -255,17 +257,27 @@ impl Followers {
     }
 }
 
-fn adopt_released_roster(generations: Vec<(Arc<str>, u32)>, replica: &mut Replica) {
+/// Adds the roster of release 0.2.0 that the worker `name` brings, and removes the entry that it
+/// replaces. An empty directory replaces none, because the old one may still hold blocks. That
+/// roster does not say which workers had a directory, so a worker without one replaces its namesake.
+fn adopt_released_roster(name: &Arc<str>, worker: &mut WorkerLogState, storage: &mut LogStorage) {
+    let generations = std::mem::take(&mut worker.released_roster);
     if !generations.is_empty() {
         let entries = (generations.into_iter()).map(|(name, generation)| {
             (
-                WorkerId::from_name(&name),
+                WorkerId::from_released_name(&name),
                 RosterEntry::new(name, generation),
             )
         });
-        replica.storage.merge_state(&ClusterState {
+        storage.merge_state(&ClusterState {
             roster: entries.collect(),
             ..ClusterState::default()
         });
+    }
+    if worker.is_converted || worker.directory == DataDirectory::Absent {
+        let id = WorkerId::from_released_name(name);
+        storage.merge_roster_entry(id, RosterEntry::new(name.clone(), REPLACED_GENERATION));
+        // After a downgrade, the entry has a higher generation.
+        storage.remove_from_roster(id);
     }
 }

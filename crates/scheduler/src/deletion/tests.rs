@@ -112,17 +112,22 @@ impl Schedulers {
     }
 
     fn send_worker_state(&mut self, node: usize, decommissioned_generation: Option<u32>) {
-        let state = FollowerState {
-            bounds: Some(Default::default()),
-            worker: Some(WorkerLogState {
-                directory: DataDirectory::Open(WorkerId(1)),
-                verified_generation: decommissioned_generation,
-                is_decommissioned: decommissioned_generation.is_some(),
-                ..Default::default()
-            }),
+        let state = WorkerLogState {
+            directory: DataDirectory::Open(WorkerId(1)),
+            verified_generation: decommissioned_generation,
+            is_decommissioned: decommissioned_generation.is_some(),
             ..Default::default()
         };
-        self.send_message(WORKER, node, DeletionMessage::State(state));
+        self.send_log_state(WORKER, node, state);
+    }
+
+    fn send_log_state(&mut self, worker: usize, node: usize, state: WorkerLogState) {
+        let state = FollowerState {
+            bounds: Some(Default::default()),
+            worker: Some(state),
+            ..Default::default()
+        };
+        self.send_message(worker, node, DeletionMessage::State(state));
         self.deliver_messages(|_, _| true);
     }
 }
@@ -164,6 +169,66 @@ fn a_delayed_decommission_does_not_remove_a_worker_that_has_joined_again() {
     schedulers.send_worker_state(0, Some(first_generation));
     for service in &schedulers.services {
         assert_eq!(service.get_status().roster, [WORKER.to_string()]);
+    }
+}
+
+#[test]
+fn a_worker_leaves_the_roster_although_schedulers_learn_that_from_each_other_first() {
+    let mut schedulers = Schedulers::start(3);
+    let mut state = WorkerLogState::default();
+    for node in 0..3 {
+        schedulers.connect_peer(node, WORKER, Role::Decode);
+        schedulers.send_log_state(WORKER, node, state.clone());
+        let roster = &schedulers.services[0].replica.storage.get_state().roster;
+        let entry = &roster[&WorkerId::from_name(&WORKER.to_string())];
+        state.verified_generation = Some(entry.generation);
+    }
+    state.is_decommissioned = true;
+    for node in 0..3 {
+        schedulers.services[node].handle_tick(Timestamp::ZERO);
+        schedulers.send_log_state(WORKER, node, state.clone());
+    }
+    for service in &schedulers.services {
+        assert_eq!(service.get_status().roster, [""; 0]);
+    }
+}
+
+#[test]
+fn an_empty_directory_does_not_replace_one_of_the_previous_release() {
+    for (directory, is_converted, expected_roster) in [
+        (
+            DataDirectory::Open(WorkerId(2)),
+            false,
+            &["101", "102", "102"][..],
+        ),
+        (DataDirectory::Open(WorkerId(2)), true, &["101", "102"]),
+        (DataDirectory::Absent, false, &["101", "102"]),
+    ] {
+        let first_state = WorkerLogState {
+            directory: DataDirectory::Open(WorkerId(1)),
+            released_roster: vec![("101".into(), 0), ("102".into(), 2)],
+            is_converted: true,
+            ..Default::default()
+        };
+        let second_state = WorkerLogState {
+            directory,
+            is_converted,
+            ..Default::default()
+        };
+        let mut workers = [(101, first_state), (102, second_state)];
+        for _ in 0..2 {
+            let mut schedulers = Schedulers::start(1);
+            for (worker, state) in workers.clone() {
+                schedulers.connect_peer(0, worker, Role::Decode);
+                schedulers.send_log_state(worker, 0, state);
+                schedulers.services[0].handle_tick(Timestamp::ZERO);
+            }
+            let service = &mut schedulers.services[0];
+            assert_eq!(service.get_status().roster, expected_roster);
+            service.forget_worker("102");
+            assert_eq!(service.get_status().roster, ["101", "102"]);
+            workers.reverse();
+        }
     }
 }
 

@@ -78,8 +78,8 @@ impl<M: LogMetadata> SavedLog<M> {
 /// The caller must hold the lock of the file's directory.
 pub struct LogFile<M> {
     path: PathBuf,
-    /// The end of the last valid entry.
-    length: u64,
+    /// The file's valid entries. A compaction reads these, so it repairs a damaged file.
+    entries: Vec<u8>,
     /// The bytes other than records in the last compacted file.
     metadata_bytes: u64,
     metadata: PhantomData<M>,
@@ -88,16 +88,18 @@ pub struct LogFile<M> {
 impl<M: LogMetadata> LogFile<M> {
     /// Opens or creates the file, and returns its content.
     pub fn open(path: PathBuf) -> io::Result<(Self, SavedLog<M>)> {
-        let (saved, length) = read_log(&path)?;
+        let mut entries = read_regular_file(&path)?;
+        let (saved, length) = decode_log(&entries)?;
+        entries.truncate(length);
         // Entries after a damaged one must not reappear behind a later write of the same length.
         let file = open_regular_file(&path)?;
-        file.set_len(length)?;
+        file.set_len(length as u64)?;
         // The last process may have ended between a write and its sync.
         file.sync_data()?;
         sync_parent(&path)?;
         let log_file = Self {
             path,
-            length,
+            entries,
             metadata_bytes: 0,
             metadata: PhantomData,
         };
@@ -107,31 +109,25 @@ impl<M: LogMetadata> LogFile<M> {
     /// Appends `write` durably. After an error, the same write or one that includes it must follow.
     pub fn append(&mut self, write: &LogWrite<M>) -> io::Result<()> {
         let (file, entry) = (open_regular_file(&self.path)?, encode_entry(write)?);
-        if file.metadata()?.len() < self.length {
-            let message = format!("{} was removed or shortened", self.path.display());
-            return Err(io::Error::other(message));
-        }
-        file.write_all_at(&entry, self.length)?;
-        file.sync_data()?;
-        let length = self.length + entry.len() as u64;
+        let length = self.entries.len() as u64;
         let record_bytes = write.retained_count * RECORD_BYTES;
-        if length > 2 * (record_bytes + self.metadata_bytes) + COMPACTION_SLACK_BYTES {
-            // After a failure, the next write overwrites this entry.
-            self.compact(length)?;
-            self.metadata_bytes = self.length.saturating_sub(record_bytes);
+        let max_length = 2 * (record_bytes + self.metadata_bytes) + COMPACTION_SLACK_BYTES;
+        // Another length follows a failed write, or a removal or truncation of the file.
+        if file.metadata()?.len() != length || length + entry.len() as u64 > max_length {
+            self.compact(write)?;
+            self.metadata_bytes = (self.entries.len() as u64).saturating_sub(record_bytes);
         } else {
-            self.length = length;
+            file.write_all_at(&entry, length)?;
+            file.sync_data()?;
+            self.entries.extend(entry);
         }
         Ok(())
     }
 
-    /// Replaces the file with one that has a single entry.
-    fn compact(&mut self, expected_length: u64) -> io::Result<()> {
-        let (saved, length) = read_log::<M>(&self.path)?;
-        if length < expected_length {
-            let message = format!("{} is damaged at byte {length}", self.path.display());
-            return Err(io::Error::other(message));
-        }
+    /// Replaces the file with one that has a single entry, which includes `write`.
+    fn compact(&mut self, write: &LogWrite<M>) -> io::Result<()> {
+        let (mut saved, _) = decode_log(&self.entries)?;
+        saved.apply_write(write);
         let entry = encode_entry(&saved.into_write())?;
         let temporary_path = self.path.with_added_extension("tmp");
         let mut file = open_regular_file(&temporary_path)?;
@@ -139,8 +135,9 @@ impl<M: LogMetadata> LogFile<M> {
         file.write_all(&entry)?;
         file.sync_data()?;
         fs::rename(temporary_path, &self.path)?;
-        self.length = entry.len() as u64;
-        sync_parent(&self.path)
+        sync_parent(&self.path)?;
+        self.entries = entry;
+        Ok(())
     }
 }
 
@@ -155,13 +152,12 @@ pub(super) fn read_regular_file(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// Returns the content of the valid entries, and their length.
-fn read_log<M: LogMetadata>(path: &Path) -> io::Result<(SavedLog<M>, u64)> {
-    let bytes = read_regular_file(path)?;
-    let (mut saved, mut remaining) = (SavedLog::default(), bytes.as_slice());
+fn decode_log<M: LogMetadata>(bytes: &[u8]) -> io::Result<(SavedLog<M>, usize)> {
+    let (mut saved, mut remaining) = (SavedLog::default(), bytes);
     while let Some(payload) = take_entry(&mut remaining) {
         saved.apply_write(&rmp_serde::from_slice(payload).map_err(io::Error::other)?);
     }
-    Ok((saved, (bytes.len() - remaining.len()) as u64))
+    Ok((saved, bytes.len() - remaining.len()))
 }
 
 fn encode_entry<M: Serialize>(write: &LogWrite<M>) -> io::Result<Vec<u8>> {

@@ -19,6 +19,9 @@ pub struct LogIdentity {
     pub cluster: Option<ClusterId>,
     /// The names and generations that release 0.2.0 saved, until a cluster has adopted them.
     pub released_roster: Vec<(Arc<str>, u32)>,
+    /// The directory is from that release, and no cluster has adopted it.
+    #[serde(default)]
+    pub is_converted: bool,
 }
 
 impl LogMetadata for LogIdentity {
@@ -39,6 +42,7 @@ pub(super) fn open_worker_log(
         let identity = LogIdentity {
             cluster: None,
             released_roster: released.generations_by_name.into_iter().collect(),
+            is_converted: true,
         };
         let write = LogWrite::new(&released.log, &LogBounds::default(), identity);
         file.append(&write)?;

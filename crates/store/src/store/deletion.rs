@@ -80,7 +80,14 @@ impl<P: Payload> Store<P> {
             self.normalize_extent(id);
         }
         for id in Vec::from_iter(self.coverage.get_covered_ids().iter().copied()) {
-            self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
+            self.change_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
+            // An invalidated extent keeps its keys, so new requests may pin it without a gap. The
+            // spans that are not hidden were inserted after the invalidation.
+            let has_hidden_span = (self.table.get(id).spans.iter()).any(|span| span.is_unverified);
+            if !has_hidden_span && self.coverage.revalidate_extent(id) {
+                self.update_coverage(id);
+            }
+            self.normalize_extent(id);
         }
         if self.is_verified {
             self.purge.start_round(&self.coverage);
@@ -150,7 +157,10 @@ impl<P: Payload> Store<P> {
         for id in self.list_extent_ids() {
             self.coverage.invalidate_extent(id);
             self.update_coverage(id);
-            self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
+            self.update_spans(&self.table.get_whole_range(id), |span| {
+                span.is_unverified = true;
+                span.remove_unless_pinned();
+            });
         }
     }
 

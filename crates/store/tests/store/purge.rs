@@ -444,8 +444,8 @@ fn retries_of_a_write_do_not_grow_a_log_that_cannot_be_compacted() {
     let path = directory.path().join(LOG_FILE_NAME);
     let (mut file, _) = LogFile::open(path.clone()).unwrap();
     let identity = LogIdentity {
-        cluster: None,
         released_roster: vec![("x".repeat(100_000).into(), 0)],
+        ..LogIdentity::default()
     };
     let write = LogWrite::new(&DeletionLog::default(), &LogBounds::default(), identity);
     let temporary_path = path.with_added_extension("tmp");
@@ -460,4 +460,60 @@ fn retries_of_a_write_do_not_grow_a_log_that_cannot_be_compacted() {
     file.append(&write).unwrap();
     let (_, saved) = LogFile::<LogIdentity>::open(path).unwrap();
     assert_eq!(saved.metadata.released_roster.len(), 1);
+}
+
+#[test]
+fn overlapping_pins_do_not_delay_the_confirmation_after_missed_records() {
+    for cluster in [1, 2] {
+        let directory = tempdir().unwrap();
+        let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+        let (mut log, mut pin) = (DeletionLog::default(), Pin::default());
+        send_log(&mut tiers, &log, 1);
+        let chain = write_scope(&mut tiers, &log, CacheScope::new("a", None), 1);
+        tiers.store.pin(tiers.now, &chain, 0..5, &mut pin);
+        log.append(1, CacheScope::new("b", Some("x")));
+        log.truncate(&log.get_version().clone(), 1);
+        send_log(&mut tiers, &log, cluster);
+
+        // A later request computes the first two blocks again.
+        tiers.write_chain(&chain[..2]);
+        (tiers.store).pin(tiers.now, &chain, 0..2, &mut Pin::default());
+        tiers.purge();
+        assert_ne!(tiers.store.get_confirmed_version(), log.get_version());
+        let old_locations = tiers.store.locate(&chain, 2..5);
+
+        tiers.store.unpin(tiers.now, pin);
+        tiers.purge();
+        assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+        assert!(old_locations.is_empty());
+        assert!(!is_on_disk(directory.path(), &chain[2..]));
+        assert_eq!(tiers.store.get_blocks(&chain, 0..5).len(), 2);
+    }
+}
+
+#[test]
+fn a_running_store_repairs_a_corrupted_or_truncated_log_file() {
+    let damages: [fn(&mut Vec<u8>); 2] = [|bytes| bytes[10] ^= 1, Vec::clear];
+    for damage_bytes in damages {
+        let (directory, options) = (tempdir().unwrap(), create_options(100, 100));
+        let mut tiers = Tiers::open(directory.path(), options);
+        let (mut log, tenant) = (DeletionLog::default(), CacheScope::new("a", None));
+        delete_scope(&mut tiers, &mut log, tenant);
+        let path = directory.path().join(LOG_FILE_NAME);
+        let mut bytes = fs::read(&path).unwrap();
+        damage_bytes(&mut bytes);
+        fs::write(&path, bytes).unwrap();
+
+        // These are enough records for a compaction.
+        for _ in 0..20 {
+            log.truncate(&log.get_version().clone(), u64::MAX);
+            (0..500).for_each(|_| _ = log.append(1, CacheScope::new("b", Some("x"))));
+            send_log(&mut tiers, &log, 1);
+        }
+        drop(tiers);
+        let store = Tiers::open(directory.path(), options).store;
+        let saved_log = store.get_deletion_log();
+        assert_eq!(saved_log.get_bounds(), log.get_bounds());
+        assert_eq!(saved_log.get_owner(tenant), log.get_owner(tenant));
+    }
 }
