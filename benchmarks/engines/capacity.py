@@ -2,47 +2,49 @@
 
 Requests arrive at random and ask about a random document of a corpus; one in ten brings a new
 document. The `large` corpus is three times the memory of all engines, and the `small` one fits in
-half of it. Each rate is the previous one times or divided by the square root of two.
+half of it. Each rate is the previous one times or divided by the square root of two, and a last one
+lies between the highest that passed and the lowest that failed.
+
+All engines run on this machine, unless you start the command on each of four with --hosts and its own
+--index. The first machine sends the requests. LOG_DIRECTORY keeps a record of each in requests.jsonl.
 """
 
 import argparse
-import itertools
 import json
 import math
-import os
 import random
+import socket
 import statistics
 import time
-import urllib.error
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
-from pathlib import Path
+from contextlib import ExitStack
+from dataclasses import asdict, dataclass
+from typing import TextIO
 
+from deployment import ENGINE_COUNT, Deployment, Port
 from harness import (
-    Cluster,
     Timing,
-    divide_cores,
     get_text,
     open_directory,
     read_documents,
-    start_engines,
-    start_vllm_cluster,
     time_completion,
+    wait_until,
 )
-from peers import start_mooncake_engines, start_router
 
-ENGINE_COUNT = 4
 # About 3,000 tokens, or 24 blocks.
 DOCUMENT_CHARACTERS = 9000
-CACHE_BLOCKS = 96
 CORPUS_SIZES = {"large": 48, "small": 8}
-STORE_BYTES_PER_ENGINE = 6 << 30
 NEW_DOCUMENT_PERIOD = 10
 OUTPUT_TOKENS = 16
 # About twice a cold prefill, and five times a decode step, on 7 cores.
 FIRST_TOKEN_TARGET_SECONDS = 6.0
 TOKEN_INTERVAL_TARGET_SECONDS = 0.25
-MIN_RATE = 0.3
+TARGET_SETTINGS = [
+    f"requests.first_token_target={FIRST_TOKEN_TARGET_SECONDS * 1e3:.0f}ms",
+    f"requests.token_interval_target={TOKEN_INTERVAL_TARGET_SECONDS * 1e3:.0f}ms",
+]
+MIN_RATE = 0.2
 
 TEXT = " ".join(" ".join(read_documents()).split())
 
@@ -55,152 +57,185 @@ def build_prompt(document_name: str, question_index: int) -> str:
     return f"{title}\n{document}\n\nQuestion {question_index}: what does this text say?\nAnswer:"
 
 
-def send_request(url: str, prompt: str) -> Timing | None:
+@dataclass
+class Result:
+    # "good", "late", "slow", or the error.
+    outcome: str
+    timing: Timing | None = None
+    predicted_first_token_seconds: float | None = None
+
+
+def send_request(url: str, prompt: str) -> Result:
     try:
-        return time_completion(url, prompt, max_tokens=OUTPUT_TOKENS, ignore_eos=True)
-    except (OSError, RuntimeError):
-        return None
+        timing = time_completion(url, prompt, max_tokens=OUTPUT_TOKENS, ignore_eos=True)
+    except (OSError, RuntimeError) as error:
+        return Result(str(error))
+    if timing.first_token_seconds > FIRST_TOKEN_TARGET_SECONDS:
+        return Result("late", timing)
+    if timing.decode_seconds > TOKEN_INTERVAL_TARGET_SECONDS * (OUTPUT_TOKENS - 1):
+        return Result("slow", timing)
+    return Result("good", timing)
 
 
-def is_good(timing: Timing | None) -> bool:
-    return (
-        timing is not None
-        and timing.first_token_seconds <= FIRST_TOKEN_TARGET_SECONDS
-        and timing.decode_seconds <= TOKEN_INTERVAL_TARGET_SECONDS * (OUTPUT_TOKENS - 1)
+def read_prediction(scheduler_url: str, timing: Timing) -> float:
+    """Return the time to the first token that the request's first plan predicted."""
+    records = json.loads(get_text(f"{scheduler_url}/requests/{timing.request_id}"))
+    predictions = (
+        record["explanation"]["predicted_first_token_seconds"] for record in records
     )
+    return float(next(filter(None, predictions)))
 
 
-def measure_prediction_error(cluster: Cluster, timing: Timing) -> float:
-    """Return the predicted time to the first token over the measured one, less 1."""
-    for scheduler in cluster.get_nodes("scheduler"):
-        with suppress(urllib.error.HTTPError):
-            for record in json.loads(
-                get_text(f"{scheduler['admin_url']}/requests/{timing.request_id}")
-            ):
-                if record.get("state") == "admitted":
-                    return float(
-                        record["explanation"]["predicted_first_token_seconds"]
-                        / timing.first_token_seconds
-                        - 1
-                    )
-    raise RuntimeError(f"no scheduler has admitted the request {timing.request_id}")
-
-
-def run_rate(
-    url: str, cluster: Cluster | None, corpus: str, rate: float, seconds: float
-) -> bool:
-    generator = random.Random(f"{corpus} {rate:.2f}")
-    arrival_times = sorted(
-        generator.uniform(0, seconds) for _ in range(round(rate * seconds))
-    )
-    with ThreadPoolExecutor(len(arrival_times)) as executor:
-        start_time, futures = time.monotonic(), []
-        for index, arrival_time in enumerate(arrival_times):
-            is_new = index % NEW_DOCUMENT_PERIOD == NEW_DOCUMENT_PERIOD // 2
-            name = (
-                f"{rate:.2f} {index}"
-                if is_new
-                else generator.randrange(CORPUS_SIZES[corpus])
-            )
-            time.sleep(max(0, start_time + arrival_time - time.monotonic()))
-            futures.append(
-                executor.submit(
-                    send_request, url, build_prompt(f"{corpus} {name}", index)
-                )
-            )
-    timings = [future.result() for future in futures]
-    completed = [timing for timing in timings if timing]
-    good_count = sum(map(is_good, timings))
-    first_token_seconds = statistics.median(
-        timing.first_token_seconds for timing in completed
-    )
-    late_count = sum(
-        timing.first_token_seconds > FIRST_TOKEN_TARGET_SECONDS for timing in completed
-    )
-    line = f"{corpus} {rate:.2f}/s: {good_count}/{len(timings)} good, {len(timings) - len(completed)} refused"
-    line += f", {late_count} late, median TTFT {first_token_seconds:.2f} s"
-    if cluster:
-        errors = [measure_prediction_error(cluster, timing) for timing in completed]
-        line += f", prediction error {statistics.median(map(abs, errors)):.0%} (signed {statistics.median(errors):.0%})"
-    print(line, flush=True)
-    return good_count >= 0.99 * len(timings)
-
-
-def find_capacity(
-    url: str, cluster: Cluster | None, corpus: str, rate: float, seconds: float
-) -> float:
-    def store_document(index: int) -> None:
-        while not send_request(url, build_prompt(f"{corpus} {index}", -1)):
-            time.sleep(1)
-
-    with ThreadPoolExecutor(ENGINE_COUNT) as executor:
-        list(executor.map(store_document, range(CORPUS_SIZES[corpus])))
-    is_rising = run_rate(url, cluster, corpus, rate, seconds)
-    for step in itertools.count(1):
-        next_rate = rate * math.sqrt(2) ** (step if is_rising else -step)
-        if next_rate < MIN_RATE:
-            break
-        if run_rate(url, cluster, corpus, next_rate, seconds) != is_rising:
-            return next_rate / math.sqrt(2) if is_rising else next_rate
-    return 0
-
-
-def start_system(
-    stack: ExitStack, directory: Path, system: str, prefill_count: int
-) -> tuple[str, Cluster | None]:
-    if system == "kvfleet":
-        flags = [
-            *("--prefill", prefill_count, "--decode", ENGINE_COUNT - prefill_count),
-            *("--dram-capacity", STORE_BYTES_PER_ENGINE, "--ssd-capacity", 0),
-            *(
-                "--set",
-                f"requests.first_token_target={FIRST_TOKEN_TARGET_SECONDS * 1e3:.0f}ms",
-            ),
-            *(
-                "--set",
-                f"requests.token_interval_target={TOKEN_INTERVAL_TARGET_SECONDS * 1e3:.0f}ms",
-            ),
-        ]
-        cluster = stack.enter_context(
-            start_vllm_cluster(directory, *flags, cache_blocks=CACHE_BLOCKS)
+def summarize_results(results: list[Result]) -> str:
+    outcomes = Counter(result.outcome for result in results)
+    parts = [f"{outcomes.pop('good', 0)}/{len(results)} good"]
+    parts += [f"{count} {outcome}" for outcome, count in outcomes.items()]
+    if timings := [result.timing for result in results if result.timing]:
+        median = statistics.median(timing.first_token_seconds for timing in timings)
+        hit_share = statistics.mean(timing.cached_tokens > 0 for timing in timings)
+        parts += [f"{hit_share:.0%} hits", f"median TTFT {median:.2f} s"]
+    if errors := [
+        result.predicted_first_token_seconds / result.timing.first_token_seconds - 1
+        for result in results
+        if result.timing and result.predicted_first_token_seconds
+    ]:
+        parts.append(
+            f"prediction error {statistics.median(map(abs, errors)):.0%} "
+            f"(signed {statistics.median(errors):.0%})"
         )
-        return cluster.get_url(), cluster
-    cores = divide_cores(ENGINE_COUNT, len(os.sched_getaffinity(0)) // 8)
-    engines = stack.enter_context(
-        start_mooncake_engines(directory, cores, CACHE_BLOCKS, STORE_BYTES_PER_ENGINE)
-        if system == "mooncake"
-        else start_engines(directory, [None] * ENGINE_COUNT, cores, CACHE_BLOCKS)
+    return ", ".join(parts)
+
+
+@dataclass
+class Workload:
+    url: str
+    scheduler_url: str | None
+    corpus: str
+    seconds: float
+    seed: int
+    record_file: TextIO
+
+    def store_document(self, index: int) -> None:
+        prompt = build_prompt(f"{self.corpus} {index}", -1)
+        wait_until(
+            f"document {index} is served", lambda: send_request(self.url, prompt).timing
+        )
+
+    def send_requests(self, rate: float) -> list[Result]:
+        generator = random.Random(f"{self.corpus} {rate:.2f} {self.seed}")
+        arrival_times = sorted(
+            generator.uniform(0, self.seconds)
+            for _ in range(math.ceil(rate * self.seconds))
+        )
+        with ThreadPoolExecutor(len(arrival_times)) as executor:
+            start_time, futures = time.monotonic(), []
+            for index, arrival_time in enumerate(arrival_times):
+                is_new = index % NEW_DOCUMENT_PERIOD == NEW_DOCUMENT_PERIOD // 2
+                name = (
+                    f"{rate:.2f} {index}"
+                    if is_new
+                    else generator.randrange(CORPUS_SIZES[self.corpus])
+                )
+                prompt = build_prompt(f"{self.corpus} {name}", index)
+                time.sleep(max(0, start_time + arrival_time - time.monotonic()))
+                futures.append(executor.submit(send_request, self.url, prompt))
+        return [future.result() for future in futures]
+
+    def run_rate(self, rate: float) -> bool:
+        results = self.send_requests(rate)
+        for result in results:
+            if self.scheduler_url and result.timing:
+                result.predicted_first_token_seconds = read_prediction(
+                    self.scheduler_url, result.timing
+                )
+            record = {"corpus": self.corpus, "rate": rate, **asdict(result)}
+            print(json.dumps(record), file=self.record_file, flush=True)
+        print(f"{self.corpus} {rate:.2f}/s: {summarize_results(results)}", flush=True)
+        return sum(result.outcome == "good" for result in results) >= 0.99 * len(
+            results
+        )
+
+    def find_capacity(self, rate: float) -> float:
+        with ThreadPoolExecutor(ENGINE_COUNT) as executor:
+            list(executor.map(self.store_document, range(CORPUS_SIZES[self.corpus])))
+        is_rising = self.run_rate(rate)
+        factor = math.sqrt(2 if is_rising else 0.5)
+        while (next_rate := rate * factor) >= MIN_RATE:
+            if self.run_rate(next_rate) != is_rising:
+                middle_rate = math.sqrt(rate * next_rate)
+                return (
+                    middle_rate if self.run_rate(middle_rate) else min(rate, next_rate)
+                )
+            rate = next_rate
+        return 0
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_argument = parser.add_argument
+    add_argument(
+        "system",
+        choices=["kvfleet", "router", "mooncake", "connector"],
+        help="the last two are the router with Mooncake's connector, and with kvfleet's",
     )
-    return stack.enter_context(start_router(directory, engines)), None
+    add_argument("--prefill", type=int, default=2, help="kvfleet's prefill engines")
+    add_argument("--seconds", type=float, default=60, help="for each rate")
+    add_argument("--seed", type=int, default=0, help="of the arrivals")
+    for corpus in CORPUS_SIZES:
+        add_argument(f"--{corpus}", type=float, default=2, help="first rate; 0 skips")
+    add_argument("--hosts", nargs=ENGINE_COUNT, default=["127.0.0.1"] * ENGINE_COUNT)
+    add_argument("--index", type=int, choices=range(ENGINE_COUNT), help="in --hosts")
+    add_argument("--certificates", help="a directory from `kvfleet certs`")
+    add_argument("--base-port", type=int, default=7400, help="the first of 24 ports")
+    add_argument("--reserved-cores", type=int, default=2, help="not for engines")
+    return parser.parse_args()
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "system",
-        choices=["kvfleet", "router", "mooncake"],
-        help="mooncake is behind the router too",
-    )
-    parser.add_argument(
-        "--prefill", type=int, default=2, help="kvfleet's prefill engines"
-    )
-    parser.add_argument("--seconds", type=float, default=25, help="for each rate")
-    for corpus in CORPUS_SIZES:
-        parser.add_argument(
-            f"--{corpus}",
-            type=float,
-            default=2,
-            help="the first rate; 0 skips this corpus",
-        )
-    arguments = parser.parse_args()
+    arguments = parse_arguments()
     with ExitStack() as stack:
-        directory = stack.enter_context(open_directory())
-        url, cluster = start_system(
-            stack, directory, arguments.system, arguments.prefill
+        deployment = Deployment(
+            stack,
+            stack.enter_context(open_directory()),
+            [socket.gethostbyname(host) for host in arguments.hosts],
+            range(ENGINE_COUNT) if arguments.index is None else [arguments.index],
+            arguments.base_port,
+            arguments.reserved_cores,
+            arguments.certificates,
+        )
+        if deployment.is_first:
+            deployment.open_barrier()
+        scheduler_url = None
+        match arguments.system:
+            case "kvfleet":
+                url = deployment.start_kvfleet_system(
+                    arguments.prefill, TARGET_SETTINGS
+                )
+                scheduler_url = (
+                    f"http://{deployment.get_loopback_address(Port.SCHEDULER_ADMIN)}"
+                )
+            case "router":
+                url = deployment.start_plain_system()
+            case "mooncake":
+                url = deployment.start_mooncake_system()
+            case "connector":
+                url = deployment.start_connector_system()
+        if not deployment.is_first:
+            return deployment.wait_for_first_machine()
+        record_file = stack.enter_context(
+            (deployment.directory / "requests.jsonl").open("w")
         )
         for corpus in CORPUS_SIZES:
             if rate := getattr(arguments, corpus):
-                capacity = find_capacity(url, cluster, corpus, rate, arguments.seconds)
+                workload = Workload(
+                    url,
+                    scheduler_url,
+                    corpus,
+                    arguments.seconds,
+                    arguments.seed,
+                    record_file,
+                )
+                capacity = workload.find_capacity(rate)
                 print(
                     f"{arguments.system}, {corpus} corpus: {capacity:.2f} requests/s",
                     flush=True,

@@ -38,6 +38,11 @@ MODEL_FILES = [
     "tokenizer_config.json",
 ]
 ENGINE_FLAGS = ["--served-model-name", MODEL, "--dtype", "float32", "--enforce-eager"]
+# With these, a pool's capacities are not scaled down, and its rates are not limited.
+POOL_FLAGS = [
+    "--set=hardware.full_bytes_per_token=4",
+    "--set=hardware.rate_limiters=false",
+]
 START_TIMEOUT_SECONDS = 600
 
 
@@ -170,25 +175,26 @@ def start_pool(
         directory,
         *("--prefill", 1, "--decode", 1, "--schedulers", 1),
         *("--dram-capacity", dram_capacity, "--ssd-capacity", 0),
-        *(
-            "--set",
-            "hardware.full_bytes_per_token=4",
-            "--set",
-            "hardware.rate_limiters=false",
-        ),
+        *POOL_FLAGS,
         *flags,
     ) as cluster:
         yield cluster
 
 
-def build_pool_connector_config(cluster: Cluster) -> dict[str, Any]:
+def build_connector_config(name: str, **options: object) -> dict[str, Any]:
     return {
-        "kv_connector": "KvfleetPoolConnector",
+        "kv_connector": name,
         "kv_connector_module_path": "kvfleet.vllm",
         "kv_role": "kv_both",
         "kv_load_failure_policy": "recompute",
-        "kv_connector_extra_config": {"schedulers": cluster.get_schedulers()},
+        "kv_connector_extra_config": options,
     }
+
+
+def build_pool_connector_config(cluster: Cluster) -> dict[str, Any]:
+    return build_connector_config(
+        "KvfleetPoolConnector", schedulers=cluster.get_schedulers()
+    )
 
 
 @dataclass
@@ -248,19 +254,24 @@ def start_engines(
     flags: Sequence[object] = (),
     environment: Mapping[str, str] | None = None,
     model: Path | None = None,
+    endpoints: Sequence[tuple[str, int]] = (),
 ) -> Iterator[list[Engine]]:
     """Start one vLLM server for each of `connector_configs`, where None is no connector."""
     with ExitStack() as stack:
-        engines = []
+        engines: list[Engine] = []
         for config, cores in zip(connector_configs, core_sets, strict=True):
-            port = find_free_port()
+            host, port = (
+                endpoints[len(engines)]
+                if endpoints
+                else ("127.0.0.1", find_free_port())
+            )
             command = [
                 *(
                     "vllm",
                     "serve",
                     model or download_model(),
                     "--host",
-                    "127.0.0.1",
+                    host,
                     "--port",
                     port,
                     *ENGINE_FLAGS,
@@ -277,7 +288,7 @@ def start_engines(
                     {**binding, **(environment or {})},
                 )
             )
-            engines.append(Engine(f"http://127.0.0.1:{port}", process))
+            engines.append(Engine(f"http://{host}:{port}", process))
         for engine in engines:
             engine.process.wait_until_ready(lambda: is_healthy(engine.url))  # noqa: B023
         yield engines
