@@ -11,17 +11,21 @@ from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any
 
+import openai
 import pytest
 import torch
 from answers import Answer, complete, reset_caches, wait_for_saves
+from crashing_worker import FATAL_TOKEN
 from harness import (
     BLOCK_TOKENS,
+    MODEL,
     Cluster,
     Engine,
     build_pool_connector_config,
     divide_cores,
     download_model,
     find_free_port,
+    is_healthy,
     open_request,
     post_json,
     start_engines,
@@ -42,6 +46,13 @@ pytestmark = pytest.mark.slow
 
 # Without vLLM's own prefix cache, every hit comes from the pool.
 FLAGS = ["--no-enable-prefix-caching", "--max-model-len", 1024]
+# No request is refused or times out on a slow machine.
+CLUSTER_FLAGS = [
+    "--set=requests.first_token_target=120s",
+    "--set=requests.base_timeout=600s",
+    "--set=requests.token_interval_target=10s",
+    "--set=worker.engine_timeout=120s",
+]
 PROMPT = list(range(1000, 1000 + 2 * BLOCK_TOKENS + 9))
 HIDDEN_SIZE = 256
 # The large weights make every answer depend strongly on the cached blocks.
@@ -126,18 +137,7 @@ def test_a_cluster_with_two_ranks_answers_like_one_rank(
     with (
         start_vllm_cluster(
             tmp_path,
-            *(
-                "--set",
-                "requests.first_token_target=120s",
-                "--set",
-                "requests.base_timeout=600s",
-            ),
-            *(
-                "--set",
-                "requests.token_interval_target=10s",
-                "--set",
-                "worker.engine_timeout=120s",
-            ),
+            *CLUSTER_FLAGS,
             cache_blocks=32,
             engine_flags=["--max-model-len", 1024, "--tensor-parallel-size", 2],
             model=even_head_model,
@@ -161,6 +161,33 @@ def test_a_cluster_with_two_ranks_answers_like_one_rank(
         log = (cluster.directory / "logs/decode-0-engine.log").read_text()
         for rank in range(2):
             assert len(re.findall(rf"TP{rank}.* Loaded 2 of 2 blocks", log)) == 10
+
+
+@pytest.mark.parametrize(
+    ("role", "prompt"),
+    # Only the decode engine gets the tokens after the last full block.
+    [("prefill", [FATAL_TOKEN, *PROMPT]), ("decode", [*PROMPT, FATAL_TOKEN])],
+)
+def test_a_request_stops_after_it_has_crashed_two_engines(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, role: str, prompt: list[int]
+) -> None:
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
+    with start_vllm_cluster(
+        tmp_path,
+        *(f"--{role}", 3, *CLUSTER_FLAGS),
+        cache_blocks=4,
+        engine_flags=["--worker-cls", "crashing_worker.CrashingWorker"],
+        model=create_model(tmp_path),
+    ) as cluster:
+        # The client keeps its default retries, which would crash the third engine.
+        client = openai.OpenAI(base_url=f"{cluster.get_url()}/v1", api_key="unused")
+        with pytest.raises(openai.APIStatusError) as failure:
+            client.completions.create(model=MODEL, prompt=prompt)
+        engines = cluster.read_manifest()["engines"]
+        crash_count = sum(not is_healthy(engine["url"]) for engine in engines)
+        assert (failure.value.code, crash_count) == ("engine_failed", 2)
+        answer = client.completions.create(model=MODEL, prompt=PROMPT, max_tokens=1)
+        assert answer.usage.completion_tokens == 1
 
 
 def start_lora_engines(

@@ -15,8 +15,8 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::exchange::{BlockExchange, Grant};
 use super::server::{StatusError, Step, VllmServer};
-use crate::engine::DecodeId;
 use crate::engine::vllm::{Completion, CompletionId, JobResult};
+use crate::engine::{DecodeId, Rejection};
 
 /// The longest wait for the next block of a completion that has ended.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -66,9 +66,9 @@ impl SavedBlocks {
 }
 
 impl CompletionRunner {
-    pub async fn run_completion(&self, completion: Completion) {
-        let (id, attempt) = (completion.id, completion.reservation.attempt);
-        if let Err(error) = self.try_completion(completion).await {
+    pub async fn run_completion(&self, completion: Completion) -> Result<(), Rejection> {
+        let attempt = completion.reservation.attempt;
+        self.try_completion(completion).await.map_err(|error| {
             // The message of a rejection may quote the request, so it is not logged.
             let rejection = (error.downcast_ref::<StatusError>())
                 .filter(|error| {
@@ -79,8 +79,8 @@ impl CompletionRunner {
             if rejection.is_none() {
                 tracing::warn!(?attempt, "the engine failed a request: {error:#}");
             }
-            self.send_result(JobResult::Failed(id, rejection));
-        }
+            rejection
+        })
     }
 
     pub fn send_result(&self, result: JobResult) {

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{DriverOptions, EngineResources, JobRunner, run_worker_with_engine};
-use crate::engine::vllm::{Job, JobResult, VllmEngine};
+use crate::engine::vllm::{Completion, Job, JobResult, VllmEngine};
 use completion::CompletionRunner;
 use exchange::BlockExchange;
 pub use server::{EngineDescription, VllmServer};
@@ -91,7 +91,7 @@ async fn wait_for_engine(server: &VllmServer) -> Result<EngineDescription> {
 
 #[derive(Default)]
 struct HealthSignals {
-    /// The worker has found the engine hung.
+    /// The worker has found the engine hung, or a failed completion has found it dead.
     probe: Notify,
     /// A cancellation has left the engine without work, so the worker cannot find it hung.
     last_cancelled: Notify,
@@ -118,8 +118,8 @@ fn create_job_runner(
         match job {
             Job::Start(completion) => {
                 tasks.retain(|_, task| !task.is_finished());
-                let (id, runner) = (completion.id, runner.clone());
-                let task = runtime.spawn(async move { runner.run_completion(completion).await });
+                let id = completion.id;
+                let task = runtime.spawn(run_job(runner.clone(), signals.clone(), completion));
                 tasks.insert(id, task.abort_handle());
             }
             Job::Cancel(id) => {
@@ -132,6 +132,26 @@ fn create_job_runner(
         }
         None
     })
+}
+
+/// Reports a dead engine before the failure of its completion. Until the next periodic check, the worker
+/// would otherwise accept requests, and gateways would count each one's failure as a crash that it caused.
+async fn run_job(
+    runner: Arc<CompletionRunner>,
+    signals: Arc<HealthSignals>,
+    completion: Completion,
+) {
+    let id = completion.id;
+    let Err(rejection) = runner.run_completion(completion).await else {
+        return;
+    };
+    if rejection.is_none()
+        && let Ok(Err(error)) = timeout(HEALTH_INTERVAL, runner.server.check_health()).await
+    {
+        runner.send_result(JobResult::Unavailable(format!("{error:#}")));
+        signals.probe.notify_one();
+    }
+    runner.send_result(JobResult::Failed(id, rejection));
 }
 
 /// Finds a dead or paused server even while it has no work. A server counts as recovered only
@@ -167,7 +187,9 @@ async fn monitor_health(
         }
     };
     let check_recovery = async || {
-        let current = timeout(engine_timeout, server.describe_engine()).await??;
+        let mut current = timeout(engine_timeout, server.describe_engine()).await??;
+        // On a GPU, vLLM sizes its cache by the free memory, which varies between starts.
+        current.block_count = description.block_count;
         if current != description {
             tracing::warn!(?current, expected = ?description, "the engine has changed; restart this worker");
         }
