@@ -1,5 +1,6 @@
 """Starts this machine's part of a serving system whose engines may be on several machines."""
 
+import hashlib
 import socket
 import ssl
 import subprocess
@@ -108,15 +109,18 @@ class Deployment:
 
     def start_connector_system(self) -> str:
         flags = [*STORE_FLAGS, *POOL_FLAGS]
+        options = {"schedulers": self.get_address(Port.COORDINATOR)}
+        if directory := self.certificate_directory:
+            # Every machine derives the same secret.
+            key = hashlib.sha256(Path(directory, "node.key").read_bytes()).hexdigest()
+            flags.append(f'--set=security.api_keys=[{{key="{key}", tenant="engines"}}]')
+            options |= {"certificate_directory": directory, "api_key": key}
         for index in self.local_indices:
-            self._start_node("worker", Port.WORKER, index, "--role", "prefill", *flags)
+            role = "decode" if index % 2 else "prefill"
+            self._start_node("worker", Port.WORKER, index, "--role", role, *flags)
         if self.is_first:
             self._start_scheduler(flags)
-        config = build_connector_config(
-            "KvfleetPoolConnector",
-            schedulers=self.get_address(Port.COORDINATOR),
-            certificate_directory=self.certificate_directory,
-        )
+        config = build_connector_config("KvfleetPoolConnector", **options)
         return self._start_routed_engines([config for _ in self.local_indices])
 
     def start_kvfleet_system(self, prefill_count: int, settings: Sequence[str]) -> str:
