@@ -34,12 +34,18 @@ pub struct EngineCapabilities {
     pub max_sequences: Option<u32>,
     /// It makes room for a waiting sequence as [`crate::Plan::preempted_tenant`] asks.
     pub can_preempt: bool,
+    /// It computes a prompt's tokens after the last full block in its first decode step, not in prefill.
+    pub decodes_tail: bool,
+    /// A more urgent prompt waits for a prefill step of up to this many tokens. With 0, plans ignore the wait.
+    pub prefill_step_tokens: u32,
 }
 
 impl EngineCapabilities {
     pub const SIMULATED: Self = Self {
         max_sequences: None,
         can_preempt: true,
+        decodes_tail: false,
+        prefill_step_tokens: 0,
     };
 }
 
@@ -148,6 +154,12 @@ pub enum AttemptUpdate {
     },
     /// The sequence joined the batch when the worker's `decode_steps` was `at_step`.
     DecodeStarted { attempt: AttemptId, at_step: u64 },
+    /// The engine had room for the sequence, and took `duration` from its blocks to its first token.
+    /// Only engines with [`EngineCapabilities::decodes_tail`] send this.
+    FirstStepMeasured {
+        attempt: AttemptId,
+        duration: Duration,
+    },
     /// The prefill worker holds every block of its assignment and has computed its part.
     PrefillFinished { attempt: AttemptId },
     /// The attempt holds nothing on this worker any more. Without `is_end_of_sequence`,
@@ -163,6 +175,7 @@ impl AttemptUpdate {
     pub fn get_attempt(&self) -> AttemptId {
         let (Self::Reserved { attempt, .. }
         | Self::DecodeStarted { attempt, .. }
+        | Self::FirstStepMeasured { attempt, .. }
         | Self::PrefillFinished { attempt }
         | Self::Ended { attempt, .. }) = *self;
         attempt

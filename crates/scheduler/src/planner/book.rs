@@ -148,8 +148,9 @@ impl Planner {
         let (request, plan) = (booking.request, booking.plan);
         let assignment = &plan.prefill[position];
         let is_last = position + 1 == plan.prefill.len();
+        let has_tail = is_last && !self.fleet[worker].decode.engine.decodes_tail;
         let tail_tokens =
-            f64::from(u32::from(is_last) * (request.prompt_tokens % self.block_tokens));
+            f64::from(u32::from(has_tail) * (request.prompt_tokens % self.block_tokens));
         let count_tokens = |blocks| f64::from(blocks) * f64::from(self.block_tokens) + tail_tokens;
         let overhead = if plan.prefill.len() > 1 {
             SPLIT_OVERHEAD

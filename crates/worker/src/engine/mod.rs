@@ -9,6 +9,7 @@ pub mod simulated;
 pub mod vllm;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfleet_protocol::{
     AnswerDeltas, BlockOwner, BlockRange, Chain, FinishReason, Payload, Reservation, Role,
@@ -88,6 +89,8 @@ pub enum EngineEvent<P> {
     /// The sequence has joined the batch at `EngineLoad::decode_steps` of `at_step`. Its KV is in
     /// device memory, so the worker unpins its blocks.
     DecodeStarted { id: DecodeId, at_step: u64 },
+    /// See [`kvfleet_protocol::AttemptUpdate::FirstStepMeasured`].
+    FirstStepMeasured { id: DecodeId, duration: Duration },
     /// Tokens that the worker sends at once: a sequence's first and its last, each after all that
     /// [`Engine::take_tokens`] has not returned. A `finish_reason` needs a token, and ends the request.
     Tokens {

@@ -267,6 +267,11 @@ impl Requests {
                 gateways.send_rejection(now, self.prefill.get_attempt_id(id), rejection);
                 self.prefill.end_request(context, gateways, id, failure)
             }
+            EngineEvent::FirstStepMeasured { id, duration } => {
+                if let Some(attempt) = self.decode.get_attempt_id(id) {
+                    gateways.record_update(AttemptUpdate::FirstStepMeasured { attempt, duration });
+                }
+            }
             EngineEvent::DecodeStarted { id, at_step } => {
                 (self.decode).handle_decode_start(context, gateways, id, at_step)
             }

@@ -6,6 +6,7 @@ use kvfleet_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+use super::first_step::FirstStepCost;
 use super::memory_forecast::{MemoryForecast, SequenceShape, find_free_slot_step};
 use super::output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 use super::speed::Slowdown;
@@ -53,6 +54,7 @@ pub struct DecodeLoad {
     step_seconds_per_token: f64,
     targets: Targets,
     slowdown: Slowdown,
+    first_step: Option<Box<FirstStepCost>>,
     sequences: FxHashMap<AttemptId, Sequence>,
     /// The sum of `final_tokens` over `sequences`.
     final_tokens: u64,
@@ -60,6 +62,7 @@ pub struct DecodeLoad {
     unreported_sequences: Vec<(Sequence, AttemptId, f64)>,
     /// The sum of `final_tokens` over `unreported_sequences`.
     unreported_tokens: u64,
+    running_sequences: u32,
     running_tokens: u64,
     reserved_tokens: u64,
     reported_steps: u64,
@@ -98,8 +101,13 @@ impl Sequence {
     }
 }
 
+/// A sequence that joins a running batch waits for half a step, on average.
+fn count_first_steps(is_batch_running: bool) -> f64 {
+    if is_batch_running { 1.5 } else { 1.0 }
+}
+
 impl DecodeLoad {
-    pub fn new(now: f64, profile: &WorkerProfile, targets: Targets) -> Self {
+    pub fn new(now: f64, profile: &WorkerProfile, block_tokens: u32, targets: Targets) -> Self {
         let mut load = Self {
             memory_tokens: profile.decode_memory_tokens as f64,
             engine: profile.engine,
@@ -107,10 +115,13 @@ impl DecodeLoad {
             step_seconds_per_token: profile.decode_step_seconds_per_token,
             targets,
             slowdown: Slowdown::new(targets.first_token_seconds),
+            first_step: FirstStepCost::new(profile, block_tokens, targets.first_token_seconds)
+                .map(Box::new),
             sequences: FxHashMap::default(),
             final_tokens: 0,
             unreported_sequences: Vec::new(),
             unreported_tokens: 0,
+            running_sequences: 0,
             running_tokens: 0,
             reserved_tokens: 0,
             reported_steps: 0,
@@ -224,6 +235,19 @@ impl DecodeLoad {
             * self.slowdown.get_factor()
     }
 
+    /// Returns the time from a new sequence's start to its first token, beside `batch_tokens` of others.
+    pub fn predict_first_step_seconds(&self, prompt_tokens: u32, batch_tokens: f64) -> f64 {
+        let step_seconds = self.predict_step_seconds(batch_tokens + f64::from(prompt_tokens));
+        match &self.first_step {
+            None => step_seconds * count_first_steps(self.get_sequence_count() > 0),
+            // A small batch is often empty while booked sequences are in prefill.
+            Some(cost) => cost.predict_seconds(
+                prompt_tokens,
+                step_seconds * count_first_steps(batch_tokens >= 1.0),
+            ),
+        }
+    }
+
     pub fn predict_full_step_seconds(&self) -> f64 {
         // The floor keeps step counts finite for a profile whose steps take no time.
         (self.predict_step_seconds(self.get_capacity_tokens())).max(1e-6)
@@ -297,6 +321,7 @@ impl DecodeLoad {
     ) {
         self.report_time = report_time;
         self.reported_steps = report.counters.decode_steps;
+        self.running_sequences = report.load.running_sequences;
         self.running_tokens = report.load.running_context_tokens;
         self.reserved_tokens = report.load.reserved_context_tokens;
         let mut has_unbooked_sequence = false;
@@ -372,6 +397,16 @@ impl DecodeLoad {
                     self.final_tokens -= u64::from(sequence.final_tokens);
                     let tokens = sequence.recorded_tokens..output_tokens;
                     lengths.record_tokens(sequence.booking.limits, tokens, is_end_of_sequence);
+                }
+            }
+            AttemptUpdate::FirstStepMeasured { attempt, duration } => {
+                let batch_seconds = self.predict_step_seconds(self.running_tokens as f64)
+                    * count_first_steps(self.running_sequences > 1);
+                if let Some(sequence) = self.sequences.get(&attempt)
+                    && let Some(cost) = &mut self.first_step
+                {
+                    let prompt_tokens = sequence.booking.prompt_tokens;
+                    cost.record_measurement(prompt_tokens, batch_seconds, duration.as_secs_f64());
                 }
             }
             AttemptUpdate::PrefillFinished { .. } => {}

@@ -5,6 +5,7 @@
 mod average;
 mod calendar;
 mod decode;
+mod first_step;
 mod memory_forecast;
 mod output_lengths;
 mod pins;
@@ -112,8 +113,21 @@ pub struct WorkerView {
     counters: WorkCounters,
 }
 
+impl WorkerView {
+    /// Returns when a prefill job that arrives at `time` can start ahead of the `running` one.
+    pub fn predict_preemption_time(&self, time: f64, running: Option<&PrefillJob>) -> f64 {
+        let step_tokens = f64::from(self.decode.engine.prefill_step_tokens);
+        let Some(job) = running.filter(|_| step_tokens > 0.0) else {
+            return time;
+        };
+        let wait_seconds = (self.prefill.speed).predict_seconds(step_tokens / 2.0, job.end_tokens);
+        job.finish_time.min(time + wait_seconds)
+    }
+}
+
 pub struct Fleet {
     pub block_bytes: u64,
+    block_tokens: u32,
     pub targets: Targets,
     /// Whether the decode ranking is by forecast memory. The baselines use committed memory.
     is_ranked_by_forecast: bool,
@@ -154,6 +168,7 @@ impl Fleet {
         };
         Self {
             block_bytes: config.model.get_block_bytes(),
+            block_tokens: config.model.block_tokens,
             targets,
             is_ranked_by_forecast: config.policy.name == PolicyName::Kvfleet,
             prefill_usage: DecayingRate::new(targets.first_token_seconds),
@@ -263,7 +278,7 @@ impl Fleet {
             counters: WorkCounters::default(),
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(speed),
-            decode: DecodeLoad::new(now, profile, self.targets),
+            decode: DecodeLoad::new(now, profile, self.block_tokens, self.targets),
             egress: link.clone(),
             ingress: link,
             pins: PinnedBlocks::new(profile.dram_bytes / self.block_bytes),

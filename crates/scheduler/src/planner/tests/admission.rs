@@ -201,7 +201,7 @@ fn full_memory_is_an_overload_without_preemption_or_another_tenant() {
 fn sequence_is_admitted_only_if_a_slot_of_the_batch_frees_in_time() {
     let engine = EngineCapabilities {
         max_sequences: Some(8),
-        can_preempt: false,
+        ..Default::default()
     };
     for (running_count, max_tokens, expected_count) in [(8, 1000, 0), (5, 1000, 3), (8, 10, 8)] {
         let report = create_batch_report(0, running_count, 20, max_tokens, 0);

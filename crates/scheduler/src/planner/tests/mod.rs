@@ -5,6 +5,7 @@ mod baselines;
 mod load_view;
 mod locality;
 mod placement;
+mod real_engine;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;

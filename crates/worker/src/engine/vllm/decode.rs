@@ -1,5 +1,6 @@
 //! The answers that vLLM generates. It batches them itself, so its steps are inferred from their tokens.
 
+use kvfleet_config::Config;
 use kvfleet_protocol::{Block, BlockRange, FinishReason, Timestamp};
 use slotmap::SparseSecondaryMap;
 
@@ -8,6 +9,8 @@ use crate::engine::{DecodeId, DecodeInput, EngineEvent, Rejection};
 
 struct Sequence {
     context_tokens: u64,
+    /// `None` if it had to wait for memory or a slot, which schedulers predict separately.
+    started_at: Option<Timestamp>,
     /// The step of its last token, or `None` before its first.
     step: Option<u64>,
     untaken_tokens: Vec<u32>,
@@ -15,14 +18,19 @@ struct Sequence {
 
 pub(super) struct DecodeBatch {
     block_tokens: u32,
+    memory_blocks: u64,
+    max_sequences: u32,
     sequences: SparseSecondaryMap<DecodeId, Sequence>,
     step_started_at: Timestamp,
 }
 
 impl DecodeBatch {
-    pub fn new(block_tokens: u32) -> Self {
+    pub fn new(config: &Config, max_sequences: u32) -> Self {
+        let block_tokens = config.model.block_tokens;
         Self {
             block_tokens,
+            memory_blocks: config.hardware.decode_memory_tokens / u64::from(block_tokens),
+            max_sequences,
             sequences: SparseSecondaryMap::new(),
             step_started_at: Timestamp::ZERO,
         }
@@ -30,6 +38,7 @@ impl DecodeBatch {
 
     pub fn submit_sequence(
         &mut self,
+        now: Timestamp,
         id: DecodeId,
         input: DecodeInput<'_>,
         read_blocks: impl Fn(BlockRange) -> Vec<Block>,
@@ -39,8 +48,10 @@ impl DecodeBatch {
             return;
         }
         let prompt = &input.reservation.prompt;
+        let context_tokens = prompt.get_token_count(self.block_tokens).into();
         let sequence = Sequence {
-            context_tokens: prompt.get_token_count(self.block_tokens).into(),
+            context_tokens,
+            started_at: self.has_room_for(context_tokens).then_some(now),
             step: None,
             untaken_tokens: Vec::new(),
         };
@@ -51,6 +62,15 @@ impl DecodeBatch {
             stored_blocks: read_blocks(0..prompt.get_block_count()),
             prefill_block_count: 0,
         }));
+    }
+
+    fn has_room_for(&self, context_tokens: u64) -> bool {
+        let block_count: u64 = (self.sequences.values())
+            .map(|sequence| sequence.context_tokens)
+            .chain([context_tokens])
+            .map(|tokens| tokens.div_ceil(self.block_tokens.into()))
+            .sum();
+        block_count <= self.memory_blocks && self.sequences.len() < self.max_sequences as usize
     }
 
     pub fn append_tokens(
@@ -76,6 +96,10 @@ impl DecodeBatch {
             outbox
                 .events
                 .push_back(EngineEvent::DecodeStarted { id, at_step });
+            if let Some(started_at) = sequence.started_at {
+                let duration = now - started_at;
+                (outbox.events).push_back(EngineEvent::FirstStepMeasured { id, duration });
+            }
         }
         let step = sequence
             .step

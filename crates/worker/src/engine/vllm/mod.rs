@@ -90,11 +90,13 @@ impl VllmEngine {
                 capabilities: EngineCapabilities {
                     max_sequences: Some(max_sequences),
                     can_preempt: false,
+                    decodes_tail: true,
+                    prefill_step_tokens: config.worker.prefill_chunk_tokens,
                 },
                 ..EngineProfile::from_config(config)
             },
             prefill: PrefillQueue::new(config),
-            decode: DecodeBatch::new(config.model.block_tokens),
+            decode: DecodeBatch::new(config, max_sequences),
             outbox: Outbox::default(),
         }
     }
@@ -129,12 +131,12 @@ impl Engine for VllmEngine {
 
     fn submit_decode(
         &mut self,
-        _now: Timestamp,
+        now: Timestamp,
         id: DecodeId,
         input: DecodeInput<'_>,
         read_blocks: impl Fn(BlockRange) -> Vec<Block>,
     ) {
-        (self.decode).submit_sequence(id, input, read_blocks, &mut self.outbox);
+        (self.decode).submit_sequence(now, id, input, read_blocks, &mut self.outbox);
     }
 
     fn cancel_decode(&mut self, id: DecodeId) -> Vec<u32> {

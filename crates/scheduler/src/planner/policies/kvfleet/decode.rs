@@ -177,13 +177,8 @@ impl DecodePlacer {
         }
         let batch_tokens = decode.predict_batch_tokens(start_time);
         let step_seconds = decode.predict_step_seconds(batch_tokens + prompt_tokens);
-        // A sequence that joins a running batch waits for half a step, on average.
-        let first_step_seconds = step_seconds
-            * if decode.get_sequence_count() > 0 {
-                1.5
-            } else {
-                1.0
-            };
+        let first_step_seconds =
+            decode.predict_first_step_seconds(request.prompt_tokens, batch_tokens);
         let decode_seconds = context.now + request.deadline_after.as_secs_f64() - start_time;
         let overrun_share =
             (step_seconds * work.tail_tokens / decode_seconds.max(step_seconds) - 1.0).max(0.0);

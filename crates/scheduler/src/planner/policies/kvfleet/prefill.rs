@@ -336,7 +336,10 @@ impl PrefillPlacer<'_> {
         } else {
             1.0
         };
-        let tokens = (end_tokens - uncomputed_tokens).max(1.0);
+        let tokens = match view.decode.engine.decodes_tail {
+            true => f64::from(computed_blocks) * f64::from(context.block_tokens),
+            false => (end_tokens - uncomputed_tokens).max(1.0),
+        };
         let compute_seconds = view.prefill.speed.predict_seconds(tokens, end_tokens) * overhead;
         let position = self.find_position(candidate.worker, compute_seconds, receive_time);
         pipeline.resource_cost += cost
@@ -372,13 +375,18 @@ impl PrefillPlacer<'_> {
         receive_time: f64,
     ) -> QueuePosition {
         let (context, start_time) = (self.context, self.context.get_start_time());
-        let jobs = context.fleet[worker]
-            .prefill
-            .get_unfinished_jobs(start_time);
+        let view = &context.fleet[worker];
+        let jobs = match compute_seconds > 0.0 {
+            true => view.prefill.get_unfinished_jobs(start_time),
+            false => &[],
+        };
         let evaluate_position = |index: usize, delay_cost: f64| {
             let previous = jobs[..index].last();
             let position = QueuePosition {
-                start_time: previous.map_or(start_time, |job| job.finish_time),
+                start_time: previous.map_or_else(
+                    || view.predict_preemption_time(start_time, jobs.first()),
+                    |job| job.finish_time,
+                ),
                 due_range: (
                     previous.map_or(start_time, |job| job.due_time),
                     jobs.get(index)
