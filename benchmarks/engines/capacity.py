@@ -13,6 +13,7 @@ import argparse
 import json
 import math
 import random
+import re
 import socket
 import statistics
 import time
@@ -59,7 +60,7 @@ def build_prompt(document_name: str, question_index: int) -> str:
 
 @dataclass
 class Result:
-    # "good", "late", "slow", or the error.
+    # "good", "late" for the first token, "slow" for the others, or the error.
     outcome: str
     timing: Timing | None = None
     predicted_first_token_seconds: float | None = None
@@ -69,7 +70,9 @@ def send_request(url: str, prompt: str) -> Result:
     try:
         timing = time_completion(url, prompt, max_tokens=OUTPUT_TOKENS, ignore_eos=True)
     except (OSError, RuntimeError) as error:
-        return Result(str(error))
+        # An HTTP error's note has the body.
+        code = re.search(r'"code":"(\w+)"', "".join(getattr(error, "__notes__", [])))
+        return Result(code[1] if code else str(error))
     if timing.first_token_seconds > FIRST_TOKEN_TARGET_SECONDS:
         return Result("late", timing)
     if timing.decode_seconds > TOKEN_INTERVAL_TARGET_SECONDS * (OUTPUT_TOKENS - 1):
@@ -113,6 +116,7 @@ class Workload:
     corpus: str
     seconds: float
     seed: int
+    passing_outcomes: set[str]
     record_file: TextIO
 
     def store_document(self, index: int) -> None:
@@ -151,9 +155,9 @@ class Workload:
             record = {"corpus": self.corpus, "rate": rate, **asdict(result)}
             print(json.dumps(record), file=self.record_file, flush=True)
         print(f"{self.corpus} {rate:.2f}/s: {summarize_results(results)}", flush=True)
-        return sum(result.outcome == "good" for result in results) >= 0.99 * len(
-            results
-        )
+        return sum(
+            result.outcome in self.passing_outcomes for result in results
+        ) >= 0.99 * len(results)
 
     def find_capacity(self, rate: float) -> float:
         with ThreadPoolExecutor(ENGINE_COUNT) as executor:
@@ -181,6 +185,7 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--prefill", type=int, default=2, help="kvfleet's prefill engines")
     add_argument("--seconds", type=float, default=60, help="for each rate")
     add_argument("--seed", type=int, default=0, help="of the arrivals")
+    add_argument("--allow-slow", action="store_true", help="judge only first tokens")
     for corpus in CORPUS_SIZES:
         add_argument(f"--{corpus}", type=float, default=2, help="first rate; 0 skips")
     add_argument("--hosts", nargs=ENGINE_COUNT, default=["127.0.0.1"] * ENGINE_COUNT)
@@ -233,6 +238,7 @@ def main() -> None:
                     corpus,
                     arguments.seconds,
                     arguments.seed,
+                    {"good", "slow"} if arguments.allow_slow else {"good"},
                     record_file,
                 )
                 capacity = workload.find_capacity(rate)
