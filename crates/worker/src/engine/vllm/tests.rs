@@ -160,18 +160,45 @@ fn an_urgent_request_preempts_a_long_one_whose_late_blocks_are_ignored() {
     expect_completion(&mut engine, 2..6);
 }
 
+fn submit_decode(engine: &mut VllmEngine, id: DecodeId) {
+    let input = DecodeInput {
+        reservation: &create_reservation(),
+        priority: Priority::new(START, None),
+        missing: &RangeSet::default(),
+        is_activated: true,
+    };
+    engine.submit_decode(START, id, input, create_blocks);
+}
+
+#[test]
+fn a_first_step_is_not_measured_if_it_includes_a_wait_for_a_slot() {
+    let (mut engine, mut ids) = (create_engine(), SlotMap::<DecodeId, ()>::with_key());
+    let ids: [_; 9] = std::array::from_fn(|_| ids.insert(()));
+    ids.iter().for_each(|&id| submit_decode(&mut engine, id));
+    let elapsed = Duration::from_millis(250);
+    for (id, expected) in [(ids[7], Some(elapsed)), (ids[8], None)] {
+        let result = JobResult::Tokens {
+            id,
+            tokens: vec![1],
+            finish_reason: Some(FinishReason::Length),
+        };
+        engine.handle_job_result(START + elapsed, result);
+        let measured = take_events(&mut engine)
+            .into_iter()
+            .find_map(|event| match event {
+                EngineEvent::FirstStepMeasured { duration, .. } => Some(duration),
+                _ => None,
+            });
+        assert_eq!(measured, expected);
+    }
+}
+
 #[test]
 fn steps_are_counted_once_for_the_batch_and_a_failure_keeps_its_tokens() {
     let (mut engine, mut ids) = (create_engine(), SlotMap::<DecodeId, ()>::with_key());
     let ids = [ids.insert(()), ids.insert(())];
     for id in ids {
-        let input = DecodeInput {
-            reservation: &create_reservation(),
-            priority: Priority::new(START, None),
-            missing: &RangeSet::default(),
-            is_activated: true,
-        };
-        engine.submit_decode(START, id, input, create_blocks);
+        submit_decode(&mut engine, id);
     }
     for step in 0..3 {
         for id in ids {
