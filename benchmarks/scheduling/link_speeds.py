@@ -77,6 +77,12 @@ def list_tasks(args: argparse.Namespace) -> Iterator[Task]:
             variants[f"mooncake@{threshold}"] = (
                 f"{fleet} --policy mooncake --set policy.balancing_threshold={threshold:.1f}"
             )
+        if args.previous:
+            # A baseline's curve takes the better of the two binaries, whose links differ.
+            for name, flags in variants.items():
+                curve = "previous" if name == "kvfleet" else name.partition("@")[0]
+                name = f"capacity-{speed}-previous-{name}"
+                yield Task(name, args.previous, speed, flags, curve)
         if speed in [6.25, 12.5]:
             variants["elastic"] = f"--workers {args.prefill * 5 // 2}"
             for placement in ["striped", "whole", "divided"]:
@@ -84,9 +90,6 @@ def list_tasks(args: argparse.Namespace) -> Iterator[Task]:
         for name, flags in variants.items():
             curve = name.partition("@")[0]
             yield Task(f"capacity-{speed}-{name}", args.kvfleet, speed, flags, curve)
-        if args.previous:
-            name = f"capacity-{speed}-previous"
-            yield Task(name, args.previous, speed, fleet, "previous")
 
 
 def run_simulation(args: argparse.Namespace, task: Task, flags: str) -> Report:
