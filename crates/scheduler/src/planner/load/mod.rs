@@ -46,7 +46,7 @@ const UNLIMITED_LINK_RATE: f64 = 50e9;
 const UNLIMITED_SSD_RATE: f64 = 7e9;
 /// A transfer needs both of its ends at once, so the links of a busy fleet deliver only this share
 /// of their measured rates (journal/link-scheduling.md).
-const PLANNED_LINK_SHARE: f64 = 0.94;
+pub const PLANNED_LINK_SHARE: f64 = 0.94;
 /// The resolution of the prefill ranking. Workers whose queues are closer are in random order.
 const PREFILL_KEY_SECONDS: f64 = 0.004;
 /// The resolution of the decode ranking. Workers whose free memory is closer are in random order.
@@ -103,6 +103,8 @@ pub struct WorkerView {
     pub egress: Calendar,
     pub ssd: Calendar,
     pub ingress: Calendar,
+    /// The link time of one block at the rate of its profile, or 0 if that has none.
+    pub nominal_link_seconds: f64,
     pub pins: PinnedBlocks,
     pub prefill: PrefillQueue,
     pub decode: DecodeLoad,
@@ -282,6 +284,8 @@ impl Fleet {
             egress: link.clone(),
             ingress: link,
             pins: PinnedBlocks::new(profile.dram_bytes / self.block_bytes),
+            nominal_link_seconds: (profile.link_bytes_per_second)
+                .map_or(0.0, |rate| self.block_bytes as f64 / rate),
             available_tokens: 0.0,
             ssd,
         };

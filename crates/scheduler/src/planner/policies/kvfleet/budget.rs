@@ -5,6 +5,7 @@ use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, RefusalReason, Role};
 
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
+use crate::planner::load::PLANNED_LINK_SHARE;
 
 /// Later requests may delay a plan by this share of the first-token target.
 const SLACK_SHARE: f64 = 0.04;
@@ -42,8 +43,12 @@ impl Budget {
         if compute_seconds + step_seconds > limit_seconds && !request.is_credited {
             return Err(RefusalReason::DeadlineTooShort);
         }
-        let unavoidable_seconds =
-            compute_seconds + decode.ingress.convert_to_seconds(context.get_block_count());
+        // Clients know only the nominal link rate, and noise in the measured one must not extend a
+        // budget. The measured time counts alone, because the handoff overlaps the compute.
+        let block_count = context.get_block_count();
+        let unavoidable_seconds = (compute_seconds
+            + f64::from(block_count) * decode.nominal_link_seconds)
+            .max(decode.ingress.convert_to_seconds(block_count) * PLANNED_LINK_SHARE);
         let is_extended = unavoidable_seconds > context.first_token_target;
         let base_seconds = match context.is_stalled() {
             true => context.first_token_target,
