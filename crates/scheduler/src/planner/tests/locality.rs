@@ -49,3 +49,22 @@ fn reads_of_one_ssd_are_due_in_the_order_of_their_bookings() {
     let due_times = Vec::from_iter(due_times);
     assert!(due_times.is_sorted(), "{due_times:?}");
 }
+
+#[test]
+fn later_segment_does_not_fetch_back_the_blocks_of_its_own_ssd() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 2, 1);
+    let request = harness.create_request(1, 900 * 512);
+    harness.store_blocks(0, &request, 0..24, Tier::Ssd);
+    harness.store_blocks(1, &request, 24..48, Tier::Ssd);
+    harness.store_blocks(2, &request, 48..72, Tier::Ssd);
+    let plan = harness.plan(&request).unwrap();
+    let expected = match get_index(plan.prefill[1].worker) {
+        0 => vec![(0..24, 0), (24..plan.prefill[0].block_count, 1)],
+        _ => vec![
+            (0..24, 0),
+            (24..48, 1),
+            (48..plan.prefill[0].block_count, 0),
+        ],
+    };
+    assert_eq!(list_first_sources(&plan.prefill[1]), expected);
+}

@@ -63,6 +63,35 @@ fn insert_compute_steps(assignment: &mut Assignment) {
     }
 }
 
+/// Returns the steps with which `worker` obtains the blocks of the `previous` segment. It keeps those
+/// that it reads from its own SSD for that segment, or it would read them again to pass them on.
+fn create_forwarding_steps(
+    context: &PlanContext,
+    worker: WorkerIndex,
+    previous: &Assignment,
+    routes: &[Route],
+) -> Vec<FetchStep> {
+    let (mut steps, mut start) = (Vec::new(), 0);
+    let mut append_step = |end: u32, sources| {
+        let blocks = start..end.min(previous.block_count);
+        start = blocks.end;
+        if !blocks.is_empty() {
+            append_fetch_step(&mut steps, FetchStep { blocks, sources });
+        }
+    };
+    for route in routes {
+        if route.source == worker && route.is_from_ssd {
+            append_step(route.blocks.start, smallvec![previous.worker]);
+            append_step(
+                route.blocks.end,
+                smallvec![context.fleet[worker].state.id, previous.worker],
+            );
+        }
+    }
+    append_step(previous.block_count, smallvec![previous.worker]);
+    steps
+}
+
 pub fn create_prefill_assignments(
     context: &PlanContext,
     segments: &[Segment],
@@ -88,11 +117,8 @@ pub fn create_prefill_assignments(
             times,
         );
         if let Some(previous) = assignments.last() {
-            let step = FetchStep {
-                blocks: 0..first_block,
-                sources: smallvec![previous.worker],
-            };
-            assignment.fetches.insert(0, step);
+            let steps = create_forwarding_steps(context, segment.worker, previous, routes);
+            assignment.fetches.splice(..0, steps);
         }
         if segment.bypasses_ssd {
             insert_compute_steps(&mut assignment);
