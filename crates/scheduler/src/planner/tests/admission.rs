@@ -396,3 +396,20 @@ fn sequences_that_a_new_scheduler_finds_running_do_not_lengthen_its_predictions(
         .predict_mean_tokens(limits);
     assert!(mean_tokens < 510.0, "{mean_tokens}");
 }
+
+#[test]
+fn cheap_requests_do_not_yield_to_a_length_that_lacks_its_share() {
+    let [short, long] = measure_admitted_shares([
+        Stream {
+            prompt_tokens: 2000,
+            load: 0.1,
+            ..STREAM
+        },
+        Stream {
+            prompt_tokens: 200_000,
+            load: 2.0,
+            ..STREAM
+        },
+    ]);
+    assert!(short > 0.99 && long > 0.4, "{short} and {long}");
+}

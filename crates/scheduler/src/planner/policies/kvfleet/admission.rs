@@ -31,13 +31,13 @@ const MAX_COST_CLASS: i8 = 12;
 const BASE_REQUEST_VALUE: f64 = 0.5;
 /// A length of prompt or answer goes first while its admitted share is below this share of the overall one.
 const MIN_LENGTH_SHARE: f64 = 0.65;
+/// Requests that cost less than this share of the mean do not yield to such a length. It would take
+/// many of their refusals to admit one other request.
+const NEGLIGIBLE_RELATIVE_COST: f64 = 0.25;
 /// The largest deficit, or surplus, of admissions that a length can have.
 const MAX_ADMISSION_DEFICIT: f64 = 4.0;
 /// A length with a larger deficit lacks its share. A rare length has no surplus, and so goes first.
 const MAX_DEFICIT_WITH_SHARE: f64 = -0.5;
-/// A request that uses a resource less than this share of the mean is not shed for that resource,
-/// since refusing it would free almost nothing.
-const NEGLIGIBLE_COST_SHARE: f64 = 0.05;
 
 /// The backlog that a resource would have if every request were admitted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -160,10 +160,12 @@ impl Admission {
         let [prompt_class, output_class] = get_length_classes(context, demand);
         let deficit =
             self.admission_deficits[0][prompt_class].max(self.admission_deficits[1][output_class]);
+        let has_share = deficit <= MAX_DEFICIT_WITH_SHARE;
+        let (relative_cost, cost_class) = self.classify_cost(context, demand);
         let class = Class {
             priority: request.priority,
-            has_share: deficit <= MAX_DEFICIT_WITH_SHARE,
-            cost_class: self.classify_cost(context, demand),
+            is_deferrable: has_share && relative_cost > NEGLIGIBLE_RELATIVE_COST,
+            cost_class,
         };
         self.record_request(context, class, demand.cost);
         let draw = rng.random();
@@ -172,13 +174,6 @@ impl Admission {
                 continue;
             }
             let capacity = self.get_capacity(now, context.fleet, resource);
-            let mean_cost = self.excess[resource as usize]
-                .costs
-                .get_mean()
-                .unwrap_or(0.0);
-            if demand.cost[resource as usize] / capacity < mean_cost * NEGLIGIBLE_COST_SHARE {
-                continue;
-            }
             let pressure = self.measure_pressure(context, resource, demand.wait_seconds);
             let (pool_pressure, reason) = match get_role(resource) {
                 Role::Prefill => (
@@ -263,7 +258,8 @@ impl Admission {
     /// Ranks a request by its use of the scarce resources over its value. While prefill is scarce,
     /// cached tokens have the most value: refusing their session wastes the compute that it has had. The
     /// use counts by its square root, since this turn's size says little of the later turns'.
-    fn classify_cost(&self, context: &PlanContext, demand: &RequestDemand) -> i8 {
+    /// Returns the use over the mean use, and the class.
+    fn classify_cost(&self, context: &PlanContext, demand: &RequestDemand) -> (f64, i8) {
         let (mut weighted_cost, mut weighted_mean) = (0.0, 0.0);
         let prices = Resource::ALL.map(|resource| {
             let capacity = self.get_capacity(context.now, context.fleet, resource);
@@ -276,8 +272,9 @@ impl Admission {
         let prefill_scarcity = prices[Resource::PrefillTime as usize] / price_utilization(1.0);
         let mean_tokens = self.prompt_lengths.get_mean().unwrap_or(f64::INFINITY);
         let value = BASE_REQUEST_VALUE + prefill_scarcity * demand.cached_tokens / mean_tokens;
-        let squared_ratio = weighted_cost / weighted_mean / (value * value);
-        (squared_ratio.log2().floor() as i8).clamp(-MAX_COST_CLASS, MAX_COST_CLASS)
+        let relative_cost = weighted_cost / weighted_mean;
+        let class = (relative_cost / (value * value)).log2().floor() as i8;
+        (relative_cost, class.clamp(-MAX_COST_CLASS, MAX_COST_CLASS))
     }
 
     fn record_request(&mut self, context: &PlanContext, class: Class, cost: PerResource) {

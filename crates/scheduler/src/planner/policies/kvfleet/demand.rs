@@ -39,8 +39,9 @@ pub type PerResource<T = f64> = [T; Resource::ALL.len()];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Class {
     pub priority: i64,
-    /// Prompts and answers of these lengths have had their share of the recent admissions.
-    pub has_share: bool,
+    /// Its cost is not negligible, and prompts and answers of these lengths have had their share of
+    /// the recent admissions.
+    pub is_deferrable: bool,
     /// Grows with the logarithm of its use of scarce resources over its value.
     pub cost_class: i8,
 }
@@ -223,7 +224,7 @@ mod tests {
     fn find_last_shed_cause(demands: &[(u8, i64, f64)]) -> ShedCause {
         let create_class = |priority| Class {
             priority,
-            has_share: true,
+            is_deferrable: true,
             cost_class: 0,
         };
         let mut table = DemandTable::default();
