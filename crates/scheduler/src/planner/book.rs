@@ -14,6 +14,17 @@ use crate::WorkerIndex;
 
 /// An admitted booking that no report ends expires this long after twice its predicted time.
 const EXPIRY_SLACK_SECONDS: f64 = 2.0;
+/// The share of a request's spare time that others may use. The rest covers its handoff, whose link
+/// time stays booked at the predicted time.
+const LENDABLE_SHARE: f64 = 0.85;
+
+#[derive(Clone, Copy)]
+pub(super) enum PlanOrigin {
+    /// This scheduler made the plan for a first token within `budget_seconds`.
+    Own { budget_seconds: f64 },
+    /// Another scheduler made it, and it has already started.
+    Shared,
+}
 
 struct SsdRead {
     worker: WorkerIndex,
@@ -31,6 +42,8 @@ struct PlanBooking<'a> {
     origin_time: f64,
     /// When the workers begin.
     start_time: f64,
+    /// The delay that the first token can bear for the sake of a request that would be refused.
+    lendable_seconds: f64,
     /// The assignments that are booked so far.
     participants: SmallVec<[Participant; 2]>,
     /// The blocks that those compute, and the part of the last one.
@@ -73,15 +86,30 @@ impl PlanBooking<'_> {
 }
 
 impl Planner {
-    /// Returns the booking to insert. An admitted plan has already started.
+    /// Returns the booking to insert.
     pub(super) fn book_plan(
         &mut self,
         now: f64,
         request: &PlanRequest,
         plan: &Plan,
         sources: &ChainSources,
-        is_admitted: bool,
+        origin: PlanOrigin,
     ) -> Booking {
+        let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
+        let (is_admitted, lendable_seconds) = match origin {
+            PlanOrigin::Shared => (true, 0.0),
+            PlanOrigin::Own { .. } if request.is_resumed() => (false, 0.0),
+            PlanOrigin::Own { mut budget_seconds } => {
+                // Workers see an extended budget only in a prediction beyond the target.
+                if predicted_seconds <= self.first_token_target {
+                    budget_seconds = budget_seconds.min(self.first_token_target);
+                }
+                let spare_seconds = budget_seconds.min(plan.first_token_limit.as_secs_f64())
+                    - self.accuracy.get_margin_seconds()
+                    - predicted_seconds;
+                (false, spare_seconds * LENDABLE_SHARE)
+            }
+        };
         let delays = Delays::new(request, self.forwarding_seconds);
         let decision_time = now - f64::from(is_admitted) * delays.get_start_seconds();
         let mut booking = PlanBooking {
@@ -91,12 +119,12 @@ impl Planner {
             sources,
             origin_time: decision_time + delays.get_reservation_seconds(),
             start_time: decision_time + delays.get_start_seconds(),
+            lendable_seconds,
             participants: SmallVec::new(),
             computed_blocks: 0,
             last_computed_blocks: 0,
             ssd_reads: SmallVec::new(),
         };
-        let predicted_seconds = plan.predicted_first_token_after.as_secs_f64();
         for (position, assignment) in plan.prefill.iter().chain([&plan.decode]).enumerate() {
             let Some(worker) = self.fleet.find_index(assignment.worker) else {
                 continue;
@@ -174,6 +202,7 @@ impl Planner {
             due_time: booking.origin_time + assignment.due_after.as_secs_f64(),
             ready_time,
             promised_time,
+            lendable_seconds: (ready_time + booking.lendable_seconds - promised_time).max(0.0),
             latest_finish_time: promised_time.max(ready_time + spare_seconds),
             latency_seconds,
             finish_time: booking.start_time,

@@ -29,6 +29,7 @@ use crate::index::SharedIndex;
 use crate::prices::PriceForecast;
 pub use accuracy::PredictionErrors;
 use accuracy::{Accuracy, Prediction};
+use book::PlanOrigin;
 use bookings::Bookings;
 use context::{ChainSources, Delays, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 use control::DemandTotals;
@@ -203,10 +204,12 @@ impl Planner {
         };
         let plan = self.policy.plan(&context, &mut self.rng, explanation)?;
         let now = now.as_secs_f64();
-        let mut booking = self.book_plan(now, request, &plan, &sources, false);
-        booking.prediction = (!request.is_admitted).then(|| Prediction {
+        let budget_seconds = f64::from(explanation.first_token_budget_seconds);
+        let origin = PlanOrigin::Own { budget_seconds };
+        let mut booking = self.book_plan(now, request, &plan, &sources, origin);
+        booking.prediction = (!request.is_admitted).then_some(Prediction {
             first_token_time: now + plan.predicted_first_token_after.as_secs_f64(),
-            latest_time: now + f64::from(explanation.first_token_budget_seconds),
+            latest_time: now + budget_seconds,
         });
         self.bookings.insert(now, booking);
         Ok(plan)
@@ -216,8 +219,9 @@ impl Planner {
     fn handle_shared(&mut self, now: Timestamp, located: &LocatedRequest, plan: &Plan) {
         let index = self.index.clone();
         let sources = self.prepare_attempt(now, located, &index);
-        let booking = self.book_plan(now.as_secs_f64(), &located.request, plan, &sources, true);
-        self.bookings.insert(now.as_secs_f64(), booking);
+        let now = now.as_secs_f64();
+        let booking = self.book_plan(now, &located.request, plan, &sources, PlanOrigin::Shared);
+        self.bookings.insert(now, booking);
     }
 
     fn release_booking(&mut self, now: Timestamp, attempt: AttemptId) {

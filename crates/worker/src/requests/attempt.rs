@@ -97,9 +97,14 @@ impl Attempt {
             first_token_limit_at = first_token_limit_at.min(deadline_at - min_decode_time);
         }
         let predicted = plan.predicted_first_token_after.min(MAX_PREDICTION);
+        // A prediction beyond the target implies an extended budget, which allows the target's delay.
+        let tolerance = match predicted > settings.first_token_target {
+            true => settings.first_token_target.max(predicted / 4),
+            false => predicted / 4,
+        };
         let late_after = (settings.first_token_target)
             .max(assignment.due_after)
-            .max(predicted + predicted / 4);
+            .max(predicted + tolerance);
         Some(Self {
             reservation,
             prompt_tokens,

@@ -413,3 +413,15 @@ fn cheap_requests_do_not_yield_to_a_length_that_lacks_its_share() {
     ]);
     assert!(short > 0.99 && long > 0.4, "{short} and {long}");
 }
+
+#[test]
+fn requests_that_would_be_refused_use_the_spare_time_of_a_queued_prompt() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 2);
+    // It takes 5 s of its budget of 7.6 s, and each later prompt takes 0.5 s.
+    harness.plan_document(0, 800_000).unwrap();
+    let admitted = (1..9).filter(|&document| {
+        harness.advance_time(Duration::from_millis(500));
+        harness.plan_document(document, 80_000).is_ok()
+    });
+    assert_eq!(Vec::from_iter(admitted), [1, 2, 3, 4]);
+}

@@ -12,6 +12,8 @@ use crate::planner::context::{LocalBlocks, PlanContext, SAMPLED_WORKERS_PER_ROLE
 pub enum Search {
     Narrow,
     Wide,
+    /// As `Wide`, for a request that would be refused. It delays queued jobs beyond their promises.
+    Urgent,
 }
 
 impl Search {
@@ -19,7 +21,7 @@ impl Search {
     pub fn get_ranked_count(self) -> usize {
         match self {
             Self::Narrow => 2,
-            Self::Wide => MAX_PREFILL_SEGMENTS,
+            Self::Wide | Self::Urgent => MAX_PREFILL_SEGMENTS,
         }
     }
 
@@ -27,7 +29,7 @@ impl Search {
     pub fn get_sampled_count(self) -> usize {
         match self {
             Self::Narrow => 1,
-            Self::Wide => SAMPLED_WORKERS_PER_ROLE,
+            Self::Wide | Self::Urgent => SAMPLED_WORKERS_PER_ROLE,
         }
     }
 }

@@ -78,6 +78,7 @@ impl Options {
             routes,
             decode_link_time: link_times.fold(f64::INFINITY, f64::min),
             relayed_blocks: relayed.sum(),
+            is_urgent: self.search == Search::Urgent,
         }
     }
 
@@ -281,7 +282,7 @@ impl KvfleetPolicy {
         let (pipeline, routes) = self.place_prefill(context, options, unsplit);
         let (decode, decode_routes) = self.place_decode(context, options, &pipeline, &routes);
         let slow_time = context.now.midpoint(options.prices.latest_time);
-        if options.search == Search::Wide
+        if options.search != Search::Narrow
             || decode.safe_start_time <= slow_time && !decode.is_last_resort()
         {
             return Ok(Draft {
@@ -291,7 +292,11 @@ impl KvfleetPolicy {
                 decode_routes,
             });
         }
-        *options = self.find_options(context, Search::Wide)?;
+        let search = match options.prices.is_too_late(decode.block_time) {
+            true => Search::Urgent,
+            false => Search::Wide,
+        };
+        *options = self.find_options(context, search)?;
         let unsplit = options.place_unsplit(context);
         self.search_plans(context, options, unsplit)
     }

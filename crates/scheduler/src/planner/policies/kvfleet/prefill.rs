@@ -170,6 +170,8 @@ pub struct PrefillPlacer<'a> {
     pub decode_link_time: f64,
     /// The blocks from SSDs that the last prefill worker is likely to pass on to the decode worker.
     pub relayed_blocks: u32,
+    /// The search is `Search::Urgent`.
+    pub is_urgent: bool,
 }
 
 impl PrefillPlacer<'_> {
@@ -367,7 +369,7 @@ impl PrefillPlacer<'_> {
     }
 
     /// Returns the cheapest position for a job that gains nothing by ending before `receive_time`.
-    /// It delays no job beyond its promise, or, for a stalled request, beyond its budget.
+    /// It delays no job beyond its promise, or, for a stalled or urgent request, beyond its budget.
     fn find_position(
         &self,
         worker: WorkerIndex,
@@ -402,7 +404,7 @@ impl PrefillPlacer<'_> {
             let finish_time = job.finish_time + compute_seconds;
             let latest_time = match context.is_stalled() {
                 true => job.latest_finish_time,
-                false => job.promised_time,
+                false => job.promised_time + f64::from(self.is_urgent) * job.lendable_seconds,
             };
             if finish_time > latest_time || job.due_time < start_time + DUE_TIME_RESOLUTION {
                 break;
@@ -416,7 +418,9 @@ impl PrefillPlacer<'_> {
                 delay_cost += self.prices.price_delay(job.latency_seconds, delay_seconds);
             }
             let (position, cost) = evaluate_position(index, delay_cost);
-            if cost <= best.1 && position.due_range.0 <= position.due_range.1 {
+            // One segment's cost does not show whether the whole plan is late.
+            let is_needed = self.is_urgent && best.0.start_time + compute_seconds > receive_time;
+            if (cost <= best.1 || is_needed) && position.due_range.0 <= position.due_range.1 {
                 best = (position, cost);
             }
         }
