@@ -425,3 +425,24 @@ fn requests_that_would_be_refused_use_the_spare_time_of_a_queued_prompt() {
     });
     assert_eq!(Vec::from_iter(admitted), [1, 2, 3, 4]);
 }
+
+#[test]
+fn extended_budget_joins_long_queues_only_while_no_other_request_is_refused() {
+    let is_admitted_after_burst = |burst_count| {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 4);
+        // These give the length its share.
+        for document in 0..2 {
+            harness.plan_document(document, 800_000).unwrap();
+            harness.advance_time(Duration::from_secs(100));
+        }
+        for document in 0..burst_count {
+            assert_eq!(
+                harness.plan_document(10 + document, 80_000).is_ok(),
+                document < 3
+            );
+        }
+        harness.plan_document(2, 800_000).is_ok()
+    };
+    assert!(is_admitted_after_burst(3));
+    assert!(!is_admitted_after_burst(4));
+}

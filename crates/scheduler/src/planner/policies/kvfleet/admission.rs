@@ -38,6 +38,11 @@ const NEGLIGIBLE_RELATIVE_COST: f64 = 0.25;
 const MAX_ADMISSION_DEFICIT: f64 = 4.0;
 /// A length with a larger deficit lacks its share. A rare length has no surplus, and so goes first.
 const MAX_DEFICIT_WITH_SHARE: f64 = -0.5;
+/// While other requests are being refused, one with an extended budget needs a mean prefill queue
+/// below this share of the first-token target. See journal/random-losses.md.
+const EXTENDED_QUEUE_SHARE: f64 = 0.25;
+/// The least mean of `Admission::refusal_balance` that counts. It is about half of one recent refusal.
+const MIN_REFUSAL_BALANCE: f64 = 0.002;
 
 /// The backlog that a resource would have if every request were admitted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -78,6 +83,7 @@ pub struct RequestDemand {
     pub cached_tokens: f64,
     /// The predicted length of the answer.
     pub output_tokens: f64,
+    pub has_extended_budget: bool,
     /// The length of the shortest prefill queue.
     pub wait_seconds: f64,
 }
@@ -92,6 +98,8 @@ pub struct Admission {
     prompt_lengths: RecentSamples,
     /// 1 for each admitted request and 0 for each refused one.
     outcomes: RecentSamples,
+    /// -1 for each refused request with an extended budget, 1 for any other refused one, otherwise 0.
+    refusal_balance: RecentSamples,
     /// By each of `get_length_classes`.
     admission_deficits: [[f64; u32::BITS as usize]; 2],
 }
@@ -122,6 +130,7 @@ impl Admission {
             stalled_budget: StalledBudget::new(first_token_target),
             prompt_lengths: RecentSamples::default(),
             outcomes: RecentSamples::default(),
+            refusal_balance: RecentSamples::default(),
             admission_deficits: Default::default(),
         }
     }
@@ -168,6 +177,9 @@ impl Admission {
             cost_class,
         };
         self.record_request(context, class, demand.cost);
+        if demand.has_extended_budget && has_share && self.would_displace_others(context, class) {
+            return Err(RefusalReason::PrefillOverload);
+        }
         let draw = rng.random();
         for resource in Resource::ALL {
             if !self.is_overloaded(now, resource) {
@@ -201,6 +213,21 @@ impl Admission {
         Ok(())
     }
 
+    /// Returns whether a request of `class` with an extended budget is likely to cause several refusals.
+    /// It can wait longer than others, so it would fill the queues beyond what they can wait for.
+    fn would_displace_others(&self, context: &PlanContext, class: Class) -> bool {
+        let (now, fleet, resource) = (context.now, context.fleet, Resource::PrefillTime);
+        let capacity = self.get_capacity(now, fleet, resource);
+        let rank = (self.demand).get_rank(resource, context.request.tenant, class, 1.0);
+        let outranks_overload =
+            rank.request <= capacity && self.demand.get_total_rate(now, resource) > capacity;
+        let idle_share = fleet.predict_idle_prefill_tokens(now, self.target)
+            / (fleet.totals.prefill_tokens_per_second * self.target);
+        self.refusal_balance.get_mean() > Some(MIN_REFUSAL_BALANCE)
+            && idle_share < 1.0 - EXTENDED_QUEUE_SHARE
+            && !outranks_overload
+    }
+
     /// Records whether a request that `check_new_request` counted was admitted in the end.
     pub fn record_outcome(
         &mut self,
@@ -216,6 +243,13 @@ impl Admission {
             self.stalled_budget.record_refusal(context.now);
         }
         self.outcomes.add_sample(is_admitted.into());
+        let sign = if demand.has_extended_budget {
+            -1.0
+        } else {
+            1.0
+        };
+        self.refusal_balance
+            .add_sample(sign * f64::from(!is_admitted));
         let due_share = self.outcomes.get_mean().unwrap_or(1.0) * MIN_LENGTH_SHARE;
         for (deficits, class) in
             (self.admission_deficits.iter_mut()).zip(get_length_classes(context, demand))

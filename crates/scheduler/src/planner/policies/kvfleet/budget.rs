@@ -20,6 +20,8 @@ pub struct Budget {
     pub safe_seconds: f64,
     /// With a later first token, the answer cannot meet its deadline.
     pub limit_seconds: f64,
+    /// The prompt is too long for the first-token target even on an idle fleet.
+    pub is_extended: bool,
 }
 
 impl Budget {
@@ -62,6 +64,7 @@ impl Budget {
             target_seconds,
             safe_seconds: target_seconds - context.margin_seconds,
             limit_seconds,
+            is_extended,
         })
     }
 

@@ -108,6 +108,7 @@ impl Options {
             ],
             cached_tokens: f64::from(cached_blocks) * f64::from(context.block_tokens),
             output_tokens: self.work.step_count,
+            has_extended_budget: self.budget.is_extended,
             wait_seconds: self.prefill.get_wait_seconds(context),
         }
     }
