@@ -239,3 +239,20 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn idle_workers_with_slow_links_do_not_fill_the_candidates() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 30, 30);
+    let mut config = create_config(PolicyName::Kvfleet);
+    config.hardware.link_rate.0 /= 50;
+    harness.add_workers(&config, 10, 10);
+    for document in 0..300 {
+        harness.advance_time(Duration::from_millis(25));
+        let plan = harness.plan_document(document, 60_000);
+        // The first plans measure the pools' mean link time.
+        if document >= 100 {
+            let seconds = plan.unwrap().predicted_first_token_after.as_secs_f64();
+            assert!(seconds < 0.3, "document {document}: {seconds} s");
+        }
+    }
+}

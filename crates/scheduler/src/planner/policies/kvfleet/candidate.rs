@@ -6,6 +6,9 @@ use smallvec::SmallVec;
 use crate::WorkerIndex;
 use crate::planner::context::{LocalBlocks, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 
+/// The most entries of a ranking that are examined, stragglers included.
+pub const MAX_SCANNED_WORKERS: usize = 48;
+
 /// How much a decision considers. It widens its search only while its best plan is slow, because
 /// its time goes mostly to loading each candidate's state from memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

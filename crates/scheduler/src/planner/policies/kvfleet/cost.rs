@@ -23,6 +23,8 @@ const SSD_PRICE_SHARE: f64 = 0.4;
 const MAX_SAMPLED_UTILIZATION: f64 = 2.0;
 /// Queueing is forecast for at most this utilization, since plans avoid longer queues.
 const MAX_QUEUEING_UTILIZATION: f64 = 0.6;
+/// A device is slow if it takes this many times the mean time of its kind in its pool.
+const SLOW_DEVICE_FACTOR: f64 = 2.0;
 
 /// Returns the price of a second of a resource.
 pub fn price_utilization(utilization: f64) -> f64 {
@@ -83,6 +85,12 @@ struct DeviceSamples {
     block_times: RecentSamples,
 }
 
+impl DeviceSamples {
+    fn get_slow_seconds(&self) -> f64 {
+        self.block_times.get_mean().unwrap_or(f64::INFINITY) * SLOW_DEVICE_FACTOR
+    }
+}
+
 /// What recent plans show of the traffic.
 #[derive(Debug, Default)]
 pub struct PlanHistory {
@@ -117,13 +125,21 @@ impl PlanHistory {
             };
             for (device, samples) in Device::ALL.into_iter().zip(samples) {
                 let calendar = device.get_calendar(&fleet[worker]);
-                let utilization = calendar
-                    .predict_utilization(context.now, 0)
-                    .min(MAX_SAMPLED_UTILIZATION);
-                samples.utilizations.add_sample(utilization);
                 samples.block_times.add_sample(calendar.seconds_per_block);
+                // A slow device is busy with few bytes, which says nothing of the others.
+                if calendar.seconds_per_block <= samples.get_slow_seconds() {
+                    let utilization = calendar.predict_utilization(context.now, 0);
+                    samples
+                        .utilizations
+                        .add_sample(utilization.min(MAX_SAMPLED_UTILIZATION));
+                }
             }
         }
+    }
+
+    /// Returns the time for one block beyond which a link of a worker of `role` counts as slow.
+    pub fn get_slow_link_seconds(&self, role: Role, device: Device) -> f64 {
+        self.devices[usize::from(role != Role::Prefill)][device as usize].get_slow_seconds()
     }
 
     /// Returns the latency of a typical slow request.

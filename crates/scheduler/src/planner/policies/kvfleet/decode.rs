@@ -3,7 +3,9 @@
 use kvfleet_protocol::{Role, TenantId};
 use smallvec::SmallVec;
 
-use super::candidate::{CandidateList, Search, extend_candidates, find_holders};
+use super::candidate::{
+    CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_holders,
+};
 use super::cost::{Device, Prices, price_pins, price_utilization};
 use super::prefill::Segment;
 use crate::WorkerIndex;
@@ -81,7 +83,12 @@ pub struct DecodePlacer {
 impl DecodePlacer {
     /// Returns the workers that hold the most of the prompt, have the most room, or were drawn at
     /// random, and in a nearly full pool those that the prompt fits most tightly.
-    pub fn find_candidates(&mut self, context: &PlanContext, search: Search) -> CandidateList {
+    pub fn find_candidates(
+        &mut self,
+        context: &PlanContext,
+        search: Search,
+        slow_link_seconds: f64,
+    ) -> CandidateList {
         let (fleet, prompt_tokens) = (context.fleet, f64::from(context.request.prompt_tokens));
         self.longest_prompt_tokens =
             (self.longest_prompt_tokens * LONGEST_PROMPT_RETENTION).max(prompt_tokens);
@@ -92,7 +99,16 @@ impl DecodePlacer {
         self.is_packing = least_loaded.peek().is_some_and(|&worker| {
             fleet[worker].available_tokens < self.longest_prompt_tokens * PACKING_PROMPT_COUNT
         });
-        workers.extend(least_loaded.take(ranked_count));
+        // The least loaded worker is a candidate at any link speed.
+        workers.extend(least_loaded.peek().copied());
+        let has_fast_link =
+            |&worker: &WorkerIndex| fleet[worker].ingress.seconds_per_block <= slow_link_seconds;
+        workers.extend(
+            least_loaded
+                .take(MAX_SCANNED_WORKERS)
+                .filter(has_fast_link)
+                .take(ranked_count),
+        );
         workers.extend(
             context
                 .iter_sampled(Role::Decode)

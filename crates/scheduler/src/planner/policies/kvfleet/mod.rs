@@ -25,7 +25,7 @@ use admission::{Admission, RequestDemand};
 use assignments::{create_assignment, create_prefill_assignments};
 use budget::{Budget, compute_due_time};
 use candidate::{CandidateList, Search};
-use cost::{PlanHistory, Prices};
+use cost::{Device, PlanHistory, Prices};
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
 use prefill::{Candidates, Pipeline, PrefillPlacer, Segment};
@@ -130,8 +130,16 @@ impl KvfleetPolicy {
         context: &PlanContext,
         search: Search,
     ) -> Result<Options, RefusalReason> {
-        let prefill = Candidates::find(context, search).ok_or(RefusalReason::PrefillOverload)?;
-        let decode = self.decode_placer.find_candidates(context, search);
+        let [egress_seconds, ingress_seconds] = [
+            (Role::Prefill, Device::Egress),
+            (Role::Decode, Device::Ingress),
+        ]
+        .map(|(role, device)| self.history.get_slow_link_seconds(role, device));
+        let prefill = Candidates::find(context, search, egress_seconds)
+            .ok_or(RefusalReason::PrefillOverload)?;
+        let decode = self
+            .decode_placer
+            .find_candidates(context, search, ingress_seconds);
         let decode_worker = decode.first().ok_or(RefusalReason::DecodeOverload)?.worker;
         let cached_blocks = self.router.divide_chain(context);
         let workers = [prefill.earliest, decode_worker];

@@ -4,7 +4,9 @@ use kvfleet_model::SPLIT_OVERHEAD;
 use kvfleet_protocol::{MAX_PREFILL_SEGMENTS, Role};
 use smallvec::SmallVec;
 
-use super::candidate::{Candidate, CandidateList, Search, extend_candidates, find_holders};
+use super::candidate::{
+    Candidate, CandidateList, MAX_SCANNED_WORKERS, Search, extend_candidates, find_holders,
+};
 use super::cost::{Device, Prices, price_pins};
 use super::reception::{Reception, predict_reception};
 use super::routes::{Route, count_leading_blocks, count_routed_blocks};
@@ -15,8 +17,6 @@ use crate::planner::load::Calendar;
 
 /// A worker below this share of the mean speed is a straggler.
 const STRAGGLER_SPEED_SHARE: f64 = 0.75;
-/// The most entries of the prefill ranking that are examined, stragglers included.
-const MAX_SCANNED_WORKERS: usize = 48;
 /// The most queued jobs that a new one is considered to overtake.
 const MAX_OVERTAKEN_JOBS: usize = 16;
 /// Due times that are closer than this may be swapped by message delays.
@@ -29,11 +29,16 @@ pub struct Candidates {
     pub holder: Option<WorkerIndex>,
     /// The first free worker that is no straggler, unless all are.
     pub earliest: WorkerIndex,
+    /// A worker whose link takes longer to send a block is a straggler.
+    slow_link_seconds: f64,
 }
 
 /// Returns the prefill workers that are free first. Stragglers are left out, because they are idle
 /// more often and would fill any list.
-fn iter_earliest_workers(context: &PlanContext) -> impl Iterator<Item = WorkerIndex> {
+fn iter_earliest_workers(
+    context: &PlanContext,
+    slow_link_seconds: f64,
+) -> impl Iterator<Item = WorkerIndex> {
     let fleet = context.fleet;
     let mean_speed = fleet.totals.prefill_tokens_per_second / fleet.count_workers(Role::Prefill);
     let scanned = context
@@ -42,14 +47,16 @@ fn iter_earliest_workers(context: &PlanContext) -> impl Iterator<Item = WorkerIn
     scanned.filter(move |&worker| {
         let seconds = fleet[worker].prefill.speed.get_seconds_per_token(0.0);
         seconds * mean_speed * STRAGGLER_SPEED_SHARE <= 1.0
+            && fleet[worker].egress.seconds_per_block <= slow_link_seconds
     })
 }
 
 impl Candidates {
-    pub fn find(context: &PlanContext, search: Search) -> Option<Self> {
+    pub fn find(context: &PlanContext, search: Search, slow_link_seconds: f64) -> Option<Self> {
         let first = context.iter_least_loaded(Role::Prefill).next()?;
-        let mut earliest_workers =
-            (iter_earliest_workers(context).take(search.get_ranked_count())).peekable();
+        let mut earliest_workers = (iter_earliest_workers(context, slow_link_seconds)
+            .take(search.get_ranked_count()))
+        .peekable();
         let earliest = earliest_workers.peek().copied().unwrap_or(first);
         let mut list = CandidateList::new();
         let holders = find_holders(context, Role::Prefill).take(search.get_ranked_count());
@@ -67,6 +74,7 @@ impl Candidates {
             list,
             holder,
             earliest,
+            slow_link_seconds,
         })
     }
 
@@ -211,7 +219,7 @@ impl PrefillPlacer<'_> {
         extend_candidates(
             &mut list,
             context,
-            iter_earliest_workers(context).take(MAX_PREFILL_SEGMENTS),
+            iter_earliest_workers(context, candidates.slow_link_seconds).take(MAX_PREFILL_SEGMENTS),
         );
         let share = 1.0 / list.len().min(MAX_PREFILL_SEGMENTS) as f64;
         let ranked = list.iter().map(|candidate| {
