@@ -53,6 +53,7 @@ def list_tasks(args: argparse.Namespace) -> Iterator[Task]:
     lost_prefill, lost_decode = args.prefill // 20, args.prefill * 3 // 40
     victims = f"prefill-0..{lost_prefill}+decode-0..{lost_decode}"
     crash = f"--duration 60s --fault {args.warm_up + 10}s:kill:{victims}:60s"
+    crash += " --real-payloads=false"
     scenarios = [
         *(("rated", 12.5, load, "") for load in [1, 1.05, 1.1]),
         *(("rated", 6.25, load, "") for load in [0.8, 0.85]),

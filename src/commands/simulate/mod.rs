@@ -88,8 +88,8 @@ pub struct Args {
     #[arg(long, value_name = "SHARE", default_value = "0.5", value_parser = parse_share)]
     straggler_speed: f64,
     /// Use real tokens and block bytes [default: only in fault runs of up to 100 workers]
-    #[arg(long)]
-    real_payloads: bool,
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    real_payloads: Option<bool>,
     /// Threads for one simulation. Each needs a core to itself, so pass 1 on a busy machine. The
     /// history does not depend on it [default: from the fleet's size and the cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(1..=64))]
@@ -380,7 +380,8 @@ fn create_base_scenario(args: &Args, seed: u64) -> anyhow::Result<Scenario> {
         add_random_faults(&mut scenario)?;
     }
     let is_small = topology.prefill_workers + topology.decode_workers <= MAX_REAL_PAYLOAD_WORKERS;
-    scenario.has_real_payloads = args.real_payloads || is_small && !scenario.faults.is_empty();
+    scenario.has_real_payloads =
+        (args.real_payloads).unwrap_or(is_small && !scenario.faults.is_empty());
     Ok(scenario)
 }
 
