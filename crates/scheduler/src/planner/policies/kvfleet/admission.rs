@@ -34,15 +34,19 @@ const MIN_LENGTH_SHARE: f64 = 0.65;
 /// Requests that cost less than this share of the mean do not yield to such a length. It would take
 /// many of their refusals to admit one other request.
 const NEGLIGIBLE_RELATIVE_COST: f64 = 0.25;
-/// The largest deficit, or surplus, of admissions that a length can have.
+/// The largest deficit of admissions that a length can have.
 const MAX_ADMISSION_DEFICIT: f64 = 4.0;
 /// A length with a larger deficit lacks its share. A rare length has no surplus, and so goes first.
 const MAX_DEFICIT_WITH_SHARE: f64 = -0.5;
+/// The largest surplus. Admissions before a burst count towards the share during it.
+const MAX_ADMISSION_SURPLUS: f64 = 16.0;
 /// While other requests are being refused, one with an extended budget needs a mean prefill queue
 /// below this share of the first-token target. See journal/random-losses.md.
 const EXTENDED_QUEUE_SHARE: f64 = 0.25;
 /// The least mean of `Admission::refusal_balance` that counts. It is about half of one recent refusal.
 const MIN_REFUSAL_BALANCE: f64 = 0.002;
+/// At this multiple of the capacity, the demand of worse priorities or larger tenants yields instead.
+const CLEAR_OVERLOAD_FACTOR: f64 = 1.25;
 
 /// The backlog that a resource would have if every request were admitted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -219,8 +223,8 @@ impl Admission {
         let (now, fleet, resource) = (context.now, context.fleet, Resource::PrefillTime);
         let capacity = self.get_capacity(now, fleet, resource);
         let rank = (self.demand).get_rank(resource, context.request.tenant, class, 1.0);
-        let outranks_overload =
-            rank.request <= capacity && self.demand.get_total_rate(now, resource) > capacity;
+        let outranks_overload = rank.request <= capacity
+            && self.demand.get_total_rate(now, resource) > capacity * CLEAR_OVERLOAD_FACTOR;
         let idle_share = fleet.predict_idle_prefill_tokens(now, self.target)
             / (fleet.totals.prefill_tokens_per_second * self.target);
         self.refusal_balance.get_mean() > Some(MIN_REFUSAL_BALANCE)
@@ -255,7 +259,7 @@ impl Admission {
             (self.admission_deficits.iter_mut()).zip(get_length_classes(context, demand))
         {
             deficits[class] = (deficits[class] + due_share - f64::from(is_admitted))
-                .clamp(-MAX_ADMISSION_DEFICIT, MAX_ADMISSION_DEFICIT);
+                .clamp(-MAX_ADMISSION_SURPLUS, MAX_ADMISSION_DEFICIT);
         }
     }
 
