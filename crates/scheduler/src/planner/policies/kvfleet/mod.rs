@@ -140,7 +140,11 @@ impl KvfleetPolicy {
         let decode = self
             .decode_placer
             .find_candidates(context, search, ingress_seconds);
-        let decode_worker = decode.first().ok_or(RefusalReason::DecodeOverload)?.worker;
+        let first = decode.first().ok_or(RefusalReason::DecodeOverload)?;
+        // A slow link does not stand for its pool.
+        let decode_worker = (decode.iter().map(|candidate| candidate.worker))
+            .find(|&worker| context.fleet[worker].ingress.seconds_per_block <= ingress_seconds)
+            .unwrap_or(first.worker);
         let cached_blocks = self.router.divide_chain(context);
         let workers = [prefill.earliest, decode_worker];
         let budget = Budget::compute(context, workers, cached_blocks, self.can_split)?;
