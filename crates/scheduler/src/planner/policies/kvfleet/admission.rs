@@ -293,23 +293,23 @@ impl Admission {
         }
     }
 
-    /// Ranks a request by its use of the scarce resources over its value. While prefill is scarce,
+    /// Ranks a request by its use of the scarce resources over its value. While prefill is overloaded,
     /// cached tokens have the most value: refusing their session wastes the compute that it has had. The
     /// use counts by its square root, since this turn's size says little of the later turns'.
     /// Returns the use over the mean use, and the class.
     fn classify_cost(&self, context: &PlanContext, demand: &RequestDemand) -> (f64, i8) {
         let (mut weighted_cost, mut weighted_mean) = (0.0, 0.0);
-        let prices = Resource::ALL.map(|resource| {
+        for resource in Resource::ALL {
             let capacity = self.get_capacity(context.now, context.fleet, resource);
             let utilization = self.demand.get_total_rate(context.now, resource) / capacity;
             let (price, index) = (price_utilization(utilization.min(1.0)), resource as usize);
             weighted_cost += price * demand.cost[index] / capacity;
             weighted_mean += price * self.excess[index].costs.get_mean().unwrap_or(0.0);
-            price
-        });
-        let prefill_scarcity = prices[Resource::PrefillTime as usize] / price_utilization(1.0);
+        }
+        let prefill_overload =
+            self.excess[Resource::PrefillTime as usize].get_overload(context.now, self.target);
         let mean_tokens = self.prompt_lengths.get_mean().unwrap_or(f64::INFINITY);
-        let value = BASE_REQUEST_VALUE + prefill_scarcity * demand.cached_tokens / mean_tokens;
+        let value = BASE_REQUEST_VALUE + prefill_overload * demand.cached_tokens / mean_tokens;
         let relative_cost = weighted_cost / weighted_mean;
         let class = (relative_cost / (value * value)).log2().floor() as i8;
         (relative_cost, class.clamp(-MAX_COST_CLASS, MAX_COST_CLASS))
