@@ -18,7 +18,7 @@ const STEP_TARGET_SHARE: f64 = 0.9;
 /// The share of its memory that a worker keeps free for growth when it starts a sequence.
 const GROWTH_MEMORY_SHARE: f64 = 1.0 / 256.0;
 /// A promise of memory holds for an occupancy this many standard deviations above the forecast.
-pub const SAFE_DEVIATIONS: f64 = 2.5;
+pub const SAFE_DEVIATIONS: f64 = 1.8;
 /// The number of steps between visits of all running sequences, to record their tokens.
 const RECORDING_STEPS: u64 = 32;
 /// A forecast is rebuilt after this time for each of its sequences, which bounds the CPU time.

@@ -15,8 +15,6 @@ use crate::planner::load::{BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS};
 /// A sequence's memory is checked, and its deadline, up to the length that it exceeds with this
 /// probability.
 const TAIL_PROBABILITY: f64 = 0.005;
-/// A wait for memory is predicted for an occupancy this many standard deviations above the forecast.
-const PREDICTED_DEVIATIONS: f64 = 1.8;
 /// The pool packs its sequences once no worker has room for this many of the longest recent
 /// prompts. Until then, even batches give the most throughput.
 const PACKING_PROMPT_COUNT: f64 = 1.5;
@@ -163,17 +161,15 @@ impl DecodePlacer {
     ) -> DecodeChoice {
         let (request, view) = (context.request, &context.fleet[worker]);
         let (decode, prompt_tokens) = (&view.decode, f64::from(request.prompt_tokens));
-        let predict_start = |deviations| {
-            let lengths = &context.fleet.output_lengths;
-            let sequence = BookedSequence {
-                tenant: request.tenant,
-                prompt_tokens: request.prompt_tokens,
-                limits: request.limits,
-                start_time: decode.predict_slot_time(block_time, lengths, deviations),
-            };
-            decode.predict_start_time(&sequence, work.tail_tokens, deviations)
+        let lengths = &context.fleet.output_lengths;
+        let sequence = BookedSequence {
+            tenant: request.tenant,
+            prompt_tokens: request.prompt_tokens,
+            limits: request.limits,
+            start_time: decode.predict_slot_time(block_time, lengths, SAFE_DEVIATIONS),
         };
-        let mut safe_start_time = predict_start(SAFE_DEVIATIONS);
+        let mut safe_start_time =
+            decode.predict_start_time(&sequence, work.tail_tokens, SAFE_DEVIATIONS);
         let is_blocked = safe_start_time
             > block_time.max(prices.latest_time - 2.0 * decode.predict_full_step_seconds());
         let dominant_tenant = is_blocked
@@ -182,10 +178,7 @@ impl DecodePlacer {
         if dominant_tenant.is_some_and(|tenant| tenant != request.tenant) {
             safe_start_time = block_time;
         }
-        let start_time = match safe_start_time > block_time {
-            true => predict_start(PREDICTED_DEVIATIONS),
-            false => block_time,
-        };
+        let start_time = safe_start_time;
         let capacity_tokens = decode.get_capacity_tokens();
         // A worker that its step time limits does not make a sequence wait for memory.
         if safe_start_time > block_time && capacity_tokens < decode.memory_tokens {
