@@ -51,3 +51,15 @@ fn default_settings_hide_the_crash_of_a_decode_worker_from_its_streams() {
     let stall = report.recovery.unwrap().stream_stall;
     assert!(stall.p99.unwrap() < 0.25, "{stall:?}");
 }
+
+/// Shedding the cached follow-ups too, which need almost no prefill, leaves a third of the requests good.
+#[test]
+fn a_small_fleet_at_three_times_its_load_serves_its_cached_requests() {
+    let mut scenario = create_scenario(2, 60, &[]);
+    scenario.has_real_payloads = false;
+    scenario.workload.load = 3.0;
+    scenario.workload.short_run = true;
+    scenario.workload.warm_up = Some(std::time::Duration::from_secs(25));
+    let total = run_scenario(&scenario).total;
+    assert!(total.good_share > 0.42, "{total:?}");
+}

@@ -207,3 +207,28 @@ impl Decommission {
         (exhausted_ids.into_iter()).for_each(|offer_id| self.close_offer(offer_id, false));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_open_offer_is_repeated_as_soon_as_its_relay_is_unreachable() {
+        let [worker, first, second] =
+            [1, 2, 3].map(|port| NodeId::from(std::net::SocketAddr::from(([127, 0, 0, 1], port))));
+        let (mut decommission, now) = (Decommission::new(worker, 24), Timestamp::ZERO);
+        decommission.start(first);
+        (decommission.waiting_runs).push_back((HomeRun::default(), now));
+        let mut find_next_relay = |reachable: &[NodeId]| {
+            decommission.replace_failed_relay(now, reachable);
+            decommission.send_offers(now);
+            match decommission.poll_command()? {
+                NetworkCommand::Send(relay, _) => Some(relay),
+                command => panic!("{command:?}"),
+            }
+        };
+        assert_eq!(find_next_relay(&[first, second]), Some(first));
+        assert_eq!(find_next_relay(&[first, second]), None);
+        assert_eq!(find_next_relay(&[second]), Some(second));
+    }
+}

@@ -9,6 +9,9 @@ const BURST_SHARE: f64 = 0.55;
 /// Their share once they have spent `BURST_SECONDS`. A backlog that large has already missed its
 /// latency targets, and must not make the new requests miss theirs too.
 const SUSTAINED_SHARE: f64 = 0.02;
+/// The share that refills the bucket, which covers a crash every few seconds. An overdraft is repaid
+/// only at `SUSTAINED_SHARE`.
+const REFILL_SHARE: f64 = 0.1;
 /// In seconds of the whole pool.
 const BURST_SECONDS: f64 = 3.0;
 /// Beyond this share of the decode memory, a large backlog competes with new requests for the rest.
@@ -55,16 +58,44 @@ impl StalledBudget {
     }
 
     fn get_spent_seconds(&self, now: f64) -> f64 {
-        (self.full_time - now) * SUSTAINED_SHARE
+        (self.full_time - now).max(0.0) * REFILL_SHARE
     }
 
     pub fn charge_seconds(&mut self, now: f64, pool_seconds: f64) {
         self.recent_share.add_amount(now, pool_seconds);
-        self.full_time = self.full_time.max(now) + pool_seconds / SUSTAINED_SHARE;
+        let covered_seconds =
+            (BURST_SECONDS - self.get_spent_seconds(now)).clamp(0.0, pool_seconds);
+        self.full_time = self.full_time.max(now)
+            + covered_seconds / REFILL_SHARE
+            + (pool_seconds - covered_seconds) / SUSTAINED_SHARE;
     }
 
     /// Returns the share of the pool that new requests cannot have.
     pub fn get_used_share(&self, now: f64) -> f64 {
         self.recent_share.predict_rate(now, 0.0).min(BURST_SHARE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Offers 0.4 s of the pool every `interval_seconds`, 1,000 times. Returns how many were covered.
+    fn count_covered_requests(interval_seconds: f64) -> u32 {
+        let (mut budget, mut covered_count) = (StalledBudget::new(2.0), 0);
+        for now in (0..1000).map(|index| f64::from(index) * interval_seconds) {
+            if budget.has_balance(now) {
+                budget.charge_seconds(now, 0.4);
+                covered_count += 1;
+            }
+        }
+        covered_count
+    }
+
+    #[test]
+    fn repeated_crashes_are_covered_but_a_backlog_gets_only_the_sustained_share() {
+        assert_eq!(count_covered_requests(5.0), 1000);
+        // In 100 s: the burst of 3 s, and 2 s more.
+        assert!((12..=14).contains(&count_covered_requests(0.1)));
     }
 }
