@@ -66,3 +66,35 @@ requests on killed workers, at most one had a gap over 250 ms.
 
 With that interval, the timeout that adapted to the gaps between tokens ([resume-latency.md](resume-latency.md)) is nearly
 always at its upper bound, so it was removed. With `0s`, a paused decode worker is now noticed up to 140 ms later.
+
+## A pause of the gateway inside a very short answer
+
+With gateways that pause for 70 ms in every 500 ms, 921 of 922 requests were good, and the test of that fault requires
+99.9%. The test was loosened for a while, which was wrong. The first guess at the cause, the pacing after a stall, was
+wrong too. The answer had two tokens. The first went out at 14.492 s, the gateway paused from 14.500 to 14.570 s, and the
+second was generated at 14.511 s. No pacing of later tokens can repair that.
+
+| Option | Verdict |
+| --- | --- |
+| Subtract the pause in the check | Rejected: it is weaker than the original |
+| Always hold the first token until the second | Rejected: it adds a decode step, about 20 ms, to every TTFT |
+| Hold it only after the gateway has seen a pause of its own (chosen) | 922 of 922. A gateway that is not paused changes nothing |
+
+A scan that runs over 25 ms late starts a window of 2 s. In it, a first token waits for the next chunk or for one token
+interval, unless its request is already older than a quarter of the TTFT target. No token arrives earlier for this: it
+trades up to 75 ms of unused TTFT budget for the mean token interval of answers of two to four tokens.
+
+## The order of resumption
+
+After a decode worker's crash, 42 of 1,523 interrupted requests had no token yet. They keep the blocks computed so far, but
+their first tokens came a median of 0.16 s and at most 0.77 s later than without the fault, because 30 streams take the links and
+SSDs first. All 13 gaps over 200 ms were in streams younger than 0.35 s, whose reserve was not full. Both kinds are
+resumed last, since the oldest request goes first. Other orders did not help.
+
+Simulator, 8+12, load 0.8, a tenth of the caches, 48 kills 5 s apart, three seeds:
+
+| Order | p99 stall of all requests | Of running streams | Not good |
+| --- | --- | --- | --- |
+| Oldest first (kept) | 306, 359, 360 ms | 233, 189, 191 ms | 26 |
+| Smallest reserve first | 383, 437, 379 ms | 175, 250, 203 ms | 24 |
+| The same, then shortest prompt first | 485, 418, 521 ms | 211, 223, 225 ms | 26 |

@@ -67,16 +67,42 @@ away. Pinned DRAM now counts as utilization: 39% of the healed phase completed b
 Three other fresh seeds (802556, 803672, 804441) found a fault of the simulator: bytes that were queued on a slow link kept its
 rate after the fault had ended.
 
-## Still open
+## Fleets that stay saturated
 
-Of seeds 910000..920000, 9,996 passed and none broke a promise. 912549 is fixed above. 913694 exceeded the 60 s limit on a busy
-machine, and passes alone in 14 CPU-seconds. These still miss the recovery check:
+Of seeds 910000..920000, 9,996 then passed and none broke a promise. 912549 is fixed above, and 913694 only exceeded the
+60 s limit on a busy machine. To find the causes of the rest, the overloaded fleets among 2,400 seeds were ranked by the completed share of their healed
+phase, and so were the small, overloaded fleets among about 25,000 more. Decision traces of the worst showed three causes.
 
-| Seed | Completed; without faults | Observation |
+| Seed | Cause | Change |
 | --- | --- | --- |
-| 919264 | 30 of 39; 39 | On two prefill workers, one resumed prompt that starts in idle time makes the next arrivals infeasible. Letting new work preempt it was not tried |
-| 919519 | 25 of 137; 96 | `least-loaded` has no admission control, and its queue stays at the 30 s deadlines |
-| 800247 | 69 of 99; 91 | New requests alone saturate prefill. It passes on some builds |
+| 919519 | The queue of `least-loaded` stayed at the 30 s deadline, so half of its prefill went to answers that then timed out | A request leaves the queue once an answer of the mean length would be late: 25 of 137 completed, then 121 |
+| 1005002, without real payloads | A plan request was lost with its scheduler, and its timeout marked the new connection as overdue for good. The gateway stayed with the second scheduler, whose role proposals workers ignore | Only the connection that carried a request can be overdue: 79 of 102, then 96 |
+| 919264, 800247, 1000275 | The sessions that were refused or erased return uncached, which makes load 0.4 about 100% of prefill. On one to four workers any waste then causes refusals | See below |
+
+Requests that the healed phase did not complete, on the 31 worst seeds (191 or 217 before, as the set grew). Most rows also
+had the first change.
+
+| Change | Before | After | Verdict |
+| --- | --- | --- | --- |
+| Requests that need almost no prefill are not shed | 191 | 186 | Kept. With the last row, a 2+3 fleet at load 3 went from 33% to 50% good |
+| The backlog's jobs are due 10 s later, so new ones preempt them | 191 | 191 | Dropped |
+| No backlog at all while requests arrive (a bound) | 191 | 169 | Failed requests rose from 180 to 215 |
+| Idle time is free only below 75% utilization | 191 | 177 | Dropped: failed requests rose to 225 |
+| The margin for errors stays at 4% | 191 | 174 | Dropped: fewer requests were good |
+| No shedding (a bound) | 191 | 165 | |
+| Demand is averaged over at most 8 s | 217 | 193 | Dropped: 2% fewer requests completed overall |
+| The queue is held at 65% of the target, not 50% | 217 | 211 | Dropped: 2+3 at load 3 lost 2.6 points |
+| The backlog gets 1%, not 5% | 217 | 197 | Kept as 2% |
+| No split while every worker has a queue | 217 | 172 | Too much: 8+12 at load 3 fell from 48% to 36% good |
+| The same only in overload, except for a late prompt whose length lacks its share | 525 | 487 | Kept (67 seeds, alone). 8+12 at load 3 rose to 49% |
+
+Together the three that were kept took the 67 worst seeds from 525 to 441, and their failed requests from 840 to 790.
+
+One rate first served both for the backlog and for refilling the bucket. At 2%, a decode crash every 5 s at load 0.8 emptied
+the bucket, and the p99 stall rose from 0.2 s to 3.3 s. The bucket now refills at 10%, and only an overdraft is repaid at 2%.
+
+The check can still fail by chance. A healed phase on one or two prefill workers has 30 to 90 arrivals at about 100%
+utilization, and the worst of the ranked seeds complete 80 to 82% of them, where 80% is required.
 
 ## Requests that engines fail under
 

@@ -27,7 +27,8 @@ pub struct RequestsConfig {
     pub worker_timeout: Duration,
     /// The playout buffer: a gateway holds back as many tokens of a stream as last this
     /// long at `token_interval_target`, and sends them while the worker stalls or is replaced. The
-    /// first and the last token are never delayed. Zero, here or in `worker.stream_interval`, turns it off.
+    /// last token is never delayed, and the first only just after a pause of the gateway.
+    /// Zero, here or in `worker.stream_interval`, turns it off.
     #[serde(with = "kvfleet_model::duration")]
     pub stream_reserve: Duration,
 }
