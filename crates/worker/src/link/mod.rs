@@ -10,6 +10,7 @@ mod flow_queue;
 mod ingress;
 mod latency;
 mod rate;
+mod throughput;
 mod window;
 
 pub(crate) use egress::{Egress, EgressAction};

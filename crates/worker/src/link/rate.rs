@@ -6,6 +6,8 @@ use std::time::Duration;
 use kvfleet_protocol::{NodeId, Timestamp};
 use smallvec::SmallVec;
 
+use super::throughput::PeakThroughput;
+
 /// A sample covers this much time, or the bytes that the estimate moves in it.
 const MIN_SAMPLE_TIME: Duration = Duration::from_millis(40);
 /// It also covers this many window times, because deliveries may bunch by up to one.
@@ -28,6 +30,8 @@ const MIN_CPU_BOUND_BYTES_PER_SECOND: f64 = 1e9;
 /// Such an estimate is at least this share of the highest of the last `MAX_SAMPLE_COUNT` samples. Where
 /// the link is the limit, no sample is that far above the estimate.
 const MIN_PEAK_SHARE: f64 = 0.8;
+/// A backlog is ignored if this link has just been this many times as fast, since its peers are slow.
+const SLOW_PEER_FACTOR: f64 = 3.0;
 /// Without a full window, bytes count if their delivery takes this many times as long as their
 /// issue.
 const MIN_DISPERSION: f64 = 1.25;
@@ -89,6 +93,12 @@ impl Backlog {
             || issue_time.mul_f64(MIN_DISPERSION) <= self.get_duration()
     }
 
+    fn is_peer_limited(&self, peak: &PeakThroughput) -> bool {
+        let peak_bytes =
+            peak.compute_rate(self.last.delivered_at) * self.get_duration().as_secs_f64();
+        SLOW_PEER_FACTOR * (self.byte_count as f64) < peak_bytes
+    }
+
     fn get_duration(&self) -> Duration {
         (self.last.delivered_at - self.first.delivered_at)
             .max((self.last.issued_at - self.first.issued_at).mul_f64(MIN_ISSUE_TIME_SHARE))
@@ -107,6 +117,7 @@ pub(super) struct RateEstimator {
     samples: VecDeque<Sample>,
     /// The last samples, dropped ones included, by their sequence number modulo the length.
     recent_rates: [f32; MAX_SAMPLE_COUNT],
+    throughput: PeakThroughput,
     backlog: Option<Backlog>,
     // Of the unfinished sample.
     byte_count: u64,
@@ -126,6 +137,7 @@ impl RateEstimator {
             bytes_per_second,
             samples: [initial].into(),
             recent_rates,
+            throughput: PeakThroughput::default(),
             backlog: None,
             byte_count: 0,
             elapsed: Duration::ZERO,
@@ -135,6 +147,16 @@ impl RateEstimator {
     #[inline]
     pub fn get_rate(&self) -> f64 {
         self.bytes_per_second
+    }
+
+    /// Call it for every delivery, whether or not the link is being measured.
+    #[inline]
+    pub fn record_delivery(&mut self, delivery: &Delivery) {
+        (self.throughput).record_delivery(
+            delivery.delivered_at,
+            delivery.issued_at,
+            delivery.byte_count,
+        );
     }
 
     /// The link was busy from the previous delivery to this one. Returns the sample that this completes.
@@ -182,6 +204,7 @@ impl RateEstimator {
     fn record_backlog(&mut self, backlog: &Backlog, min_duration: Duration) -> Option<f64> {
         if !backlog.is_measured
             || !backlog.is_link_limited()
+            || backlog.is_peer_limited(&self.throughput)
             || !self.covers_duration(backlog.byte_count, backlog.get_duration(), min_duration)
         {
             return None;
@@ -255,6 +278,42 @@ mod tests {
             estimator.add_sample(Some(peer), rate * unit);
         }
         (estimator.get_rate() / unit).round()
+    }
+
+    /// Delivers 1,000 bytes `count` times, one `interval` apart. Returns the number of samples.
+    fn deliver_bytes(
+        estimator: &mut RateEstimator,
+        now: &mut Timestamp,
+        interval: Duration,
+        count: u32,
+    ) -> usize {
+        let samples = (0..count).filter_map(|_| {
+            *now += interval;
+            let delivery = Delivery {
+                peer: SocketAddr::from(([127, 0, 0, 1], 1)).into(),
+                byte_count: 1000,
+                issued_at: *now - 5 * interval,
+                delivered_at: *now,
+                window_time: Duration::from_millis(5),
+            };
+            estimator.record_delivery(&delivery);
+            estimator.extend_backlog(delivery, BacklogEvidence::FullWindow, true)
+        });
+        samples.count()
+    }
+
+    #[test]
+    fn slow_backlog_counts_only_when_no_recent_transfer_was_fast() {
+        let (estimator, now) = (&mut RateEstimator::new(1e6), &mut Timestamp(1 << 30));
+        let [fast, slow] = [1, 50].map(Duration::from_millis);
+        for _ in 0..10 {
+            deliver_bytes(estimator, now, fast, 10);
+            estimator.discard_backlog();
+            assert_eq!(deliver_bytes(estimator, now, slow, 10), 0);
+            estimator.discard_backlog();
+        }
+        deliver_bytes(estimator, now, slow, 20);
+        assert_eq!(estimator.get_rate().round(), 20_000.0);
     }
 
     #[test]

@@ -287,6 +287,7 @@ impl Window {
             delivered_at: now,
             window_time: self.duration,
         };
+        self.rate.record_delivery(&delivery);
         if self.is_measuring {
             self.measure_delivery(delivery, evidence);
         } else if evidence.is_some() {
