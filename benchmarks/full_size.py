@@ -11,6 +11,7 @@ need three times --dram-capacity of free memory. Flags after "--" go to `kvfleet
 
 import argparse
 import json
+import math
 import random
 import re
 import subprocess
@@ -21,7 +22,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from statistics import mean
+from statistics import mean, median
 
 BLOCK_TOKENS = 512
 MAX_DOCUMENT_BLOCKS = 1024
@@ -39,7 +40,7 @@ class RunResult:
     offered_count: int
     admitted_count: int
     good_count: int
-    median_ttft: float
+    ttfts: list[float]
     worker_cores: float
     faulted_bytes: int
     ssd_read_blocks: int
@@ -81,11 +82,22 @@ def read_worker_metrics(state_directory: Path) -> Iterator[str]:
                 yield response.read().decode()
 
 
+def read_ttfts(history_path: Path) -> Iterator[float]:
+    """Yield the TTFT of each scored request, which is infinite unless it completed."""
+    _header, *records = map(json.loads, history_path.read_text().splitlines())
+    for record in records:
+        if record["scheduled_at"] >= WARM_UP_SECONDS:
+            is_completed = record["outcome"] == "completed"
+            first_token_at = record["first_token_at"] if is_completed else math.inf
+            yield first_token_at - record["scheduled_at"]
+
+
 def run_mode(
     arguments: argparse.Namespace, mode: str, seed: int, directory: Path
 ) -> RunResult:
     bytes_per_token = 4 if mode == "reference" else arguments.bytes_per_token
     trace_path, report_path = directory / "trace.jsonl", directory / "report.json"
+    history_path = directory / "history.jsonl"
     trace_path.write_text("\n".join(generate_trace(arguments, seed)))
     command = [
         *(arguments.binary, "bench", "--prefill", 1, "--decode", 2),
@@ -94,6 +106,7 @@ def run_mode(
         *("--dram-capacity", arguments.dram_capacity),
         *("--ssd-capacity", arguments.ssd_capacity),
         *("--state-dir", directory / "cluster", "--json", report_path),
+        *("--history", history_path),
         *arguments.flags,
     ]
     if mode != "unencrypted":
@@ -118,7 +131,7 @@ def run_mode(
         offered_count=report["total"]["offered"],
         admitted_count=report["total"]["admitted"],
         good_count=report["total"]["good"],
-        median_ttft=report["total"]["ttft"]["p50"] or float("inf"),
+        ttfts=list(read_ttfts(history_path)),
         worker_cores=sum(usage["total_cores"] for usage in workers),
         faulted_bytes=sum(map(int, FAULTED_BYTES.findall(samples[-1]))),
         min_link_rate=min(map(int, LINK_RATE.findall("".join(samples))), default=0),
@@ -130,11 +143,12 @@ def format_results(results: list[RunResult]) -> str:
     offered_count = sum(result.offered_count for result in results)
     admitted_count = sum(result.admitted_count for result in results)
     good_count = sum(result.good_count for result in results)
+    median_ttft = median(ttft for result in results for ttft in result.ttfts)
     min_link_rate = min(result.min_link_rate for result in results)
     return (
         f"{good_count}/{offered_count} good ({good_count / offered_count:.2%}), "
         f"{admitted_count} admitted, "
-        f"median TTFT {mean(result.median_ttft for result in results) * 1000:.0f} ms, "
+        f"median TTFT {median_ttft * 1000:.0f} ms, "
         f"{mean(result.worker_cores for result in results):.2f} worker cores, "
         f"{sum(result.faulted_bytes for result in results) / 1e6:.0f} MB faulted, "
         f"{sum(result.ssd_read_blocks for result in results)} SSD reads, "
