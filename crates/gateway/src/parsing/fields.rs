@@ -44,6 +44,7 @@ const UNSUPPORTED_FIELDS: FieldTable = &[
     ("use_beam_search", &["false"]),
     ("verbosity", &["\"medium\""]),
     ("vllm_xargs", &["{}"]),
+    ("watermarking", &["true"]),
     ("web_search_options", &[]),
 ];
 
