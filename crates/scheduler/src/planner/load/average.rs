@@ -1,4 +1,6 @@
-//! Averages that forget old samples exponentially.
+//! Averages that forget old samples.
+
+use std::collections::VecDeque;
 
 /// An amount per second.
 #[derive(Clone, Copy, Debug)]
@@ -57,5 +59,36 @@ impl RecentSamples {
     /// Returns the mean with each sample weighted by its own value, or 0 if all were 0.
     pub fn get_size_biased_mean(&self) -> f64 {
         self.squared_sum / self.sum.max(f64::MIN_POSITIVE)
+    }
+}
+
+const MEDIAN_WINDOW_SAMPLES: usize = 31;
+
+/// The lower median of the last samples.
+#[derive(Clone, Debug)]
+pub struct RecentMedian {
+    samples: VecDeque<f64>,
+    median: f64,
+}
+
+impl RecentMedian {
+    /// `prior` is the first sample, so one outlier is never the median.
+    pub fn new(prior: f64) -> Self {
+        Self {
+            samples: [prior].into(),
+            median: prior,
+        }
+    }
+
+    pub fn add_sample(&mut self, value: f64) {
+        self.samples.push_front(value);
+        self.samples.truncate(MEDIAN_WINDOW_SAMPLES);
+        let mut sorted = Vec::from(self.samples.clone());
+        sorted.sort_unstable_by(f64::total_cmp);
+        self.median = sorted[(sorted.len() - 1) / 2];
+    }
+
+    pub fn get_median(&self) -> f64 {
+        self.median
     }
 }

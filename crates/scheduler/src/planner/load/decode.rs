@@ -6,7 +6,7 @@ use kvfleet_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use super::first_step::FirstStepCost;
+use super::first_step::{Contention, FirstStepCost};
 use super::memory_forecast::{MemoryForecast, SequenceShape, find_free_slot_step};
 use super::output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 use super::speed::Slowdown;
@@ -42,6 +42,8 @@ struct Sequence {
     /// The prompt and the predicted output.
     final_tokens: u32,
     start_step: Option<u64>,
+    /// What its booking predicted, if this scheduler made one.
+    contention: Option<Contention>,
     /// The output tokens that the distribution of lengths has counted.
     recorded_tokens: u32,
 }
@@ -62,7 +64,6 @@ pub struct DecodeLoad {
     unreported_sequences: Vec<(Sequence, AttemptId, f64)>,
     /// The sum of `final_tokens` over `unreported_sequences`.
     unreported_tokens: u64,
-    running_sequences: u32,
     running_tokens: u64,
     reserved_tokens: u64,
     reported_steps: u64,
@@ -85,6 +86,7 @@ impl Sequence {
             booking,
             final_tokens: booking.prompt_tokens.saturating_add(output_tokens),
             start_step: None,
+            contention: None,
             recorded_tokens: 0,
         }
     }
@@ -99,11 +101,6 @@ impl Sequence {
     fn count_output_tokens(&self, step_count: u64) -> Option<u32> {
         Some(step_count.saturating_sub(self.start_step?) as u32)
     }
-}
-
-/// A sequence that joins a running batch waits for half a step, on average.
-fn count_first_steps(is_batch_running: bool) -> f64 {
-    if is_batch_running { 1.5 } else { 1.0 }
 }
 
 impl DecodeLoad {
@@ -121,7 +118,6 @@ impl DecodeLoad {
             final_tokens: 0,
             unreported_sequences: Vec::new(),
             unreported_tokens: 0,
-            running_sequences: 0,
             running_tokens: 0,
             reserved_tokens: 0,
             reported_steps: 0,
@@ -235,16 +231,28 @@ impl DecodeLoad {
             * self.slowdown.get_factor()
     }
 
-    /// Returns the time from a new sequence's start to its first token, beside `batch_tokens` of others.
-    pub fn predict_first_step_seconds(&self, prompt_tokens: u32, batch_tokens: f64) -> f64 {
-        let step_seconds = self.predict_step_seconds(batch_tokens + f64::from(prompt_tokens));
+    /// Returns the time from a new sequence's `start_time` to its first token, with steps of `step_seconds`.
+    pub fn predict_first_step_seconds(
+        &self,
+        prompt_tokens: u32,
+        start_time: f64,
+        step_seconds: f64,
+    ) -> f64 {
+        let contention = self.predict_contention(start_time);
         match &self.first_step {
-            None => step_seconds * count_first_steps(self.get_sequence_count() > 0),
-            // A small batch is often empty while booked sequences are in prefill.
-            Some(cost) => cost.predict_seconds(
-                prompt_tokens,
-                step_seconds * count_first_steps(batch_tokens >= 1.0),
-            ),
+            Some(cost) => cost.predict_seconds(contention, prompt_tokens, step_seconds),
+            None => step_seconds * contention.count_steps(),
+        }
+    }
+
+    fn predict_contention(&self, start_time: f64) -> Contention {
+        match &self.first_step {
+            _ if self.get_sequence_count() == 0 => Contention::Idle,
+            Some(cost) if cost.has_start_near(start_time, self.predict_step_seconds(0.0)) => {
+                Contention::Starting
+            }
+            Some(_) if self.running_tokens == 0 => Contention::Idle,
+            _ => Contention::Running,
         }
     }
 
@@ -294,7 +302,11 @@ impl DecodeLoad {
         if self.sequences.contains_key(&attempt) || self.find_unreported(attempt).is_some() {
             return;
         }
-        let sequence = Sequence::new(booking, lengths);
+        let mut sequence = Sequence::new(booking, lengths);
+        sequence.contention = Some(self.predict_contention(booking.start_time));
+        if let Some(cost) = &mut self.first_step {
+            cost.book_start(booking.start_time);
+        }
         self.unreported_tokens += u64::from(sequence.final_tokens);
         self.unreported_sequences.push((sequence, attempt, now));
         (self.forecast).add_sequence(&self.create_shape(&booking, None), lengths);
@@ -321,7 +333,6 @@ impl DecodeLoad {
     ) {
         self.report_time = report_time;
         self.reported_steps = report.counters.decode_steps;
-        self.running_sequences = report.load.running_sequences;
         self.running_tokens = report.load.running_context_tokens;
         self.reserved_tokens = report.load.reserved_context_tokens;
         let mut has_unbooked_sequence = false;
@@ -377,7 +388,8 @@ impl DecodeLoad {
                     limits,
                     start_time: booked.map_or(self.report_time, |booked| booked.booking.start_time),
                 };
-                let sequence = Sequence::new(booking, lengths);
+                let mut sequence = Sequence::new(booking, lengths);
+                sequence.contention = booked.and_then(|booked| booked.contention);
                 let replaced = self.sequences.insert(attempt, sequence);
                 self.final_tokens += u64::from(sequence.final_tokens);
                 self.final_tokens -= replaced.map_or(0, |old| u64::from(old.final_tokens));
@@ -400,13 +412,14 @@ impl DecodeLoad {
                 }
             }
             AttemptUpdate::FirstStepMeasured { attempt, duration } => {
-                let batch_seconds = self.predict_step_seconds(self.running_tokens as f64)
-                    * count_first_steps(self.running_sequences > 1);
-                if let Some(sequence) = self.sequences.get(&attempt)
-                    && let Some(cost) = &mut self.first_step
+                let step_seconds = self.predict_step_seconds(self.running_tokens as f64);
+                if let Some(cost) = &mut self.first_step
+                    && let Some(sequence) = self.sequences.get(&attempt)
+                    && let Some(contention) = sequence.contention
                 {
-                    let prompt_tokens = sequence.booking.prompt_tokens;
-                    cost.record_measurement(prompt_tokens, batch_seconds, duration.as_secs_f64());
+                    let (tokens, seconds) =
+                        (sequence.booking.prompt_tokens, duration.as_secs_f64());
+                    cost.record_measurement(contention, tokens, step_seconds, seconds);
                 }
             }
             AttemptUpdate::PrefillFinished { .. } => {}

@@ -2,16 +2,42 @@
 
 use kvfleet_protocol::WorkerProfile;
 
-use super::speed::{PrefillSpeed, Slowdown};
+use super::average::RecentMedian;
+use super::speed::PrefillSpeed;
 
-/// A real engine also loads the blocks and computes the prompt's tail. One learned factor covers the load
-/// and the engine's own overhead (journal/first-token-on-vllm.md).
+/// Two sequences delay each other's first tokens if they start within this many steps.
+const OVERLAP_STEPS: f64 = 4.0;
+
+/// What else an engine does while it starts a sequence.
+#[derive(Clone, Copy, Debug)]
+pub enum Contention {
+    Idle,
+    Running,
+    /// It also starts another sequence.
+    Starting,
+}
+
+impl Contention {
+    /// A sequence that joins a batch waits for half a step, on average.
+    pub fn count_steps(self) -> f64 {
+        match self {
+            Self::Idle => 1.0,
+            Self::Running | Self::Starting => 1.5,
+        }
+    }
+}
+
+/// A real engine also loads the blocks and computes the prompt's tail. All but the tail is learned as a
+/// number of decode steps (journal/first-token-on-vllm.md).
 #[derive(Clone, Debug)]
 pub struct FirstStepCost {
     block_tokens: u32,
     /// Nominal, because a decode worker reports no prefill work.
     tail_speed: PrefillSpeed,
-    slowdown: Slowdown,
+    /// One for each `Contention`.
+    step_counts: [RecentMedian; 3],
+    /// Those of the last bookings.
+    start_times: [f64; 4],
 }
 
 impl FirstStepCost {
@@ -24,22 +50,47 @@ impl FirstStepCost {
                 profile.prefill_context_tokens,
                 window_seconds,
             ),
-            slowdown: Slowdown::new(window_seconds),
+            step_counts: [Contention::Idle, Contention::Running, Contention::Starting]
+                .map(|contention| RecentMedian::new(contention.count_steps())),
+            start_times: [f64::NEG_INFINITY; 4],
         })
     }
 
-    /// `batch_seconds` is the time of the batch's steps up to that token.
-    pub fn predict_seconds(&self, prompt_tokens: u32, batch_seconds: f64) -> f64 {
-        self.compute_nominal_seconds(prompt_tokens, batch_seconds) * self.slowdown.get_factor()
+    pub fn book_start(&mut self, start_time: f64) {
+        self.start_times.rotate_right(1);
+        self.start_times[0] = start_time;
     }
 
-    pub fn record_measurement(&mut self, prompt_tokens: u32, batch_seconds: f64, seconds: f64) {
-        let nominal_seconds = self.compute_nominal_seconds(prompt_tokens, batch_seconds);
-        self.slowdown.record_work(seconds, nominal_seconds);
+    pub fn has_start_near(&self, time: f64, step_seconds: f64) -> bool {
+        (self.start_times.iter()).any(|other| (time - other).abs() < OVERLAP_STEPS * step_seconds)
     }
 
-    fn compute_nominal_seconds(&self, prompt_tokens: u32, batch_seconds: f64) -> f64 {
+    pub fn predict_seconds(
+        &self,
+        contention: Contention,
+        prompt_tokens: u32,
+        step_seconds: f64,
+    ) -> f64 {
+        self.step_counts[contention as usize].get_median() * step_seconds
+            + self.predict_tail_seconds(prompt_tokens)
+    }
+
+    pub fn record_measurement(
+        &mut self,
+        contention: Contention,
+        prompt_tokens: u32,
+        step_seconds: f64,
+        measured_seconds: f64,
+    ) {
+        let step_count =
+            (measured_seconds - self.predict_tail_seconds(prompt_tokens)) / step_seconds;
+        if step_count.is_finite() {
+            self.step_counts[contention as usize].add_sample(step_count.max(0.0));
+        }
+    }
+
+    fn predict_tail_seconds(&self, prompt_tokens: u32) -> f64 {
         let tail_tokens = prompt_tokens % self.block_tokens;
-        batch_seconds + (self.tail_speed).predict_seconds(tail_tokens.into(), prompt_tokens.into())
+        (self.tail_speed).predict_seconds(tail_tokens.into(), prompt_tokens.into())
     }
 }

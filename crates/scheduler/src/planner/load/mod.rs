@@ -116,6 +116,12 @@ pub struct WorkerView {
 }
 
 impl WorkerView {
+    /// Returns the time from the start of a job of `tokens` until the engine returns its first blocks.
+    pub fn predict_first_block_seconds(&self, tokens: f64) -> f64 {
+        let step_tokens = tokens.min(self.decode.engine.prefill_step_tokens.into());
+        (self.prefill.speed).predict_seconds(step_tokens, step_tokens)
+    }
+
     /// Returns when a prefill job that arrives at `time` can start ahead of the `running` one.
     pub fn predict_preemption_time(&self, time: f64, running: Option<&PrefillJob>) -> f64 {
         let step_tokens = f64::from(self.decode.engine.prefill_step_tokens);

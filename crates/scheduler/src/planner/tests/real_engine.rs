@@ -53,39 +53,43 @@ fn only_a_prompt_with_a_new_block_waits_for_the_running_prefill_step() {
 }
 
 #[test]
-fn the_time_of_the_first_decode_step_is_learned() {
+fn the_first_decode_step_is_learned_alone_and_beside_another_start() {
     let (mut harness, block_tokens) = create_harness();
-    let mut report = WorkerReport::default();
-    for document in 0..300 {
-        let request = harness.create_request(document, block_tokens + 100);
-        let attempt = request.attempt;
-        report.updates.extend([
-            AttemptUpdate::Reserved {
+    for _ in 0..2 {
+        let mut report = WorkerReport::default();
+        for duration in [300, 500].map(Duration::from_millis) {
+            let request = harness.create_request(0, 100);
+            harness.plan(&request).unwrap();
+            let PlanRequest {
                 attempt,
-                tenant: request.tenant,
-                prompt_tokens: request.prompt_tokens,
-                limits: request.limits,
-            },
-            AttemptUpdate::FirstStepMeasured {
-                attempt,
-                duration: Duration::from_millis(300),
-            },
-            AttemptUpdate::Ended {
-                attempt,
-                output_tokens: 1,
-                is_end_of_sequence: false,
-            },
-        ]);
+                tenant,
+                prompt_tokens,
+                limits,
+                ..
+            } = request;
+            report.updates.extend([
+                AttemptUpdate::Reserved {
+                    attempt,
+                    tenant,
+                    prompt_tokens,
+                    limits,
+                },
+                AttemptUpdate::FirstStepMeasured { attempt, duration },
+                AttemptUpdate::Ended {
+                    attempt,
+                    output_tokens: 1,
+                    is_end_of_sequence: false,
+                },
+            ]);
+        }
+        harness.advance_time(Duration::from_secs(1));
+        harness.send_report(1, Duration::ZERO, &report);
     }
-    harness.send_report(1, Duration::ZERO, &report);
-    assert_close(
-        predict_seconds(&mut harness, block_tokens + 100, 1),
-        0.3,
-        0.02,
-    );
-    assert_close(
-        predict_seconds(&mut harness, block_tokens + 200, 1),
-        0.57,
-        0.03,
-    );
+    for (tail_tokens, expected) in [(100, 0.3), (101, 0.5), (200, 0.6)] {
+        assert_close(
+            predict_seconds(&mut harness, block_tokens + tail_tokens, 1),
+            expected,
+            0.03,
+        );
+    }
 }

@@ -187,7 +187,7 @@ impl DecodePlacer {
         let batch_tokens = decode.predict_batch_tokens(start_time);
         let step_seconds = decode.predict_step_seconds(batch_tokens + prompt_tokens);
         let first_step_seconds =
-            decode.predict_first_step_seconds(request.prompt_tokens, batch_tokens);
+            decode.predict_first_step_seconds(request.prompt_tokens, start_time, step_seconds);
         let decode_seconds = context.now + request.deadline_after.as_secs_f64() - start_time;
         let overrun_share =
             (step_seconds * work.tail_tokens / decode_seconds.max(step_seconds) - 1.0).max(0.0);

@@ -112,7 +112,7 @@ pub struct Segment {
     new_blocks: u32,
     /// It computes blocks that are on its own SSD.
     pub bypasses_ssd: bool,
-    /// When the first segment starts to compute.
+    /// When the first segment starts to deliver computed blocks.
     first_compute_time: f64,
     /// When it holds every block that it does not compute.
     receive_time: f64,
@@ -369,8 +369,10 @@ impl PrefillPlacer<'_> {
             computed_blocks,
             new_blocks: computed_blocks + previous.map_or(0, |previous| previous.new_blocks),
             bypasses_ssd,
-            first_compute_time: previous
-                .map_or(position.start_time, |previous| previous.first_compute_time),
+            first_compute_time: previous.map_or(
+                position.start_time + view.predict_first_block_seconds(tokens),
+                |previous| previous.first_compute_time,
+            ),
             receive_time,
             ready_time: receive_time.max(position.start_time + compute_seconds),
         });
