@@ -20,7 +20,6 @@ use aegis::aegis128x4::Aegis128X4;
 use kvfleet_protocol::{Block, BlockEncryption, BlockKey};
 
 use crate::buffer::BufferPool;
-use crate::priority::yield_cpu_if_due;
 use crate::scratch::ScratchBuffer;
 
 /// A part of the wire format.
@@ -72,7 +71,6 @@ pub(crate) fn encrypt_chunks(
         .chunks_mut(CIPHER_CHUNK_BYTES)
         .enumerate()
     {
-        yield_cpu_if_due();
         let chunk = &mut scratch[..output.len()];
         fill_chunk(index * CIPHER_CHUNK_BYTES, chunk);
         let (cipher, associated_data) = prepare_chunk(&encryption, index);
@@ -143,7 +141,6 @@ impl<'a> PlaintextReader<'a> {
             self.unread.start = end;
             return Some(&self.bytes[start..end]);
         };
-        yield_cpu_if_due();
         let index = start / CIPHER_CHUNK_BYTES;
         let chunk =
             index * CIPHER_CHUNK_BYTES..self.bytes.len().min((index + 1) * CIPHER_CHUNK_BYTES);

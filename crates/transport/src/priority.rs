@@ -34,7 +34,7 @@ pub fn deprioritize_current_thread() {
     }
 }
 
-/// Call it before each system call that moves a chunk, and before each chunk of a cipher pass.
+/// Call it before each system call that moves a chunk.
 pub(crate) fn yield_cpu_if_due() {
     if (LAST_YIELD_TIME.get()).is_some_and(|time| time.elapsed() >= YIELD_INTERVAL) {
         std::thread::yield_now();

@@ -111,14 +111,13 @@ impl Executors {
         runtime.spawn(counted_task).abort_handle()
     }
 
-    /// Runs `job` on an engine thread, before the waiting jobs of a lower `priority`. One request's
-    /// jobs can fill every core, so these threads always yield to control messages and transfers.
+    /// Runs `job` on an engine thread, before the waiting jobs of a lower `priority`.
     pub fn spawn_compute(&self, priority: Priority, job: impl FnOnce() + Send + 'static) {
         let runtime = self.compute.get_or_init(|| {
             let runtime = Builder::new_current_thread()
                 .max_blocking_threads(self.core_count)
                 .thread_name("engine")
-                .on_thread_start(deprioritize_current_thread)
+                .on_thread_start(self.prepare_bulk_thread)
                 .build();
             runtime.expect("a runtime without drivers needs no resources")
         });
