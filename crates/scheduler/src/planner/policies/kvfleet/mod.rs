@@ -31,6 +31,10 @@ use demand::Resource;
 use prefill::{Candidates, Pipeline, PrefillPlacer, Segment};
 use routes::{Router, Routes, count_routed_blocks};
 
+/// A prompt that computes for longer than this share of the first-token target cannot also wait in the
+/// queues of an overloaded pool, unless it is split.
+const MAX_UNSPLIT_TARGET_SHARE: f64 = 0.75;
+
 pub struct KvfleetPolicy {
     can_split: bool,
     admission: Admission,
@@ -176,7 +180,8 @@ impl KvfleetPolicy {
     }
 
     /// A split costs compute, and pins the prompt on several workers. An overloaded pool with no idle
-    /// worker pays for that with refusals, so it splits only to give long prompts their share.
+    /// worker pays for that with refusals, so it splits only a prompt that is too long for one worker,
+    /// or whose length lacks its share.
     fn should_try_split(
         &self,
         context: &PlanContext,
@@ -185,8 +190,14 @@ impl KvfleetPolicy {
     ) -> bool {
         let is_saturated = (self.admission).is_overloaded(context.now, Resource::PrefillTime)
             && options.prefill.get_wait_seconds(context) > 0.0;
-        let is_needed = || unsplit.is_late && !self.admission.has_prompt_length_share(context);
-        self.can_split && (!is_saturated || is_needed())
+        let is_needed = || {
+            let worker = unsplit.get_last_segment().worker;
+            let compute_seconds =
+                context.predict_compute_seconds(worker, count_routed_blocks(&options.routes));
+            compute_seconds > context.first_token_target * MAX_UNSPLIT_TARGET_SHARE
+                || !self.admission.has_prompt_length_share(context)
+        };
+        self.can_split && (!is_saturated || unsplit.is_late && is_needed())
     }
 
     /// Returns the cheapest of `unsplit`, its splits, and the same with slow sources replaced by
