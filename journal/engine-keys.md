@@ -40,7 +40,24 @@ any load read, so only those are shared. Other adapters get keys of their own en
 
 LMCache's L2 adapter runs in another process, and its keys carry no trace of the adapter. LMCache's own L1
 tier has the same fault. The fix therefore has to be in the engine, as a subclass of LMCache's connector
-that changes the salt. The L2 adapter cannot tell whether an engine uses it.
+that changes the salt.
+
+## LMCache's own connector
+
+At first the L2 adapter could not tell whether an engine used that subclass, and the docs only warned. With two
+engines that had LMCache's own connector and a server each, a base request on one got the blocks of a LoRA
+request on the other, and wrong tokens. Base requests through the subclass had those same keys.
+
+| Option | Result |
+| --- | --- |
+| Refuse the engine at its start | Not possible. LMCache passes a plugin only keys and buffers, and tells it nothing when an engine registers. |
+| Mark the salt | Not built. A client of an unsafe engine can send the mark as its `cache_salt`, and LMCache's quotas go by the salt. |
+| Mark `ObjectKey.extra_attributes` | Not possible. They are not part of the string that a `native_plugin` gets. |
+| Mark the model's name (chosen) | Only the engine sets it. It also separates the two connectors in L1, and hides blocks stored before the change. The same test now gets the uncached answer, and the pool stores nothing. |
+
+`assume_fixed_weights` admits unmarked keys. `lmcache bench l2` has a fixed model name, and should test the
+configuration that is deployed, so its keys are admitted too. They are recognized by that name together with 64
+leading zero bits in the hash, so a real model of that name is still refused.
 
 ## Latent attention
 

@@ -39,6 +39,20 @@ methods of vLLM 0.33.
 A grammar lives in vLLM's scheduler, which would start it anew after a migration and produce invalid JSON. The
 connector runs there, and feeds it the earlier tokens through vLLM's own `StructuredOutputManager`.
 
+## A request that crashes engines
+
+`test_a_request_stops_after_it_has_crashed_two_engines` gives vLLM a worker class that raises on one token id, and
+sends that token with the `openai` client to three prefill engines, or to three decode engines.
+
+| Build | Engines lost | The request's error | The next, harmless request |
+| --- | --- | --- | --- |
+| 65b9c36 | 3 of 3 | 503 `unavailable` | Not sent: no engine is left |
+| 01f0057 | 2 of 3 | 502 `engine_failed` | Served after the prefill crashes. After the decode crashes, it also got `engine_failed`. |
+| With a health check after each failed completion | 2 of 3 | 502 `engine_failed` | Served after the decode crashes, in 3 of 3 runs |
+
+Unit tests had missed the second row. A worker asked `/health` only every 500 ms, so both workers with dead engines
+accepted the next request, and the gateway blamed it for two crashes.
+
 ## What failed
 
 - The first request with `logprobs` took both decode engines out of service. vLLM compiles that kernel at its first

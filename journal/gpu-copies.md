@@ -4,7 +4,8 @@ The problem: on a GPU the connector copied on the model's thread, through pageab
 memory for a whole transfer at once. It also dropped saves without a message once 64 were queued.
 
 No GPU was available, so the options below were compared by reasoning, and the buffer sizes are not tuned.
-`benchmarks/engines/gpu_copy.py` is the measurement to run.
+`benchmarks/engines/gpu_copy.py` is the measurement to run. It covers the pages of Llama 3 and those of
+DeepSeek-V3's latent attention. A second attempt to get a GPU failed too, so the script itself has never run.
 
 | Option | Assessment |
 | --- | --- |

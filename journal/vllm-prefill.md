@@ -45,7 +45,12 @@ An earlier series of seven runs added 0.09, 0.18, 0.24 and 1.81 s. At 200,000 to
 differ by 3 to 4 s, which is why the script also reports the time outside the steps.
 
 Two other one-layer series ended with a 503 `unavailable` from the idle cluster, which shared five cores with three
-engines. A series with debug logs did not reproduce it, so its cause is unknown.
+engines. A series with debug logs did not reproduce it, and faf0770 was taken for the fix. That guess was not confirmed:
+with the commit reverted, 2,998 requests on two shared cores all succeeded. With the commit, and ten times less CPU time, 1 of
+300 got the 503, and 4 more did later. The logs had `worker lost` and a suspension for silence. The only decode worker had
+missed its timeout of 350 ms. Pausing it for 600 ms before a request gives the 503 in 5 of 5 tries, and in 0 of 5 with both
+worker timeouts at 3 s (simulated engine). The timeouts stay, because they bound a stream's stall after a crash. The first
+two series left no logs, so this is their likely cause, not a proven one.
 
 ## Answers
 
