@@ -103,7 +103,9 @@ pub struct NodeInfo {
 
 /// Unique across gateways: a random start for each gateway incarnation, then a counter.
 /// Its `Display` form is the `x-request-id` header.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RequestId(pub u64);
 
 impl fmt::Display for RequestId {
@@ -124,7 +126,9 @@ impl std::str::FromStr for RequestId {
 }
 
 /// One plan for one request. Every replan takes the next `number`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(from = "(RequestId, u32)", into = "(RequestId, u32)")]
 pub struct AttemptId {
     pub request: RequestId,

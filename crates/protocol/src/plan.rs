@@ -13,7 +13,7 @@ use crate::{
 /// The most prefill workers that compute one prompt.
 pub const MAX_PREFILL_SEGMENTS: usize = 8;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlanRequest {
     pub attempt: AttemptId,
     pub tenant: TenantId,

@@ -85,7 +85,7 @@ impl Prompt {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputLimits {
     /// At least 1.
     pub max_tokens: u32,

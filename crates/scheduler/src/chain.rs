@@ -1,16 +1,23 @@
 //! Operations on chains and on ranges of their blocks.
 
-use kvfleet_protocol::{BlockKey, FetchStep};
+use kvfleet_protocol::{BlockKey, BlockRange, FetchStep};
+use smallvec::SmallVec;
 
 /// Returns the length of the common prefix. A key commits to all earlier ones, so it bisects.
 pub(crate) fn count_common_blocks(first: &[BlockKey], second: &[BlockKey]) -> usize {
     if first.first() != second.first() {
         return 0;
     }
-    let (mut low, mut high) = (0, first.len().min(second.len()));
+    let length = first.len().min(second.len());
+    find_partition_point(length, |index| first[index] == second[index])
+}
+
+/// Returns how many indices below `length` match. The matching ones must come first.
+pub(crate) fn find_partition_point(length: usize, is_match: impl Fn(usize) -> bool) -> usize {
+    let (mut low, mut high) = (0, length);
     while low < high {
         let middle = low.midpoint(high);
-        if first[middle] == second[middle] {
+        if is_match(middle) {
             low = middle + 1;
         } else {
             high = middle;
@@ -26,5 +33,27 @@ pub(crate) fn append_fetch_step(steps: &mut Vec<FetchStep>, step: FetchStep) {
             last.blocks.end = step.blocks.end;
         }
         _ => steps.push(step),
+    }
+}
+
+/// Splits `blocks` at every boundary of `items`, which are sorted by their first block. Visits each
+/// subrange with the items that cover it, and their ends.
+pub(crate) fn visit_subranges<T>(
+    items: impl Iterator<Item = (T, BlockRange)>,
+    blocks: BlockRange,
+    mut visit: impl FnMut(BlockRange, &mut [(T, u32)]),
+) {
+    let (mut upcoming, mut covering) = (items.peekable(), SmallVec::<[_; 8]>::new());
+    let mut start = blocks.start;
+    while start < blocks.end {
+        while let Some((item, range)) = upcoming.next_if(|(_, range)| range.start <= start) {
+            covering.push((item, range.end));
+        }
+        covering.retain(|&mut (_, end)| end > start);
+        let next_start = upcoming.peek().map(|(_, range)| range.start);
+        let ends = covering.iter().map(|&(_, end)| end);
+        let end = ends.chain(next_start).fold(blocks.end, u32::min);
+        visit(start..end, &mut covering);
+        start = end;
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use kvfleet_model::{ModelConfig, SPLIT_OVERHEAD};
 use kvfleet_protocol::{
     Assignment, AttemptId, MAX_FRAME_BYTES, Message, NodeId, Plan, PlanReply, PlanRequest,
-    RequestId, TenantId,
+    RequestId,
 };
 use kvfleet_transport::Connection;
 use rand::seq::IndexedRandom;
@@ -152,8 +152,6 @@ impl FakeGateway {
                 request: RequestId(random.random()),
                 number: 0,
             },
-            tenant: TenantId::default(),
-            priority: 0,
             chain: (0..block_count)
                 .map(|index| derive_key(document, index))
                 .collect(),
@@ -161,13 +159,8 @@ impl FakeGateway {
             limits: LIMITS,
             first_token_budget: Duration::from_secs(2),
             deadline_after: Duration::from_secs(112),
-            is_admitted: false,
-            is_credited: false,
-            salt: 0,
-            deletion_epoch: 0,
             round_trip: Duration::from_millis(1),
-            excluded_workers: Vec::new(),
-            busy_workers: Vec::new(),
+            ..PlanRequest::default()
         };
         (request, cached_blocks)
     }

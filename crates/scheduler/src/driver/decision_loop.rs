@@ -16,8 +16,7 @@ use crate::planner::PlannerTask;
 use crate::state_machine::Disposition;
 use crate::status::Overview;
 
-/// One iteration gives the planner this many requests and one batch of reports. So a saturated
-/// scheduler still reads reports, without which it would suspend every worker.
+/// One iteration gives the planner at most this many requests, and one batch of reports.
 const DECISIONS_PER_BATCH: usize = 8;
 /// Keeps the planner busy for about a millisecond. Further requests wait in the state machine's
 /// queue, which measures their wait.
@@ -30,6 +29,8 @@ const GATEWAY_EVENTS_PER_BATCH: usize = 1024;
 const TIMEOUT_SLICE: Duration = Duration::from_micros(150);
 /// While reports wait this long, their senders' silence is this process's fault.
 const BACKLOGGED_REPORT_WAIT: Duration = Duration::from_millis(50);
+/// Reports yield to requests for at most this long. Bookings keep the load view accurate meanwhile.
+const MAX_REPORT_WAIT: Duration = Duration::from_millis(100);
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An admin request, which runs between decisions.
@@ -53,6 +54,8 @@ pub(super) struct LoopState {
     next_overview_at: Timestamp,
     /// The batches that the planner's thread has not returned.
     submitted_count: usize,
+    /// The workers' events that arrived before this time have been handled.
+    reports_read_until: Timestamp,
     worker_commands: Vec<NetworkCommand>,
 }
 
@@ -84,7 +87,7 @@ impl DecisionLoop {
                 }
                 () = async {}, if is_busy || timeout.is_none() => tokio::task::consume_budget().await,
                 event = self.gateways.receive(), if has_capacity => self.handle_gateway_event(event),
-                Some(events) = self.workers.events.recv(), if has_capacity => self.handle_worker_events(events),
+                Some(events) = self.workers.events.recv(), if self.is_planner_nearly_idle() => self.handle_worker_events(events),
                 () = &mut timer => {}
             }
             while let Ok(tasks) = self.planner.completions.try_recv() {
@@ -98,7 +101,11 @@ impl DecisionLoop {
         self.state.submitted_count < MAX_SUBMITTED_BATCHES
     }
 
-    /// Returns whether requests or reports may still be waiting.
+    fn is_planner_nearly_idle(&self) -> bool {
+        self.state.submitted_count <= 1
+    }
+
+    /// Returns whether requests or overdue reports may still be waiting.
     fn start_inputs(&mut self) -> bool {
         self.receive_gateway_events();
         let start_request = || self.scheduler.start_next_request(self.clock.now());
@@ -107,18 +114,28 @@ impl DecisionLoop {
             .filter(|&disposition| disposition == Disposition::Decide)
             .take(DECISIONS_PER_BATCH)
             .count();
-        let Ok(events) = self.workers.events.try_recv() else {
-            self.scheduler.set_input_backlogged(false);
-            return decision_count == DECISIONS_PER_BATCH;
-        };
-        self.handle_worker_events(events);
-        true
+        let now = self.clock.now();
+        if self.workers.events.is_empty() {
+            self.state.reports_read_until = now;
+        }
+        let report_wait = now - self.state.reports_read_until;
+        (self.scheduler).set_input_backlogged(report_wait > BACKLOGGED_REPORT_WAIT);
+        if (report_wait > MAX_REPORT_WAIT || decision_count == 0 && self.is_planner_nearly_idle())
+            && let Ok(events) = self.workers.events.try_recv()
+        {
+            self.handle_worker_events(events);
+        }
+        decision_count == DECISIONS_PER_BATCH || report_wait > MAX_REPORT_WAIT
     }
 
     fn submit_work(&mut self) {
         let (mut tasks, live_events) = self.scheduler.take_work();
         if self.state.submitted_count == 0 && tasks.len() <= MAX_INLINE_TASKS {
-            (self.scheduler.get_planner().lock()).execute_tasks(&mut tasks, &|| self.clock.now());
+            (self.scheduler.get_planner().lock()).execute_tasks(
+                &mut tasks,
+                self.scheduler.get_index(),
+                &|| self.clock.now(),
+            );
             self.complete_tasks(tasks);
         } else if !tasks.is_empty() {
             self.state.submitted_count += 1;
@@ -167,13 +184,13 @@ impl DecisionLoop {
             _ => true,
         });
         let now = self.clock.now();
-        let wait = now - self.clock.to_timestamp(received_at);
-        (self.scheduler).set_input_backlogged(wait > BACKLOGGED_REPORT_WAIT);
+        self.state.reports_read_until = self.clock.to_timestamp(received_at);
         self.scheduler.prefetch_reports(&events);
         for event in events {
             self.scheduler.start_event(now, event);
         }
-        self.metrics.record_report_wait(wait);
+        self.metrics
+            .record_report_wait(now - self.state.reports_read_until);
     }
 
     /// Returns the next timeout, or `None` if one is still due.

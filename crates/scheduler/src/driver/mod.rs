@@ -87,7 +87,7 @@ pub async fn run_scheduler(
     let (relay, relay_task) = Relay::spawn(&relay_runtime, endpoint, index);
     let decision_loop = DecisionLoop {
         clock,
-        planner: PlannerThread::spawn(scheduler.get_planner().clone(), clock)?,
+        planner: PlannerThread::spawn(&scheduler, clock)?,
         scheduler,
         gateways,
         workers: relay,

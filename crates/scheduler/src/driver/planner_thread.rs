@@ -1,12 +1,11 @@
 //! Executes the planner's tasks on a thread of their own.
 
-use std::sync::Arc;
-
 use kvfleet_protocol::Clock;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-use crate::planner::{Planner, PlannerTask};
+use crate::Scheduler;
+use crate::planner::PlannerTask;
 
 /// Batches return in order. The decision loop bounds their number, and the thread ends with it.
 pub(super) struct PlannerThread {
@@ -15,13 +14,17 @@ pub(super) struct PlannerThread {
 }
 
 impl PlannerThread {
-    pub fn spawn(planner: Arc<Mutex<Planner>>, clock: Clock) -> std::io::Result<Self> {
+    pub fn spawn(scheduler: &Scheduler, clock: Clock) -> std::io::Result<Self> {
+        let (planner, index) = (
+            scheduler.get_planner().clone(),
+            scheduler.get_index().clone(),
+        );
         let (submissions, batches) = std::sync::mpsc::channel::<Vec<_>>();
         let (completion_sender, completions) = unbounded_channel();
         let execute_batches = move || {
             for mut tasks in batches {
                 let mut planner = planner.lock();
-                planner.execute_tasks(&mut tasks, &|| clock.now());
+                planner.execute_tasks(&mut tasks, &index, &|| clock.now());
                 MutexGuard::unlock_fair(planner);
                 _ = completion_sender.send(tasks);
             }

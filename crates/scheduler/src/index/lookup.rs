@@ -106,7 +106,7 @@ impl BlockIndex {
         lookup: &mut ChainLookup,
     ) {
         // Several passes, so that the cache misses of each overlap.
-        let (mut heads, mut first_runs) = (PerExtent::new(), PerExtent::new());
+        let mut heads = PerExtent::new();
         for base in (0..chain.len()).step_by(self.head_period.0 as usize) {
             let mut mask = head_mask;
             while mask != 0 {
@@ -119,24 +119,20 @@ impl BlockIndex {
             }
         }
         heads.retain(|&mut (_, head)| self.table.prefetch_run(head).is_some());
-        for &(start, head) in &heads {
+        for (start, head) in heads {
             if let Some(run) = self.table.find_run(head) {
-                self.table.runs[run].body.prefetch();
-                first_runs.push((start, run));
+                self.match_path(chain, start, run, &mut lookup.runs);
             }
         }
-        for (start, run) in first_runs {
-            self.match_path(chain, start, run, &mut lookup.runs);
-        }
         for matched in &lookup.runs {
-            let holders = self.table.runs[matched.run].get_holders().iter();
+            let holders = self.table.runs[matched.run].holders.iter();
             for holder in holders.take(SAMPLED_HOLDERS_PER_CLASS) {
                 prefetch_element(&self.owner_states, holder.get_owner() as usize);
             }
         }
         for matched in &lookup.runs {
             lookup.is_sampled |=
-                self.table.runs[matched.run].get_holders().len() > SAMPLED_HOLDERS_PER_CLASS;
+                self.table.runs[matched.run].holders.len() > SAMPLED_HOLDERS_PER_CLASS;
             self.sample_holders(matched, sample_seed, &mut lookup.holdings);
         }
     }
@@ -148,13 +144,6 @@ impl BlockIndex {
         worker: WorkerIndex,
         mut visit: impl FnMut(Holding),
     ) {
-        if !lookup.is_sampled {
-            let holdings = lookup.holdings.iter();
-            return holdings
-                .filter(|holding| holding.worker == worker)
-                .cloned()
-                .for_each(visit);
-        }
         let owner = self.get_owner(worker);
         let Some(owner) = owner.filter(|&owner| self.get_active_worker(owner).is_some()) else {
             return;
@@ -163,9 +152,9 @@ impl BlockIndex {
             let run = &self.table.runs[matched.run];
             for tier in [Tier::Dram, Tier::Ssd] {
                 if let Some(position) = run.find_holder(tier, owner)
-                    && matched.is_last_run_of(run.get_holders()[position])
+                    && matched.is_last_run_of(run.holders[position])
                 {
-                    visit(matched.create_holding(worker, run.get_holders()[position]));
+                    visit(matched.create_holding(worker, run.holders[position]));
                 }
             }
         }
@@ -183,7 +172,7 @@ impl BlockIndex {
             if !blocks.contains(&block_index) {
                 continue;
             }
-            for &holder in self.table.runs[matched.run].get_holders() {
+            for &holder in &self.table.runs[matched.run].holders {
                 if block_index < matched.get_end(holder)
                     && let Some(worker) = self.get_active_worker(holder.get_owner())
                 {
@@ -240,13 +229,13 @@ impl BlockIndex {
             let worker = self.get_active_worker(holder.get_owner())?;
             (matched.is_last_run_of(holder)).then(|| matched.create_holding(worker, holder))
         };
-        if run.get_holders().len() <= SAMPLED_HOLDERS_PER_CLASS {
-            holdings.extend(run.get_holders().iter().filter_map(create_holding));
+        if run.holders.len() <= SAMPLED_HOLDERS_PER_CLASS {
+            holdings.extend(run.holders.iter().filter_map(create_holding));
             return;
         }
         let matched_end = matched.run_start + matched.block_count;
         for class in CopyClass::ALL {
-            let holders = &run.get_holders()[run.get_class_range(class)];
+            let holders = &run.holders[run.get_class_range(class)];
             let rotation = mix_bits(seed) as usize % holders.len().max(1);
             let first = holdings.len();
             // Once the sample is full: the position and the end of its shortest holding.

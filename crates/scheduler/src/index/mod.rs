@@ -9,7 +9,6 @@
 
 mod lookup;
 mod run;
-mod run_body;
 mod shared;
 mod slab;
 mod update;
@@ -154,7 +153,7 @@ impl BlockIndex {
             }
             let id = self.sweep_cursor;
             self.sweep_cursor += 1;
-            work += self.table.runs[id].get_holders().len().max(1);
+            work += self.table.runs[id].holders.len().max(1);
             if self.remove_retired_holders(id) {
                 self.table.trim_run(id);
                 work += REMOVAL_WORK;
@@ -167,10 +166,10 @@ impl BlockIndex {
     fn remove_retired_holders(&mut self, id: RunId) -> bool {
         let run = &mut self.table.runs[id];
         let is_retired = |owner| self.owner_states[owner as usize] == OwnerState::Retired;
-        if !(run.get_holders().iter()).any(|holder| is_retired(holder.get_owner())) {
+        if !(run.holders.iter()).any(|holder| is_retired(holder.get_owner())) {
             return false;
         }
-        run.body.retain_holders(|holder| {
+        run.holders.retain(|holder| {
             let owner = holder.get_owner();
             if !is_retired(owner) {
                 return true;

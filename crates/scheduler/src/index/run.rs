@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use kvfleet_protocol::{BlockKey, Tier};
+use smallvec::SmallVec;
 
-use super::run_body::RunBody;
 use super::slab::ChunkedSlab;
+use crate::chain::find_partition_point;
 use crate::prefetch::prefetch_value;
 use crate::table::{ShardedTable, mix_bits};
 
@@ -72,12 +73,6 @@ pub(super) struct Holder {
 }
 
 impl Holder {
-    /// Differs from every real holder, which has at least one block.
-    pub const VACANT: Self = Self {
-        bits: 0,
-        next_run: NO_RUN,
-    };
-
     #[inline]
     pub fn new(class: CopyClass, owner: OwnerId, block_count: usize, next_run: RunId) -> Self {
         Self {
@@ -122,21 +117,18 @@ pub(super) struct Run {
     pub root: u32,
     /// Saves reading `fingerprints` when a chain matches the whole run.
     last_fingerprint: u32,
-    pub body: RunBody,
+    fingerprints: Box<[u32]>,
+    /// Sorted by class and owner.
+    pub holders: SmallVec<[Holder; 2]>,
 }
 
 // With 22 blocks in a run, 8 bytes here are 0.36 of the 10 that a block may take.
-const _: () = assert!(size_of::<Run>() <= 40);
+const _: () = assert!(size_of::<Run>() <= 56);
 
 impl Run {
     #[inline]
     pub fn get_fingerprints(&self) -> &[u32] {
-        self.body.get_fingerprints()
-    }
-
-    #[inline]
-    pub fn get_holders(&self) -> &[Holder] {
-        self.body.get_holders()
+        &self.fingerprints
     }
 
     /// Returns the key of the branch that leaves this run after `offset` blocks.
@@ -148,7 +140,7 @@ impl Run {
     /// A false result is exact, and saves probing the table for a branch.
     #[inline]
     pub fn may_have_branch(&self) -> bool {
-        let holders = self.get_holders();
+        let holders = &self.holders;
         holders.len() > MAX_SCANNED_HOLDERS
             || holders.iter().any(|holder| holder.next_run != NO_RUN)
     }
@@ -163,34 +155,25 @@ impl Run {
             return length;
         }
         prefetch_fingerprints(fingerprints);
-        let (mut low, mut high) = (0, length.min(keys.len()));
-        // The usual difference is in the last block, so the first probe goes there.
-        let mut middle = high.saturating_sub(1);
-        while low < high {
-            if fingerprints[middle] == keys[middle].to_fingerprint() {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-            middle = (low + high) / 2;
-        }
-        low
+        find_partition_point(length.min(keys.len()), |index| {
+            fingerprints[index] == keys[index].to_fingerprint()
+        })
     }
 
     pub fn append_fingerprints(&mut self, fingerprints: &[u32]) {
-        self.replace_fingerprints(self.get_fingerprints().len(), fingerprints);
+        self.replace_fingerprints(self.fingerprints.len(), fingerprints);
     }
 
     fn replace_fingerprints(&mut self, kept_count: usize, appended: &[u32]) {
-        self.body.replace_fingerprints(kept_count, appended);
-        self.last_fingerprint = self.get_fingerprints().last().copied().unwrap_or_default();
+        self.fingerprints = [&self.fingerprints[..kept_count], appended].concat().into();
+        self.last_fingerprint = self.fingerprints.last().copied().unwrap_or_default();
     }
 
     /// Returns the holder's position, or the position at which it belongs.
     #[inline]
     pub fn search_holder(&self, class: CopyClass, owner: OwnerId) -> Result<usize, usize> {
         let sort_key = Holder::new(class, owner, 0, NO_RUN).get_sort_key();
-        self.get_holders()
+        self.holders
             .binary_search_by_key(&sort_key, |holder| holder.get_sort_key())
     }
 
@@ -209,15 +192,15 @@ impl Run {
     pub fn set_holder(&mut self, holder: Holder) -> bool {
         let position = self.search_holder(holder.get_class(), holder.get_owner());
         match position {
-            Ok(position) => self.body.replace_holder(position, holder),
-            Err(position) => self.body.insert_holder(position, holder),
+            Ok(position) => self.holders[position] = holder,
+            Err(position) => self.holders.insert(position, holder),
         }
         position.is_err()
     }
 
     pub fn get_class_range(&self, class: CopyClass) -> Range<usize> {
         let count_below = |limit: u32| {
-            self.get_holders()
+            self.holders
                 .partition_point(|holder| (holder.get_class() as u32) < limit)
         };
         count_below(class as u32)..count_below(class as u32 + 1)
@@ -225,11 +208,13 @@ impl Run {
 
     /// Drops the fingerprints that no holder covers, and returns unused memory.
     fn trim(&mut self) {
-        self.body.shrink_holders();
+        if self.holders.len() <= self.holders.capacity() / 4 + 1 {
+            self.holders.shrink_to_fit();
+        }
         let mut longest = 0;
-        for holder in self.get_holders() {
+        for holder in &self.holders {
             longest = longest.max(holder.get_block_count());
-            if longest == self.get_fingerprints().len() {
+            if longest == self.fingerprints.len() {
                 return;
             }
         }
@@ -314,7 +299,7 @@ impl RunTable {
 
     /// Restores the run's invariant after a holder was shortened or removed.
     pub fn trim_run(&mut self, id: RunId) {
-        if !self.runs[id].get_holders().is_empty() {
+        if !self.runs[id].holders.is_empty() {
             return self.runs[id].trim();
         }
         let run = self.runs.remove(id);

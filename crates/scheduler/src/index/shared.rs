@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::BlockIndex;
 use crate::WorkerIndex;
-use crate::prefetch::{PrefetchStage, prefetch_value};
+use crate::prefetch::PrefetchStage;
 
 /// Holds the write lock for about 4 us.
 const EVENTS_PER_LOCK: usize = 8;
@@ -71,12 +71,8 @@ impl SharedIndex {
 
     /// Applies `reports` in order. The cache misses are taken under the read lock.
     pub fn apply_events(&self, reports: &[StreamEvents]) {
-        let mut events = reports.iter().enumerate().flat_map(|(position, report)| {
-            if let Some(upcoming) = reports.get(position + EVENTS_PER_LOCK) {
-                prefetch_value(&upcoming.events[..1]);
-            }
-            report.events.iter().map(move |event| (report, event))
-        });
+        let mut events = (reports.iter())
+            .flat_map(|report| report.events.iter().map(move |event| (report, event)));
         let mut batch = SmallVec::<[_; EVENTS_PER_LOCK]>::new();
         loop {
             batch.extend(events.by_ref().take(EVENTS_PER_LOCK));
@@ -85,10 +81,7 @@ impl SharedIndex {
             }
             let index = self.read();
             for stage in PrefetchStage::ALL {
-                for &(report, event) in &batch {
-                    index.prefetch_worker(stage, report.worker);
-                    index.prefetch_events(stage, std::slice::from_ref(event));
-                }
+                (batch.iter()).for_each(|&(_, event)| index.prefetch_event(stage, event));
             }
             drop(index);
             let mut index = self.write();

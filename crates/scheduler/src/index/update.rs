@@ -8,9 +8,7 @@ use super::run::{
 };
 use super::{BlockIndex, Owner};
 use crate::WorkerIndex;
-use crate::prefetch::{PrefetchStage, prefetch_element};
-
-const PREFETCH_BATCH_EVENTS: usize = 16;
+use crate::prefetch::PrefetchStage;
 
 /// The position after an extent's last block.
 #[derive(Clone, Copy)]
@@ -34,62 +32,34 @@ fn sum_fingerprints(fingerprints: &[u32]) -> u64 {
 }
 
 impl BlockIndex {
-    /// Applies events in order, and faster than one by one.
-    pub fn apply_events(&mut self, worker: WorkerIndex, events: &[ExtentEvent]) {
-        for batch in events.chunks(PREFETCH_BATCH_EVENTS) {
-            for stage in PrefetchStage::ALL {
-                self.prefetch_events(stage, batch);
-            }
-            batch
-                .iter()
-                .for_each(|event| self.apply_event(worker, event));
-        }
-    }
-
     /// An event follows up to three dependent pointers: to a slot, a run and its fingerprints.
     #[inline]
-    pub(super) fn prefetch_events(&self, stage: PrefetchStage, events: &[ExtentEvent]) {
-        for event in events {
-            let (ExtentEvent::Stored { head, offset, .. }
-            | ExtentEvent::Truncated {
-                head,
-                block_count: offset,
-                ..
-            }) = *event;
-            match stage {
-                PrefetchStage::First => {
-                    self.table.prefetch_slot(head);
-                    if let ExtentEvent::Stored {
-                        root, fingerprints, ..
-                    } = event
-                    {
-                        self.table.prefetch_root(*root);
-                        prefetch_fingerprints(fingerprints);
-                    }
-                }
-                PrefetchStage::Second => drop(self.table.prefetch_run(head)),
-                PrefetchStage::Third => {
-                    if let Some(run) = self.table.prefetch_run(head) {
-                        let fingerprints = run.get_fingerprints().get(offset as usize..);
-                        prefetch_fingerprints(fingerprints.unwrap_or_default());
-                        self.table.prefetch_root(run.root);
-                    }
-                }
-            }
-        }
-    }
-
-    /// Starts loading what any event of `worker` reads.
-    #[inline]
-    pub(super) fn prefetch_worker(&self, stage: PrefetchStage, worker: WorkerIndex) {
+    pub(super) fn prefetch_event(&self, stage: PrefetchStage, event: &ExtentEvent) {
+        let (ExtentEvent::Stored { head, offset, .. }
+        | ExtentEvent::Truncated {
+            head,
+            block_count: offset,
+            ..
+        }) = *event;
         match stage {
-            PrefetchStage::First => prefetch_element(&self.worker_owners, worker as usize),
-            PrefetchStage::Second => {
-                if let Some(owner) = self.get_owner(worker) {
-                    prefetch_element(&self.owners, owner as usize);
+            PrefetchStage::First => {
+                self.table.prefetch_slot(head);
+                if let ExtentEvent::Stored {
+                    root, fingerprints, ..
+                } = event
+                {
+                    self.table.prefetch_root(*root);
+                    prefetch_fingerprints(fingerprints);
                 }
             }
-            PrefetchStage::Third => {}
+            PrefetchStage::Second => drop(self.table.prefetch_run(head)),
+            PrefetchStage::Third => {
+                if let Some(run) = self.table.prefetch_run(head) {
+                    let fingerprints = run.get_fingerprints().get(offset as usize..);
+                    prefetch_fingerprints(fingerprints.unwrap_or_default());
+                    self.table.prefetch_root(run.root);
+                }
+            }
         }
     }
 
@@ -151,7 +121,7 @@ impl BlockIndex {
         while id != NO_RUN {
             let run = &mut self.table.runs[id];
             let position = run.find_holder(tier, owner)?;
-            let holder = run.get_holders()[position];
+            let holder = run.holders[position];
             let kept_count = holder.get_block_count().min(remaining_count);
             remaining_count -= kept_count;
 
@@ -164,7 +134,7 @@ impl BlockIndex {
 
             let class = new_class.unwrap_or(holder.get_class());
             if kept_count == 0 || class != holder.get_class() {
-                run.body.remove_holder(position);
+                run.holders.remove(position);
             }
             if kept_count == 0 {
                 self.owners[owner as usize].holder_count -= 1;
@@ -239,7 +209,7 @@ impl BlockIndex {
             let holder = Holder::new(class, owner, end.offset, next_run);
             // A resync would otherwise give each run a second holder until the sweep reaches it.
             let needs_trim = self.has_garbage()
-                && self.table.runs[end.run].get_holders().len() <= MAX_SCANNED_HOLDERS
+                && self.table.runs[end.run].holders.len() <= MAX_SCANNED_HOLDERS
                 && self.remove_retired_holders(end.run);
             let is_new = self.table.runs[end.run].set_holder(holder);
             self.owners[owner as usize].holder_count += u64::from(is_new);

@@ -3,13 +3,13 @@
 //! Everything is derived from the plan, so a standby books a shared plan as its author did.
 
 use kvfleet_model::SPLIT_OVERHEAD;
-use kvfleet_protocol::{Assignment, FetchStep, Plan, PlanRequest, Tier};
+use kvfleet_protocol::{Assignment, FetchStep, NodeId, Plan, PlanRequest, Tier};
 use smallvec::SmallVec;
 
 use super::Planner;
 use super::bookings::{Booking, Participant};
 use super::context::{ChainSources, Delays};
-use super::load::{BookedSequence, PrefillJob, Transfer};
+use super::load::{BookedSequence, Fleet, PrefillJob, Transfer};
 use crate::WorkerIndex;
 
 /// An admitted booking that no report ends expires this long after twice its predicted time.
@@ -45,7 +45,7 @@ struct PlanBooking<'a> {
     /// The delay that the first token can bear for the sake of a request that would be refused.
     lendable_seconds: f64,
     /// The assignments that are booked so far.
-    participants: SmallVec<[Participant; 2]>,
+    participants: SmallVec<[Participant; 4]>,
     /// The blocks that those compute, and the part of the last one.
     computed_blocks: u32,
     last_computed_blocks: u32,
@@ -56,6 +56,12 @@ struct PlanBooking<'a> {
 impl PlanBooking<'_> {
     fn get_ready_time(&self, assignment: &Assignment) -> f64 {
         self.origin_time + assignment.ready_after.as_secs_f64()
+    }
+
+    /// The views of the chain's sources are in the cache, unlike the table of all workers.
+    fn find_source(&self, fleet: &Fleet, id: NodeId) -> Option<WorkerIndex> {
+        let mut workers = self.sources.sources.iter().map(|source| source.worker);
+        (workers.find(|&worker| fleet[worker].state.id == id)).or_else(|| fleet.find_index(id))
     }
 
     fn iter_ssd_reads(&self, worker: WorkerIndex) -> impl Iterator<Item = &SsdRead> {
@@ -144,7 +150,10 @@ impl Planner {
                     start_time: ready_time,
                 };
                 self.fleet.update_worker(now, worker, |view, lengths| {
-                    (view.decode).book_sequence(now, request.attempt, sequence, lengths);
+                    // A report can overtake a shared plan.
+                    if !is_admitted || !view.decode.is_reported(request.attempt) {
+                        (view.decode).book_sequence(now, request.attempt, sequence, lengths);
+                    }
                 });
             }
             booking.participants.push(Participant {
@@ -152,7 +161,6 @@ impl Planner {
                 generation: self.fleet[worker].generation,
                 block_count: assignment.block_count,
                 ready_time,
-                is_finished: false,
             });
         }
         Booking {
@@ -233,7 +241,8 @@ impl Planner {
                 missing_blocks += recomputed_blocks;
                 local_ssd_blocks = local_ssd_blocks.saturating_sub(recomputed_blocks);
             }
-            let source = (step.sources.first()).and_then(|&id| self.fleet.find_index(id));
+            let source =
+                (step.sources.first()).and_then(|&id| booking.find_source(&self.fleet, id));
             let Some(source) = source.filter(|&source| source != worker) else {
                 continue;
             };

@@ -22,19 +22,17 @@ const BUCKET_COUNT: usize = 16_384;
 #[derive(Clone, Copy, Debug)]
 pub struct Participant {
     pub worker: WorkerIndex,
-    pub generation: u64,
+    pub generation: u32,
     pub block_count: u32,
     /// When it is expected to hold `0..block_count`.
     pub ready_time: f64,
-    /// The worker has reported the end of its part, so the index lists its blocks.
-    pub is_finished: bool,
 }
 
 #[derive(Clone, Debug)]
 pub struct Booking {
     pub attempt: AttemptId,
     pub chain: Chain,
-    pub participants: SmallVec<[Participant; 2]>,
+    pub participants: SmallVec<[Participant; 4]>,
     pub is_admitted: bool,
     pub expiry_time: f64,
     /// For a new request that this scheduler planned.
@@ -96,13 +94,9 @@ impl Bookings {
     }
 
     pub fn admit(&mut self, attempt: AttemptId) {
-        if let Some(booking) = self.get_mut(attempt) {
-            booking.is_admitted = true;
+        if let Some(&key) = self.keys.get(&attempt) {
+            self.entries[key].is_admitted = true;
         }
-    }
-
-    pub fn get_mut(&mut self, attempt: AttemptId) -> Option<&mut Booking> {
-        self.entries.get_mut(*self.keys.get(&attempt)?)
     }
 
     /// The booking's attempt must not have another.
@@ -119,23 +113,6 @@ impl Bookings {
 
     pub fn remove(&mut self, attempt: AttemptId) -> Option<Booking> {
         self.entries.remove(self.keys.remove(&attempt)?)
-    }
-
-    /// Records that `worker` reported the end of its part. The last such report ends the booking.
-    pub fn finish_participant(&mut self, attempt: AttemptId, worker: WorkerIndex) {
-        let Some(booking) = self.get_mut(attempt) else {
-            return;
-        };
-        for participant in &mut booking.participants {
-            participant.is_finished |= participant.worker == worker;
-        }
-        if booking
-            .participants
-            .iter()
-            .all(|participant| participant.is_finished)
-        {
-            self.remove(attempt);
-        }
     }
 
     /// Visits the newest bookings that share the most blocks with `chain`, and that block count.

@@ -205,6 +205,8 @@ pub struct PlanContext<'a> {
     pub margin_seconds: f64,
     /// The plans that have not started to decode.
     pub booking_count: usize,
+    /// Requests are queueing for the planner.
+    pub is_backlogged: bool,
     pub fleet: &'a Fleet,
     pub sources: &'a ChainSources<'a>,
     pub sampled_workers: &'a [WorkerIndex],

@@ -39,6 +39,9 @@ pub(crate) use load::{DecayingRate, RecentSamples};
 use policies::{CacheAwarePolicy, KvfleetPolicy, LeastLoadedPolicy};
 pub use task::{Decision, LocatedRequest, PlannerTask};
 
+/// A request that has waited longer for its decision shows a backlog.
+const BACKLOGGED_WAIT: Duration = Duration::from_millis(1);
+
 type PlannerRng = rand_xoshiro::Xoshiro256PlusPlus;
 
 trait Policy: Send {
@@ -110,7 +113,6 @@ pub struct Planner {
     accuracy: Accuracy,
     fleet: Fleet,
     bookings: Bookings,
-    index: SharedIndex,
     rng: PlannerRng,
 }
 
@@ -118,15 +120,8 @@ fn convert_to_duration(seconds: f64) -> Duration {
     Duration::from_nanos((seconds * 1e9) as u64)
 }
 
-/// Returns the attempts whose booked part has ended on the worker that sent `report`.
-fn iter_finished_attempts(report: &WorkerReport) -> impl Iterator<Item = AttemptId> {
-    (report.updates.iter())
-        .filter(|update| !matches!(update, AttemptUpdate::Reserved { .. }))
-        .map(AttemptUpdate::get_attempt)
-}
-
 impl Planner {
-    pub fn new(config: &Config, seed: u64, index: SharedIndex) -> Self {
+    pub fn new(config: &Config, seed: u64) -> Self {
         let mut rng = PlannerRng::seed_from_u64(seed);
         let policy: Box<dyn Policy> = match config.policy.name {
             PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(config)),
@@ -149,7 +144,6 @@ impl Planner {
             accuracy: Accuracy::new(config.requests.first_token_target.as_secs_f64()),
             fleet: Fleet::new(config, rng.random()),
             bookings: Bookings::default(),
-            index,
             rng,
         }
     }
@@ -162,18 +156,20 @@ impl Planner {
         report: &WorkerReport,
     ) {
         (self.fleet).reconcile_report(now.as_secs_f64(), worker, written_at.as_secs_f64(), report);
+        let view = self.fleet.get_worker(worker);
+        let Some(view) = view.filter(|view| view.state.role == Role::Decode) else {
+            return;
+        };
+        // A booking ends once its decode worker has all blocks, which the index then lists.
         for update in &report.updates {
-            if let AttemptUpdate::DecodeStarted { attempt, at_step } = *update
-                && let Some(view) = self.fleet.get_worker(worker)
-                && let Some(booking) = self.bookings.get_mut(attempt)
-                && let Some(prediction) = booking.prediction.take()
+            if !matches!(update, AttemptUpdate::Reserved { .. })
+                && let Some(booking) = self.bookings.remove(update.get_attempt())
+                && let AttemptUpdate::DecodeStarted { at_step, .. } = *update
+                && let Some(prediction) = booking.prediction
             {
                 let time = view.decode.estimate_step_end_time(at_step);
                 self.accuracy.record_first_token(prediction, time);
             }
-        }
-        for attempt in iter_finished_attempts(report) {
-            self.bookings.finish_participant(attempt, worker);
         }
     }
 
@@ -182,11 +178,12 @@ impl Planner {
         &mut self,
         now: Timestamp,
         located: &LocatedRequest,
+        index: &SharedIndex,
         explanation: &mut Explanation,
     ) -> Result<Plan, RefusalReason> {
-        let (request, index) = (&*located.request, self.index.clone());
+        let request = &*located.request;
         let sampled_workers = self.sample_workers();
-        let sources = self.prepare_attempt(now, located, &index);
+        let sources = self.prepare_attempt(now, located, index);
         let min_weight = self.select_min_weight(now, &sources);
         let delays = Delays::new(request, self.forwarding_seconds);
         let context = PlanContext {
@@ -197,6 +194,7 @@ impl Planner {
             delays,
             margin_seconds: self.accuracy.get_margin_seconds(),
             booking_count: self.bookings.get_count(),
+            is_backlogged: now - located.received_at > BACKLOGGED_WAIT,
             fleet: &self.fleet,
             sources: &sources,
             sampled_workers: &sampled_workers,
@@ -216,9 +214,14 @@ impl Planner {
     }
 
     /// Books an admitted plan of another scheduler, in place of any own one for its attempt.
-    fn handle_shared(&mut self, now: Timestamp, located: &LocatedRequest, plan: &Plan) {
-        let index = self.index.clone();
-        let sources = self.prepare_attempt(now, located, &index);
+    fn handle_shared(
+        &mut self,
+        now: Timestamp,
+        located: &LocatedRequest,
+        index: &SharedIndex,
+        plan: &Plan,
+    ) {
+        let sources = self.prepare_attempt(now, located, index);
         let now = now.as_secs_f64();
         let booking = self.book_plan(now, &located.request, plan, &sources, PlanOrigin::Shared);
         self.bookings.insert(now, booking);

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AttemptId, NodeId, Plan, PlanRequest, RefusalReason, Timestamp, WorkerProfile, WorkerReport,
+    AttemptId, AttemptUpdate, NodeId, Plan, PlanRequest, RefusalReason, Timestamp, WorkerProfile,
+    WorkerReport,
 };
 
-use super::load::Calendar;
-use super::{Explanation, Planner, iter_finished_attempts};
+use super::{Explanation, Planner};
 use crate::WorkerIndex;
-use crate::index::{BlockIndex, ChainLookup};
+use crate::index::{BlockIndex, ChainLookup, SharedIndex};
 use crate::prefetch::{PrefetchStage, prefetch_value};
 use crate::prices::PriceForecast;
 use crate::table::hash_identifier;
@@ -33,6 +33,7 @@ pub enum PlannerTask {
 /// A request, and where its blocks are.
 pub struct LocatedRequest {
     pub request: Arc<PlanRequest>,
+    pub received_at: Timestamp,
     pub excluded: ExcludedWorkers,
     pub lookup: ChainLookup,
 }
@@ -48,7 +49,12 @@ pub struct Decision {
 }
 
 impl LocatedRequest {
-    pub fn new(request: Arc<PlanRequest>, excluded: ExcludedWorkers, index: &BlockIndex) -> Self {
+    pub fn new(
+        request: Arc<PlanRequest>,
+        received_at: Timestamp,
+        excluded: ExcludedWorkers,
+        index: &BlockIndex,
+    ) -> Self {
         let mut lookup = ChainLookup::default();
         index.find_holdings(
             &request.chain,
@@ -57,6 +63,7 @@ impl LocatedRequest {
         );
         Self {
             request,
+            received_at,
             excluded,
             lookup,
         }
@@ -77,7 +84,12 @@ impl Decision {
 
 impl Planner {
     /// Executes `tasks` in order.
-    pub fn execute_tasks(&mut self, tasks: &mut [PlannerTask], get_time: &dyn Fn() -> Timestamp) {
+    pub fn execute_tasks(
+        &mut self,
+        tasks: &mut [PlannerTask],
+        index: &SharedIndex,
+        get_time: &dyn Fn() -> Timestamp,
+    ) {
         for stage in PrefetchStage::ALL {
             tasks
                 .iter()
@@ -98,11 +110,14 @@ impl Planner {
                     self.handle_report(now, *worker, *written_at, report)
                 }
                 PlannerTask::Decide(_, decision) => {
-                    decision.result = self.plan(now, &decision.located, &mut decision.explanation);
+                    decision.result =
+                        self.plan(now, &decision.located, index, &mut decision.explanation);
                     decision.prices = self.policy.forecast_prices();
                     decision.duration = get_time() - now;
                 }
-                PlannerTask::BookShared(located, plan) => self.handle_shared(now, located, plan),
+                PlannerTask::BookShared(located, plan) => {
+                    self.handle_shared(now, located, index, plan)
+                }
                 PlannerTask::Admit(attempt) => self.bookings.admit(*attempt),
                 PlannerTask::Cancel(attempt) => self.release_booking(now, *attempt),
             }
@@ -122,21 +137,21 @@ impl Planner {
                 self.fleet.prefetch_arrays(*worker);
             }
             (PlannerTask::ApplyReport(_, _, report), PrefetchStage::Third) => {
-                iter_finished_attempts(report).for_each(|id| self.bookings.prefetch_booking(id))
+                for update in &report.updates {
+                    if let AttemptUpdate::DecodeStarted { attempt, .. } = *update {
+                        self.bookings.prefetch_booking(attempt);
+                    }
+                }
             }
             (PlannerTask::Decide(_, decision), PrefetchStage::First) => prefetch_value(&**decision),
             (PlannerTask::Decide(_, decision), PrefetchStage::Second) => {
                 prefetch_value(&*decision.located.request);
                 for holding in decision.located.lookup.get_holdings() {
-                    self.fleet.prefetch_source(holding, prefetch_value);
+                    self.fleet.prefetch_source(holding);
                 }
             }
             (PlannerTask::Decide(_, decision), PrefetchStage::Third) => {
                 self.bookings.prefetch_request(&decision.located.request);
-                for holding in decision.located.lookup.get_holdings() {
-                    self.fleet
-                        .prefetch_source(holding, Calendar::prefetch_arrays);
-                }
             }
             _ => {}
         }

@@ -2,29 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use kvfleet_protocol::{AdmissionCredit, Message, NetworkCommand, NodeId, NodeInfo};
+use kvfleet_protocol::{AdmissionCredit, Message, NetworkCommand, NodeId};
 
 use crate::planner::Headroom;
 
-struct Gateway {
-    name: String,
-    /// It has been granted its share of the current headroom.
-    is_credit_current: bool,
-}
-
 #[derive(Default)]
 pub(super) struct GatewayTable {
-    gateways: BTreeMap<NodeId, Gateway>,
+    /// Whether each has been granted its share of the current headroom.
+    gateways: BTreeMap<NodeId, bool>,
     headroom: Headroom,
 }
 
 impl GatewayTable {
-    pub fn insert(&mut self, peer: &NodeInfo) {
-        let gateway = Gateway {
-            name: peer.name.clone(),
-            is_credit_current: false,
-        };
-        self.gateways.insert(peer.id, gateway);
+    pub fn insert(&mut self, id: NodeId) {
+        self.gateways.insert(id, false);
     }
 
     pub fn remove(&mut self, id: NodeId) {
@@ -35,10 +26,6 @@ impl GatewayTable {
         self.gateways.contains_key(&id)
     }
 
-    pub fn iter_names(&self) -> impl ExactSizeIterator<Item = &String> {
-        self.gateways.values().map(|gateway| &gateway.name)
-    }
-
     /// Returns the commands that send `message` to every gateway.
     pub fn broadcast_message(&self, message: Message) -> impl Iterator<Item = NetworkCommand> {
         (self.gateways.keys()).map(move |&id| NetworkCommand::Send(id, message.clone()))
@@ -46,16 +33,14 @@ impl GatewayTable {
 
     pub fn set_headroom(&mut self, headroom: Headroom) {
         self.headroom = headroom;
-        for gateway in self.gateways.values_mut() {
-            gateway.is_credit_current = false;
-        }
+        (self.gateways.values_mut()).for_each(|has_share| *has_share = false);
     }
 
     /// Grants the gateway its share of the headroom, unless it has it. Shares are equal and each
     /// grant replaces the gateway's last, so no part of the headroom is granted twice.
     pub fn grant_credit(&mut self, id: NodeId) -> Option<NetworkCommand> {
         let gateway_count = self.gateways.len() as u64;
-        if std::mem::replace(&mut self.gateways.get_mut(&id)?.is_credit_current, true) {
+        if std::mem::replace(self.gateways.get_mut(&id)?, true) {
             return None;
         }
         let credit = AdmissionCredit {

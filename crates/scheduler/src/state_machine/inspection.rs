@@ -120,7 +120,7 @@ impl Scheduler {
             is_ready: self.readiness.heartbeat.is_ready,
             is_index_complete: self.readiness.heartbeat.is_index_complete,
             peer_worker_count: self.readiness.get_peer_worker_count(),
-            gateway_count: self.gateways.iter_names().len() as u32,
+            gateway_count: self.telemetry.gateway_monitor.iter_connected().count() as u32,
             prefill_workers: count_workers(Role::Prefill),
             decode_workers: count_workers(Role::Decode),
             degraded_worker_count: fleet.get_workers().sum_counts(|counts| counts.impaired),
@@ -154,6 +154,7 @@ impl Scheduler {
             .filter(|worker| {
                 worker.condition.is_available() || !decommissioned_names.contains(&*worker.name)
             });
+        let connected = self.telemetry.gateway_monitor.iter_connected();
         let requests = &self.config.requests;
         let mut status = SchedulerStatus {
             name: String::new(),
@@ -167,7 +168,7 @@ impl Scheduler {
             policy: self.config.policy.name,
             uptime_seconds: (now - self.telemetry.started_at).as_secs_f64(),
             overview: self.get_overview(),
-            gateway_names: self.gateways.iter_names().cloned().collect(),
+            gateway_names: connected.map(|(_, name)| name.to_owned()).collect(),
             refusals: count_refusals(&gateways, &refusal_rates),
             gateways,
             other_schedulers: self.telemetry.gateway_monitor.list_schedulers(now),

@@ -79,11 +79,10 @@ pub struct Scheduler {
 impl Scheduler {
     /// `seed` must differ from that of every other process.
     pub fn new(config: &Config, seed: u64, now: Timestamp, log: Option<DurableLog>) -> Self {
-        let fleet = FleetTracker::new(config, seed, now);
         Self {
             config: config.clone(),
-            planner: Arc::new(Planner::new(config, seed, fleet.get_index().clone()).into()),
-            fleet,
+            planner: Arc::new(Planner::new(config, seed).into()),
+            fleet: FleetTracker::new(config, seed, now),
             pool: Pool::new(config, !seed),
             gateways: GatewayTable::default(),
             plan_queue: PlanQueue::default(),
@@ -116,7 +115,9 @@ impl Scheduler {
     fn finish_input(&mut self, now: Timestamp) {
         let (mut tasks, events) = self.take_work();
         self.get_index().apply_events(&events);
-        self.planner.lock().execute_tasks(&mut tasks, &|| now);
+        self.planner
+            .lock()
+            .execute_tasks(&mut tasks, self.get_index(), &|| now);
         self.complete_tasks(now, tasks);
     }
 
@@ -149,7 +150,8 @@ impl Scheduler {
         }
         match disposition {
             Disposition::Decide => {
-                let decision = Decision::new(self.fleet.locate_request(now, request));
+                let decision =
+                    Decision::new(self.fleet.locate_request(queued.received_at, request));
                 (self.fleet).queue_task(PlannerTask::Decide(gateway, decision.into()));
             }
             Disposition::Refuse(reason) => {
@@ -336,7 +338,7 @@ impl Scheduler {
     }
 
     fn add_gateway(&mut self, peer: &NodeInfo) {
-        self.gateways.insert(peer);
+        self.gateways.insert(peer.id);
         let update = MembershipUpdate {
             added: self
                 .fleet

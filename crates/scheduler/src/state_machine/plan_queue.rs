@@ -98,7 +98,7 @@ impl PlanQueue {
 
 #[cfg(test)]
 mod tests {
-    use kvfleet_protocol::{OutputLimits, RequestId};
+    use kvfleet_protocol::RequestId;
 
     use super::*;
 
@@ -116,24 +116,8 @@ mod tests {
         };
         let request = Arc::new(PlanRequest {
             attempt,
-            tenant: Default::default(),
-            salt: 0,
-            deletion_epoch: 0,
-            priority: 0,
-            chain: Default::default(),
-            prompt_tokens: 1,
-            limits: OutputLimits {
-                max_tokens: 1,
-                min_tokens: 0,
-                ignore_eos: false,
-            },
-            first_token_budget: Duration::from_secs(2),
-            deadline_after: Duration::from_secs(10),
             is_admitted,
-            is_credited: false,
-            round_trip: Duration::ZERO,
-            excluded_workers: Vec::new(),
-            busy_workers: Vec::new(),
+            ..PlanRequest::default()
         });
         queue.push(QueuedRequest {
             gateway: NodeId::from((0, 0, 1)),

@@ -1,37 +1,15 @@
 //! Answers to pool clients: where blocks are, and where new ones go.
 
-use kvfleet_protocol::{BlockKey, BlockRange, FetchStep, NodeId, PoolAnswer, PoolQuery};
-use smallvec::{SmallVec, smallvec};
+use kvfleet_protocol::{FetchStep, NodeId, PoolAnswer, PoolQuery};
+use smallvec::SmallVec;
 
 use super::tracker::FleetTracker;
-use crate::chain::append_fetch_step;
+use crate::chain::{append_fetch_step, visit_subranges};
 use crate::index::{ChainLookup, Holding};
 use crate::replication::Pool;
+use crate::workers::WorkerTable;
 
 type Sources = SmallVec<[NodeId; 2]>;
-
-/// Splits `blocks` at every boundary of the sorted `holdings`, and visits each subrange with the
-/// holdings that cover it.
-fn visit_subranges(
-    holdings: &[Holding],
-    blocks: BlockRange,
-    mut visit: impl FnMut(BlockRange, &mut [&Holding]),
-) {
-    let mut upcoming = holdings.iter().peekable();
-    let mut covering = Vec::new();
-    let mut start = blocks.start;
-    while start < blocks.end {
-        covering.extend(std::iter::from_fn(|| {
-            upcoming.next_if(|holding| holding.blocks.start <= start)
-        }));
-        covering.retain(|holding| holding.blocks.end > start);
-        let next_start = upcoming.peek().map(|holding| holding.blocks.start);
-        let ends = covering.iter().map(|holding| holding.blocks.end);
-        let end = ends.chain(next_start).fold(blocks.end, u32::min);
-        visit(start..end, &mut covering);
-        start = end;
-    }
-}
 
 /// `seed` must differ between queries.
 pub(super) fn answer_pool_query(
@@ -41,73 +19,48 @@ pub(super) fn answer_pool_query(
     stripe_blocks: u32,
     seed: u64,
 ) -> PoolAnswer {
-    let lookup = &mut ChainLookup::default();
     let (PoolQuery::Locate { chain } | PoolQuery::Place { chain, .. }) = query;
-    (fleet.get_index().read()).find_holdings(chain, seed, lookup);
-    match query {
-        PoolQuery::Locate { .. } => Some(locate_blocks(fleet, lookup, chain.len() as u32, seed)),
-        PoolQuery::Place { blocks, .. } => {
-            place_blocks(fleet, pool, lookup, chain, blocks.clone(), stripe_blocks)
-        }
-    }
-}
-
-fn locate_blocks(
-    fleet: &FleetTracker,
-    lookup: &ChainLookup,
-    block_count: u32,
-    seed: u64,
-) -> Vec<FetchStep> {
-    let mut steps = Vec::new();
-    visit_subranges(lookup.get_holdings(), 0..block_count, |blocks, holdings| {
-        if holdings.is_empty() {
-            return;
-        }
-        // Successive queries start at different replicas.
-        holdings.sort_by_key(|holding| holding.worker);
-        holdings.rotate_left(seed as usize % holdings.len());
-        holdings.sort_by_key(|holding| holding.tier);
-        let mut sources = Sources::new();
-        for holding in holdings {
-            let id = fleet.get_workers()[holding.worker].id;
-            if sources.len() < sources.inline_size() && !sources.contains(&id) {
-                sources.push(id);
+    let (mut lookup, mut steps) = (ChainLookup::default(), Vec::new());
+    (fleet.get_index().read()).find_holdings(chain, seed, &mut lookup);
+    let holdings = (lookup.get_holdings().iter()).map(|holding| (holding, holding.blocks.clone()));
+    let (workers, block_count) = (fleet.get_workers(), chain.len() as u32);
+    let PoolQuery::Place { blocks, .. } = query else {
+        visit_subranges(holdings, 0..block_count, |blocks, covering| {
+            if !covering.is_empty() {
+                let sources = select_sources(workers, covering, seed);
+                append_fetch_step(&mut steps, FetchStep { blocks, sources });
             }
-        }
-        append_fetch_step(&mut steps, FetchStep { blocks, sources });
-    });
-    steps
-}
-
-fn place_blocks(
-    fleet: &FleetTracker,
-    pool: &Pool,
-    lookup: &ChainLookup,
-    chain: &[BlockKey],
-    blocks: BlockRange,
-    stripe_blocks: u32,
-) -> PoolAnswer {
-    let blocks = blocks.start..blocks.end.min(chain.len() as u32);
-    let mut steps = Vec::new();
-    let mut is_complete = true;
-    visit_subranges(lookup.get_holdings(), blocks, |mut subrange, holdings| {
-        let home = holdings.iter().find_map(|holding| {
-            (holding.is_home && !fleet.get_workers()[holding.worker].is_draining)
-                .then_some(holding.worker)
+        });
+        return Some(steps);
+    };
+    let blocks = blocks.start..blocks.end.min(block_count);
+    visit_subranges(holdings, blocks, |mut subrange, covering| {
+        let home = covering.iter().find_map(|(holding, _)| {
+            (holding.is_home && !workers[holding.worker].is_draining).then_some(holding.worker)
         });
         while !subrange.is_empty() {
             let stripe_start = subrange.start - subrange.start % stripe_blocks;
             let end = subrange.end.min(stripe_start.saturating_add(stripe_blocks));
             let worker = home.or_else(|| pool.select_home(chain[stripe_start as usize]));
-            match worker.and_then(|worker| fleet.get_workers().get_active_id(worker)) {
-                Some(id) => {
-                    let (blocks, sources) = (subrange.start..end, smallvec![id]);
-                    append_fetch_step(&mut steps, FetchStep { blocks, sources });
-                }
-                None => is_complete = false,
-            }
-            subrange.start = end;
+            let sources = Sources::from_iter(worker.and_then(|home| workers.get_active_id(home)));
+            let blocks = std::mem::replace(&mut subrange.start, end)..end;
+            append_fetch_step(&mut steps, FetchStep { blocks, sources });
         }
     });
-    is_complete.then_some(steps)
+    (steps.iter().all(|step| !step.sources.is_empty())).then_some(steps)
+}
+
+/// Prefers DRAM. Successive queries start at different replicas.
+fn select_sources(workers: &WorkerTable, holdings: &mut [(&Holding, u32)], seed: u64) -> Sources {
+    holdings.sort_by_key(|(holding, _)| holding.worker);
+    holdings.rotate_left(seed as usize % holdings.len());
+    holdings.sort_by_key(|(holding, _)| holding.tier);
+    let mut sources = Sources::new();
+    for (holding, _) in holdings {
+        let id = workers[holding.worker].id;
+        if sources.len() < sources.inline_size() && !sources.contains(&id) {
+            sources.push(id);
+        }
+    }
+    sources
 }

@@ -83,9 +83,13 @@ impl FleetTracker {
         self.index_feed.take_live_events()
     }
 
-    pub fn locate_request(&mut self, now: Timestamp, request: Arc<PlanRequest>) -> LocatedRequest {
-        let excluded = (self.workers).record_exclusions(now, &request.excluded_workers);
-        LocatedRequest::new(request, excluded, &self.get_index().read())
+    pub fn locate_request(
+        &mut self,
+        received_at: Timestamp,
+        request: Arc<PlanRequest>,
+    ) -> LocatedRequest {
+        let excluded = (self.workers).record_exclusions(received_at, &request.excluded_workers);
+        LocatedRequest::new(request, received_at, excluded, &self.get_index().read())
     }
 
     pub fn queue_task(&mut self, task: PlannerTask) {

@@ -9,7 +9,7 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{
     AttemptId, BlockKey, ExtentEvent, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo,
     OutputLimits, PingEcho, Plan, PlanRequest, RefusalReason, RequestId, Role, SchedulerHeartbeat,
-    TenantId, Timestamp, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
+    Timestamp, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
 };
 use kvfleet_scheduler::Scheduler;
 
@@ -179,8 +179,6 @@ impl Harness {
         self.last_attempt.request.0 += 1;
         Arc::new(PlanRequest {
             attempt: self.last_attempt,
-            tenant: TenantId::default(),
-            priority: 0,
             chain: chain.into(),
             prompt_tokens: chain.len() as u32 * self.config.model.block_tokens + 100,
             limits: OutputLimits {
@@ -190,13 +188,8 @@ impl Harness {
             },
             first_token_budget: Duration::from_secs(2),
             deadline_after: Duration::from_secs(15),
-            is_admitted: false,
-            is_credited: false,
-            salt: 0,
-            deletion_epoch: 0,
             round_trip: Duration::from_millis(1),
-            excluded_workers: Vec::new(),
-            busy_workers: Vec::new(),
+            ..PlanRequest::default()
         })
     }
 

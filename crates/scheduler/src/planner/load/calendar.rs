@@ -6,7 +6,6 @@
 use smallvec::SmallVec;
 
 use super::average::DecayingRate;
-use crate::prefetch::prefetch_vector;
 
 /// A calendar with more intervals merges its two closest ones.
 const MAX_INTERVALS: usize = 16;
@@ -45,7 +44,13 @@ pub struct Calendar {
     intervals: SmallVec<[Interval; 4]>,
     utilization: DecayingRate,
     /// The time and the length of each booking since the last report was written.
-    recent_bookings: Vec<(f64, f64)>,
+    recent_bookings: SmallVec<[(f64, f64); 3]>,
+}
+
+fn shrink_to_inline<A: smallvec::Array>(items: &mut SmallVec<A>) {
+    if items.len() < A::size() {
+        items.shrink_to_fit();
+    }
 }
 
 impl Calendar {
@@ -54,14 +59,9 @@ impl Calendar {
         Self {
             seconds_per_block,
             intervals: SmallVec::new(),
-            recent_bookings: Vec::new(),
+            recent_bookings: SmallVec::new(),
             utilization: DecayingRate::new(window_seconds),
         }
-    }
-
-    pub fn prefetch_arrays(&self) {
-        prefetch_vector(&self.intervals);
-        prefetch_vector(&self.recent_bookings);
     }
 
     pub fn convert_to_seconds(&self, block_count: u32) -> f64 {
@@ -137,6 +137,9 @@ impl Calendar {
         let reported_end =
             (report_time + backlog_blocks * self.seconds_per_block + recent_seconds).max(now);
         self.intervals.retain(|interval| interval.end > now);
+        // Decisions prefetch only what is stored inline.
+        shrink_to_inline(&mut self.intervals);
+        shrink_to_inline(&mut self.recent_bookings);
         let missing_seconds = reported_end - now - self.get_backlog_seconds(now);
         if missing_seconds > 0.0 {
             self.insert_work(now, missing_seconds, now);

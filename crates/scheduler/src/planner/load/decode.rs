@@ -292,6 +292,10 @@ impl DecodeLoad {
         sums
     }
 
+    pub fn is_reported(&self, attempt: AttemptId) -> bool {
+        self.sequences.contains_key(&attempt)
+    }
+
     pub fn book_sequence(
         &mut self,
         now: f64,
@@ -299,9 +303,7 @@ impl DecodeLoad {
         booking: BookedSequence,
         lengths: &OutputLengths,
     ) {
-        if self.sequences.contains_key(&attempt) || self.find_unreported(attempt).is_some() {
-            return;
-        }
+        self.cancel_sequence(attempt, lengths);
         let mut sequence = Sequence::new(booking, lengths);
         sequence.contention = Some(self.predict_contention(booking.start_time));
         if let Some(cost) = &mut self.first_step {
@@ -309,12 +311,13 @@ impl DecodeLoad {
         }
         self.unreported_tokens += u64::from(sequence.final_tokens);
         self.unreported_sequences.push((sequence, attempt, now));
-        (self.forecast).add_sequence(&self.create_shape(&booking, None), lengths);
+        (self.forecast).add_sequence(&self.create_shape(&booking, None), lengths, 1.0);
     }
 
     pub fn cancel_sequence(&mut self, attempt: AttemptId, lengths: &OutputLengths) {
         if let Some(sequence) = self.take_unreported(attempt) {
-            (self.forecast).remove_sequence(&self.create_shape(&sequence.booking, None), lengths);
+            let shape = self.create_shape(&sequence.booking, None);
+            self.forecast.add_sequence(&shape, lengths, -1.0);
         }
     }
 
@@ -386,10 +389,9 @@ impl DecodeLoad {
                     tenant,
                     prompt_tokens,
                     limits,
-                    start_time: booked.map_or(self.report_time, |booked| booked.booking.start_time),
+                    start_time: self.report_time,
                 };
-                let mut sequence = Sequence::new(booking, lengths);
-                sequence.contention = booked.and_then(|booked| booked.contention);
+                let sequence = booked.unwrap_or_else(|| Sequence::new(booking, lengths));
                 let replaced = self.sequences.insert(attempt, sequence);
                 self.final_tokens += u64::from(sequence.final_tokens);
                 self.final_tokens -= replaced.map_or(0, |old| u64::from(old.final_tokens));
@@ -467,7 +469,7 @@ impl DecodeLoad {
         let unknown_tokens = self.running_tokens.saturating_sub(known_tokens.sum());
         let mut forecast = MemoryForecast::new(unknown_tokens as f32);
         for shape in self.iter_shapes() {
-            forecast.add_sequence(&shape, lengths);
+            forecast.add_sequence(&shape, lengths, 1.0);
         }
         *self.forecast = forecast;
         self.has_long_running_sequence =
@@ -485,12 +487,9 @@ impl DecodeLoad {
         }
     }
 
-    fn find_unreported(&self, attempt: AttemptId) -> Option<usize> {
-        (self.unreported_sequences.iter()).position(|entry| entry.1 == attempt)
-    }
-
     fn take_unreported(&mut self, attempt: AttemptId) -> Option<Sequence> {
-        let (sequence, ..) = (self.unreported_sequences).remove(self.find_unreported(attempt)?);
+        let position = (self.unreported_sequences.iter()).position(|entry| entry.1 == attempt)?;
+        let (sequence, ..) = self.unreported_sequences.remove(position);
         self.unreported_tokens -= u64::from(sequence.final_tokens);
         Some(sequence)
     }

@@ -24,15 +24,12 @@ impl SequenceShape {
         let end = self.start_step + self.limits.max_tokens as f32;
         let survival = lengths.get_survival_curve((certain_end - self.start_step) as u32);
         if certain_end == 0.0 {
-            for (point, (&step, &probability)) in FORECAST_STEPS.iter().zip(survival).enumerate() {
-                if step >= end || probability < NEGLIGIBLE_SURVIVAL {
-                    break;
-                }
-                visit(
-                    point,
-                    self.prompt_tokens as f32 + step - self.start_step,
-                    probability,
-                );
+            // Both arrays are sorted. Without an exit in its body, the loop is vectorized.
+            let point_count = (FORECAST_STEPS.partition_point(|&step| step < end))
+                .min(survival.partition_point(|&probability| probability >= NEGLIGIBLE_SURVIVAL));
+            for point in 0..point_count.min(POINT_COUNT) {
+                let tokens = self.prompt_tokens as f32 + FORECAST_STEPS[point] - self.start_step;
+                visit(point, tokens, survival[point]);
             }
             return;
         }
@@ -88,38 +85,26 @@ impl MemoryForecast {
         }
     }
 
-    pub fn add_sequence(&mut self, shape: &SequenceShape, lengths: &OutputLengths) {
+    /// A `weight` of -1 reverses one of 1, except for any change of `lengths` in between.
+    pub fn add_sequence(&mut self, shape: &SequenceShape, lengths: &OutputLengths, weight: f32) {
         let mut last_tokens = 0.0;
         shape.visit_points(lengths, |point, tokens, probability| {
-            self.add_tokens(point, tokens, probability);
-            last_tokens = tokens;
+            last_tokens = weight * tokens;
+            self.add_tokens(point, last_tokens, probability);
         });
         self.peak_tokens += last_tokens;
     }
 
-    /// Reverses `add_sequence`, except for any change of `lengths` since then.
-    pub fn remove_sequence(&mut self, shape: &SequenceShape, lengths: &OutputLengths) {
-        let mut removed = Self::new(0.0);
-        removed.add_sequence(shape, lengths);
-        self.peak_tokens -= removed.peak_tokens;
-        for (values, parts) in [
-            (&mut self.means, removed.means),
-            (&mut self.variances, removed.variances),
-            (&mut self.maximums, removed.maximums),
-        ] {
-            *values = std::array::from_fn(|point| (values[point] - parts[point]).max(0.0));
-        }
-    }
-
     fn add_tokens(&mut self, point: usize, tokens: f32, probability: f32) {
         self.means[point] += probability * tokens;
-        self.variances[point] += probability * (1.0 - probability) * tokens * tokens;
+        self.variances[point] += probability * (1.0 - probability) * tokens * tokens.abs();
         self.maximums[point] += tokens;
     }
 
     /// Returns the occupancy at `point` that is `deviations` standard deviations above its mean.
     fn get_bound(&self, point: usize, deviations: f32) -> f32 {
-        (self.means[point] + deviations * self.variances[point].sqrt()).min(self.maximums[point])
+        let bound = self.means[point] + deviations * self.variances[point].max(0.0).sqrt();
+        bound.min(self.maximums[point]).max(0.0)
     }
 
     /// Returns the bound at any `step`, by interpolation.

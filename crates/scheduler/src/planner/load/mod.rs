@@ -99,7 +99,7 @@ pub struct WorkerView {
     /// A copy of its entry in the worker table, as of the task that is being executed.
     pub state: WorkerState,
     /// Distinguishes the workers and report streams that have had one index. It is 0 in a vacant view.
-    pub generation: u64,
+    pub generation: u32,
     pub egress: Calendar,
     pub ssd: Calendar,
     pub ingress: Calendar,
@@ -141,7 +141,7 @@ pub struct Fleet {
     is_ranked_by_forecast: bool,
     workers: Vec<WorkerView>,
     indices: ShardedTable<WorkerIndex, 1>,
-    next_generation: u64,
+    next_generation: u32,
     rng: Xoshiro256PlusPlus,
     /// Available prefill workers, the earliest free first.
     pub prefill_ranking: Ranking,
@@ -205,12 +205,12 @@ impl Fleet {
     }
 
     /// Starts loading what a decision reads of a source.
-    pub fn prefetch_source(&self, holding: &Holding, prefetch_calendar: impl Fn(&Calendar)) {
+    pub fn prefetch_source(&self, holding: &Holding) {
         if let Some(view) = self.workers.get(holding.worker as usize) {
             prefetch_value(&view.state);
-            prefetch_calendar(&view.egress);
+            prefetch_value(&view.egress);
             if holding.tier == Tier::Ssd {
-                prefetch_calendar(&view.ssd);
+                prefetch_value(&view.ssd);
             }
         }
     }
@@ -218,15 +218,13 @@ impl Fleet {
     /// Starts loading the arrays that the view of `worker` points to.
     pub fn prefetch_arrays(&self, worker: WorkerIndex) {
         if let Some(view) = self.workers.get(worker as usize) {
-            for calendar in [&view.egress, &view.ssd, &view.ingress] {
-                calendar.prefetch_arrays();
+            if view.state.role == Role::Prefill {
+                view.prefill.prefetch_arrays();
+                self.prefill_ranking.prefetch_worker(worker);
+            } else {
+                view.decode.prefetch_arrays();
+                self.decode_ranking.prefetch_worker(worker);
             }
-            match view.state.role == Role::Prefill {
-                true => view.prefill.prefetch_arrays(),
-                false => view.decode.prefetch_arrays(),
-            }
-            self.prefill_ranking.prefetch_worker(worker);
-            self.decode_ranking.prefetch_worker(worker);
         }
     }
 

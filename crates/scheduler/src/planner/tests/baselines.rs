@@ -88,7 +88,7 @@ fn ties_break_by_seed() {
         let config = create_config(name);
         let select_workers = |seed| {
             let mut harness = Harness::with_config(&config, 0, 0);
-            harness.planner = Planner::new(&config, seed, harness.index.clone());
+            harness.planner = Planner::new(&config, seed);
             harness.add_workers(&config, 16, 16);
             let plan = harness.plan_document(1, 8000).unwrap();
             (plan.prefill[0].worker, plan.decode.worker)

@@ -98,7 +98,7 @@ fn unclaimed_bookings_expire() {
 }
 
 #[test]
-fn reports_of_all_participants_end_a_booking() {
+fn the_start_of_decode_ends_a_booking() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
     let request = harness.create_request(1, 16_000);
     harness.plan(&request).unwrap();

@@ -74,10 +74,9 @@ impl Harness {
     }
 
     fn with_config(config: &Config, prefill_count: u32, decode_count: u32) -> Self {
-        let index = SharedIndex::new(Default::default());
         let mut harness = Self {
-            planner: Planner::new(config, 1, index.clone()),
-            index,
+            planner: Planner::new(config, 1),
+            index: SharedIndex::new(Default::default()),
             workers: WorkerTable::default(),
             pool: Pool::new(config, 2),
             now: Timestamp::ZERO + Duration::from_secs(100),
@@ -135,20 +134,12 @@ impl Harness {
                 request: RequestId(self.request_count),
                 number: 0,
             },
-            tenant: TenantId(0),
-            priority: 0,
             chain: (0..prompt_tokens / 512).map(create_key).collect(),
             prompt_tokens,
             limits: LIMITS,
             first_token_budget: Duration::from_secs(2),
             deadline_after: Duration::from_secs(112),
-            is_admitted: false,
-            is_credited: false,
-            salt: 0,
-            deletion_epoch: 0,
-            round_trip: Duration::ZERO,
-            excluded_workers: Vec::new(),
-            busy_workers: Vec::new(),
+            ..PlanRequest::default()
         }
     }
 
@@ -173,13 +164,18 @@ impl Harness {
     }
 
     fn execute_task(&mut self, mut task: PlannerTask) -> PlannerTask {
-        (self.planner).execute_tasks(std::slice::from_mut(&mut task), &|| self.now);
+        (self.planner).execute_tasks(std::slice::from_mut(&mut task), &self.index, &|| self.now);
         task
     }
 
     fn locate_request(&mut self, request: &PlanRequest) -> LocatedRequest {
         let excluded = (self.workers).record_exclusions(self.now, &request.excluded_workers);
-        LocatedRequest::new(request.clone().into(), excluded, &self.index.read())
+        LocatedRequest::new(
+            request.clone().into(),
+            self.now,
+            excluded,
+            &self.index.read(),
+        )
     }
 
     /// Returns a plan that no gateway has admitted.

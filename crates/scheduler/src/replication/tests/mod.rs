@@ -2,9 +2,7 @@
 
 use kvfleet_config::HomePlacement;
 use kvfleet_model::mix;
-use kvfleet_protocol::{
-    Assignment, ExtentEvent, OutputLimits, RequestId, TenantId, Tier, WorkerLoad,
-};
+use kvfleet_protocol::{Assignment, ExtentEvent, RequestId, Tier, WorkerLoad};
 use smallvec::smallvec;
 
 use super::*;
@@ -138,24 +136,10 @@ impl Fixture {
                 request: RequestId(self.request_count),
                 number: 0,
             },
-            tenant: TenantId(0),
-            priority: 0,
             chain: chain.clone(),
             prompt_tokens: chain.len() as u32 * 512,
-            limits: OutputLimits {
-                max_tokens: 1,
-                min_tokens: 0,
-                ignore_eos: false,
-            },
-            first_token_budget: Duration::from_secs(2),
             deadline_after: Duration::from_secs(100),
-            is_admitted: false,
-            is_credited: false,
-            salt: 0,
-            deletion_epoch: 0,
-            round_trip: Duration::from_millis(1),
-            excluded_workers: Vec::new(),
-            busy_workers: Vec::new(),
+            ..PlanRequest::default()
         };
         let mut lookup = ChainLookup::default();
         self.index

@@ -13,6 +13,8 @@ pub const MAX_SCANNED_WORKERS: usize = 48;
 /// its time goes mostly to loading each candidate's state from memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
+    /// For a planner that is behind its requests.
+    Minimal,
     Narrow,
     Wide,
     /// As `Wide`, for a request that would be refused. It delays queued jobs beyond their promises.
@@ -23,6 +25,7 @@ impl Search {
     /// Returns how many of the best workers by one criterion are candidates.
     pub fn get_ranked_count(self) -> usize {
         match self {
+            Self::Minimal => 1,
             Self::Narrow => 2,
             Self::Wide | Self::Urgent => MAX_PREFILL_SEGMENTS,
         }
@@ -31,6 +34,7 @@ impl Search {
     /// Returns how many random workers of each role are candidates.
     pub fn get_sampled_count(self) -> usize {
         match self {
+            Self::Minimal => 0,
             Self::Narrow => 1,
             Self::Wide | Self::Urgent => SAMPLED_WORKERS_PER_ROLE,
         }

@@ -306,7 +306,7 @@ impl KvfleetPolicy {
         let (pipeline, routes) = self.place_prefill(context, options, unsplit);
         let (decode, decode_routes) = self.place_decode(context, options, &pipeline, &routes);
         let slow_time = context.now.midpoint(options.prices.latest_time);
-        if options.search != Search::Narrow
+        if matches!(options.search, Search::Wide | Search::Urgent)
             || decode.safe_start_time <= slow_time && !decode.is_last_resort()
         {
             return Ok(Draft {
@@ -383,6 +383,7 @@ impl Policy for KvfleetPolicy {
     ) -> Result<Plan, RefusalReason> {
         let search = match context.is_stalled() {
             true => Search::Wide,
+            false if context.is_backlogged => Search::Minimal,
             false => Search::Narrow,
         };
         let (request, mut options) = (context.request, self.find_options(context, search)?);

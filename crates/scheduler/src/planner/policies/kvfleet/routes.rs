@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::cost::{Device, Prices};
 use super::prefill::{Pipeline, PrefillPlacer};
 use crate::WorkerIndex;
+use crate::chain::visit_subranges;
 use crate::planner::context::{PlanContext, Source};
 
 /// A range with few holders is cut into routes of this share of the chain, so that a part of it can
@@ -301,11 +302,6 @@ pub struct Router {
     /// They cover the chain. Each comes with the part of `source_indices` that lists its sources.
     ranges: Vec<(BlockRange, Range<usize>)>,
     source_indices: Vec<usize>,
-    /// Each source's first block in the high half and its index in the low half, descending. A
-    /// source leaves this list when it joins `covering`.
-    upcoming: Vec<u64>,
-    /// The indices of the sources that hold the range that is being listed.
-    covering: Vec<usize>,
 }
 
 impl Router {
@@ -315,23 +311,17 @@ impl Router {
         let sources = &context.sources.sources;
         self.ranges.clear();
         self.source_indices.clear();
-        self.covering.clear();
-        self.upcoming.clear();
-        let entries = sources.iter().enumerate().rev();
-        (self.upcoming).extend(
-            entries.map(|(index, source)| u64::from(source.blocks.start) << 32 | index as u64),
-        );
-        self.upcoming
-            .sort_unstable_by(|first, second| second.cmp(first));
-        let (mut start, mut cached_blocks) = (0, 0);
-        while start < context.get_block_count() {
-            let end = (self.advance_to_block(sources, start)).unwrap_or(context.get_block_count());
-            let indices =
-                self.source_indices.len()..self.source_indices.len() + self.covering.len();
-            self.source_indices.extend(&self.covering);
+        let ranges = sources.iter().map(|source| source.blocks.clone());
+        let mut ranges = SmallVec::<[_; 16]>::from_iter(ranges.enumerate());
+        ranges.sort_by_key(|(_, blocks)| blocks.start);
+        let (chain_blocks, mut cached_blocks) = (0..context.get_block_count(), 0);
+        visit_subranges(ranges.into_iter(), chain_blocks, |blocks, covering| {
+            let (mut start, end) = (blocks.start, blocks.end);
+            let indices = self.source_indices.len()..self.source_indices.len() + covering.len();
+            (self.source_indices).extend(covering.iter().map(|&(index, _)| index));
             cached_blocks += u32::from(!indices.is_empty()) * (end - start);
             let is_cut = (1..=MAX_CUT_RANGE_SOURCES).contains(&indices.len())
-                && (self.covering.iter()).all(|&index| sources[index].ready_time.is_none());
+                && (covering.iter()).all(|&(index, _)| sources[index].ready_time.is_none());
             let part_count = match is_cut {
                 true => (end - start).div_ceil(get_max_route_blocks(context)),
                 false => 1,
@@ -341,20 +331,8 @@ impl Router {
                 let blocks = std::mem::replace(&mut start, part_end)..part_end;
                 self.ranges.push((blocks, indices.clone()));
             }
-        }
+        });
         cached_blocks
-    }
-
-    /// Updates `covering` for block `start`. Returns the next block at which it changes.
-    fn advance_to_block(&mut self, sources: &[Source], start: u32) -> Option<u32> {
-        let get_start = |entry: &u64| (entry >> 32) as u32;
-        while let Some(entry) = self.upcoming.pop_if(|entry| get_start(entry) <= start) {
-            self.covering.push(entry as u32 as usize);
-        }
-        let get_end = |&index: &usize| sources[index].blocks.end;
-        self.covering.retain(|index| get_end(index) > start);
-        let ends = self.covering.iter().map(get_end);
-        ends.chain(self.upcoming.last().map(get_start)).min()
     }
 
     fn iter_ranges<'a>(
