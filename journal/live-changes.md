@@ -48,7 +48,8 @@ The first test compared three of the eight reasons. Gateways now export each rea
 | `workers_busy` | One decode worker with a stricter token interval than the scheduler's | The second plan finds no worker, so the code is `decode_overload` |
 | | Four such workers | Chosen: they reject all four plans |
 | `scheduler_overload` | Real load | Not tried: it needs tens of thousands of requests a second |
-| | A debug log on a pipe that takes one line every 3 ms | Chosen: eight clients saturate it |
+| | A debug log on a pipe that takes one line every 3 ms | Eight clients saturated the single-threaded scheduler. With the planner on its own thread, the queue stays empty until 64 requests are in progress, and the test timed out |
+| | A proxy that changes the reason in the scheduler's replies | Chosen: the gateway is what counts refusals, and `plan_queue.rs` tests the shedding |
 
 Reading the verdict against each worker state found a hole. A worker reports a failed engine as a drain, and the verdict ignored
 drains, so a cluster whose engines were all dead would have read "Idle" with every worker available. Reports now give the cause, and

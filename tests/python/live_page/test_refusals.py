@@ -4,18 +4,21 @@ A gateway exports each reason from its start, so a new one fails these tests unt
 has a scenario here, a cause on the page and a row in docs/api.md.
 """
 
-import fcntl
 import json
-import os
 import re
+import select
 import signal
+import socket
+import socketserver
+import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
 import pytest
-from local_cluster import TOKEN, repeat_in_background, send_request, wait_until
+from local_cluster import TOKEN, send_request, wait_until
 from page_queries import expect_verdict, find_row, save_screenshot
 from playwright.sync_api import expect
 
@@ -119,23 +122,42 @@ def tighten_worker_target(start_cluster, reason):
     return cluster
 
 
-def saturate_scheduler(start_cluster, reason):
-    """The scheduler logs each decision to a pipe that takes one line every 3 ms."""
-    cluster = start_cluster("--schedulers=1", MANY_CONNECTIONS)
-    reader, writer = os.pipe2(os.O_DIRECT | os.O_CLOEXEC)
-    fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 4096)
-    cluster.stack.callback(os.close, reader)
-    cluster.stack.enter_context(
-        repeat_in_background(lambda: os.read(reader, 4096), 0.003)
-    )
-    cluster.send_signal("scheduler-0", signal.SIGKILL)
-    with open(writer, "wb") as log:
-        environment = {**os.environ, "RUST_LOG": "kvfleet_scheduler=debug"}
-        cluster.restart_node("scheduler-0", stderr=log, env=environment)
-    # Only the scheduler can refuse this deadline, so every client waits in its queue.
+def rewrite_scheduler_refusals(start_cluster, reason):
+    """Saturating a scheduler takes more load than two cores can send, so a proxy
+    replaces another reason in its replies. The two names have the same length."""
+    cluster = start_cluster("--schedulers=1")
+    target = tuple(cluster.nodes["scheduler-0"]["address"].split(":"))
+    names = (b"deadline_too_short", reason.encode())
+
+    class Proxy(socketserver.BaseRequestHandler):
+        def handle(self):
+            with suppress(OSError), socket.create_connection(target) as scheduler:
+                peers = {self.request: scheduler, scheduler: self.request}
+                for peer in peers:
+                    peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                while True:
+                    for source in select.select(peers, [], [])[0]:
+                        if not (data := source.recv(65536)):
+                            return
+                        peers[source].sendall(data.replace(*names))
+
+    server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Proxy)
+    cluster.stack.enter_context(server)
+    threading.Thread(target=server.serve_forever, args=[0.05]).start()
+    cluster.stack.callback(server.shutdown)
+    cluster.send_signal("gateway-0", signal.SIGKILL)
+    address = f"127.0.0.1:{server.server_address[1]}"
+    cluster.restart_node("gateway-0", f'--set=scheduler.addresses=["{address}"]')
+
+    def is_gateway_ready():
+        with suppress(OSError):
+            return cluster.get_health(0) == 200
+
+    wait_until(is_gateway_ready)
+    # Only the scheduler can tell that this deadline is too short.
     headers = {"x-request-timeout-ms": "1000"}
     options = {"headers": headers, "max_tokens": 1000, "ignore_eos": True}
-    send_until_refused(reason, lambda: cluster.send_prompt(**options), CLIENT_COUNT)
+    send_until_refused(reason, lambda: cluster.send_prompt(**options))
     return cluster
 
 
@@ -147,7 +169,7 @@ SCENARIOS = {
     "decode_overload": fill_decode_memory,
     "over_fair_share": exceed_tenant_memory,
     "workers_busy": tighten_worker_target,
-    "scheduler_overload": saturate_scheduler,
+    "scheduler_overload": rewrite_scheduler_refusals,
 }
 
 
