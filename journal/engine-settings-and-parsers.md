@@ -48,7 +48,7 @@ sends that token with the `openai` client to three prefill engines, or to three 
 | --- | --- | --- | --- |
 | 65b9c36 | 3 of 3 | 503 `unavailable` | Not sent: no engine is left |
 | 01f0057 | 2 of 3 | 502 `engine_failed` | Served after the prefill crashes. After the decode crashes, it also got `engine_failed`. |
-| With a health check after each failed completion | 2 of 3 | 502 `engine_failed` | Served after the decode crashes, in 3 of 3 runs |
+| With a health check after each failed completion | 2 of 3 | 502 `engine_failed` | Served: 4 of 4 runs with decode crashes, and 1 of 1 with prefill crashes |
 
 Unit tests had missed the second row. A worker asked `/health` only every 500 ms, so both workers with dead engines
 accepted the next request, and the gateway blamed it for two crashes.

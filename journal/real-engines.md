@@ -70,7 +70,7 @@ blocks, and a preemption waits for them.
 | sglang-router and Mooncake's connector | | | 30/30 | 41/42 | |
 
 The router alone reached 2/s on the small corpus. kvfleet's median error in the predicted time to the
-first token was 23% to 38%, mostly too low.
+first token was 23% to 38%, mostly too low. `capacity-on-vllm.md` has the later runs on separate machines.
 
 ## Follow-ups on another engine
 
