@@ -55,6 +55,10 @@ impl ApiError {
         Self::reject(StatusCode::BAD_REQUEST, "unsupported_parameter", message)
     }
 
+    pub fn reject_size(message: impl Display) -> Self {
+        Self::reject(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message)
+    }
+
     pub fn reject_length(message: impl Display) -> Self {
         Self::reject(StatusCode::BAD_REQUEST, "context_length_exceeded", message)
     }

@@ -344,3 +344,33 @@ fn index_entries_do_not_outlive_their_blocks() {
     }
     assert_eq!(scenario.index.get_size(), IndexSize::default());
 }
+
+#[test]
+fn an_outdated_lookup_does_not_report_the_blocks_of_another_chain() {
+    let [evicted, stored] = [1, 2].map(|content| extend_chain(&[], content, 10));
+    let (mut index, mut lookup) = (BlockIndex::default(), ChainLookup::default());
+    index.add_worker(0);
+    index.apply_event(
+        0,
+        &create_stored_event(&evicted, 0, 0..10, Tier::Dram, true),
+    );
+    index.find_holdings(&evicted, 0, &mut lookup);
+    let count_blocks = |index: &BlockIndex| {
+        let mut block_count = 0;
+        index.visit_worker_holdings(&lookup, 0, |holding| block_count += holding.blocks.len());
+        block_count
+    };
+    assert_eq!(count_blocks(&index), 10);
+
+    let head = evicted[0].to_head_fingerprint();
+    index.apply_event(
+        0,
+        &ExtentEvent::Truncated {
+            tier: Tier::Dram,
+            head,
+            block_count: 0,
+        },
+    );
+    index.apply_event(0, &create_stored_event(&stored, 0, 0..10, Tier::Dram, true));
+    assert_eq!(count_blocks(&index), 0);
+}

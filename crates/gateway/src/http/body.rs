@@ -98,7 +98,7 @@ fn reject_gzip(error: std::io::Error) -> ApiError {
 
 fn reject_gzip_size() -> ApiError {
     let message = "the compressed body is larger than gateway.max_body_size";
-    ApiError::reject(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message)
+    ApiError::reject_size(message)
 }
 
 impl Body for RequestBody {

@@ -40,11 +40,7 @@ pub(super) async fn read_deletion_body(
             if bytes.len() > MAX_BODY_BYTES {
                 let message =
                     format!("the body is larger than the limit of {MAX_BODY_BYTES} bytes");
-                return Err(ApiError::reject(
-                    StatusCode::PAYLOAD_TOO_LARGE,
-                    "body_too_large",
-                    message,
-                ));
+                return Err(ApiError::reject_size(message));
             }
         }
         Ok(bytes)

@@ -5,7 +5,6 @@
 
 use std::mem::{replace, take};
 
-use http::StatusCode;
 use kvfleet_model::ModelConfig;
 
 use super::bulk::BulkStrings;
@@ -304,5 +303,5 @@ fn reject_large_structure() -> ApiError {
         "the body has more than the limit of {MAX_STRUCTURE_BYTES} bytes outside the token ids and \
          the long strings of `prompt`, `content` and `text`"
     );
-    ApiError::reject(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message)
+    ApiError::reject_size(message)
 }

@@ -13,10 +13,12 @@ mod shared;
 mod slab;
 mod update;
 
+use ::slab::Slab;
 use kvfleet_protocol::StoreDigest;
 use serde::{Deserialize, Serialize};
 
 use crate::WorkerIndex;
+use crate::workers::WorkerMap;
 pub use lookup::{ChainLookup, Holding, SAMPLED_HOLDERS_PER_CLASS};
 use run::{MAX_OWNERS, OwnerId, RunId, RunTable};
 pub(crate) use shared::{SharedIndex, StreamEvents};
@@ -62,10 +64,9 @@ impl Default for HeadPeriod {
 pub struct BlockIndex {
     head_period: HeadPeriod,
     table: RunTable,
-    owners: Vec<Owner>,
-    vacant_owners: Vec<OwnerId>,
+    owners: Slab<Owner>,
     owner_states: Vec<OwnerState>,
-    worker_owners: Vec<Option<OwnerId>>,
+    worker_owners: WorkerMap<OwnerId>,
     /// The sum over the workers' digests.
     block_count: u64,
     garbage_count: u64,
@@ -92,38 +93,30 @@ impl BlockIndex {
     pub fn add_worker(&mut self, worker: WorkerIndex) -> u64 {
         self.remove_worker(worker);
         // Holder entries have room for MAX_OWNERS owners, including the retired ones.
-        if self.owners.len() == MAX_OWNERS && self.vacant_owners.is_empty() {
+        if self.owners.len() == MAX_OWNERS {
             self.collect_garbage(u32::MAX);
         }
-        let owner = self.vacant_owners.pop().unwrap_or_else(|| {
-            self.owners.push(Owner::default());
-            self.owner_states.push(OwnerState::Retired);
-            self.owners.len() as OwnerId - 1
-        });
         self.stream_count += 1;
-        self.owners[owner as usize] = Owner {
+        let owner = self.owners.insert(Owner {
             stream_number: self.stream_count,
             ..Owner::default()
-        };
-        self.owner_states[owner as usize] = OwnerState::Active(worker);
-        if self.worker_owners.len() <= worker as usize {
-            self.worker_owners.resize(worker as usize + 1, None);
-        }
-        self.worker_owners[worker as usize] = Some(owner);
+        });
+        (self.owner_states).resize(self.owners.capacity(), OwnerState::Retired);
+        self.owner_states[owner] = OwnerState::Active(worker);
+        self.worker_owners.insert(worker, owner as OwnerId);
         self.stream_count
     }
 
     /// Takes constant time.
     pub fn remove_worker(&mut self, worker: WorkerIndex) {
-        let Some(owner) = self.get_owner(worker) else {
+        let Some(owner) = self.worker_owners.remove(worker) else {
             return;
         };
         let digest = self.owners[owner as usize].digest;
         self.block_count -= digest.dram.block_count + digest.ssd.block_count;
-        self.worker_owners[worker as usize] = None;
         self.owner_states[owner as usize] = OwnerState::Retired;
         match self.owners[owner as usize].holder_count {
-            0 => self.vacant_owners.push(owner),
+            0 => _ = self.owners.remove(owner as usize),
             holder_count => self.garbage_count += holder_count,
         }
     }
@@ -177,7 +170,7 @@ impl BlockIndex {
             self.garbage_count -= 1;
             self.owners[owner as usize].holder_count -= 1;
             if self.owners[owner as usize].holder_count == 0 {
-                self.vacant_owners.push(owner);
+                self.owners.remove(owner as usize);
             }
             false
         });
@@ -205,7 +198,7 @@ impl BlockIndex {
 
     #[inline]
     fn get_owner(&self, worker: WorkerIndex) -> Option<OwnerId> {
-        self.worker_owners.get(worker as usize).copied().flatten()
+        self.worker_owners.get(worker).copied()
     }
 
     #[inline]

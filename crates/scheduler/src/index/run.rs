@@ -117,7 +117,7 @@ pub(super) struct Run {
     pub root: u32,
     /// Saves reading `fingerprints` when a chain matches the whole run.
     last_fingerprint: u32,
-    fingerprints: Box<[u32]>,
+    pub fingerprints: Box<[u32]>,
     /// Sorted by class and owner.
     pub holders: SmallVec<[Holder; 2]>,
 }
@@ -126,11 +126,6 @@ pub(super) struct Run {
 const _: () = assert!(size_of::<Run>() <= 56);
 
 impl Run {
-    #[inline]
-    pub fn get_fingerprints(&self) -> &[u32] {
-        &self.fingerprints
-    }
-
     /// Returns the key of the branch that leaves this run after `offset` blocks.
     #[inline]
     pub fn get_branch_key(&self, offset: usize, fingerprint: u32) -> u64 {
@@ -149,7 +144,7 @@ impl Run {
     /// keys form a prefix and a binary search finds its end.
     #[inline]
     pub fn count_matching_blocks(&self, keys: &[BlockKey]) -> usize {
-        let fingerprints = self.get_fingerprints();
+        let fingerprints = &self.fingerprints;
         let length = fingerprints.len();
         if keys.get(length - 1).map(|key| key.to_fingerprint()) == Some(self.last_fingerprint) {
             return length;

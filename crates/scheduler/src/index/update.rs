@@ -55,7 +55,7 @@ impl BlockIndex {
             PrefetchStage::Second => drop(self.table.prefetch_run(head)),
             PrefetchStage::Third => {
                 if let Some(run) = self.table.prefetch_run(head) {
-                    let fingerprints = run.get_fingerprints().get(offset as usize..);
+                    let fingerprints = run.fingerprints.get(offset as usize..);
                     prefetch_fingerprints(fingerprints.unwrap_or_default());
                     self.table.prefetch_root(run.root);
                 }
@@ -125,7 +125,7 @@ impl BlockIndex {
             let kept_count = holder.get_block_count().min(remaining_count);
             remaining_count -= kept_count;
 
-            let dropped = &run.get_fingerprints()[kept_count..holder.get_block_count()];
+            let dropped = &run.fingerprints[kept_count..holder.get_block_count()];
             let is_shortened = !dropped.is_empty();
             let digest = self.owners[owner as usize].get_digest_mut(tier);
             self.block_count -= dropped.len() as u64;
@@ -171,7 +171,7 @@ impl BlockIndex {
         }
         loop {
             let run = &self.table.runs[end.run];
-            let existing = &run.get_fingerprints()[end.offset..];
+            let existing = &run.fingerprints[end.offset..];
             let shared_count = std::iter::zip(existing, remaining)
                 .take_while(|(left, right)| left == right)
                 .count();
@@ -234,7 +234,7 @@ impl BlockIndex {
     fn can_enter_run(&self, at: ExtentEnd, owner: OwnerId, class: CopyClass, first: u32) -> bool {
         let run = &self.table.runs[at.run];
         at.offset > 0
-            || (run.get_fingerprints().first()).is_none_or(|&existing| existing == first)
+            || (run.fingerprints.first()).is_none_or(|&existing| existing == first)
                 && run.find_holder(class.get_tier(), owner).is_none()
     }
 }

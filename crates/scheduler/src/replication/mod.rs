@@ -44,13 +44,6 @@ const MIGRATION_COPY_KEEP_FOR: Duration = Duration::from_secs(30);
 /// Far longer than a gateway takes to admit or cancel a plan.
 const PREPARED_PLAN_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy)]
-enum CopyPurpose {
-    NewHome,
-    Refresh,
-    MigrationBackup,
-}
-
 /// The orders that a plan causes if it is admitted.
 struct PreparedPlan {
     attempt: AttemptId,
@@ -58,12 +51,12 @@ struct PreparedPlan {
     chain: Chain,
     owner: BlockOwner,
     stripes: Stripes,
-    copies: SmallVec<[(WorkerIndex, BlockRange, CopyPurpose); 8]>,
+    /// Each with the number of `sources` that it tries.
+    copies: SmallVec<[(WorkerIndex, BlockRange, Retention, usize); 8]>,
     /// The decode worker, whose egress is idle, and then the last prefill worker, whose egress
     /// carries handoffs.
     sources: SmallVec<[NodeId; 2]>,
     first_token_after: Duration,
-    backup_keep_for: Duration,
 }
 
 #[derive(Default)]
@@ -221,21 +214,18 @@ impl Pool {
             };
             match state {
                 StripeState::New | StripeState::Duplicate if !keep_as_home(plan, home, blocks) => {
-                    copies.push((*worker, blocks.clone(), CopyPurpose::NewHome));
+                    copies.push((*worker, blocks.clone(), Retention::Home, 2));
                 }
                 // A home that is not read, because other copies are, would otherwise be evicted.
                 StripeState::Stored(_) if demand.is_refresh_due && !is_read_by_plan(plan, home) => {
-                    copies.push((*worker, blocks.clone(), CopyPurpose::Refresh));
+                    copies.push((*worker, blocks.clone(), Retention::Home, 0));
                 }
                 _ => {}
             }
             // A migration needs a copy that does not fail with the decode worker.
             if home == plan.decode.worker && !is_hot && *state != StripeState::Duplicate {
-                copies.push((
-                    participants[0],
-                    blocks.clone(),
-                    CopyPurpose::MigrationBackup,
-                ));
+                let keep_for = request.deadline_after.min(MIGRATION_COPY_KEEP_FOR);
+                copies.push((prefill, blocks.clone(), Retention::Surplus { keep_for }, 1));
             }
         }
         let sources = [&plan.decode].into_iter().chain(plan.prefill.last());
@@ -248,7 +238,6 @@ impl Pool {
             copies,
             sources: sources.map(|assignment| assignment.worker).collect(),
             first_token_after: plan.predicted_first_token_after,
-            backup_keep_for: request.deadline_after.min(MIGRATION_COPY_KEEP_FOR),
         });
         self.take_prepared_plan(request.attempt);
         self.prepared_plans.insert_expiring(
@@ -305,19 +294,13 @@ impl Pool {
         let Some(prepared) = self.take_prepared_plan(attempt) else {
             return;
         };
-        for (worker, blocks, purpose) in &prepared.copies {
-            let keep_for = prepared.backup_keep_for;
-            let (source_count, retention) = match purpose {
-                CopyPurpose::NewHome => (prepared.sources.len(), Retention::Home),
-                CopyPurpose::Refresh => (0, Retention::Home),
-                CopyPurpose::MigrationBackup => (1, Retention::Surplus { keep_for }),
-            };
+        for &(worker, ref blocks, retention, source_count) in &prepared.copies {
             let step = FetchStep {
                 blocks: blocks.clone(),
                 sources: SmallVec::from_slice(&prepared.sources[..source_count]),
             };
             self.orders.push_copy(
-                *worker,
+                worker,
                 &prepared.chain,
                 step,
                 retention,

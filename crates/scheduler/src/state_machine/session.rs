@@ -21,10 +21,8 @@ pub(super) struct Session {
     pub meter: Option<UsageMeter>,
     /// The start of the current window of `meter`, or the time of the connection.
     pub metered_at: Timestamp,
-    /// The most tokens of one request that its DRAM and its decode memory can hold.
+    /// The most tokens of one request that its DRAM can hold.
     dram_tokens: u64,
-    decode_memory_tokens: u64,
-    nominal_ssd_rate: Option<f64>,
 }
 
 impl Session {
@@ -37,8 +35,6 @@ impl Session {
             meter: None,
             metered_at: now,
             dram_tokens: 0,
-            decode_memory_tokens: 0,
-            nominal_ssd_rate: None,
         }
     }
 
@@ -53,23 +49,22 @@ impl Session {
         let block_count = profile.dram_bytes / model.get_block_bytes();
         // The tokens after the last full block take no DRAM.
         self.dram_tokens = (block_count + 1).saturating_mul(model.block_tokens.into()) - 1;
-        self.decode_memory_tokens = profile.decode_memory_tokens;
-        self.nominal_ssd_rate = profile.ssd_read_bytes_per_second;
         let role = report.role.as_deref().unwrap_or(&self.role_status).role;
         self.meter = Some(UsageMeter::new(role, profile, report));
         self.metered_at = now;
     }
 
     pub fn get_slow_ssd_percent(&self, report: &WorkerReport) -> Option<u8> {
-        let percent = 100.0 * report.load.rates?.ssd_read as f64 / self.nominal_ssd_rate?;
+        let nominal_rate = self.meter.as_ref()?.profile.ssd_read_bytes_per_second?;
+        let percent = 100.0 * report.load.rates?.ssd_read as f64 / nominal_rate;
         (percent < MAX_SLOW_SSD_PERCENT).then(|| percent.round() as u8)
     }
 
     pub fn get_max_context_tokens(&self) -> u32 {
-        let token_count = match self.role_status.role {
-            Role::Prefill => self.dram_tokens,
-            Role::Decode => self.dram_tokens.min(self.decode_memory_tokens),
-            Role::Auto | Role::Gateway | Role::Scheduler => 0,
+        let token_count = match (self.role_status.role, &self.meter) {
+            (Role::Prefill, _) => self.dram_tokens,
+            (Role::Decode, Some(meter)) => self.dram_tokens.min(meter.profile.decode_memory_tokens),
+            _ => 0,
         };
         token_count.try_into().unwrap_or(u32::MAX)
     }

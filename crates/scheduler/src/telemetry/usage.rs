@@ -10,7 +10,7 @@ pub(crate) const USAGE_WINDOW: Duration = Duration::from_secs(1);
 
 pub(crate) struct UsageMeter {
     pub role: Role,
-    profile: WorkerProfile,
+    pub profile: WorkerProfile,
     window_start: WorkerCounters,
     pinned_dram_ratio: f32,
     pub usage: WorkerUsage,

@@ -28,13 +28,9 @@ pub(super) async fn read_body(
     let (model, config) = (&config.model, &config.gateway);
     let max_bytes = config.max_body_size.as_u64();
     let check_size = |byte_count: u64| match byte_count > max_bytes {
-        true => Err(ApiError::reject(
-            StatusCode::PAYLOAD_TOO_LARGE,
-            "body_too_large",
-            format!(
-                "the body is larger than the limit of {max_bytes} bytes (gateway.max_body_size)"
-            ),
-        )),
+        true => Err(ApiError::reject_size(format!(
+            "the body is larger than the limit of {max_bytes} bytes (gateway.max_body_size)"
+        ))),
         false => Ok(()),
     };
     let declared_bytes = incoming.size_hint().lower();
