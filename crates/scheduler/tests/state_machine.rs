@@ -7,8 +7,9 @@ use std::time::Duration;
 use common::harness::{GATEWAY, Harness, REPORT_INTERVAL, get_node_id};
 use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::{
-    BlockKey, ExtentEvent, HandoverMessage, HandoverOffer, HandoverReply, HandoverResult, Message,
-    NetworkCommand, NetworkEvent, RefusalReason, Role, Tier,
+    AttemptUpdate, BlockKey, ExtentEvent, HandoverMessage, HandoverOffer, HandoverReply,
+    HandoverResult, Message, NetworkCommand, NetworkEvent, RefusalReason, Role, RoleStatus, Tier,
+    WorkerReport,
 };
 use kvfleet_scheduler::index::IndexSize;
 
@@ -475,4 +476,24 @@ fn the_open_offers_of_a_crashed_or_paused_receiver_are_declined_once() {
         }
         assert_eq!(list_handovers(&harness, source), expected);
     }
+}
+
+#[test]
+fn a_report_that_changes_the_role_ends_the_attempts_of_the_old_role() {
+    let mut harness = start_fleet();
+    let port = harness.plan(&[]).unwrap().decode.worker.to_address().port();
+    assert_eq!(harness.scheduler.get_state().booking_count, 1);
+    let report = WorkerReport {
+        sequence_number: harness.get_worker_mut(port).sequence_number,
+        is_snapshot_complete: true,
+        role: Some(RoleStatus::from_fixed_role(Role::Prefill).into()),
+        updates: vec![AttemptUpdate::Ended {
+            attempt: harness.last_attempt,
+            output_tokens: 0,
+            is_end_of_sequence: false,
+        }],
+        ..WorkerReport::default()
+    };
+    harness.receive_message(port, Message::Report(report.into()));
+    assert_eq!(harness.scheduler.get_state().booking_count, 0);
 }

@@ -227,7 +227,6 @@ impl FleetTracker {
         for sample in &report.fetches {
             (self.health).record_fetch(now, worker, sample, &self.workers);
         }
-        self.apply_changes();
     }
 
     /// If `report` is the first of a stream, replaces all that was known of the worker.
