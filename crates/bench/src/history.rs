@@ -188,11 +188,17 @@ pub fn check_histories(
     is_audited: bool,
 ) -> anyhow::Result<Report> {
     let mut run: Option<MergedRun> = None;
+    let (mut completed_count, mut has_audited_request) = (0, false);
     for path in paths {
         let mut file = None;
         read_jsonl(path, |line: Box<serde_json::value::RawValue>, _| {
             if let (Some(run), Some(file)) = (&mut run, &mut file) {
-                return run.add_record(file, serde_json::from_str(line.get())?);
+                let record: RequestRecord = serde_json::from_str(line.get())?;
+                completed_count += u64::from(record.is_completed());
+                has_audited_request |= (record.attempts.iter())
+                    .filter_map(|attempt| attempt.request_id)
+                    .any(|id| observations.prefilled_requests.contains(&id));
+                return run.add_record(file, record);
             }
             let header: HistoryHeader = serde_json::from_str(line.get())?;
             let start_run =
@@ -211,5 +217,10 @@ pub fn check_histories(
     }
     let run = run.context("no history file")?;
     run.check_shards()?;
+    // Request ids are unique across runs, so another run's logs would pass the audit.
+    ensure!(
+        !is_audited || has_audited_request || completed_count == 0,
+        "the files of --audit-logs list none of this run's {completed_count} completed requests"
+    );
     Ok(run.recorder.create_report(observations))
 }

@@ -112,3 +112,40 @@ fn shard_histories_merge_and_faults_align_by_wall_clock() {
             .contains("1.jsonl has ")
     );
 }
+
+#[test]
+fn audit_logs_must_list_a_request_of_the_run() {
+    let options = WorkloadOptions {
+        duration: Some(Duration::from_secs(1)),
+        ..WorkloadOptions::default()
+    };
+    let (config, directory) = (Config::default(), tempfile::tempdir().unwrap());
+    let client = ClientOptions::new(vec!["http://gateway".to_owned()]);
+    let shard = Shard { index: 0, count: 1 };
+    let job = LoadJob::new_shard(&options, &config, FLEET, client, shard).unwrap();
+    let paths = [directory.path().join("history.jsonl")];
+    let mut writer = HistoryWriter::create(&paths[0], &job).unwrap();
+    for arrival in Workload::new(&options, &config, FLEET).unwrap() {
+        writer.write_record(&match arrival.index {
+            1 => create_refused_record(&arrival, 3),
+            _ => create_good_record(&arrival),
+        });
+    }
+    writer.finish_history().unwrap();
+    let check_audit = |request_ids: &[u64]| {
+        let observations = FleetObservations {
+            prefilled_requests: request_ids.iter().copied().map(RequestId).collect(),
+            ..FleetObservations::default()
+        };
+        check_histories(&paths, Vec::new(), observations, true).map(|report| report.check)
+    };
+    for request_ids in [&[][..], &[u64::MAX]] {
+        let message = check_audit(request_ids).unwrap_err().to_string();
+        assert!(message.contains("--audit-logs list none"), "{message}");
+    }
+    // A worker appends to its log, so the log may also have earlier runs.
+    let check = check_audit(&[u64::MAX, 2]).unwrap();
+    assert!(check.is_prefill_audited && check.violations.is_empty());
+    let kinds = Vec::from_iter(check_audit(&[1]).unwrap().violations.0.into_keys());
+    assert_eq!(kinds, [ViolationKind::PrefillForRefusedRequest]);
+}
