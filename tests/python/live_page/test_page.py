@@ -66,6 +66,23 @@ def test_any_scheduler_explains_a_request_by_any_of_its_ids(start_cluster, page)
     save_screenshot(page, "lookup")
 
 
+def test_a_role_switch_reveals_its_section_and_its_reason_is_text(start_cluster, page):
+    url = start_cluster().get_page_url()
+    page.goto(url)
+    expect(page.locator("#workers tr:has(td)")).to_have_count(5)
+    expect(page.locator("#switch-section")).to_be_hidden()
+    status = page.request.get(url + "/status").json()
+    status["overview"]["roles"].update(
+        needed_prefill_workers=7, needed_decode_workers=4
+    )
+    switch = {"worker": "decode-0", "role": "prefill", "reason": MARKUP}
+    status["role_switches"] = [{**switch, "age_seconds": 2, "duration_seconds": None}]
+    page.route("**/status", lambda route: route.fulfill(json=status))
+    expect(page.locator("#split")).to_contain_text("needs 7 prefill and 4 decode")
+    expect(find_row(page, "switches", MARKUP)).to_contain_text("in progress")
+    expect(page.locator("#switch-section")).to_be_visible()
+
+
 def test_1000_workers_fit_and_a_selection_survives_refreshes(start_cluster, page):
     url = start_cluster().get_page_url()
     status = page.request.get(url + "/status").json()
@@ -81,11 +98,14 @@ def test_1000_workers_fit_and_a_selection_survives_refreshes(start_cluster, page
         for role, count in [("prefill", 400), ("decode", 600)]
         for index in range(count)
     ]
+    evidence = "31 of 33 fetches from it were slow or failed"
+    workers[77].update(condition="degraded", degradation=evidence)
     page.route("**/status", lambda route: route.fulfill(json=status))
     page.goto(url)
     expect(page.locator(".cells .cell")).to_have_count(1000)
     expect(page.locator(".cells .cell").last).to_be_in_viewport()
     expect(page.locator("#workers tr:has(td)")).to_have_count(1000)
+    expect(page.locator("#workers tr:has(td)").first).to_contain_text(evidence)
     save_screenshot(page, "1000-workers")
 
     # The selected row changes and moves to the top.

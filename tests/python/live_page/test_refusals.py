@@ -180,13 +180,11 @@ def test_every_reason_has_a_scenario_and_is_documented(start_cluster):
     assert [reason for reason in reasons if f"`{reason}`" not in manual] == []
 
 
-@pytest.mark.parametrize("reason", SCENARIOS)
-def test_the_page_shows_the_refusals_in_the_metrics(start_cluster, page, reason):
-    cluster = SCENARIOS[reason](start_cluster, reason)
+def expect_refusals_in_metrics(page, cluster, reasons):
+    """Every scheduler's page must equal the metrics, which must count `reasons`."""
     expected = +count_refusals(cluster)
-    assert reason in expected
-    # The first scheduler plans the requests, and the third is a standby.
-    for scheduler in cluster.list_nodes("scheduler")[::2]:
+    assert reasons <= set(expected)
+    for scheduler in cluster.list_nodes("scheduler"):
         page.goto(scheduler["admin_url"])
         expect(page.locator("#refusals tr:has(td)")).to_have_count(len(expected))
         for name, total in expected.items():
@@ -195,7 +193,12 @@ def test_the_page_shows_the_refusals_in_the_metrics(start_cluster, page, reason)
             assert cells.nth(1).inner_text(), f"the page gives no cause for {name}"
 
 
-def test_refusals_miss_the_target(start_cluster, page):
+@pytest.mark.parametrize("reason", SCENARIOS)
+def test_the_page_shows_the_refusals_in_the_metrics(start_cluster, page, reason):
+    expect_refusals_in_metrics(page, SCENARIOS[reason](start_cluster, reason), {reason})
+
+
+def test_refusals_miss_the_target_and_each_reason_has_a_row(start_cluster, page):
     cluster = start_cluster()
     cluster.complete_prompt()
     with cluster.occupy_connections(0):
@@ -206,3 +209,9 @@ def test_refusals_miss_the_target(start_cluster, page):
     expect_verdict(page, "critical", "refusal code is `gateway_overload`")
     expect(page.locator("#headline b").first).to_have_text(re.compile(r"^[01]\.\d%$"))
     save_screenshot(page, "refusals")
+    headers = {"x-request-timeout-ms": "1"}
+    send_until_refused(
+        "deadline_too_short", lambda: cluster.send_prompt(headers=headers)
+    )
+    reasons = {"gateway_overload", "deadline_too_short"}
+    expect_refusals_in_metrics(page, cluster, reasons)
