@@ -62,6 +62,38 @@ times too high, the estimates were 934 to 966 Mbit/s and small messages waited 2
 
 Timer lateness works where jitter did not because no link queue feeds back into it.
 
+## Slow peers
+
+With 10 of 80 workers at 2% of the rate, healthy workers' estimates fell too. Their transfers with each other are too short
+for a backlog, so most of their measured time was with the slow peers. A backlog is now ignored if the link has just been three
+times as fast. These are single simulations of 32+48 at load 0.7, where 20 directions are really slow:
+
+| Rule | Estimates below half, at most | p99 TTFT during the fault, and after it |
+| --- | --- | --- |
+| None | 50 | 542, 648 ms |
+| Only for a backlog with one peer | 30 | 386, 390 ms |
+| For any backlog (kept) | 26 | 367, 332 ms |
+| The same, with all deliveries in the recent throughput | 0 | 351, 321 ms |
+
+The last row is wrong although it looks best. A slice that took 130 ms arrives at once and looked fast, so slow workers never
+learned their rate. Only bytes that crossed within 20 ms count now. The rule delays the reaction to a fall of over three times
+by up to 1.4 s. Still, when every link of 8+12 fell to a tenth, 87.1% of requests were good with it and 82.3% without.
+
+Shaped links with seeds 44 to 46 and this rule, on a host that took up to 40% of the busy CPU time:
+
+| Links | Good, worst run | Of admitted | Longest p99 wait of a small message |
+| --- | --- | --- | --- |
+| 100 Mbit/s | 99.84% | 99.97% | 10.2 ms |
+| 50 Mbit/s | 99.75% | 99.81% | 14.9 ms |
+| 50 Mbit/s at load 2 | 63.3% | 99.13% | 19.2 ms |
+| The same for 01f0057, beside seed 44 | 55.5% | 97.67% | 19.4 ms |
+| The 30 s after a fall from 100 to 50 Mbit/s | 98.21%; 100% in the other runs | 98.52% | 12.8 ms |
+| The same for 01f0057, beside seed 44 | 99.57% | 99.69% | 14.6 ms |
+
+Full-size blocks on 25 Gbit/s, with 1+2 workers and an initial estimate 16 times too high, had 94% of admitted requests good in
+one run of 85 requests, against 91% for 01f0057. I did not trace the late ones. [Full-size blocks](full-size-blocks.md) covers
+the estimates of links that cores limit.
+
 ## Probes
 
 Health probes had bypassed the limiters. In a FIFO, the probes that a partition had held back blocked tokens for over
