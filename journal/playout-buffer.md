@@ -98,3 +98,15 @@ Simulator, 8+12, load 0.8, a tenth of the caches, 48 kills 5 s apart, three seed
 | Oldest first (kept) | 306, 359, 360 ms | 233, 189, 191 ms | 26 |
 | Smallest reserve first | 383, 437, 379 ms | 175, 250, 203 ms | 24 |
 | The same, then shortest prompt first | 485, 418, 521 ms | 211, 223, 225 ms | 26 |
+
+## Decode crashes on real processes
+
+`1ab23a5`, default settings, `chaos --duration 95s`, with each of the 12 decode workers killed once, 5 s apart:
+
+| Seed | Running streams | Their p99 stall | Their longest | Requests without a token | p99 stall with those |
+| --- | --- | --- | --- | --- | --- |
+| 21 | 374 | 184 ms | 242 ms | 12 | 429 ms |
+| 22 | 372 | 206 ms | 235 ms | 6 | 235 ms |
+| 23 | 336 | 217 ms | 260 ms | 23 | 694 ms |
+
+The median of 165 ms is the buffer's own: it starts to play 150 ms after the last chunk.

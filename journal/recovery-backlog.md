@@ -101,6 +101,10 @@ Together the three that were kept took the 67 worst seeds from 525 to 441, and t
 One rate first served both for the backlog and for refilling the bucket. At 2%, a decode crash every 5 s at load 0.8 emptied
 the bucket, and the p99 stall rose from 0.2 s to 3.3 s. The bucket now refills at 10%, and only an overdraft is repaid at 2%.
 
+On `1ab23a5`, the eleven seeds from the start of this entry pass, as do 919264, 919519, 800247 and 1000275. Of the unused seeds
+1200000..1210000, 9,999 passed on their first run. 1203278 exceeded the 60 s limit on an oversubscribed machine, and passes
+alone in 6 s.
+
 The check can still fail by chance. A healed phase on one or two prefill workers has 30 to 90 arrivals at about 100%
 utilization, and the worst of the ranked seeds complete 80 to 82% of them, where 80% is required.
 
