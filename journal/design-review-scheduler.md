@@ -51,3 +51,33 @@ A model that had not written [these changes](worker-eligibility.md) reviewed the
 | Two functions returned an unnamed `bool`. | They return a `Disposition`. |
 | The pool can remember the index of a removed worker, and indices are reused. | No change. Orders leave in the iteration that made them. A remembered stripe lasts a few seconds and removal takes 30 s, so only a worker that restarts at once inherits one. That delays the stripe's new home until the record expires. |
 | `FleetTracker` held the whole configuration, and exposes most of its fields. | It holds only the model's. Six fields stay visible within `state_machine`, because a decision borrows four of them at once. |
+
+## Second review: overlapping mechanisms
+
+A model that had written none of the crate read its library code and the load example, apart from the deletion log's
+replication and storage. It also read about half of the gateway, without the parser and the tokenizer. The same model then
+wrote [the pipeline](scheduler-pipeline.md), which this review therefore does not cover.
+
+| Finding | Action |
+| --- | --- |
+| `Planner::plan` called the pool, and `FleetTracker` exposed six fields for that. | The planner knows nothing of the pool, and the tracker's fields are private. |
+| Snapshot events had a queue for each worker, although credit already limits each worker's part. | One FIFO, applied by the same code as live events. |
+| The relay swapped buffers under a lock, orders had a second output path, and the driver had three time slices. | Channels, one path, and fixed batches. |
+| The index had a hand-written small vector, a filter that saved 20 ns on a miss, and a second fairness counter on its lock. | Removed. `SmallVec` costs about 0.6 more bytes a block. |
+| The sweep over holdings, a bisection, a slab, the gateways' names and five `PlanRequest` literals were repeated. `memchr` was unused. | Each is written once, or removed. |
+| Collapsing the heap into huge pages lengthened the tail. | Removed. |
+| The table in `docs/architecture.md` lacked the deferral of requests that have lost their workers. | Added. |
+| The role controller visits every worker once a second. | No change. With 10,000 workers, the longest slice of periodic work is 1 to 2 ms. Incremental sums would add code, and choosing donors would still need the list. |
+| The gateway's HTTP threads and the plan queue each detect a standing queue. | No change. One sees only each request's wait, and the other sees its own idle time. The gateway's limits all derive from `REFUSAL_CUTOFF`. |
+| Requests that have lost their workers have a token bucket, and are no class of demand. | No change. They ask again until they are placed, so their offered rate measures retries, not demand. |
+
+The aim of fewer lines is still missed. These are the lines of `src/` without tests, comments and blank lines.
+
+| Commit | Scheduler | Gateway |
+| --- | --- | --- |
+| `65b9c36` | 12,309 | 9,080 |
+| `d1644c8` | 15,157 | 9,697 |
+| `1ab23a5` | 15,367 | 9,742 |
+
+This review and the pipeline removed a net 248 lines, and the earlier work on worker states and saturation had added
+302. The rest of the growth is features, such as the deletion log (1,450 lines) and priced homes.

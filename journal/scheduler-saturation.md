@@ -4,7 +4,8 @@
 
 The target is 30,000 admissions a second with 10,000 workers, at a p99 round trip under 5 ms. `17eee01` met it
 ([scheduler-budget.md](scheduler-budget.md)). `65b9c36` took 5 s, and went on planning requests that their
-gateways had given up long before. **The target is still missed: a scheduler now admits about 25,000.**
+gateways had given up long before. The changes here reached about 25,000 a second.
+[scheduler-pipeline.md](scheduler-pipeline.md) continues from there, and removes the huge pages again.
 
 The `load` example has also become harder. Workers now report a sample for each fetch, of which 0.1% are slow.
 Each gateway excludes a changing 0.5% of the workers, and 2% of the plans are cancelled and requested again.
