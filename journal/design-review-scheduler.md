@@ -67,7 +67,7 @@ wrote [the pipeline](scheduler-pipeline.md), which this review therefore does no
 | The sweep over holdings, a bisection, a slab, the gateways' names and five `PlanRequest` literals were repeated. `memchr` was unused. | Each is written once, or removed. |
 | Collapsing the heap into huge pages lengthened the tail. | Removed. |
 | The table in `docs/architecture.md` lacked the deferral of requests that have lost their workers. | Added. |
-| The role controller visits every worker once a second. | No change. With 10,000 workers, the longest slice of periodic work is 1 to 2 ms. Incremental sums would add code, and choosing donors would still need the list. |
+| The role controller visits every worker once a second. | No change. With 10,000 workers, the longest slice of periodic work is usually 1 to 2 ms, and always under 5. Incremental sums would add code, and choosing donors would still need the list. |
 | The gateway's HTTP threads and the plan queue each detect a standing queue. | No change. One sees only each request's wait, and the other sees its own idle time. The gateway's limits all derive from `REFUSAL_CUTOFF`. |
 | Requests that have lost their workers have a token bucket, and are no class of demand. | No change. They ask again until they are placed, so their offered rate measures retries, not demand. |
 

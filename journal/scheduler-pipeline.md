@@ -55,7 +55,18 @@ With 1,000 workers, the p99 during a resync of all workers was 2.06 ms against 2
   stalls at 20,000 a second, but we have no trace of one. They are removed.
 - **Four candidates instead of ten** save about 6%. Forced on every request in the simulator, they lose almost
   nothing (below), because a slow plan still widens the search. We did not also skip splits, which would slow long prompts.
-- **Reports yield to requests** for up to 100 ms. They take a third of the planner, which is then free for a burst.
+- **Reports yield to requests** for up to 100 ms. They take a third of the planner, which should then be free for a
+  burst. But `1ab23a5` reads them only while the planner has at most one batch. They waited 92 to 99 ms on average,
+  so no reserve was left. We then alternated two looser limits on a busier Zen 3 host, and the second was better in
+  each pair. Neither was alternated with `1ab23a5`, or with a version in which reports do not yield.
+
+| Reports are read while the planner has at most | Admitted/s | p99 round trip, ms | Mean wait of reports, ms |
+| --- | --- | --- | --- |
+| Two batches | 29,183; 29,446; 29,630 | 19.6; 12.0; 11.7 | 100; 89; 77 |
+| Four batches | 29,423; 29,950; 29,924 | 15.8; 4.1; 7.6 | 50; 6; 34 |
+
+The planner remains the bottleneck, at about 28 us a request. Meeting the p99 in every run probably needs a quarter
+less, and several planners are the next design to try.
 
 These small changes were measured only in groups. Together they saved about 10% of the planner's time in the
 temporary program, and nothing that the real runs can show.
@@ -88,3 +99,5 @@ table shows only that nothing is worse. The first rows are `simulate --prefill 2
 | `slow-link=10%` | 99.99%, 743 ms | 99.99%, 387 ms | 100.00%, 365 ms | |
 | `partition-workers` | 100.00%, 355 ms | 100.00%, 350 ms | 99.99%, 353 ms | |
 | `packet-loss=5%` | 100.00%, 348 ms | 100.00%, 337 ms | 100.00%, 337 ms | |
+
+`simulate --seeds 0..150` passes on `1ab23a5`, with 1,466 faults.
