@@ -63,7 +63,7 @@ With 1,000 workers, the p99 during a resync of all workers was 2.06 ms against 2
 | Reports are read while the planner has at most | Admitted/s | p99 round trip, ms | Mean wait of reports, ms |
 | --- | --- | --- | --- |
 | Two batches | 29,183; 29,446; 29,630 | 19.6; 12.0; 11.7 | 100; 89; 77 |
-| Four batches | 29,423; 29,950; 29,924 | 15.8; 4.1; 7.6 | 50; 6; 34 |
+| Four batches (chosen) | 29,423; 29,950; 29,924 | 15.8; 4.1; 7.6 | 50; 6; 34 |
 
 The planner remains the bottleneck, at about 28 us a request. Meeting the p99 in every run probably needs a quarter
 less, and several planners are the next design to try.

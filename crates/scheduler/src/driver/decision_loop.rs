@@ -87,7 +87,7 @@ impl DecisionLoop {
                 }
                 () = async {}, if is_busy || timeout.is_none() => tokio::task::consume_budget().await,
                 event = self.gateways.receive(), if has_capacity => self.handle_gateway_event(event),
-                Some(events) = self.workers.events.recv(), if self.is_planner_nearly_idle() => self.handle_worker_events(events),
+                Some(events) = self.workers.events.recv(), if self.has_capacity_for_reports() => self.handle_worker_events(events),
                 () = &mut timer => {}
             }
             while let Ok(tasks) = self.planner.completions.try_recv() {
@@ -101,8 +101,8 @@ impl DecisionLoop {
         self.state.submitted_count < MAX_SUBMITTED_BATCHES
     }
 
-    fn is_planner_nearly_idle(&self) -> bool {
-        self.state.submitted_count <= 1
+    fn has_capacity_for_reports(&self) -> bool {
+        self.state.submitted_count <= MAX_SUBMITTED_BATCHES / 2
     }
 
     /// Returns whether requests or overdue reports may still be waiting.
@@ -120,7 +120,8 @@ impl DecisionLoop {
         }
         let report_wait = now - self.state.reports_read_until;
         (self.scheduler).set_input_backlogged(report_wait > BACKLOGGED_REPORT_WAIT);
-        if (report_wait > MAX_REPORT_WAIT || decision_count == 0 && self.is_planner_nearly_idle())
+        if (report_wait > MAX_REPORT_WAIT
+            || decision_count < DECISIONS_PER_BATCH && self.has_capacity_for_reports())
             && let Ok(events) = self.workers.events.try_recv()
         {
             self.handle_worker_events(events);
