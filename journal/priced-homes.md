@@ -49,8 +49,15 @@ At 12.5 GB/s the second copy saves bytes but adds no capacity. At 3.125, 25 and 
 predict on slow links, so they miss 99% even near idle at 3.125 GB/s. FIFO links cost them a little more:
 `mooncake` at 6.25 GB/s and load 0.2 is 96.5% good, against 97.9% in 65b9c36.
 
-The table of docs/pool.md is from seed 8101 and the build of "Demote earlier once a burst has outrun the SSD", as are
-the capacities up to 12.5 GB/s. That build reached 97.8% of the ceiling at load 3 and 50 GB/s. On 400+600 at 12.5 GB/s and load
+The plot therefore gives each baseline the better of its two results (`mooncake` with its best threshold):
+
+| GB/s | 3.125 | 6.25 | 12.5 | 25 | 50 |
+| --- | --- | --- | --- | --- | --- |
+| `mooncake`: FIFO links, those of 65b9c36 | 0, 0.04 | 0.14, 0.16 | 0.40, 0.42 | 0.92, 1.00 | 1.05, 1.05 |
+| `local-cache` | 0, 0.01 | 0.11, 0.18 | 0.54, 0.52 | 0.52, 0.51 | 0.52, 0.52 |
+| `least-loaded` | 0.06, 0.06 | 0.25, 0.26 | 0.37, 0.38 | 0.37, 0.38 | 0.38, 0.38 |
+
+Our capacities up to 12.5 GB/s are from the build of "Demote earlier once a burst has outrun the SSD". That build reached 97.8% of the ceiling at load 3 and 50 GB/s. On 400+600 at 12.5 GB/s and load
 1.05, with only 7 minutes of warm-up and 30 s scored, the final code was 99.99% good and moved 0.82 bytes.
 Losing 5% of 40+60 at 50 GB/s and load 1.0 misses its target of 99.9%: an earlier build was 99.76% good and
 65b9c36 99.75% (7 minutes of warm-up), because computing the lost blocks again fills the prefill pool.
@@ -121,6 +128,8 @@ Placement itself helped the two seeds whose prefill workers' inbound links were 
 69.9% to 79.1%, and seed 40 from 80.3% to 84.7%. The others were within 0.6 points of 65b9c36.
 
 ## `random` on fresh seeds: the target is missed
+
+[random-losses.md](random-losses.md) traces these seeds, and has later figures.
 
 Seeds 31000 to 31099 at load 0.9, with their own warm-up; 97 finished on both builds in the time allowed. The mean
 good share is 96.68%, against 96.60% for 65b9c36 and a target of 98.5%. Seed 31040 gains 23.6 points, and without it

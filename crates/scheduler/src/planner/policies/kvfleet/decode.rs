@@ -53,7 +53,7 @@ pub struct DecodeChoice {
     pub block_time: f64,
     /// When it is expected to have the memory too.
     pub start_time: f64,
-    /// When it is nearly certain to.
+    /// The same, or beyond the budget if the worker would start it early and slow its batch.
     pub safe_start_time: f64,
     pub step_seconds: f64,
     /// From the start to the first token.
