@@ -107,6 +107,7 @@ did not find the cause. It did not recur in later runs with loss.
 
 A worker with a slow link is now used at its measured rate where it was degraded before. With 25 of 200 workers at 2% of the
 rate, goodput is the same, but p99 TTFT is 0.89 s instead of 0.33 s; priced homes came in between too.
+[random-losses.md](random-losses.md#slow-links) has the causes, and the later figure of 0.40 s.
 
 ## Results on shaped links
 

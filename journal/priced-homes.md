@@ -62,6 +62,27 @@ Our capacities up to 12.5 GB/s are from the build of "Demote earlier once a burs
 Losing 5% of 40+60 at 50 GB/s and load 1.0 misses its target of 99.9%: an earlier build was 99.76% good and
 65b9c36 99.75% (7 minutes of warm-up), because computing the lost blocks again fills the prefill pool.
 
+A trace of that crash (seed 1, 7 minutes of warm-up) confirmed it. All 56 lost requests were uploads: 49 refused and 7 late. No
+moved stream was lost. Follow-ups compute their lost stripes, which raises the demand to 100 to 109% of the 38 remaining prefill workers for the
+whole 50 s. The mean queue grew steadily, and reached 1.4 s after 36 s. By then 40% of the tokens had to be split, and refusals began. The
+result therefore depends on how far a seed's demand exceeds 100%, and on how long the workers stay down.
+
+The table of docs/pool.md is from 1ab23a5, with `simulate --prefill 40 --seed 8201 --report-delay 300ms --jitter 10%` and the
+link rate. Its two rows of seed 8101 are from the earlier build above. After 45 minutes that crash left 99.69% good: 53 refusals and 2 gaps. To save warm-ups, a run covered two rows:
+
+- `--load 1.05 --load-steps 2880s:1 --warm-up 2900s --duration 180s`. The first load counts from 2,700 to 2,880 s.
+- `--workload hot-prefix --hot-start 2700s --hot-end 2790s --warm-up 2900s --duration 60s --real-payloads=false --fault
+  2910s:kill:prefill-0..2+decode-0..3:60s`, with `--load-steps 2800s:0.9` at 12.5 GB/s.
+
+On 40+60 at 12.5 GB/s after 45 minutes of warm-up (seed 8201, 120 s at each load), the best baseline carries load 0.5:
+
+| Good at load | 0.475 | 0.5 | 0.525 | 0.55 |
+| --- | --- | --- | --- | --- |
+| `mooncake`, threshold 4, links of 65b9c36 | 99.71% | 99.48% | 98.82% | 96.88% |
+| The same on FIFO links | 99.87% | 99.00% | 97.54% | 96.43% |
+| `local-cache`, links of 65b9c36 | 99.98% | 98.83% | 97.58% | 96.33% |
+| The same on FIFO links | 99.95% | 98.76% | 97.54% | 96.11% |
+
 ## What each change gave
 
 12.5 GB/s, load 1.05. The perfect cache hits 69.7%.

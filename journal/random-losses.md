@@ -25,7 +25,7 @@ Two models of the prefill pool as one server, with free links, SSDs and decode:
 | With half of all tokens split | 2.27% | 25.0% | 9.7% | 29.2% | 10.1% | 16.6% |
 | With all of them split | 2.84% | 26.8% | 16.4% | 31.3% | 12.7% | 18.3% |
 | Half split, and no budget buys a wait of over 1.9 s, less for costlier requests | 1.66% | 23.3% | 5.4% | 15.7% | 8.3% | 13.4% |
-| Release 0.3.0's policy at 01f0057 | 3.32% | 28.0% | 24.3% | 23.4% | 16.7% | 15.8% |
+| The policy at 01f0057 | 3.32% (97 seeds, aad07b2) | 28.0% | 24.3% | 23.4% | 16.7% | 15.8% |
 
 So 98.5% is not ruled out, but it needs more than the best queue that I found, on hardware without links. A stronger
 preference for cheap requests was worse (1.77%), because the follow-ups of a refused upload are as costly as it was.
@@ -96,4 +96,38 @@ workers were the least loaded, so they filled the lists of candidates and long p
 five. Their utilization also raised every link's price. Skipping them in both places gave 426 ms.
 
 At 2% of the rate it was still 643 ms. Healthy workers took their slow peers' rate for their own, so a first token of 0.7 s
-was predicted at 2.2 s. Giving slow workers fewer stripes reached 603 ms, and was not kept.
+was predicted at 2.2 s. Giving slow workers fewer stripes reached 603 ms, and was not kept. With the estimator's fix
+(10bc5b7), the 85 s run of [worker-eligibility.md](worker-eligibility.md) has a p99 TTFT of 403 ms at 2% and 365 ms at 10%.
+It was 890 ms at 2% before both changes, and 329 and 322 ms with 65b9c36.
+
+## Fresh seeds: the target is still missed
+
+Seeds 47000 to 47099, with their own durations. 47015, 47025 and 47028 took too long, and ran for 60 + 30 s on both builds.
+95 seeds ran on 1ab23a5, and five on efbe2f9's scheduler, which has the same policy.
+
+| | 65b9c36 | Now | The bound |
+| --- | --- | --- | --- |
+| Mean good share | 96.88% | 97.56% | 99.37% |
+| Seeds at 99% or more | 60 | 62 | |
+
+Refusals are 2.37 of the 2.44 lost points, and late first tokens the rest. Good input tokens rose by 0.6% on average. Thirteen
+seeds gain over a point. 47094 gains 32.9 points, which is 0.33 of the mean's 0.68. Four seeds lose over a point, and all
+four already did before these changes. I did not trace them by request.
+
+| Seed | 65b9c36 | 01f0057 | Now | From the reports |
+| --- | --- | --- | --- | --- |
+| 47075 | 99.7% | 96.5% | 96.3% | Long follow-ups are refused, with SSDs reading at 77% of their rate |
+| 47088 | 92.9% | 89.7% | 90.2% | Hits are 1.8 points lower, on five busy prefill workers |
+| 47043 | 82.3% | 76.7% | 81.0% | Fewer refusals, but 58 late first tokens. 65b9c36's reports extend a budget for the policy's own misses. |
+| 47072 | 92.1% | 90.8% | 91.0% | Hits are 2.0 points lower, on a busy prefill pool |
+
+The first, second and fourth have sessions that grow by 83,000 to 178,000 tokens a turn. My guess is that priced homes
+put too much of such a session on one SSD. `pool.placement = "striped"` on these seeds would test that.
+
+| Five worst | Good | The bound | Fleet and arrivals |
+| --- | --- | --- | --- |
+| 47043 | 81.0% | 92.0% | One prefill worker, and 1.3 times the rate for 11 s in every 35 |
+| 47087 | 83.4% | 97.2% | 28+43, episodes at log-normal rates |
+| 47068 | 85.9% | 96.8% | 4+1, log-normal gaps |
+| 47065 | 87.1% | 93.3% | 11+10, and 3.3 times the rate for 8 s in every 40 |
+| 47064 | 88.0% | 96.7% | 9+15, episodes at log-normal rates |
