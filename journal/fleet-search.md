@@ -28,4 +28,8 @@ That is only a few percent above the ceiling, so the model told little.
 **Skipping the model missed too.** A large search now first runs the ceiling plus 3% and plus 7% at full size, on two seeds at
 once. On 01f0057 it printed its estimate of 347+513 within a second, but none of the four runs had ended after 940 s on 32
 cores, of which the first two minutes were shared with tests. Four runs of seven threads each are too slow for 20 minutes of
-warm-up. Not yet tried: one fleet at a time on 14 threads, and a warm-up that fills the caches without simulating requests.
+warm-up.
+
+**Two runs of 14 threads fit.** A large fleet now runs on one seed, which scores 180,000 requests at this rate. That is a weaker
+confirmation than two seeds, but only two candidates compete for a lucky pass. On 1ab23a5, the search answered 355+527 after
+754 s in one run, at 1.9 times real time. That fleet is 99.99% good at 97% of its ceiling, so a slightly smaller one may pass too.

@@ -137,7 +137,19 @@ With the full 270 s of warm-up, on seed 11 alone, the share of good requests on 
 | 200 Mbit/s | 100%, simulated 100% | Simulated 99.50% | Simulated 99.09% |
 
 At 50 Mbit/s, capacity is load 1.10, and 1.12 by interpolation in the simulator. Release 65b9c36, with its limiter at that
-rate, was 95.3% good at load 0.9. At the other two rates, real capacity was not searched above load 1.05.
+rate, was 95.3% good at load 0.9.
+
+At the other two rates, 8+12 workers of 1ab23a5 ran on separate machines with capped links. Seeds 9310 to 9312 each warmed up for
+270 s, and then took each load for 50 s. These are their means, with the capacity by interpolation:
+
+| Links | Load 1.05 | 1.10 | 1.15 | 1.20 | Capacity |
+| --- | --- | --- | --- | --- | --- |
+| 100 Mbit/s | 99.75% | 99.35% | 98.64% | 96.85% | 1.12 |
+| Simulated | 99.94% | 99.36% | 99.04% | 97.78% | 1.15 |
+| 200 Mbit/s | 99.94% | 99.22% | 98.71% | 97.18% | 1.12 |
+| Simulated | 99.99% | 99.33% | 98.95% | 97.84% | 1.14 |
+
+Single runs are too short to be monotonic: one was 98.55% good at load 1.10 and 99.47% at 1.15.
 
 ## Costs
 

@@ -1,29 +1,64 @@
 # The builds behind the figures
 
-docs/performance.md gives figures without their builds. The code of release 0.3.0 is that of 01f0057. The page as of
+docs/performance.md gives figures without their builds. The code of release 0.3.0 is that of 5ec34fb. It differs from 1ab23a5 in three fixes: the order of a
+report's load and role, when the scheduler's driver reads reports, and the audit of `bench --check`. 01f0057 precedes the
+planner's thread and the changes of random-losses.md. The page as of
 65b9c36 and of 17eee01 has measurements that were not repeated, and this file as of 65b9c36 names their builds.
 
 | Figures | Build | Seeds |
 | --- | --- | --- |
 | `rated` at 400+600 on 50 GB/s, all three rows | 01f0057 | 9201 |
-| The same on 12.5 GB/s; `random` | aad07b2 | 31000 to 31099 for `random` |
-| 40+60 with 45 minutes of warm-up, and the plot | see priced-homes.md | 8101, 8102 |
-| Losing 5% at load 1.0 | an early build of priced homes, with 7 minutes of warm-up | |
-| Shaped links | see link-scheduling.md | 41 to 43 |
-| Separate machines | 01f0057 without link-time optimization, and 65b9c36 | 9102, 9103 |
-| Full-size blocks, pool throughput | dcd945b, on Zen 3; the CPU ratio is from one transfer fix earlier | 11 to 13 |
-| Fault seeds | shortly before f81dc5c. One more failure was fixed afterwards, and one was a timeout on a busy machine | 910000 to 919999, and 800247 |
+| The same on 12.5 GB/s | 01f0057 | 8201 |
+| The same at load 1.12; the deletion of a tenth | 1ab23a5 | 8202; 8203 |
+| `random` | see random-losses.md | 47000 to 47099 |
+| 40+60 with 45 minutes of warm-up, and the plot | see priced-homes.md | 8201, 8101, 8102 |
+| Shaped links | before 01f0057, and near 1ab23a5 on the busy host; see link-scheduling.md | 41 to 43; 44 to 46 |
+| Separate machines | 1ab23a5 and 65b9c36; see separate-machines.md | 9301 to 9303, 9310 to 9312 |
+| Full-size blocks | 1ab23a5 on Zen 5, and 6a57875 on Zen 3 | 101 to 110 |
+| Pool throughput | dcd945b, on Zen 3 | |
+| Decode crashes | 1ab23a5 | 21 to 23 |
+| Fault seeds | 1ab23a5. 1203278 exceeded the wall-clock limit on a busy machine, and passed alone | 1200000 to 1209999 |
 | Deletion seeds | 01f0057 | 300000 to 309999 |
 | Deletions under load | see deletion-log.md | |
-| Real engines | 894cf4d for answers; see vllm-prefill.md for times | |
-| The scheduler at 20,000 and 50,000 requests/s, for 5 s each | 01f0057 | |
-| The scheduler at 30,000 requests/s | before the last change to its saturation detector | |
-| The index | 17eee01 | |
+| Real engines | 894cf4d for answers; see vllm-prefill.md for times, and capacity-on-vllm.md | |
+| The scheduler at 30,000 and at 90,000 requests/s | 5ec34fb and 1ab23a5; see scheduler-pipeline.md | |
 
-In the runs that alternated with those of 01f0057, the scheduler of 65b9c36 had a p99 of 2.1 to 3.7 s at 20,000 requests/s
-and of 6.1 to 6.7 s at 50,000, on a load without fetch samples, exclusions or cancellations. The run of 01f0057 with a p99 of
-778 ms was the first on its machine, and was not traced.
+An independent black-box check of 1ab23a5 sent 12,244 requests through 179 faults and 924 deletions, and found no wrong
+answer, lost outcome or deleted block after a 200. It shared saturated cores with other work. One of its probes was refused
+with `gateway_overload`, which its script counts as a failure. 111 refusals took over 50 ms at its client, and two by the
+gateway's clock. On reserved cores, none of 1,101 did at the gateway, and two took 78 ms at the client.
 
-An independent black-box check of 01f0057 sent 13,152 requests through 175 faults and 927 deletions, and found no wrong
-answer, lost outcome or deleted block after a 200. It shared its cores with other work, and five refusals took over 50 ms at
-its client. On idle cores and e9a1e80, the slowest of 1,176 refusals took 38 ms.
+## Earlier releases
+
+The index table is from 17eee01. Its runs have since grown by 16 bytes.
+
+The index against the `RadixTree` of `dynamo-kv-router` 1.6.1 (`benchmarks/index`; 11.7 million blocks, one
+core, medians of 3 alternating runs):
+
+| | kvfleet | Dynamo | Dynamo's concurrent tree |
+| --- | --- | --- | --- |
+| Stored events/s | 1,550,000 | 51,700 | 42,400 |
+| Bytes for each block | 4.9 | 80.3 | 81.3 |
+| Lookup: full match, partial match | 0.61, 1.15 µs | 1.76, 1.72 µs | 1.81, 1.66 µs |
+| Lookup: prefix on 400 workers | 1.02 µs | 14.9 µs | 4.75 µs |
+
+The rest is from release 0.2.0.
+
+1,000 workers on 40 machines, with TLS, 1 byte a token and emulated links, were 99.87%, 93.74% and 93.47% good in three
+five-minute runs at 3,000 requests/s. In each run, the host starved one of the 15 load generators of CPU. The requests of
+the other 14 were at least 99.97% good.
+
+On simulated `random` workloads at load 0.95, a mean of 96.1% of the requests were good, against 87.6% for `mooncake` and
+82.3% for `local-cache`. Over all loads, a baseline did better in about one run of eight.
+
+Elastic fleets, simulated from a start at 40:60:
+
+| Run | Result |
+| --- | --- |
+| A session trace on 20 workers | 99.99% good at 248.7/s (real processes: 100% at 242.7/s); `mooncake` on 8+12 is 98.6% good at 173.7/s |
+| `shifting-mix` on 100 workers | 318 to 330/s, 1.3 times the best fixed split; on 1,000 workers with a 10-minute period, 98.6% good at 92% of the ceiling |
+| `random`, 32 seeds, against the best fixed split | 1.01 as a geometric mean; 7 seeds are under 0.95 |
+| The same against `mooncake` | 2.0 at a split of 40:60 (17 seeds); 1.39 at its best split (15) |
+| `rated` on 1,000 workers | 99.95% good at 3,356/s |
+| `hot-prefix` | 15 needless switches |
+| 14 of 40 prefill workers are lost | Good again after 40 s |

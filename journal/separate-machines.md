@@ -129,3 +129,24 @@ The short warm-ups flattered the first build. In steady state, health degraded h
 each degradation cost whole documents. 754934e sizes probes in link time (link-scheduling.md). The last build also keeps SSD
 reads in their booked order and demotes earlier after a burst (priced-homes.md). It had a lighter warm-up, so the last step is
 not all theirs.
+
+### Three runs, alternating with the release
+
+1ab23a5 with seeds 9301 to 9303. Each run warmed up for 270 s at load 1.0 on 50 Mbit/s, and then went through these rows in
+order. The simulator ran the same seeds and steps with `--short-run` and no report delay.
+
+| Links | Load | Seconds | Good | Simulated |
+| --- | --- | --- | --- | --- |
+| 50 Mbit/s | 1.0 | 45 | 99.95, 99.90, 99.97% | 100, 99.99, 99.99% |
+| 50 Mbit/s | 1.05 | 45 | 99.69, 99.68, 99.82% | 99.99, 99.96, 99.96% |
+| 50 Mbit/s | 1.1 | 45 | 98.26, 98.52, 98.77% | 99.54, 99.47, 99.72% |
+| 100 Mbit/s | 1.0 | 42 | 99.99, 99.99, 100% | |
+| 100 Mbit/s, 1% loss | 1.0 | 48 | 99.90, 99.94, 99.98% | |
+| 100 Mbit/s, 2+3 machines cut off | 0.9 | 55 | 99.94, 99.85, 99.91% | |
+
+By interpolation, capacity on 50 Mbit/s is load 1.07 to 1.09. The simulator's is above 1.10, and the prefill ceiling is 1.15.
+At load 1.0, 99.2 to 99.9% of the prompts over 150,000 tokens were good, and the first run sent 0.80 bytes for each prompt byte.
+
+65b9c36 ran between them, with `hardware.link_rate` at 95% of the cap. Its first run was 49.3, 41.4, 33.7 and 34.9% good at loads
+0.5, 0.6, 0.7 and 0.8. Its second was 99.0, 97.7, 75.4 and 53.3% good at loads 0.1, 0.2, 0.3 and 0.5. That is far below the
+capacity of 0.77 that its own simulator gives, and we did not trace why.
