@@ -27,6 +27,7 @@ An independent black-box check of 1ab23a5 sent 12,244 requests through 179 fault
 answer, lost outcome or deleted block after a 200. It shared saturated cores with other work. One of its probes was refused
 with `gateway_overload`, which its script counts as a failure. 111 refusals took over 50 ms at its client, and two by the
 gateway's clock. On reserved cores, none of 1,101 did at the gateway, and two took 78 ms at the client.
+The same check of a development build of 5ec34fb, on an idle machine, found no violation in 13,635 requests, 183 faults and 929 deletions.
 
 ## Earlier releases
 
