@@ -40,7 +40,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.3.0
+          image: kvfleet:0.4.0
           args:
             - scheduler
             - --data-dir=/var/lib/kvfleet
@@ -94,7 +94,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.3.0
+          image: kvfleet:0.4.0
           args:
             - gateway
             - --http-listen=[::]:8000
@@ -149,7 +149,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.3.0
+          image: kvfleet:0.4.0
           args:
             - worker
             - --role=prefill
@@ -205,7 +205,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: kvfleet
-          image: kvfleet:0.3.0
+          image: kvfleet:0.4.0
           args:
             - worker
             - --role=decode
