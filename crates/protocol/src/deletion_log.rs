@@ -11,6 +11,9 @@ use twox_hash::XxHash3_64;
 
 use crate::TenantId;
 
+/// See [`DeletionLog::has_record_after`].
+pub const MAX_SEARCHED_RECORDS: usize = 4096;
+
 /// A tenant, or one `cache_salt` of a tenant.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -22,6 +25,9 @@ pub struct CacheScope {
 }
 
 impl CacheScope {
+    /// For pool values whose salt is not recorded. Every deletion of their tenant covers them.
+    pub const UNKNOWN_SALT: u64 = 2;
+
     pub fn new(tenant: &str, cache_salt: Option<&str>) -> Self {
         Self {
             tenant: TenantId::from_name(tenant),
@@ -31,6 +37,21 @@ impl CacheScope {
 
     pub fn hash_salt(cache_salt: Option<&str>) -> u64 {
         cache_salt.map_or(0, |salt| XxHash3_64::oneshot(salt.as_bytes()) | 1)
+    }
+
+    /// Returns whether a deletion of this scope covers the blocks of `scope`.
+    pub fn covers(self, scope: Self) -> bool {
+        self.tenant == scope.tenant
+            && (self.salt == 0 || [self.salt, Self::UNKNOWN_SALT].contains(&scope.salt))
+    }
+
+    /// Returns the scopes whose digests a deletion of this scope is part of.
+    fn iter_digest_scopes(self) -> impl Iterator<Item = Self> {
+        let salts = [
+            Some(self.salt),
+            (self.salt != 0).then_some(Self::UNKNOWN_SALT),
+        ];
+        (salts.into_iter().flatten()).map(move |salt| Self { salt, ..self })
     }
 }
 
@@ -64,6 +85,11 @@ impl LogVersion {
     /// Adds the records of `other`.
     pub fn merge(&mut self, other: &Self) {
         (other.0.iter()).for_each(|(&issuer, &index)| self.raise_index(issuer, index));
+    }
+
+    /// Returns each issuer with its index.
+    pub(crate) fn iter_indices(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.0.iter().map(|(&issuer, &index)| (issuer, index))
     }
 
     fn raise_index(&mut self, issuer: u64, index: u64) {
@@ -135,7 +161,8 @@ fn add_to_digest<K: Ord + Copy>(digests: &mut BTreeMap<K, u64>, key: K, hash: u6
 pub struct DeletionLog {
     records_by_issuer: BTreeMap<u64, IssuerRecords>,
     bounds: LogBounds,
-    /// The sum of the hashes of the deletions that name exactly this scope.
+    /// The sum of the hashes of the deletions that name exactly this scope. That of
+    /// [`CacheScope::UNKNOWN_SALT`] has those of all salts of its tenant.
     digests: BTreeMap<CacheScope, u64>,
 }
 
@@ -182,7 +209,9 @@ impl DeletionLog {
             .map(|&(tenant, salt)| CacheScope { tenant, salt })
             .collect();
         for (&scope, index) in new_scopes.iter().zip(end..u64::MAX) {
-            add_to_digest(&mut self.digests, scope, hash_record(issuer, index));
+            for scope in scope.iter_digest_scopes() {
+                add_to_digest(&mut self.digests, scope, hash_record(issuer, index));
+            }
             let records = self.records_by_issuer.entry(issuer).or_default();
             records.scopes.push_back(scope);
             self.bounds.end.raise_index(issuer, index + 1);
@@ -265,6 +294,18 @@ impl DeletionLog {
             && owner.is_none_or(|owner| ![0, owner.epoch].contains(&self.get_epoch(owner.scope)))
     }
 
+    /// Returns whether a record that `version` lacks may cover `scope`. A truncated one may. So
+    /// does a backlog of over [`MAX_SEARCHED_RECORDS`] records of one issuer, which bounds the time.
+    pub fn has_record_after(&self, version: &LogVersion, scope: CacheScope) -> bool {
+        let has_record = |(&issuer, records): (&u64, &IssuerRecords)| {
+            let known_count = version.get_index(issuer) - self.bounds.start.get_index(issuer);
+            let mut scopes = records.scopes.iter().skip(known_count as usize);
+            scopes.len() > MAX_SEARCHED_RECORDS || scopes.any(|deleted| deleted.covers(scope))
+        };
+        !version.includes(&self.bounds.start)
+            || (self.get_epoch(scope) != 0 && self.records_by_issuer.iter().any(has_record))
+    }
+
     /// Drops the held records of `issuer` before `start`, and returns their number.
     fn truncate_issuer(&mut self, issuer: u64, start: u64) -> u64 {
         let Some(records) = self.records_by_issuer.get_mut(&issuer) else {
@@ -276,7 +317,8 @@ impl DeletionLog {
             let hash = hash_record(issuer, index);
             match scope.salt {
                 0 => add_to_digest(&mut records.truncated_digests, scope.tenant, hash),
-                _ => add_to_digest(&mut self.digests, scope, hash.wrapping_neg()),
+                _ => (scope.iter_digest_scopes())
+                    .for_each(|scope| add_to_digest(&mut self.digests, scope, hash.wrapping_neg())),
             }
         }
         if records.scopes.capacity() > 4 * records.scopes.len() {

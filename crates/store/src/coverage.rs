@@ -85,6 +85,13 @@ impl Coverage {
             let salt = if scope.salt == 0 { !0 } else { scope.salt };
             (scope, Some(scope), Some(CacheScope { salt, ..scope }))
         });
+        let unknown_salts = scopes.iter().map(|&scope| {
+            let salt = CacheScope::UNKNOWN_SALT;
+            let unknown = Some(CacheScope { salt, ..scope });
+            (unknown, (scope, unknown, unknown))
+        });
+        // One range for each tenant, with its first deletion.
+        let ranges = ranges.chain(BTreeMap::from_iter(unknown_salts.rev()).into_values());
         let unknown_owners = scopes.first().map(|&scope| (scope, None, None));
         for (scope, first, last) in ranges.chain(unknown_owners) {
             for &(_, id) in self.ids_by_scope.range((first, 0)..=(last, ExtentId::MAX)) {

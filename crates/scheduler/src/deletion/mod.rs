@@ -3,6 +3,7 @@
 //! It shares nothing with planning, which goes on whatever the state of the log.
 
 mod directory;
+mod fence;
 mod follower;
 mod followers;
 mod operator;

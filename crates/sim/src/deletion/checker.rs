@@ -104,10 +104,8 @@ impl Checker {
     }
 
     pub fn record_deletion(&mut self, cluster: &Cluster, id: usize, deleted: CacheScope) {
-        let is_covered =
-            |scope: CacheScope| deleted == scope || deleted == CacheScope { salt: 0, ..scope };
         let keys = (self.documents.iter())
-            .filter_map(|(&key, &scope)| is_covered(scope).then_some(key))
+            .filter_map(|(&key, &scope)| deleted.covers(scope).then_some(key))
             .collect();
         let schedulers = self.permanent_schedulers.iter();
         let deletion = OpenDeletion {

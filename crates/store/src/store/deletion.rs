@@ -2,7 +2,7 @@
 
 use kvfleet_protocol::{
     BatchAction, BlockKey, BlockOwner, CacheScope, DataDirectory, DeletionLog, LogBatch,
-    LogVersion, Payload,
+    LogVersion, LogView, Payload,
 };
 
 use super::Store;
@@ -13,6 +13,13 @@ use crate::table::ExtentId;
 impl<P: Payload> Store<P> {
     pub fn get_deletion_log(&self) -> &DeletionLog {
         &self.coverage.log
+    }
+
+    pub fn get_log_view(&self) -> LogView<'_> {
+        LogView {
+            cluster: self.coverage.identity.cluster,
+            log: &self.coverage.log,
+        }
     }
 
     pub fn get_identity(&self) -> &LogIdentity {
