@@ -5,12 +5,23 @@ from typing import Any, Protocol, TypeAlias, final
 from typing_extensions import Buffer
 
 __all__ = [
+    "MAX_KEYS",
+    "UNKNOWN_SALT",
     "NotStoredError",
     "PoolClient",
     "PoolError",
     "RejectedError",
     "UnavailableError",
+    "hash_salt",
 ]
+
+# The most keys in a chain.
+MAX_KEYS: int
+# For `open_scope`: the values may belong to any salt, so every deletion of the tenant covers them.
+UNKNOWN_SALT: int
+
+def hash_salt(cache_salt: str | None) -> int:
+    """Return the 64-bit hash that `open_scope` accepts in place of `cache_salt`."""
 
 class _Array(Protocol):
     """A NumPy array, or a PyTorch tensor in host memory."""
@@ -52,6 +63,15 @@ class PoolClient:
         deprioritize_bulk: bool | None = None,
     ) -> PoolClient:
         """Connect to the first of `schedulers` (HOST:PORT) that answers. `timeout` is in seconds."""
+
+    def open_scope(self, cache_salt: str | int | None) -> str:
+        """Return the scope of a request that starts now. Any client of the tenant may use it."""
+
+    def with_scope(self, scope: str) -> PoolClient:
+        """Return a client for the values of the salt of `scope`, which shares this one's threads.
+
+        A deletion of that salt erases the values, and fails later puts in `scope`.
+        """
 
     def put(
         self, keys: Sequence[bytes | str], first_index: int, values: Iterable[_Value]

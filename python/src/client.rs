@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use kvfleet_client::PoolClientOptions;
+use kvfleet_client::{PoolClientOptions, PoolSalt};
 use pyo3::create_exception;
 use pyo3::exceptions::{PyException, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
@@ -62,6 +62,19 @@ enum Schedulers {
     List(Vec<String>),
 }
 
+#[derive(FromPyObject)]
+enum Salt {
+    #[pyo3(annotation = "str")]
+    Text(PyBackedStr),
+    #[pyo3(annotation = "int")]
+    Hash(u64),
+}
+
+#[pyfunction]
+pub fn hash_salt(cache_salt: Option<&str>) -> u64 {
+    PoolSalt::new(cache_salt).0
+}
+
 #[pyclass(module = "kvfleet", frozen)]
 pub struct PoolClient {
     /// `None` only while the object is dropped.
@@ -106,6 +119,27 @@ impl PoolClient {
         Ok(Self {
             client: Some(client.map_err(convert_error)?),
             process_id: std::process::id(),
+        })
+    }
+
+    fn open_scope(&self, python: Python<'_>, cache_salt: Option<Salt>) -> PyResult<String> {
+        let client = self.get_client()?;
+        let salt = match cache_salt {
+            Some(Salt::Hash(hash)) => PoolSalt(hash),
+            Some(Salt::Text(text)) => PoolSalt::new(Some(&text)),
+            None => PoolSalt::new(None),
+        };
+        let scope = (python.detach(|| client.open_scope(salt))).map_err(convert_error)?;
+        Ok(serde_json::to_string(&scope).expect("a scope consists of integers"))
+    }
+
+    fn with_scope(&self, scope: &str) -> PyResult<Self> {
+        let scope = serde_json::from_str(scope).map_err(|_| {
+            PyValueError::new_err(format!("scope {scope:?} is not a result of open_scope"))
+        })?;
+        Ok(Self {
+            client: Some(self.get_client()?.with_scope(scope)),
+            process_id: self.process_id,
         })
     }
 

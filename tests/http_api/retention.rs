@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_client::{PoolClient, PoolClientOptions};
+use kvfleet_client::{PoolClient, PoolClientOptions, PoolError, PoolSalt};
 use serde_json::json;
 
 use crate::client::*;
@@ -52,6 +52,33 @@ fn deletion_erases_its_scope_and_keeps_other_hits() {
     assert_eq!(count_fleet_disk_blocks(&cluster), DOCUMENT_BLOCKS);
     assert_eq!(get_value(), [None]);
     assert_eq!(list_hits(), [0, 0, DOCUMENT_BLOCKS]);
+}
+
+#[test]
+fn deletion_of_a_salt_covers_its_pool_values_and_open_scopes() {
+    let cluster = start_cluster("1", "1", "pool.max_idle_age=1h");
+    let pool_client = connect_pool_client(&cluster);
+    let [deleted, other, unsalted] = [Some("x"), Some("y"), None].map(PoolSalt::new);
+    let open_scopes = || {
+        [deleted, PoolSalt::UNKNOWN, other, unsalted]
+            .map(|salt| pool_client.with_scope(pool_client.open_scope(salt).unwrap()))
+    };
+    let put_value = |client: &PoolClient| match client.put(&["key"], 0, &[[7; 5000]]) {
+        Err(PoolError::NotStored { reason, .. }) if reason.contains("delet") => false,
+        result => result.map(|()| true).unwrap(),
+    };
+    let has_value =
+        |client: &PoolClient| client.get(&["key"], 0, &mut [[0; 5000]]).unwrap() == [Some(5000)];
+    let earlier_clients = open_scopes();
+    assert_eq!(earlier_clients.each_ref().map(put_value), [true; 4]);
+    assert!(!has_value(&pool_client));
+
+    delete_cache(&create_client(&cluster, "a"), "?cache_salt=x", 200);
+    let (later_clients, expected) = (open_scopes(), [false, false, true, true]);
+    assert_eq!(later_clients.each_ref().map(has_value), expected);
+    assert_eq!(earlier_clients.each_ref().map(put_value), expected);
+    assert_eq!(later_clients.each_ref().map(put_value), [true; 4]);
+    assert_eq!(later_clients.each_ref().map(has_value), [true; 4]);
 }
 
 #[test]

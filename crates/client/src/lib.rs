@@ -4,4 +4,4 @@ mod completion;
 mod pool;
 
 pub use completion::*;
-pub use pool::{PoolClient, PoolClientOptions, PoolError};
+pub use pool::{PoolClient, PoolClientOptions, PoolError, PoolSalt, PoolScope};

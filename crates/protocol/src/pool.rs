@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{BlockKey, BlockRange, Chain, FetchStep};
+use crate::{BlockKey, BlockRange, CacheScope, Chain, FetchStep, LogPosition};
 
 /// The most keys in a pool client's chain.
 pub const MAX_POOL_KEYS: usize = 1 << 16;
@@ -15,6 +15,18 @@ pub const MAX_POOL_KEYS: usize = 1 << 16;
 pub const MAX_POOL_VALUE_BYTES: usize = 256 << 20;
 /// The largest frame from a pool client: its keys, a length for each, and a header.
 pub const MAX_POOL_FRAME_BYTES: usize = MAX_POOL_KEYS * (18 + 5) + 4096;
+
+/// The [`CacheScope::salt`] of values that have no salt. Release 0.3.0 stored all values with 0.
+pub const NO_POOL_SALT: u64 = 4;
+
+/// A salt, and the deletions that preceded a pool client's request. It is valid for every client of
+/// the tenant, in any process, and holds no resource.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolScope {
+    pub salt: u64,
+    pub epoch: u64,
+    pub position: LogPosition,
+}
 
 /// A hash of one of a client's opaque keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +41,16 @@ fn hash_fields(fields: &[&[u8]]) -> [u8; 16] {
 impl PoolKey {
     pub fn from_bytes(key: &[u8]) -> Self {
         Self(hash_fields(&[key]))
+    }
+
+    /// Returns the first key of a chain in a scope with `salt`. A stored value has one owner, so two
+    /// salts must not share a key.
+    pub fn bind_salt(self, salt: u64) -> Self {
+        Self(hash_fields(&[
+            b"kvfleet-salt-v01",
+            &salt.to_le_bytes(),
+            &self.0,
+        ]))
     }
 }
 
@@ -47,7 +69,11 @@ pub fn derive_pool_chain(tenant: &str, keys: &[PoolKey]) -> Chain {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PoolQuery<K = Chain> {
     /// The answer lists the holders of every indexed block, best first.
-    Locate { chain: K },
+    Locate {
+        chain: K,
+        #[serde(default = "get_unknown_salt")]
+        salt: u64,
+    },
     /// The answer names one worker for each of `blocks`, which have `byte_count` bytes in all. A
     /// block that already has a home goes to that home.
     Place {
@@ -55,6 +81,12 @@ pub enum PoolQuery<K = Chain> {
         blocks: BlockRange,
         byte_count: u64,
     },
+    /// Answered by an `Option<PoolScope>` for a request that starts now, if the scheduler is ready.
+    Scope { salt: u64 },
+}
+
+fn get_unknown_salt() -> u64 {
+    CacheScope::UNKNOWN_SALT
 }
 
 /// Sorted and disjoint steps, or `None` from a scheduler that is not ready.
@@ -72,7 +104,20 @@ pub enum PoolRequest {
     Put {
         keys: Vec<PoolKey>,
         lengths: Vec<u32>,
+        #[serde(default)]
+        owner: PutOwner,
     },
+}
+
+/// Decides which deletions cover the values of a put. The tenant is always the authenticated one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum PutOwner {
+    /// Clients of release 0.3.0 name no salt, although their values may have one.
+    #[default]
+    UnknownSalt,
+    Unsalted,
+    /// The put fails if a deletion has covered the scope since it was opened.
+    Scoped(PoolScope),
 }
 
 /// The worker's reason for not storing the blocks, if any.

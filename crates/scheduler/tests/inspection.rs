@@ -150,6 +150,7 @@ fn summaries_and_counters_become_rates_and_ratios() {
 fn a_pool_client_gets_the_holders_of_every_range_with_dram_first() {
     let chain = extend_chain(&[], 1, 100);
     let query = PoolQuery::Locate {
+        salt: 0,
         chain: chain.clone().into(),
     };
     assert_eq!(Harness::new().scheduler.handle_pool_query(&query), None);

@@ -3,7 +3,8 @@
 use std::io;
 
 use kvfleet_protocol::{
-    Chain, MAX_POOL_FRAME_BYTES, MAX_POOL_KEYS, PoolAnswer, PoolKey, PoolQuery, derive_pool_chain,
+    CacheScope, Chain, MAX_POOL_FRAME_BYTES, MAX_POOL_KEYS, PoolAnswer, PoolKey, PoolQuery,
+    PoolScope, derive_pool_chain,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -14,7 +15,10 @@ use crate::listener::DataConnection;
 const QUERY_QUEUE_CAPACITY: usize = 256;
 
 /// A valid query with derived keys, and the channel for its answer.
-pub type PendingPoolQuery = (PoolQuery, oneshot::Sender<PoolAnswer>);
+pub enum PendingPoolQuery {
+    Blocks(PoolQuery, oneshot::Sender<PoolAnswer>),
+    Scope(CacheScope, oneshot::Sender<Option<PoolScope>>),
+}
 
 impl Endpoint {
     /// Accepts pool clients and returns their queries. It sets the data handler.
@@ -53,7 +57,8 @@ async fn forward_queries(
     loop {
         let query: PoolQuery<Vec<PoolKey>> = connection.read_request(MAX_POOL_FRAME_BYTES).await?;
         let query = match query {
-            PoolQuery::Locate { chain } => PoolQuery::Locate {
+            PoolQuery::Locate { chain, salt } => PoolQuery::Locate {
+                salt,
                 chain: derive_requested_chain(&tenant, &chain, chain.len())?,
             },
             PoolQuery::Place {
@@ -68,12 +73,27 @@ async fn forward_queries(
                     byte_count,
                 }
             }
+            PoolQuery::Scope { salt } => {
+                let scope = CacheScope {
+                    salt,
+                    ..CacheScope::new(&tenant, None)
+                };
+                let answer =
+                    request_answer(&queries, |sender| PendingPoolQuery::Scope(scope, sender));
+                connection.queue_frame(&answer.await?)?;
+                continue;
+            }
         };
-        let (sender, answer) = oneshot::channel();
-        queries
-            .send((query, sender))
-            .await
-            .map_err(io::Error::other)?;
-        connection.queue_frame(&answer.await.map_err(io::Error::other)?)?;
+        let answer = request_answer(&queries, |sender| PendingPoolQuery::Blocks(query, sender));
+        connection.queue_frame(&answer.await?)?;
     }
+}
+
+async fn request_answer<T>(
+    queries: &mpsc::Sender<PendingPoolQuery>,
+    build_query: impl FnOnce(oneshot::Sender<T>) -> PendingPoolQuery,
+) -> io::Result<T> {
+    let (sender, answer) = oneshot::channel();
+    (queries.send(build_query(sender)).await).map_err(io::Error::other)?;
+    answer.await.map_err(io::Error::other)
 }

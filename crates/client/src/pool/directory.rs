@@ -5,9 +5,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use kvfleet_protocol::{BlockRange, Chain, FetchStep, NodeId, PoolAnswer, PoolKey, PoolQuery};
+use kvfleet_protocol::{BlockRange, Chain, FetchStep, NodeId, PoolKey, PoolQuery, PoolScope};
 use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use tokio::net::lookup_host;
 use tokio::time::timeout;
@@ -86,7 +87,13 @@ impl Directory {
             add_holders(&mut holders[..shared_count], &put.steps);
         }
         match self
-            .send_query(client, PoolQuery::Locate { chain: &keys.wire })
+            .send_query::<Vec<_>>(
+                client,
+                PoolQuery::Locate {
+                    chain: &keys.wire,
+                    salt: keys.salt,
+                },
+            )
             .await
         {
             Ok(steps) => add_holders(&mut holders, &steps),
@@ -113,7 +120,8 @@ impl Directory {
             blocks,
             byte_count,
         };
-        add_holders(&mut holders, &self.send_query(client, query).await?);
+        let steps: Vec<_> = self.send_query(client, query).await?;
+        add_holders(&mut holders, &steps);
         let workers: Option<_> = holders[first_index..]
             .iter()
             .map(|holders| holders.first().copied())
@@ -137,13 +145,21 @@ impl Directory {
         });
     }
 
-    async fn send_query(
+    pub async fn fetch_scope(
+        &self,
+        client: &DataClient,
+        salt: u64,
+    ) -> Result<PoolScope, PoolError> {
+        self.send_query(client, PoolQuery::Scope { salt }).await
+    }
+
+    async fn send_query<T: DeserializeOwned>(
         &self,
         client: &DataClient,
         query: PoolQuery<&[PoolKey]>,
-    ) -> Result<Vec<FetchStep>, PoolError> {
+    ) -> Result<T, PoolError> {
         self.call_scheduler(async |address| {
-            let (connection, answer): (_, PoolAnswer) =
+            let (connection, answer): (_, Option<T>) =
                 client.exchange(address.into(), &query).await?;
             client.release(address.into(), connection);
             answer.ok_or_else(|| io::Error::other("it is not ready"))

@@ -1,21 +1,26 @@
 //! A client for programs that keep their own KV bytes in the pool. See `docs/pool-client.md`.
 
 mod directory;
+mod scope;
 mod threads;
 mod transfer;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockRange, Chain, MAX_POOL_KEYS, MAX_POOL_VALUE_BYTES, NodeId, PoolKey, derive_pool_chain,
+    BlockRange, Chain, MAX_POOL_KEYS, MAX_POOL_VALUE_BYTES, NO_POOL_SALT, NodeId, PoolKey,
+    derive_pool_chain,
 };
 use kvfleet_transport::{
     Connector, HandshakeRequest, MAX_INTERACTIVE_BYTES, deprioritize_current_thread,
 };
 
 use directory::Directory;
+pub use kvfleet_protocol::PoolScope;
+pub use scope::PoolSalt;
 use threads::TransferThreads;
 
 /// More connections than this gain nothing on any one link.
@@ -95,10 +100,11 @@ pub enum PoolError {
 /// Calls block, and may come from several threads at once. In async code, use `spawn_blocking`.
 pub struct PoolClient {
     /// For lookups and calls of few bytes, so that they wait for no large transfer.
-    interactive_threads: TransferThreads,
-    bulk_threads: TransferThreads,
-    directory: Directory,
+    interactive_threads: Arc<TransferThreads>,
+    bulk_threads: Arc<TransferThreads>,
+    directory: Arc<Directory>,
     tenant: String,
+    scope: Option<PoolScope>,
     is_interrupted: Option<fn() -> bool>,
     timeout: Duration,
 }
@@ -107,6 +113,7 @@ pub struct PoolClient {
 struct HashedKeys {
     wire: Vec<PoolKey>,
     chain: Chain,
+    salt: u64,
 }
 
 fn count_bytes(segments: &[impl AsRef<[u8]>]) -> usize {
@@ -142,10 +149,11 @@ impl PoolClient {
             threads.run_operation(async |_| directory.authenticate(&connector, &handshake).await)
         })?;
         Ok(Self {
-            interactive_threads,
-            bulk_threads,
-            directory,
+            interactive_threads: interactive_threads.into(),
+            bulk_threads: bulk_threads.into(),
+            directory: directory.into(),
             tenant,
+            scope: None,
             is_interrupted: options.is_interrupted,
             timeout: options.timeout,
         })
@@ -253,13 +261,17 @@ impl PoolClient {
                 keys.len()
             )));
         }
-        let wire: Vec<_> = keys[..end]
+        let mut wire: Vec<_> = keys[..end]
             .iter()
             .map(|key| PoolKey::from_bytes(key.as_ref()))
             .collect();
+        if let (Some(first_key), Some(scope)) = (wire.first_mut(), &self.scope) {
+            *first_key = first_key.bind_salt(scope.salt);
+        }
         Ok(HashedKeys {
             chain: derive_pool_chain(&self.tenant, &wire),
             wire,
+            salt: self.scope.as_ref().map_or(NO_POOL_SALT, |scope| scope.salt),
         })
     }
 }

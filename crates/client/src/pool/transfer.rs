@@ -4,7 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockRange, FetchStep, MAX_POOL_VALUE_BYTES, NodeId, PoolRequest, PutReply, ReplyFrame,
+    BlockRange, FetchStep, MAX_POOL_VALUE_BYTES, NodeId, PoolRequest, PutOwner, PutReply,
+    ReplyFrame,
 };
 use kvfleet_transport::{DataClient, FetchStream, count_leading};
 use parking_lot::Mutex;
@@ -83,8 +84,10 @@ impl PoolClient {
             sources: [batch.worker].into_iter().collect(),
         });
         let steps = steps.collect();
+        let owner = (self.scope.clone()).map_or(PutOwner::Unsalted, PutOwner::Scoped);
         threads.run_for_each(batches, async |client, batch| {
-            let reason = match timeout(batch.timeout, put_batch(client, keys, &batch)).await {
+            let reason = match timeout(batch.timeout, put_batch(client, keys, &owner, &batch)).await
+            {
                 Ok(Ok(Ok(()))) => return Ok(()),
                 Ok(Ok(Err(reason))) => reason,
                 Ok(Err(error)) => error.to_string(),
@@ -200,6 +203,7 @@ impl PoolClient {
 async fn put_batch(
     client: &DataClient,
     keys: &HashedKeys,
+    owner: &PutOwner,
     batch: &Batch<'_, &[&[u8]]>,
 ) -> io::Result<PutReply> {
     let request = PoolRequest::Put {
@@ -209,6 +213,7 @@ async fn put_batch(
             .iter()
             .map(|value| count_bytes(value) as u32)
             .collect(),
+        owner: owner.clone(),
     };
     let storage_keys = &keys.chain[batch.blocks.start as usize..];
     let (connection, reply) = client
@@ -323,6 +328,7 @@ mod tests {
         let keys = HashedKeys {
             chain: derive_pool_chain("tenant", &wire),
             wire,
+            salt: 0,
         };
         let mut batch = Batch {
             worker: holder.info().id,

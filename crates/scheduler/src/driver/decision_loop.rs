@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvfleet_protocol::{Clock, NetworkCommand, NetworkEvent, Timestamp};
-use kvfleet_transport::Endpoint;
+use kvfleet_transport::{Endpoint, PendingPoolQuery};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -82,9 +82,10 @@ impl DecisionLoop {
                     self.state.submitted_count -= 1;
                     self.complete_tasks(tasks.expect("the planner's thread panicked"));
                 }
-                Some((query, answer)) = pool_queries.recv() => {
-                    let _ = answer.send(self.scheduler.handle_pool_query(&query));
-                }
+                Some(query) = pool_queries.recv() => match query {
+                    PendingPoolQuery::Blocks(query, answer) => _ = answer.send(self.scheduler.handle_pool_query(&query)),
+                    PendingPoolQuery::Scope(scope, answer) => _ = answer.send(self.scheduler.get_pool_scope(scope)),
+                },
                 () = async {}, if is_busy || timeout.is_none() => tokio::task::consume_budget().await,
                 event = self.gateways.receive(), if has_capacity => self.handle_gateway_event(event),
                 Some(events) = self.workers.events.recv(), if self.has_capacity_for_reports() => self.handle_worker_events(events),

@@ -25,8 +25,9 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Plan, PlanReply,
-    PlanRequest, PoolAnswer, PoolQuery, RefusalReason, Role, Timestamp, WorkerReport,
+    CacheScope, MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Plan,
+    PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, RefusalReason, Role, Timestamp,
+    WorkerReport,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -228,6 +229,16 @@ impl Scheduler {
         let attempt = request.attempt;
         self.send(gateway, Message::PlanReply(PlanReply { attempt, result }));
         self.outputs.extend(self.gateways.grant_credit(gateway));
+    }
+
+    /// Returns the scope of a pool client's request that starts now.
+    pub fn get_pool_scope(&self, scope: CacheScope) -> Option<PoolScope> {
+        let view = self.deletions.get_log_view();
+        (self.readiness.heartbeat.is_ready).then(|| PoolScope {
+            salt: scope.salt,
+            epoch: view.log.get_epoch(scope),
+            position: view.get_position(),
+        })
     }
 
     pub fn handle_pool_query(&mut self, query: &PoolQuery) -> PoolAnswer {

@@ -19,7 +19,9 @@ pub(super) fn answer_pool_query(
     stripe_blocks: u32,
     seed: u64,
 ) -> PoolAnswer {
-    let (PoolQuery::Locate { chain } | PoolQuery::Place { chain, .. }) = query;
+    let (PoolQuery::Locate { chain, .. } | PoolQuery::Place { chain, .. }) = query else {
+        return None;
+    };
     let (mut lookup, mut steps) = (ChainLookup::default(), Vec::new());
     (fleet.get_index().read()).find_holdings(chain, seed, &mut lookup);
     let holdings = (lookup.get_holdings().iter()).map(|holding| (holding, holding.blocks.clone()));

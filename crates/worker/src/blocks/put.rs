@@ -1,6 +1,8 @@
 //! Blocks that enter the store as home copies without an acquisition.
 
-use kvfleet_protocol::{BlockOwner, CacheScope, Chain, Payload, Retention, Timestamp};
+use kvfleet_protocol::{
+    BlockOwner, CacheScope, Chain, LogPosition, Payload, PoolScope, Retention, Timestamp,
+};
 use kvfleet_store::{Insertion, ReservedBytes, Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -11,7 +13,7 @@ pub enum PutError {
     Draining,
     #[error("the blocks extend past the end of their chain")]
     OutsideChain,
-    #[error("the tenant's blocks are being deleted")]
+    #[error("a deletion of the tenant or the salt covers the blocks")]
     Deleted,
 }
 
@@ -21,12 +23,18 @@ pub enum PutError {
 pub struct Put {
     reserved: ReservedBytes,
     owner: BlockOwner,
+    /// Where `owner` was current, for a pool client's values.
+    position: Option<LogPosition>,
 }
 
 impl Put {
     pub(super) fn new(owner: BlockOwner) -> Self {
         let reserved = ReservedBytes::default();
-        Self { reserved, owner }
+        Self {
+            reserved,
+            owner,
+            position: None,
+        }
     }
 
     /// Reserves `byte_count` bytes for blocks that any later deletion of `scope` covers.
@@ -37,8 +45,17 @@ impl Put {
         byte_count: u64,
     ) -> Result<Self, PutError> {
         let mut put = Self::new(store.get_deletion_log().get_owner(scope));
+        put.position = Some(store.get_log_view().get_position());
         let result = store.reserve(now, byte_count, &mut put.reserved);
         result.map(|()| put).map_err(|_| PutError::OutOfMemory)
+    }
+
+    /// Makes the deletions since the start of the client's request cover the put.
+    pub fn with_request_scope(mut self, scope: Option<PoolScope>) -> Self {
+        if let Some(scope) = scope {
+            (self.owner.epoch, self.position) = (scope.epoch, Some(scope.position));
+        }
+        self
     }
 
     /// Checks a pool client's blocks, the last of which is before `end_index`.
@@ -51,7 +68,11 @@ impl Put {
         if end_index > chain.len() {
             return Err(PutError::OutsideChain);
         }
-        if store.get_deletion_log().is_covered(Some(self.owner)) || store.has_covered_blocks(chain)
+        let view = store.get_log_view();
+        if view.log.is_covered(Some(self.owner))
+            || (self.position.as_ref())
+                .is_some_and(|position| view.is_obsolete(self.owner, position))
+            || store.has_covered_blocks(chain)
         {
             return Err(PutError::Deleted);
         }

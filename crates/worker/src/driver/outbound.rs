@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{
     Block, CacheScope, Chain, FetchReply, FetchRequest, MAX_FRAME_BYTES, MAX_POOL_FRAME_BYTES,
-    MAX_POOL_VALUE_BYTES, PoolRequest, PutReply,
+    MAX_POOL_VALUE_BYTES, NO_POOL_SALT, PoolRequest, PutOwner, PutReply,
 };
 use kvfleet_transport::{
     Connection, DataConnection, MAX_INTERACTIVE_BYTES, derive_requested_chain,
@@ -138,12 +138,17 @@ async fn serve_requests(
                     };
                     node.open_outbound(|worker, now| worker.handle_get(now, request))
                 }
-                PoolRequest::Put { keys, lengths } => {
+                PoolRequest::Put {
+                    keys,
+                    lengths,
+                    owner,
+                } => {
                     let chain = derive_requested_chain(tenant, &keys, lengths.len())?;
                     let byte_count = lengths.iter().map(|&length| length as usize).sum();
                     migration.migrate_if_large(connection, byte_count).await?;
                     let reply =
-                        receive_put(node, connection, tenant, chain, lengths, byte_count).await?;
+                        receive_put(node, connection, tenant, owner, chain, lengths, byte_count)
+                            .await?;
                     connection.queue_frame(&reply)?;
                     continue;
                 }
@@ -226,6 +231,7 @@ async fn receive_put(
     node: &Arc<Node<impl ProcessEngine>>,
     connection: &mut Connection,
     tenant: &str,
+    owner: PutOwner,
     chain: Chain,
     lengths: Vec<u32>,
     byte_count: usize,
@@ -237,10 +243,18 @@ async fn receive_put(
     }
     let timeout =
         PUT_TIMEOUT + Duration::from_secs_f64(byte_count as f64 / MIN_PUT_BYTES_PER_SECOND);
-    let scope = CacheScope::new(tenant, None);
+    let (salt, request_scope) = match owner {
+        PutOwner::UnknownSalt => (CacheScope::UNKNOWN_SALT, None),
+        PutOwner::Unsalted => (NO_POOL_SALT, None),
+        PutOwner::Scoped(scope) => (scope.salt, Some(scope)),
+    };
+    let scope = CacheScope {
+        salt,
+        ..CacheScope::new(tenant, None)
+    };
     let put = match node.apply_input(|worker, now| worker.begin_put(now, scope, byte_count as u64))
     {
-        Ok(put) => put,
+        Ok(put) => put.with_request_scope(request_scope),
         Err(error) => {
             tokio::time::timeout(timeout, connection.discard_run(&lengths)).await??;
             return Ok(Err(error.to_string()));
