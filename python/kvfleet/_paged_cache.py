@@ -3,6 +3,7 @@
 A page is one layer's part of a block. This module needs PyTorch, but no engine.
 """
 
+import itertools
 import math
 import queue
 from collections.abc import Callable, Iterator, Sequence
@@ -59,10 +60,18 @@ class HostCache:
     def record_event(self) -> None:
         """A forward pass on the CPU has ended when its call returns."""
 
-    def move_blocks(self, block_ids: list[int], _: None, move: MoveBlocks) -> int:
-        return move(0, _view_blocks(self._tensors, block_ids))
+    def save_blocks(self, block_ids: list[int], _: None, store: MoveBlocks) -> int:
+        return store(0, _view_blocks(self._tensors, block_ids))
 
-    save_blocks = load_blocks = move_blocks
+    def load_blocks(self, block_ids: list[int], _: None, fill: MoveBlocks) -> int:
+        views, valid_count = _view_blocks(self._tensors, block_ids), 0
+        try:
+            valid_count = fill(0, views)
+        finally:
+            # Attention multiplies a block's unused positions by 0, so one NaN there spreads.
+            for array in itertools.chain.from_iterable(views[valid_count:]):
+                array.fill(0)
+        return valid_count
 
 
 class GpuCache:

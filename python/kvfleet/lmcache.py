@@ -1,15 +1,22 @@
 """The pool as a `native_plugin` L2 adapter of LMCache."""
 
+import argparse
 import itertools
 import logging
 import os
 import re
+import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import Any
 
+import numpy as np
+
+from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
+from kvfleet._scopes import LookupScopes
 
 logger = logging.getLogger(__name__)
 
@@ -18,12 +25,47 @@ Completion = tuple[int, bool, str, list[bool]]
 
 _CONCURRENT_BATCHES = 8
 _CONCURRENT_CALLS = 16
+# While calls fail, one that has waited this long fails too, so that requests wait for no backlog.
+_QUEUE_TIMEOUT_SECONDS = 2.0
 
 # `KvfleetLMCacheConnector` puts this before the model's name, which is the first field of a key.
 # Unlike the salt, that field cannot be set by a request.
-MODEL_NAME_PREFIX = "kvfleet:"
+# The number excludes the connector of release 0.3.0, whose keys omit some inputs.
+MODEL_NAME_PREFIX = "kvfleet2:"
 # `lmcache bench l2` tests a configuration with numbered keys, which hold no engine's blocks.
 _TEST_KEY = re.compile("bench-model@[0-9a-f]+@0@0{16}")
+# `KvfleetLMCacheConnector` replaces a request's salt with this prefix, other factors of the key, a
+# hyphen, and the request's `hash_salt` in hexadecimal.
+DERIVED_SALT_PREFIX = "kvfleet-"
+_DERIVED_SALT = re.compile(DERIVED_SALT_PREFIX + ".*-([0-9a-f]{16})")
+
+
+def _parse_salt(key: str) -> int:
+    """Return the hash of the request's salt. A key's fifth field is LMCache's salt, if any."""
+    salt = "".join(key.split("@", 4)[4:])
+    if key.startswith(MODEL_NAME_PREFIX) and (match := _DERIVED_SALT.fullmatch(salt)):
+        return int(match[1], 16)
+    # Release 0.3.0 derived salts from which the request's cannot be recovered.
+    if salt.startswith(DERIVED_SALT_PREFIX):
+        return UNKNOWN_SALT
+    return hash_salt(salt or None)
+
+
+def _read_lock_seconds() -> float:
+    """Return how long after a batch's submission its memory is certainly still locked.
+
+    LMCache reuses the memory once its lock has expired, and tells a plugin neither that nor the time
+    to live. So this reads the server's own flags, and leaves half for the time before the submission.
+    """
+    parser = argparse.ArgumentParser(add_help=False)
+    parser.add_argument("--l1-read-ttl-seconds", type=float, default=300)
+    parser.add_argument("--l1-write-ttl-seconds", type=float, default=600)
+    return float(min(vars(parser.parse_known_args()[0]).values()) / 2)
+
+
+def _require_lock(deadline: float) -> None:
+    if time.monotonic() >= deadline:
+        raise TimeoutError("LMCache's lock on the object may have expired")
 
 
 class KvfleetL2Adapter:
@@ -50,6 +92,9 @@ class KvfleetL2Adapter:
         self._assume_fixed_weights = assume_fixed_weights
         self._key_prefix = f"lmcache:{len(namespace)}:{namespace}"
         self._pool = LazyClient(client_options, logger)
+        self._scopes = LookupScopes()
+        self._lock_seconds = _read_lock_seconds()
+        self._has_last_call_failed = False
         self._batch_executor = ThreadPoolExecutor(_CONCURRENT_BATCHES, "kvfleet-batch")
         self._call_executor = ThreadPoolExecutor(_CONCURRENT_CALLS, "kvfleet-call")
         self._operation_ids = itertools.count()
@@ -64,8 +109,13 @@ class KvfleetL2Adapter:
     def submit_batch_set(
         self, keys: Sequence[str], values: Sequence[memoryview]
     ) -> int:
-        def put_value(chain: list[str], index: int) -> bool:
-            self._pool.get_client().put(chain, 0, [values[index]])
+        deadline = time.monotonic() + self._lock_seconds
+
+        def put_value(client: PoolClient, chain: list[str], index: int) -> bool:
+            # A call may outlast the lock, so it never uses LMCache's memory.
+            value = np.frombuffer(values[index], np.uint8).copy()
+            _require_lock(deadline)
+            client.put(chain, 0, [value])
             return True
 
         return self._submit_batch(keys, put_value)
@@ -73,16 +123,21 @@ class KvfleetL2Adapter:
     def submit_batch_get(
         self, keys: Sequence[str], buffers: Sequence[memoryview]
     ) -> int:
-        def get_value(chain: list[str], index: int) -> bool:
-            return self._pool.get_client().get(chain, 0, [buffers[index]]) == [
-                buffers[index].nbytes
-            ]
+        deadline = time.monotonic() + self._lock_seconds
+
+        def get_value(client: PoolClient, chain: list[str], index: int) -> bool:
+            value = np.empty(buffers[index].nbytes, np.uint8)
+            if client.get(chain, 0, [value]) != [value.size]:
+                return False
+            _require_lock(deadline)
+            np.copyto(np.frombuffer(buffers[index], np.uint8), value)
+            return True
 
         return self._submit_batch(keys, get_value)
 
     def submit_batch_exists(self, keys: Sequence[str]) -> int:
         return self._submit_batch(
-            keys, lambda chain, _: self._pool.get_client().lookup(chain) == 1
+            keys, lambda client, chain, _: client.lookup(chain) == 1, is_lookup=True
         )
 
     def drain_completions(self) -> list[Completion]:
@@ -107,19 +162,60 @@ class KvfleetL2Adapter:
         ):
             raise ValueError(
                 f"kvfleet neither stores nor serves blocks of the model {key.partition('@')[0]!r}, "
-                "because its engine's connector gives all LoRA adapters the same keys. Start vLLM "
+                "because the keys of its engine's connector omit some inputs. Start vLLM "
                 'with "kv_connector": "KvfleetLMCacheConnector" and "kv_connector_module_path": '
-                '"kvfleet.vllm.lmcache". If no engine uses LoRA or updates its weights, you can '
-                'instead add "assume_fixed_weights": true to adapter_params'
+                '"kvfleet.vllm.lmcache" of this release. If no engine updates its weights or takes '
+                "LoRA adapters, embeddings or multimodal inputs, you can instead add "
+                '"assume_fixed_weights": true to adapter_params'
             )
 
+    @contextmanager
+    def _use_client(self, submission_time: float) -> Iterator[PoolClient]:
+        if (
+            self._has_last_call_failed
+            and time.monotonic() > submission_time + _QUEUE_TIMEOUT_SECONDS
+        ):
+            raise TimeoutError("the call was queued behind calls that failed")
+        try:
+            yield self._pool.get_client()
+        except PoolError:
+            self._has_last_call_failed = True
+            raise
+        self._has_last_call_failed = False
+
     def _submit_batch(
-        self, keys: Sequence[str], call: Callable[[list[str], int], bool]
+        self,
+        keys: Sequence[str],
+        call: Callable[[PoolClient, list[str], int], bool],
+        is_lookup: bool = False,
     ) -> int:
+        submission_time = time.monotonic()
+
+        def open_scope(salt: int) -> str:
+            with self._use_client(submission_time) as client:
+                return client.open_scope(salt)
+
         def run_call(key: str, index: int) -> bool:
             self._require_safe_key(key)
-            return call([self._key_prefix + key], index)
+            scope = scopes[index] or new_scopes[salts[index]].result()
+            if is_lookup:
+                self._scopes.record_scope([str(salts[index]), key], scope)
+            with self._use_client(submission_time) as client:
+                return call(client.with_scope(scope), [self._key_prefix + key], index)
 
+        salts = [_parse_salt(key) for key in keys]
+        # A chunk of an answer has no lookup, and takes the scope of its salt's last one.
+        scopes = [
+            None if is_lookup else self._scopes.find_scope([str(salt), key])
+            for salt, key in zip(salts, keys, strict=True)
+        ]
+        # The executor starts calls in order, so `run_call` waits for none that is still queued.
+        new_scopes = {
+            salt: self._call_executor.submit(open_scope, salt)
+            for salt in {
+                salt for salt, scope in zip(salts, scopes, strict=True) if not scope
+            }
+        }
         operation_id = next(self._operation_ids)
         futures = [
             self._call_executor.submit(run_call, key, index)

@@ -13,10 +13,12 @@ from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorage,
     HiCacheStorageConfig,
     HiCacheStorageExtraInfo,
+    PoolName,
 )
 
-from kvfleet import PoolError
+from kvfleet import UNKNOWN_SALT, PoolClient, PoolError
 from kvfleet._lazy_client import LazyClient
+from kvfleet._scopes import LookupScopes
 from kvfleet._threads import TransferExecutor, count_leading_successes
 
 logger = logging.getLogger(__name__)
@@ -78,6 +80,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
             (config.dcp_rank, config.dcp_size),
         ]
         self._pool = LazyClient(options, logger)
+        self._scopes = LookupScopes()
         self._read_executor = TransferExecutor("read", _CONCURRENT_CALLS)
         self._write_executor = TransferExecutor("write", _CONCURRENT_CALLS)
 
@@ -87,12 +90,21 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         factors = [*self._identity, type(mem_pool_host).__name__, *layout]
         self._key_prefix = json.dumps(factors, default=str)
 
+    def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
+        if host_pool_name != PoolName.KV:
+            raise ValueError(
+                f"kvfleet's back end stores only the host pool {PoolName.KV}, but this server also "
+                f"has {host_pool_name}; hybrid and draft models are not supported"
+            )
+        super().register_mem_host_pool_v2(host_pool, host_pool_name)
+
     def batch_exists(
         self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None = None
     ) -> int:
         chain = self._build_chain(keys, extra_info)
         with _log_failure("look up", keys):
-            client = self._pool.get_client()
+            self._scopes.record_scope(keys, self._open_scope())
+            client = self._get_scoped_client(keys, extra_info)
             count = max(0, client.lookup(chain) - (len(chain) - len(keys)))
 
             def has_single_page(offset: int) -> bool:
@@ -120,12 +132,15 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         first_index = len(chain) - len(keys)
         count = 0
         with _log_failure("read", keys):
-            count = chained_count = self._get_pages(chain, first_index, pages)
+            client = self._get_scoped_client(keys, extra_info)
+            count = chained_count = _get_pages(client, chain, first_index, pages)
 
             def get_single_page(offset: int) -> bool:
                 index = chained_count + offset
                 return (
-                    self._get_pages(self._build_chain([keys[index]]), 0, [pages[index]])
+                    _get_pages(
+                        client, self._build_chain([keys[index]]), 0, [pages[index]]
+                    )
                     == 1
                 )
 
@@ -136,7 +151,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
             )
             # A lookup ends at a gap in the chain, and would miss the pages that follow these.
             if _has_prefix_keys(extra_info):
-                self._pool.get_client().put(
+                client.put(
                     chain, first_index + chained_count, pages[chained_count:count]
                 )
         return [index < count for index in range(len(keys))]
@@ -149,7 +164,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     ) -> list[bool]:
         pages = self._view_pages(host_indices)
         with _log_failure("store", keys):
-            client = self._pool.get_client()
+            client = self._get_scoped_client(keys, extra_info)
             if _has_prefix_keys(extra_info):
                 chain = self._build_chain(keys, extra_info)
                 client.put(chain, len(chain) - len(keys), pages)
@@ -186,19 +201,19 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     def _build_chain(
         self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None = None
     ) -> list[str]:
-        chain = [*(extra_info and extra_info.prefix_keys or ()), *keys]
+        chain = _prepend_prefix_keys(keys, extra_info)
         prefix = _clear_ids.get(self._namespace, "") + self._key_prefix
         return [prefix + key for key in chain[:1]] + chain[1:]
 
-    def _get_pages(self, chain: list[str], first_index: int, pages: list[_Page]) -> int:
-        """Fill `pages`, and return how many leading ones are valid."""
-        lengths = self._pool.get_client().get(chain, first_index, pages)
-        return count_leading_successes(
-            [
-                length == sum(map(len, page))
-                for length, page in zip(lengths, pages, strict=True)
-            ]
-        )
+    def _open_scope(self) -> str:
+        """SGLang hashes a request's `cache_salt` into the keys, and does not pass it on."""
+        return self._pool.get_client().open_scope(UNKNOWN_SALT)
+
+    def _get_scoped_client(
+        self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None
+    ) -> PoolClient:
+        scope = self._scopes.find_scope(_prepend_prefix_keys(keys, extra_info))
+        return self._pool.get_client().with_scope(scope or self._open_scope())
 
     def _view_pages(self, host_indices: torch.Tensor) -> list[_Page]:
         addresses, lengths = self.mem_pool_host.get_page_buffer_meta(host_indices)
@@ -211,6 +226,25 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         return [
             segments[index * step : (index + 1) * step] for index in range(page_count)
         ]
+
+
+def _get_pages(
+    client: PoolClient, chain: list[str], first_index: int, pages: list[_Page]
+) -> int:
+    """Fill `pages`, and return how many leading ones are valid."""
+    lengths = client.get(chain, first_index, pages)
+    return count_leading_successes(
+        [
+            length == sum(map(len, page))
+            for length, page in zip(lengths, pages, strict=True)
+        ]
+    )
+
+
+def _prepend_prefix_keys(
+    keys: list[str], extra_info: HiCacheStorageExtraInfo | None
+) -> list[str]:
+    return [*(extra_info and extra_info.prefix_keys or ()), *keys]
 
 
 def _has_prefix_keys(extra_info: HiCacheStorageExtraInfo | None) -> bool:

@@ -1,5 +1,6 @@
 """Requests to vLLM servers that have the pool connector."""
 
+import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -65,3 +66,9 @@ def reset_caches(engine: Engine) -> None:
     """The engine needs VLLM_SERVER_DEV_MODE. A reset fails while a save holds blocks."""
     url = f"{engine.url}/reset_prefix_cache?reset_external=true"
     wait_until("the engine accepts a reset", lambda: post_json(url, {})["success"])
+
+
+def delete_salt(pool: Cluster, salt: str) -> None:
+    url = f"{pool.get_url()}/v1/cache?cache_salt={salt}"
+    with urllib.request.urlopen(urllib.request.Request(url, method="DELETE")) as reply:
+        assert reply.status == 200

@@ -16,7 +16,7 @@ from mock_cuda import MOCK_CUDA
 class LossyConnector(KvfleetPoolConnector):
     def load_blocks(self, transfer, views):
         if os.path.exists(os.environ["FAILING_LOADS"]):
-            transfer.locator[-1] = b"evicted"
+            transfer.locator.keys[-1] = b"evicted"
         return super().load_blocks(transfer, views)
 
 

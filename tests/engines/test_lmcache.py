@@ -4,8 +4,11 @@ import json
 import select
 import subprocess
 import sys
+import time
+from unittest.mock import Mock
 
 import pytest
+from answers import delete_salt
 from harness import Cluster, pause_processes, wait_until
 from kvfleet.lmcache import MODEL_NAME_PREFIX, Completion, KvfleetL2Adapter
 
@@ -57,7 +60,7 @@ def build_keys(
     return [f"{model}@00000000@0@{chunk_hash}" for chunk_hash in chunk_hashes]
 
 
-@pytest.mark.parametrize("model", ["llama", "bench-model"])
+@pytest.mark.parametrize("model", ["llama", "bench-model", "kvfleet:llama"])
 def test_keys_of_other_connectors_need_fixed_weights(
     pool: Cluster, caplog: pytest.LogCaptureFixture, model: str
 ) -> None:
@@ -112,6 +115,92 @@ def test_other_sizes_and_namespaces_are_misses(pool: Cluster) -> None:
     ] == [False]
     writer.close()
     other.close()
+
+
+def store_values(adapter: KvfleetL2Adapter, keys: list[str]) -> list[bool]:
+    operation_id = adapter.submit_batch_set(keys, [memoryview(b"four")] * len(keys))
+    return wait_for_completion(adapter, operation_id)[3]
+
+
+def read_values(adapter: KvfleetL2Adapter, keys: list[str]) -> list[bytes | None]:
+    buffers = [memoryview(bytearray(4)) for _ in keys]
+    results = wait_for_completion(adapter, adapter.submit_batch_get(keys, buffers))[3]
+    return [
+        bytes(buffer) if is_hit else None
+        for buffer, is_hit in zip(buffers, results, strict=True)
+    ]
+
+
+def test_a_deletion_covers_the_objects_and_earlier_lookups_of_its_salt(
+    pool: Cluster,
+) -> None:
+    adapter = KvfleetL2Adapter("salts", schedulers=pool.get_schedulers(), timeout=60)
+    prompts, answers = (
+        [key + salt for salt in ["@x", "@y", ""]] for key in build_keys("ab")
+    )
+    wait_for_completion(adapter, adapter.submit_batch_exists(prompts))
+    assert store_values(adapter, prompts) == [True] * 3
+    delete_salt(pool, "x")
+    assert store_values(adapter, answers) == [False, True, True]
+    assert read_values(adapter, prompts + answers) == [None, b"four", b"four"] * 2
+    wait_for_completion(adapter, adapter.submit_batch_exists(prompts))
+    assert store_values(adapter, prompts) == [True] * 3
+    adapter.close()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: LMCache and SGLang do not say which request a store belongs to",
+)
+def test_a_deletion_covers_a_running_request_beside_a_later_one(pool: Cluster) -> None:
+    adapter = KvfleetL2Adapter("overlap", schedulers=pool.get_schedulers(), timeout=60)
+    prompt, answer, later_prompt = ([f"{key}@z"] for key in build_keys("abc"))
+    wait_for_completion(adapter, adapter.submit_batch_exists(prompt))
+    delete_salt(pool, "z")
+    wait_for_completion(adapter, adapter.submit_batch_exists(later_prompt))
+    assert store_values(adapter, answer) == [False]
+
+
+def test_memory_is_not_used_after_its_lock_has_expired(
+    pool: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    flags = ["--l1-read-ttl-seconds", "4", "--l1-write-ttl-seconds=4"]
+    monkeypatch.setattr(sys, "argv", ["lmcache", "server", *flags])
+    writer, reader = (
+        KvfleetL2Adapter("locks", schedulers=pool.get_schedulers(), timeout=60)
+        for _ in range(2)
+    )
+    stored_key, queued_key = ([key] for key in build_keys("ab"))
+    wait_until("the value is stored", lambda: store_values(reader, stored_key)[0])
+    source, destination = (memoryview(bytearray(b"four")) for _ in range(2))
+    with pause_processes([node["pid"] for node in pool.get_nodes("prefill", "decode")]):
+        # The first calls occupy every thread, so the last one stays in the queue.
+        store_id = writer.submit_batch_set(queued_key * 17, [source] * 17)
+        load_id = reader.submit_batch_get(stored_key, [destination])
+        time.sleep(4)
+        source[:] = destination[:] = b"next"
+    wait_for_completion(reader, load_id)
+    is_stored = wait_for_completion(writer, store_id)[3][-1]
+    assert (bytes(destination), is_stored) == (b"next", False)
+    assert read_values(writer, queued_key) != [b"next"]
+    reader.close()
+    writer.close()
+
+
+def test_lookups_do_not_queue_behind_failed_ones(
+    pool: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    adapter = KvfleetL2Adapter(
+        "backlog", schedulers=pool.get_schedulers(), thread_count=16
+    )
+    get_client = Mock(wraps=adapter._pool.get_client)
+    monkeypatch.setattr(adapter._pool, "get_client", get_client)
+    with pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]):
+        for _ in range(100):
+            adapter.submit_batch_exists(build_keys("a"))
+        adapter.close()
+    assert get_client.call_count < 100
 
 
 def test_the_adapter_starts_while_the_pool_is_down(pool: Cluster) -> None:

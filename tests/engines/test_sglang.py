@@ -10,6 +10,7 @@ import kvfleet
 import pytest
 import torch
 import transformers  # noqa: F401 (it must find no torchvision before the mock exists)
+from answers import delete_salt
 from harness import Cluster, pause_processes, start_pool, wait_until
 
 # SGLang imports this for images, and conda-forge has no build of it for this PyTorch.
@@ -19,6 +20,7 @@ for name in ["", ".io", ".transforms", ".transforms.functional"]:
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorageConfig,
     HiCacheStorageExtraInfo,
+    PoolName,
 )
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
@@ -140,6 +142,26 @@ def test_clear_hides_the_pages_from_every_back_end_of_the_process(
         for backend in backends:
             assert backend.batch_exists(["a"]) == 0
             assert backend.batch_get_v1(["a"], get_token_indices(1)) == [False]
+
+
+def test_a_deletion_of_any_salt_covers_pages_and_earlier_lookups(pool: Cluster) -> None:
+    backend, _ = create_backend(pool, namespace="deletion", timeout=60)
+    at_root, after_first = HiCacheStorageExtraInfo([]), HiCacheStorageExtraInfo(["a"])
+    indices = get_token_indices(0)
+    for _ in range(2):
+        backend.batch_exists(["a"], at_root)
+        assert backend.batch_set_v1(["a"], indices, at_root) == [True]
+        assert backend.batch_get_v1(["a"], indices, at_root) == [True]
+        delete_salt(pool, "any")
+        assert backend.batch_get_v1(["a"], indices, at_root) == [False]
+        assert backend.batch_set_v1(["b"], indices, after_first) == [False]
+
+
+def test_a_second_host_pool_is_refused(pool: Cluster) -> None:
+    backend, host_pool = create_backend(pool)
+    backend.register_mem_host_pool_v2(host_pool, PoolName.KV)
+    with pytest.raises(ValueError, match="also has mamba"):
+        backend.register_mem_host_pool_v2(host_pool, PoolName.MAMBA)
 
 
 def assert_calls_fail(backend) -> None:

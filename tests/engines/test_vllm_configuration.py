@@ -14,6 +14,7 @@ from harness import download_model, find_free_port, wait_until
 from kvfleet._paged_cache import BlockView, HostCache
 from kvfleet.vllm import KvfleetPoolConnector, KvfleetWorkerConnector
 from kvfleet.vllm import connector as connector_module
+from kvfleet.vllm.adapters import read_source
 from kvfleet.vllm.connector import StepTransfers, Transfer, view_cache
 from kvfleet.vllm.fingerprint import compute_fingerprint
 from kvfleet.vllm.namespace import KeyNamespaces
@@ -226,14 +227,23 @@ def test_engines_share_only_adapters_with_equal_contents(
     lora = LoRARequest("adapter", 1, str(tmp_path))
     write_adapter(tmp_path, "old")
     active, twin, idle = (KeyNamespaces(config) for _ in range(3))
-    original = active.get_namespace(lora)
-    assert original == twin.get_namespace(lora) != active.get_namespace(None)
+    original = active.get_namespace(read_source(lora))
+    assert (
+        original == twin.get_namespace(read_source(lora)) != active.get_namespace(None)
+    )
     write_adapter(tmp_path, "new")
     # An engine that was already running may have loaded either version.
     engines = [active, twin, idle, KeyNamespaces(config)]
-    assert len({original, *(engine.get_namespace(lora) for engine in engines)}) == 5
+    assert (
+        len(
+            {original, *(engine.get_namespace(read_source(lora)) for engine in engines)}
+        )
+        == 5
+    )
     hub_lora = LoRARequest("hub", 2, "owner/adapter")
-    assert active.get_namespace(hub_lora) != twin.get_namespace(hub_lora)
+    assert active.get_namespace(read_source(hub_lora)) != twin.get_namespace(
+        read_source(hub_lora)
+    )
 
 
 def test_the_worker_connector_refuses_a_reset(config: VllmConfig) -> None:

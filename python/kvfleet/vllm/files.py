@@ -2,6 +2,8 @@
 
 import glob
 import hashlib
+import stat
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -28,3 +30,32 @@ def hash_files(root: Path) -> dict[str, str]:
 
     with ThreadPoolExecutor() as executor:
         return dict(executor.map(hash_file, list_files(root)))
+
+
+def has_changed_since(root: Path, time_ns: int) -> bool:
+    """Return whether `root` may have had other files at `time_ns`, by their status change times."""
+    root = root.absolute()
+    try:
+        files = list_files(root)
+        # A directory's time shows that a file was removed.
+        contents = {root, *files, *(path.parent for path in files)}
+        for path in {part for entry in contents for part in _list_components(entry)}:
+            status = path.lstat()
+            # Creating an entry sets both times of a directory, and renaming the directory only one.
+            has_only_new_entries = (
+                stat.S_ISDIR(status.st_mode)
+                and status.st_ctime_ns == status.st_mtime_ns
+            )
+            if status.st_ctime_ns >= time_ns and not has_only_new_entries:
+                return True
+        return any(path.stat().st_ctime_ns >= time_ns for path in contents)
+    except OSError:
+        return True
+
+
+def _list_components(path: Path) -> Iterator[Path]:
+    """Yield every directory, link and file that the resolution of `path` visits."""
+    for component in [path, *path.parents]:
+        yield component
+        if component.is_symlink():
+            yield from _list_components(component.parent / component.readlink())

@@ -8,11 +8,16 @@ from pathlib import Path
 
 import torch
 import vllm
+from vllm import envs
 from vllm.config import ModelConfig, VllmConfig
 from vllm.config.utils import get_hash_factors
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
+from vllm.logger import init_logger
+from vllm.platforms import current_platform
 
-from kvfleet.vllm.files import hash_files
+from kvfleet.vllm.files import has_changed_since, hash_files
+
+logger = init_logger("vllm.kvfleet")
 
 # These keys of a model's configuration differ between installations of one model.
 _INSTALLATION_KEYS = {"_name_or_path", "transformers_version"}
@@ -46,9 +51,15 @@ def describe_layout(config: VllmConfig, layers: dict[str, torch.Tensor]) -> str:
         platform.machine(),
         torch.cpu._is_amx_tile_supported(),
     )
-    return repr(
-        (backends, instruction_set, layer.device.type, layer.dtype, layer.shape[1:])
-    )
+    device: object = layer.device.type
+    # PyTorch calls a ROCm device `cuda` too, but it may arrange pages and encode fp8 differently.
+    if current_platform.is_rocm():
+        device = (
+            "rocm",
+            envs.VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT,
+            current_platform.fp8_dtype(),
+        )
+    return repr((backends, instruction_set, device, layer.dtype, layer.shape[1:]))
 
 
 def compute_fingerprint(
@@ -60,7 +71,7 @@ def compute_fingerprint(
     return hash_factors(
         [
             vllm.__version__,
-            _identify_weights(model.model_weights or model.model, model.revision),
+            identify_weights(config),
             _describe_architecture(model),
             [get_hash_factors(part, _IGNORED_SETTINGS) for part in settings if part],
             config.cache_config.cache_dtype,
@@ -89,10 +100,21 @@ def _describe_architecture(model: ModelConfig) -> object:
     return architecture, "longrope" in str(architecture) and model.max_model_len
 
 
-def _identify_weights(model: str, revision: str | None) -> object:
-    """Return the hashes of a local model's files, or a hub model's commit."""
+def identify_weights(config: VllmConfig) -> object:
+    """Return the hashes of the local files that the engine has loaded, or a hub model's commit."""
+    model = config.model_config.model_weights or config.model_config.model
+    revision = config.model_config.revision
     if Path(model).exists():
-        return hash_files(Path(model))
+        file_hashes = hash_files(Path(model))
+        # This id starts with the time at which vLLM built `config`, before it read any weight.
+        start_time = int(config.instance_id.partition("_")[0])
+        if not has_changed_since(Path(model), start_time):
+            return file_hashes
+        logger.warning(
+            "%s changed while the engine started, so it shares no blocks until it restarts",
+            model,
+        )
+        return config.instance_id, file_hashes
     commit = getattr(revision, "resolved", revision)
     if not re.fullmatch("[0-9a-f]{40}", commit or ""):
         raise ValueError(

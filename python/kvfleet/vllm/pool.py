@@ -1,22 +1,63 @@
 """The connector for an engine behind any router: the pool is its shared prefix cache."""
 
+import time
+from collections.abc import Callable
 from concurrent import futures
-from typing import Any
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
 
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
-from kvfleet import PoolError
+from kvfleet import MAX_KEYS, PoolClient, PoolError
 from kvfleet._lazy_client import LazyClient
 from kvfleet._paged_cache import BlockView
 from kvfleet._threads import count_leading_successes
-from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
+from kvfleet.vllm.adapters import AdapterGuard, AdapterSource, AdapterUse, read_source
+from kvfleet.vllm.connector import (
+    BlockConnector,
+    StepTransfers,
+    Transfer,
+    create_executor,
+    logger,
+)
+from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
 
 # A lookup that takes longer continues in the background, while vLLM serves other requests.
 _LOOKUP_WAIT_SECONDS = 0.002
+# A call to the schedulers that has not ended this long after it was queued counts as failed.
+_LOOKUP_TIMEOUT_SECONDS = 4.0
+
+_Result = TypeVar("_Result")
+
+
+@dataclass
+class _Locator:
+    keys: list[bytes]
+    scope: str
+    adapter: AdapterSource | None
+
+
+@dataclass
+class _PoolStep(StepTransfers):
+    adapter_uses: set[AdapterUse] = field(default_factory=set)
+
+
+@dataclass
+class _PoolRequest:
+    """Lasts from a request's arrival until it finishes."""
+
+    # It is opened once, so that a deletion also covers the blocks that the request computes later.
+    scope: futures.Future[str | None]
+    adapter: AdapterSource | None
+    adapter_id: int
+    lookup: futures.Future[int | None] | None = None
+    lookup_deadline: float = 0.0
+    has_lookup_succeeded: bool = False
 
 
 class KvfleetPoolConnector(BlockConnector):
@@ -31,7 +72,9 @@ class KvfleetPoolConnector(BlockConnector):
         super().__init__(vllm_config, role, kv_cache_config)
         self._namespaces = KeyNamespaces(vllm_config)
         self._lookup_executor = create_executor("lookup")
-        self._lookups: dict[str, futures.Future[int]] = {}
+        self._requests: dict[str, _PoolRequest] = {}
+        if role == KVConnectorRole.WORKER:
+            self._adapter_guard = AdapterGuard()
         options = self._kv_transfer_config.kv_connector_extra_config
         # The client's threads inherit the cores of the thread that creates it.
         self._pool = self._lookup_executor.submit(LazyClient, options, logger).result()
@@ -40,61 +83,144 @@ class KvfleetPoolConnector(BlockConnector):
         self._namespaces.abandon_blocks()
         return True
 
-    def count_stored_blocks(self, request: Request) -> int | None:
-        lookup = self._lookups.get(request.request_id)
-        if lookup is None:
-            lookup = self._lookup_executor.submit(self._look_up_ranks, request)
-            self._lookups[request.request_id] = lookup
-            futures.wait([lookup], _LOOKUP_WAIT_SECONDS)
-        return self._lookups.pop(request.request_id).result() if lookup.done() else None
-
-    def _look_up_ranks(self, request: Request) -> int:
-        keys = self.build_locator(request, _count_keyed_blocks(request))
-        ranks = range(len(self.rank_layouts))
-        try:
-            return min(
-                self._pool.get_client().lookup(_build_chain(keys, rank))
-                for rank in ranks
-            )
-        except PoolError as error:
-            logger.warning("A lookup counts as a miss: %s", error)
-            return 0
-
-    def get_savable_blocks(self, request: Request) -> range:
-        return range(
-            _count_keyed_blocks(request)
-            if self._kv_transfer_config.is_kv_producer
-            else 0
+    def on_new_request(self, request: Request) -> None:
+        lora = request.lora_request
+        self._requests[request.request_id] = _PoolRequest(
+            self._submit_lookup(
+                lambda client: client.open_scope(request.cache_salt or None)
+            ),
+            lora and read_source(lora),
+            lora.lora_int_id if lora else 0,
         )
 
-    def build_locator(self, request: Request, block_count: int) -> list[bytes]:
+    def count_stored_blocks(self, request: Request) -> int | None:
+        state = self._requests[request.request_id]
+        if state.lookup is None:
+            state.lookup_deadline = time.monotonic() + _LOOKUP_TIMEOUT_SECONDS
+            state.lookup = self._submit_lookup(
+                lambda client: self._look_up_ranks(client, request, state)
+            )
+            futures.wait([state.lookup], _LOOKUP_WAIT_SECONDS)
+        if state.lookup.done():
+            count = state.lookup.result()
+        elif time.monotonic() < state.lookup_deadline:
+            return None
+        else:
+            logger.warning(
+                "A lookup counts as a miss after %g s", _LOOKUP_TIMEOUT_SECONDS
+            )
+            count = None
+        state.lookup, state.has_lookup_succeeded = None, count is not None
+        return count or 0
+
+    def _submit_lookup(
+        self, call: Callable[[PoolClient], _Result | None]
+    ) -> futures.Future[_Result | None]:
+        """The result is None if the call fails, or does not start before its timeout."""
+        deadline = time.monotonic() + _LOOKUP_TIMEOUT_SECONDS
+
+        def run_call() -> _Result | None:
+            try:
+                return (
+                    call(self._pool.get_client())
+                    if time.monotonic() < deadline
+                    else None
+                )
+            except (PoolError, TypeError, ValueError) as error:
+                logger.warning("A lookup counts as a miss: %s", error)
+                return None
+
+        return self._lookup_executor.submit(run_call)
+
+    def _look_up_ranks(
+        self, client: PoolClient, request: Request, state: _PoolRequest
+    ) -> int | None:
+        # The executor starts calls in order, so this waits for none that is still queued.
+        locator = self._locate_blocks(request, state, self._count_keyed_blocks(request))
+        if locator is None:
+            return None
+        return min(
+            client.with_scope(locator.scope).lookup(_build_chain(locator.keys, rank))
+            for rank in range(len(self.rank_layouts))
+        )
+
+    def _count_keyed_blocks(self, request: Request) -> int:
+        token_count = count_identified_tokens(self._vllm_config, request)
+        return min(
+            token_count // self.block_tokens, len(request.block_hashes), MAX_KEYS
+        )
+
+    def get_savable_blocks(self, request: Request) -> range:
+        state = self._requests[request.request_id]
+        is_saving = (
+            self._kv_transfer_config.is_kv_producer and state.has_lookup_succeeded
+        )
+        return range(self._count_keyed_blocks(request) if is_saving else 0)
+
+    def build_locator(self, request: Request, block_count: int) -> _Locator | None:
+        return self._locate_blocks(
+            request, self._requests[request.request_id], block_count
+        )
+
+    def _locate_blocks(
+        self, request: Request, state: _PoolRequest, block_count: int
+    ) -> _Locator | None:
         """vLLM's hashes cover the tokens, the cache salt and multimodal inputs."""
-        prefix = self.fingerprint + self._namespaces.get_namespace(request.lora_request)
+        scope = state.scope.result()
+        if scope is None:
+            return None
+        prefix = self.fingerprint + self._namespaces.get_namespace(state.adapter)
         hashes: list[bytes] = request.block_hashes[:block_count]
-        return [f"{prefix}:".encode() + first for first in hashes[:1]] + hashes[1:]
+        keys = [f"{prefix}:".encode() + first for first in hashes[:1]] + hashes[1:]
+        return _Locator(keys, scope, state.adapter)
+
+    def build_connector_meta(self, scheduler_output: SchedulerOutput) -> StepTransfers:
+        step = _PoolStep(**vars(super().build_connector_meta(scheduler_output)))
+        loading_ids = [load.request_id for load in step.loads]
+        for request_id in [*scheduler_output.num_scheduled_tokens, *loading_ids]:
+            state = self._requests[request_id]
+            if state.adapter:
+                step.adapter_uses.add((state.adapter_id, state.adapter))
+        return step
 
     def request_finished(
         self, request: Request, block_ids: list[int]
     ) -> tuple[bool, dict[str, Any] | None]:
-        self._lookups.pop(request.request_id, None)
+        self._requests.pop(request.request_id, None)
         return super().request_finished(request, block_ids)
 
+    def start_load_kv(self, forward_context: object, **_: object) -> None:
+        self._adapter_guard.check_uses(self._get_connector_metadata().adapter_uses)
+        super().start_load_kv(forward_context)
+
+    def wait_for_save(self) -> None:
+        self._adapter_guard.check_uses(self._get_connector_metadata().adapter_uses)
+        super().wait_for_save()
+
     def load_blocks(self, transfer: Transfer, views: list[BlockView]) -> int:
-        chain = _build_chain(transfer.locator, self.rank)
-        lengths = self._pool.get_client().get(chain, transfer.first_index, views)
+        if not (client := self._select_client(transfer.locator)):
+            return 0
+        chain = _build_chain(transfer.locator.keys, self.rank)
+        lengths = client.get(chain, transfer.first_index, views)
         return count_leading_successes(
             [length == self.cache.block_bytes for length in lengths]
         )
 
     def save_blocks(self, transfer: Transfer, views: list[BlockView]) -> int:
-        chain = _build_chain(transfer.locator, self.rank)
-        self._pool.get_client().put(chain, transfer.first_index, views)
+        if not (client := self._select_client(transfer.locator)):
+            return 0
+        chain = _build_chain(transfer.locator.keys, self.rank)
+        client.put(chain, transfer.first_index, views)
         return len(views)
 
-
-def _count_keyed_blocks(request: Request) -> int:
-    """A request with streaming input discards tokens that its hashes may still cover."""
-    return 0 if request.resumable else len(request.block_hashes)
+    def _select_client(self, locator: _Locator) -> PoolClient | None:
+        """Return None if the keys may name other weights than this rank has."""
+        if (
+            locator.adapter
+            and locator.adapter.path in self._adapter_guard.invalid_paths
+        ):
+            return None
+        return self._pool.get_client().with_scope(locator.scope)
 
 
 def _build_chain(keys: list[bytes], rank: int) -> list[bytes]:

@@ -1,0 +1,93 @@
+"""Checks in each rank that a request's LoRA adapter has the weights that its keys name.
+
+Keys come from the files at a request's `lora_path`. vLLM runs the request on whatever it last loaded
+under the `lora_int_id`, which may be from other files or another path, and tells no connector.
+"""
+
+import os
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from vllm.lora.request import LoRARequest
+from vllm.lora.worker_manager import WorkerLoRAManager
+
+from kvfleet.vllm.connector import logger
+from kvfleet.vllm.files import list_files
+
+
+@dataclass(frozen=True)
+class AdapterSource:
+    """What a load of an adapter would have read at one time."""
+
+    path: str
+    is_3d: bool
+    # The inode number and status change time, in nanoseconds, of each local file.
+    versions: tuple[tuple[int, int], ...]
+
+
+# A request's `lora_int_id`, and the source from which its keys are derived.
+AdapterUse = tuple[int, AdapterSource]
+
+
+def expand_path(path: str) -> Path:
+    return Path(os.path.expanduser(path)).absolute()
+
+
+def read_versions(path: str) -> tuple[tuple[int, int], ...]:
+    try:
+        statuses = [file.stat() for file in list_files(expand_path(path))]
+    except OSError:
+        return ()
+    return tuple((status.st_ino, status.st_ctime_ns) for status in statuses)
+
+
+def read_source(lora: LoRARequest) -> AdapterSource:
+    return AdapterSource(
+        lora.lora_path, lora.is_3d_lora_weight, read_versions(lora.lora_path)
+    )
+
+
+class AdapterGuard:
+    """Observes the loads of its process. Create it before the first one."""
+
+    def __init__(self) -> None:
+        # Blocks of these paths are neither loaded nor saved. A path stays here, because vLLM's own
+        # prefix cache knows an adapter by its path, and may keep blocks of any of its weights.
+        self.invalid_paths: set[str] = set()
+        # None stands for weights that cannot be identified.
+        self._sources_by_id: dict[int, AdapterSource | None] = {}
+        self._first_sources: dict[str, AdapterSource] = {}
+        loaded_paths: set[str] = set()
+        load_adapter = WorkerLoRAManager._load_adapter
+
+        def observe_load(manager: WorkerLoRAManager, lora_request: LoRARequest) -> Any:
+            source = read_source(lora_request)
+            weights = load_adapter(manager, lora_request)
+            is_identified = source == read_source(lora_request) and (
+                source.versions or source.path not in loaded_paths
+            )
+            loaded_paths.add(source.path)
+            self._sources_by_id[lora_request.lora_int_id] = (
+                source if is_identified else None
+            )
+            return weights
+
+        WorkerLoRAManager._load_adapter = observe_load
+
+    def check_uses(self, uses: Iterable[AdapterUse]) -> None:
+        """Call this before a step's loads, and again between its forward pass and its saves."""
+        for adapter_id, source in uses:
+            sources = {
+                source,
+                self._sources_by_id.get(adapter_id, source),
+                self._first_sources.setdefault(source.path, source),
+            }
+            if len(sources) > 1 and source.path not in self.invalid_paths:
+                self.invalid_paths.add(source.path)
+                logger.warning(
+                    "The weights of the LoRA adapter %s may have changed, so this engine neither "
+                    "loads nor saves its blocks until it restarts. Load new weights from a new path",
+                    source.path,
+                )

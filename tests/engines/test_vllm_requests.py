@@ -1,0 +1,260 @@
+"""What the pool connector loads and saves for vLLM's own request objects, without a server."""
+
+import shutil
+import time
+from contextlib import suppress
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+import torch
+from answers import delete_salt
+from harness import Cluster, pause_processes, wait_until
+from kvfleet._paged_cache import HostCache
+from kvfleet.vllm import KvfleetPoolConnector, fingerprint
+from kvfleet.vllm.connector import RankLayout
+from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
+from vllm import PoolingParams, SamplingParams
+from vllm.config import MultiModalConfig, VllmConfig
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.platforms import current_platform
+from vllm.utils.hashing import sha256
+from vllm.v1.core.kv_cache_utils import get_request_block_hasher, init_none_hash
+from vllm.v1.core.sched.output import SchedulerOutput
+from vllm.v1.request import Request
+
+BLOCK_TOKENS = 16
+
+
+class MockEngine:
+    """Calls a scheduler's and a rank's connector as vLLM does."""
+
+    def __init__(self, vllm_config: VllmConfig) -> None:
+        self.scheduler, self.rank = (
+            KvfleetPoolConnector(vllm_config, role, build_cache_config())
+            for role in [KVConnectorRole.SCHEDULER, KVConnectorRole.WORKER]
+        )
+        self.scheduler.set_xfer_handshake_metadata({0: RankLayout("rank", 8)})
+        self.scheduler._kv_cache_manager = SimpleNamespace(
+            get_block_ids=lambda _: [[0, 1, 2]]
+        )
+        memory = torch.ones(3, 1, 8, dtype=torch.uint8)
+        self.rank.cache, self.rank.rank = HostCache([memory]), 0
+
+    def start_request(self, request: Request) -> int:
+        self.scheduler.on_new_request(request)
+        return self.wait_for_lookup(request)
+
+    def wait_for_lookup(self, request: Request) -> int:
+        """Return the number of cached blocks."""
+        while (
+            count := self.scheduler.get_num_new_matched_tokens(request, 0)[0]
+        ) is None:
+            time.sleep(0.001)
+        return count // BLOCK_TOKENS
+
+    def start_saves(self, request: Request) -> None:
+        output = SchedulerOutput.make_empty()
+        output.num_scheduled_tokens = {request.request_id: request.num_tokens}
+        self.rank.bind_connector_metadata(self.scheduler.build_connector_meta(output))
+        self.rank.wait_for_save()
+
+    def finish_request(self, request: Request) -> None:
+        self.start_saves(request)
+        if self.scheduler.request_finished(request, [])[0]:
+            wait_until(
+                "the saves end", lambda: self.rank.get_finished({request.request_id})[0]
+            )
+
+    def count_loadable_blocks(self, request: Request) -> int:
+        """The rank's client finds its own puts before the schedulers' index has them."""
+        self.start_request(request)
+        transfer = self.scheduler._build_transfer(request, range(3))
+        return self.rank.cache.load_blocks(
+            [0, 1, 2], None, transfer.bind_call(self.rank.load_blocks)
+        )
+
+
+@pytest.fixture
+def pool_config(config: VllmConfig, pool: Cluster) -> VllmConfig:  # noqa: F811
+    config.kv_transfer_config.kv_connector = "KvfleetPoolConnector"
+    config.kv_transfer_config.kv_role = "kv_both"
+    options = {"schedulers": pool.get_schedulers(), "thread_count": 2, "timeout": 60}
+    config.kv_transfer_config.kv_connector_extra_config = options
+    return config
+
+
+def build_request(block_count: int = 3, **options) -> Request:
+    init_none_hash(sha256)
+    arguments = {
+        "request_id": str(time.monotonic_ns()),
+        "prompt_token_ids": [7] * (block_count * BLOCK_TOKENS),
+        "sampling_params": SamplingParams(),
+        "pooling_params": None,
+        "block_hasher": get_request_block_hasher(BLOCK_TOKENS, sha256),
+    }
+    return Request(**arguments | options)
+
+
+def test_a_deletion_covers_the_stored_and_the_running_requests_of_its_salt(
+    pool: Cluster, pool_config: VllmConfig
+) -> None:
+    engine = MockEngine(pool_config)
+    requests = {
+        salt: build_request(cache_salt=salt)
+        for salt in ["stored", "running", "other", None]
+    }
+    for salt, request in requests.items():
+        engine.start_request(request)
+        if salt != "running":
+            engine.finish_request(request)
+    for salt in ["stored", "running"]:
+        delete_salt(pool, salt)
+    engine.finish_request(requests["running"])
+    counts = [
+        engine.count_loadable_blocks(build_request(cache_salt=salt))
+        for salt in requests
+    ]
+    assert counts == [0, 0, 3, 3]
+    later_request = build_request(cache_salt="stored")
+    engine.start_request(later_request)
+    engine.finish_request(later_request)
+    assert engine.count_loadable_blocks(build_request(cache_salt="stored")) == 3
+
+
+def build_image(identifier: str) -> dict:
+    position = PlaceholderRange(BLOCK_TOKENS + 3, 4)
+    return {"mm_features": [MultiModalFeatureSpec(None, "image", identifier, position)]}
+
+
+def build_embeddings(dtype: torch.dtype) -> dict:
+    return {"prompt_embeds": torch.zeros(3 * BLOCK_TOKENS, 4, dtype=dtype)}
+
+
+@pytest.mark.parametrize(
+    ("options", "processor_cache_gb", "expected_count"),
+    [
+        (build_image("a" * 64), 4, 3),
+        (build_image("renderer0-mm-1-image-0"), 0, 1),
+        # vLLM hashes its counter together with a request's `mm_processor_kwargs`.
+        (build_image("a" * 64), 0, 1),
+        (build_image("client-name"), 4, 1),
+        (build_image("encoder-adapter:" + "a" * 64), 4, 1),
+        (build_embeddings(torch.bfloat16), 4, 3),
+        (build_embeddings(torch.float16), 4, 0),
+        (
+            build_embeddings(torch.bfloat16) | {"prompt_is_token_ids": [False] * 48},
+            4,
+            0,
+        ),
+        (
+            {
+                "pooling_params": PoolingParams(
+                    extra_kwargs={"compressed_token_type_ids": 5}
+                )
+            },
+            4,
+            0,
+        ),
+    ],
+)
+def test_blocks_are_saved_only_before_an_unidentified_input(
+    pool_config: VllmConfig, options: dict, processor_cache_gb: int, expected_count: int
+) -> None:
+    pool_config.cache_config.enable_prefix_caching = False
+    pool_config.model_config.dtype = torch.bfloat16
+    pool_config.model_config.multimodal_config = MultiModalConfig(
+        mm_processor_cache_gb=processor_cache_gb
+    )
+    engine, request = MockEngine(pool_config), build_request(**options)
+    engine.start_request(request)
+    assert engine.scheduler.get_savable_blocks(request) == range(expected_count)
+
+
+def test_a_long_prompt_uses_the_longest_chain(pool_config: VllmConfig) -> None:
+    engine, request = MockEngine(pool_config), build_request(65_537, cache_salt="long")
+    assert engine.start_request(request) == 0
+    assert engine.scheduler.get_savable_blocks(request) == range(65_536)
+
+
+@pytest.mark.parametrize(
+    "change", ["link", "nested link", "parent", "file", "removal", "sibling"]
+)
+def test_weights_that_change_during_the_start_are_not_shared(
+    pool_config: VllmConfig, tmp_path: Path, change: str
+) -> None:
+    for name in ["old", "new"]:
+        (tmp_path / name / "model").mkdir(parents=True)
+        for file_name in ["model.safetensors", "pytorch_model.bin"]:
+            (tmp_path / name / "model" / file_name).write_text(name)
+    for link, target in [("latest", "stable"), ("stable", "old"), ("next", "new")]:
+        (tmp_path / link).symlink_to(target)
+    model = tmp_path / "latest/model"
+    pool_config.model_config.model = str(model)
+    pool_config.instance_id = str(time.time_ns())
+    # File times come from a clock with ticks of up to 10 ms.
+    time.sleep(0.05)
+    match change:
+        case "link":
+            (tmp_path / "next").replace(tmp_path / "latest")
+        case "nested link":
+            (tmp_path / "next").replace(tmp_path / "stable")
+        case "parent":
+            shutil.rmtree(tmp_path / "old")
+            (tmp_path / "new").rename(tmp_path / "old")
+        case "file":
+            (model / "model.safetensors").write_text("new")
+        case "removal":
+            (model / "model.safetensors").unlink()
+        case "sibling":
+            (tmp_path / "old/engine.log").touch()
+    first_fingerprint = MockEngine(pool_config).scheduler.fingerprint
+    pool_config.instance_id = str(time.time_ns())
+    is_shared = MockEngine(pool_config).scheduler.fingerprint == first_fingerprint
+    assert is_shared == (change == "sibling")
+
+
+def test_the_layout_covers_the_variants_of_rocm(
+    pool_config: VllmConfig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def describe_layout() -> str:
+        return fingerprint.describe_layout(pool_config, {"layer": torch.zeros(1, 1)})
+
+    monkeypatch.setattr(fingerprint, "get_current_attn_backends", lambda _: [])
+    layouts = {describe_layout()}
+    monkeypatch.setattr(current_platform, "is_rocm", lambda: True)
+    layouts.add(describe_layout())
+    monkeypatch.setenv("VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT", "1")
+    layouts.add(describe_layout())
+    monkeypatch.setattr(current_platform, "fp8_dtype", lambda: torch.float8_e4m3fnuz)
+    assert len({*layouts, describe_layout()}) == 4
+
+
+@pytest.mark.parametrize("has_error", [False, True])
+def test_a_failed_load_leaves_no_unverified_byte(has_error: bool) -> None:
+    def fill_blocks(_, views) -> int:
+        for (array,) in views:
+            array.fill(255)
+        if has_error:
+            raise TimeoutError
+        return 1
+
+    memory = torch.ones(4, 2, 8, dtype=torch.uint8)
+    with suppress(TimeoutError):
+        HostCache([memory]).load_blocks([2, 0, 1], None, fill_blocks)
+    assert memory.amax((1, 2)).tolist() == [0, 0, 0 if has_error else 255, 1]
+
+
+def test_every_lookup_ends_after_one_timeout_while_the_schedulers_are_silent(
+    pool: Cluster, pool_config: VllmConfig
+) -> None:
+    """This test comes last, because the scheduler is not ready right after its pause."""
+    scheduler = MockEngine(pool_config).scheduler
+    requests = [build_request() for _ in range(60)]
+    with pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]):
+        for request in requests:
+            scheduler.on_new_request(request)
+            assert scheduler.count_stored_blocks(request) is None
+        time.sleep(4)
+        assert list(map(scheduler.count_stored_blocks, requests)) == [0] * 60
