@@ -12,6 +12,7 @@ mod http2;
 mod limits;
 mod prompts;
 mod reload;
+mod resumption;
 mod retention;
 mod security;
 mod stop;

@@ -59,6 +59,7 @@ impl PromptContent {
         let mut last_prefix_hash = [0; 32];
         last_prefix_hash[..8].copy_from_slice(&block_seeds.last().unwrap_or(&0).to_le_bytes());
         Prompt {
+            log_position: None,
             namespace,
             owner: Default::default(),
             chain: block_seeds.iter().map(derive_key).collect(),

@@ -19,7 +19,9 @@ use crate::answer_text::AnswerText;
 use crate::error::ApiError;
 use crate::mailbox::MailboxAddress;
 use crate::monitoring::{GatewayStatus, REPORT_INTERVAL, Reporter};
-use crate::requests::{DeletionOutcome, Failure, Output, RequestEvent, RequestManager, Submission};
+use crate::requests::{
+    DeletedScopes, DeletionOutcome, Failure, Output, RequestEvent, RequestManager, Submission,
+};
 use crate::tokenizer::Tokenizer;
 
 /// The most inputs of one kind that are handled before the other kinds get a turn.
@@ -42,6 +44,8 @@ pub(crate) type Outcome = Result<Completion, ApiError>;
 #[derive(Default)]
 pub(crate) struct Progress {
     pub admitted_after: Option<Duration>,
+    /// See [`RequestManager::get_fencing_token`].
+    pub fencing_token: Option<u64>,
     pub first_token_at: Option<Timestamp>,
     pub tokens: Vec<u32>,
     pub outcome: Option<Outcome>,
@@ -422,6 +426,11 @@ impl Driver {
 
     fn handle_command(&mut self, command: Command) {
         let now = self.clock.now();
+        if let Command::Submit(submission, _, context) = &command
+            && let Destination::Progress(progress) = &context.destination
+        {
+            progress.lock().fencing_token = self.manager.get_fencing_token(submission);
+        }
         match command {
             Command::Submit(submission, None, context) => {
                 self.manager.submit(now, submission, context)
@@ -445,10 +454,13 @@ impl Driver {
         while let Some((id, outcome)) = self.manager.poll_deletion_outcome() {
             _ = self.deletions.remove(id as usize).send(outcome);
         }
-        let scopes = self.manager.take_deleted_scopes();
-        if !scopes.is_empty() {
+        let deleted = self.manager.take_deleted_scopes();
+        if deleted != DeletedScopes::default() {
             let tokenizer = self.tokenizer.clone();
-            tokio::task::spawn_blocking(move || tokenizer.prompt_builder.forget_scopes(scopes));
+            tokio::task::spawn_blocking(move || match deleted.has_unknown_scopes {
+                true => tokenizer.prompt_builder.forget_all_scopes(),
+                false => tokenizer.prompt_builder.forget_scopes(deleted.scopes),
+            });
         }
         while let Some(output) = self.manager.poll_output() {
             match output {

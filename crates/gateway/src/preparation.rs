@@ -117,6 +117,8 @@ pub(crate) struct Preparer<'a> {
     /// The most tokens in a prompt and its answer.
     pub context_limit: u32,
     pub tokenizer: &'a Tokenizer,
+    /// See [`TextPrompt::deletion_batch_count`].
+    pub deletion_batch_count: u64,
 }
 
 impl Preparer<'_> {
@@ -146,13 +148,14 @@ impl Preparer<'_> {
             }
         };
         let builder = &self.tokenizer.prompt_builder;
-        let text = builder.start_prompt(
+        let mut text = builder.start_prompt(
             text,
             kind,
             adds_special_tokens,
             namespace,
             options.get_scope(self.tenant),
         );
+        text.deletion_batch_count = self.deletion_batch_count;
         self.continue_tokenizing(options, text)
     }
 
@@ -247,6 +250,7 @@ fn run_steps_while(
     is_running: impl Fn(&Stage) -> bool,
 ) -> Step {
     let preparer = Preparer {
+        deletion_batch_count: 0,
         api: if body["prompt"].is_null() {
             Api::Chat
         } else {

@@ -117,6 +117,7 @@ impl PrefixHasher {
             namespace,
             owner: BlockOwner::default(),
             chain: (hashes.clone().map(|hash| derive_key(&namespace, hash))).collect(),
+            log_position: None,
             block_seeds: hashes.map(get_block_seed).collect(),
             last_prefix_hash: *self.prefix_hashes.last().unwrap_or(&self.parent_hash),
             // Without the spare capacity, since prompts are kept.
@@ -143,6 +144,7 @@ pub fn extend_prompt(prompt: &Prompt, tokens: &[u32], block_tokens: u32) -> Prom
     }
     Prompt {
         engine_input,
+        log_position: prompt.log_position.clone(),
         chain: [&prompt.chain[..], &extension.chain[..]].concat().into(),
         block_seeds: [&prompt.block_seeds[..], &extension.block_seeds[..]].concat(),
         ..extension

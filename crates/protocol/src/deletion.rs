@@ -19,9 +19,11 @@ pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum DeletionMessage {
     /// From a follower, on connecting, after each batch and after a change.
     State(FollowerState),
-    /// From a scheduler, or from a worker in reply to `Pull`.
+    /// From a scheduler, or from a worker in reply to `Pull`. A gateway sends a worker one without
+    /// records to announce its version, and one with records in reply to `Pull`.
     Records(LogBatch),
-    /// From a scheduler that lacks records of a worker, with the bounds of its own log.
+    /// From a scheduler that lacks records of a worker, or a worker that lacks records of a gateway,
+    /// with the bounds of its own log.
     Pull(LogBounds),
     /// From a gateway, with an id that the reply repeats.
     Request(u64, DeletionRequest),

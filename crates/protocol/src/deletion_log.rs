@@ -59,7 +59,8 @@ impl CacheScope {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BlockOwner {
     pub scope: CacheScope,
-    /// [`DeletionLog::get_epoch`] when the block's request was admitted.
+    /// [`DeletionLog::get_epoch`] when the block's request was admitted, or a random value for a
+    /// request that a deletion covers.
     pub epoch: u64,
 }
 
@@ -290,8 +291,9 @@ impl DeletionLog {
     ///
     /// Blocks whose gateway knew more deletions than this log count as covered until it catches up.
     pub fn is_covered(&self, owner: Option<BlockOwner>) -> bool {
-        !self.records_by_issuer.is_empty()
-            && owner.is_none_or(|owner| ![0, owner.epoch].contains(&self.get_epoch(owner.scope)))
+        owner.map_or(!self.records_by_issuer.is_empty(), |owner| {
+            owner.epoch != self.get_epoch(owner.scope)
+        })
     }
 
     /// Returns whether a record that `version` lacks may cover `scope`. A truncated one may. So

@@ -32,6 +32,9 @@ pub enum Message {
 
     // Scheduler to gateway.
     PlanReply(PlanReply),
+    /// In place of the reply to a request with a log position: a deletion that the position lacks
+    /// may cover the request.
+    ObsoleteEpoch(AttemptId),
     SchedulerHeartbeat(SchedulerHeartbeat),
     Membership(MembershipUpdate),
     Credit(Box<AdmissionCredit>),

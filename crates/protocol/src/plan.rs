@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AttemptId, BlockOwner, BlockRange, CacheScope, Chain, NodeId, OutputLimits, Retention, TenantId,
+    AttemptId, BlockOwner, BlockRange, CacheScope, Chain, LogPosition, NodeId, OutputLimits,
+    Retention, TenantId,
 };
 
 /// The most prefill workers that compute one prompt.
@@ -22,6 +23,9 @@ pub struct PlanRequest {
     pub salt: u64,
     #[serde(default)]
     pub deletion_epoch: u64,
+    /// As in [`crate::Prompt`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_position: Option<Arc<LogPosition>>,
     /// Lower goes first.
     pub priority: i64,
     pub chain: Chain,

@@ -1,8 +1,10 @@
 //! A hashed prompt and the limits on its answer.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockKey, BlockOwner, Chain};
+use crate::{BlockKey, BlockOwner, Chain, LogPosition};
 
 /// Binds storage keys to a model, its geometry, a tenant and a cache salt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,6 +18,10 @@ pub struct Prompt {
     /// Set at admission, by [`Self::set_owner`].
     #[serde(default)]
     pub owner: BlockOwner,
+    /// Where the epoch of `owner` was current. `None` from release 0.3.0 and for a random epoch,
+    /// which no node fences.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_position: Option<Arc<LogPosition>>,
     /// One key for each full block.
     pub chain: Chain,
     /// The first 8 bytes of each full block's prefix hash.

@@ -33,6 +33,8 @@ pub enum RejectionReason {
     Draining,
     /// The plan has no valid assignment for this worker.
     InvalidPlan,
+    /// The prompt's keys may name blocks that a deletion covers.
+    ObsoleteEpoch,
     #[serde(other)]
     WouldBeLate,
 }
@@ -47,6 +49,8 @@ pub enum AbortReason {
     TooLate,
     /// The engine died, or returned an error, while it had the attempt.
     EngineFailed,
+    /// A deletion covers the attempt, and the log no longer has its record.
+    ObsoleteEpoch,
     /// The reservation was not started, the gateway went silent, or the deadline passed.
     #[serde(other)]
     Expired,

@@ -402,6 +402,7 @@ impl Clients {
             priority: tenant.priority.into(),
             timeout: attempt.timeout,
             is_streaming: true,
+            resumption: None,
         });
         let mut send = |delay, input| {
             self.actions.push_back(ClientAction::Send(

@@ -13,6 +13,7 @@
 
 mod blocks;
 mod decommission;
+mod deletion_relay;
 mod deletion_sync;
 pub mod driver;
 pub mod engine;

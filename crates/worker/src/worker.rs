@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AbortReason, AttemptId, CacheScope, Chain, DataDirectory, FetchReply, FetchRequest,
-    FlowMessage, HandoverMessage, Message, NetworkCommand, NetworkEvent, NodeId, Role, Timestamp,
-    WorkerCounters, WorkerLoad, WorkerState,
+    AbortReason, AttemptId, CacheScope, Chain, DataDirectory, DeletionMessage, FetchReply,
+    FetchRequest, FlowMessage, HandoverMessage, Message, NetworkCommand, NetworkEvent, NodeId,
+    Role, Timestamp, WorkerCounters, WorkerLoad, WorkerState,
 };
 use kvfleet_store::{SsdErasure, SsdWrite, Store};
 
 use crate::blocks::{BlockCommand, BlockManager, FetchId, OutboundId, Put, PutError, SsdReadJob};
 use crate::decommission::Decommission;
+use crate::deletion_relay::DeletionRelay;
 use crate::deletion_sync::DeletionSync;
 use crate::engine::{Engine, EngineEvent};
 use crate::lifecycle::Lifecycle;
@@ -56,6 +57,7 @@ pub struct Worker<E: Engine> {
     reporter: Reporter,
     lifecycle: Lifecycle,
     deletion_sync: DeletionSync,
+    deletion_relay: DeletionRelay,
     decommission: Decommission,
     ticks: Ticks,
     role: RoleState,
@@ -96,6 +98,7 @@ impl<E: Engine> Worker<E> {
             reporter: Reporter::new(&config.worker, profile.to_worker_profile(config)),
             lifecycle: Lifecycle::new(now, config),
             deletion_sync,
+            deletion_relay: DeletionRelay::default(),
             decommission: Decommission::new(id, config.pool.stripe_blocks),
             ticks: Ticks::new(now, &config.worker, seed),
             role: RoleState::new(config, role, is_elastic),
@@ -113,6 +116,9 @@ impl<E: Engine> Worker<E> {
                 Role::Gateway => worker.requests.add_gateway(now, peer.id),
                 _ => {}
             },
+            NetworkEvent::Received(node, Message::Deletion(message)) => {
+                worker.handle_deletion_message(now, node, *message)
+            }
             NetworkEvent::Received(node, message) => match worker.requests.find_gateway(node) {
                 Some(gateway) => {
                     let is_accepting =
@@ -431,6 +437,7 @@ impl<E: Engine> Worker<E> {
         self.reporter.remove_stream(node);
         self.role.remove_scheduler(node);
         self.deletion_sync.remove_scheduler(node);
+        self.deletion_relay.remove_gateway(node);
         self.decommission.remove_scheduler(node);
         if let Some(gateway) = self.requests.find_gateway(node) {
             let (requests, mut context) = self.borrow_requests(now);
@@ -438,17 +445,27 @@ impl<E: Engine> Worker<E> {
         }
     }
 
+    fn handle_deletion_message(
+        &mut self,
+        now: Timestamp,
+        sender: NodeId,
+        message: DeletionMessage,
+    ) {
+        let store = self.blocks.get_store_mut();
+        if self.requests.find_gateway(sender).is_some() {
+            (self.deletion_relay).handle_message(now, sender, message, store);
+        } else {
+            self.role.record_receipt(now, sender);
+            self.deletion_sync.handle_message(sender, message, store);
+            self.start_due_streams(now);
+        }
+        let (requests, mut context) = self.borrow_requests(now);
+        requests.fence_attempts(&mut context);
+    }
+
     fn handle_scheduler_message(&mut self, now: Timestamp, scheduler: NodeId, message: Message) {
         self.role.record_receipt(now, scheduler);
         match message {
-            Message::Deletion(message) => {
-                (self.deletion_sync).handle_message(
-                    scheduler,
-                    *message,
-                    self.blocks.get_store_mut(),
-                );
-                self.start_due_streams(now);
-            }
             _ if !self.reporter.has_stream(scheduler) => {}
             Message::Handover(message) => match *message {
                 HandoverMessage::Decommission => {
@@ -550,6 +567,8 @@ impl<E: Engine> Worker<E> {
         self.check_engine_hang(now, pause);
         self.advance_role_switch(now);
         self.start_due_streams(now);
+        let pull = (self.deletion_relay).poll_pull(now, self.blocks.get_store_mut());
+        self.outputs.extend(pull.map(Output::Network));
         self.advance_decommission(now);
         if self.lifecycle.is_request_return_due(now) {
             self.return_requests(now);

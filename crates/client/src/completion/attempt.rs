@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use anyhow::anyhow;
-use http::{HeaderValue, Method, header};
+use http::{HeaderMap, HeaderValue, Method, header};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use kvfleet_protocol::{Clock, FinishReason};
@@ -14,6 +14,9 @@ use super::gateway::Gateway;
 use super::response::{Chunk, ChunkDecoder, MAX_MESSAGE_BYTES, ResponseHead};
 use super::timed_stream::ExchangeTimer;
 use super::{CompletionError, CompletionEvent, CompletionRequest, CompletionState, GatewayAttempt};
+
+/// Returned to the next gateway, so that a deletion since the first attempt covers the next one.
+const EPOCH_HEADER: &str = "x-cache-epoch";
 
 pub(super) enum AttemptEnd {
     Completed {
@@ -35,6 +38,7 @@ pub(super) struct Call<'a, Handler> {
     request: &'a CompletionRequest,
     api_key: Option<&'a str>,
     clock: Clock,
+    cache_epoch: Option<HeaderValue>,
     pub state: CompletionState,
     pub handle_event: Handler,
 }
@@ -65,6 +69,7 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
             request,
             api_key,
             clock,
+            cache_epoch: None,
             state,
             handle_event,
         }
@@ -98,7 +103,7 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
         gateway: &Gateway,
         attempt: GatewayAttempt,
     ) -> Result<http::request::Builder, AttemptEnd> {
-        let builder = (gateway
+        let mut builder = (gateway
             .endpoint
             .start_request(Method::POST, "/v1/completions"))
         .header(header::CONTENT_TYPE, "application/json")
@@ -106,6 +111,11 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
             "x-request-timeout-ms",
             attempt.timeout.as_millis().max(1) as u64,
         );
+        if let Some(epoch) = &self.cache_epoch {
+            builder = builder.header(EPOCH_HEADER, epoch);
+        } else if let Some(elapsed) = self.state.get_resumed_after(self.clock.now()) {
+            builder = builder.header("x-resumed-after-ms", elapsed.as_millis() as u64);
+        }
         let Some(api_key) = self.api_key else {
             return Ok(builder);
         };
@@ -143,6 +153,7 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
             }
         };
         gateway.mark_received();
+        self.record_resumption_headers(response.headers());
         let head = ResponseHead::new(response.status(), response.headers(), received_at);
         (self.handle_event)(CompletionEvent::Response(head));
         let (expiry, body) = (self.get_expiry(), response.into_body());
@@ -162,6 +173,17 @@ impl<'a, Handler: FnMut(CompletionEvent<'_>)> Call<'a, Handler> {
                 .err()
                 .unwrap_or_else(|| anyhow!("the stream ended without an outcome").into())
         })
+    }
+
+    fn record_resumption_headers(&mut self, headers: &HeaderMap) {
+        if let Some(epoch) = headers.get(EPOCH_HEADER) {
+            // A clone would keep the connection's read buffer.
+            self.cache_epoch = HeaderValue::from_bytes(epoch.as_bytes()).ok();
+        }
+        let limit = headers.get("x-max-tokens");
+        if let Some(max_tokens) = limit.and_then(|value| value.to_str().ok()?.parse().ok()) {
+            self.state.handle_token_limit(max_tokens);
+        }
     }
 
     async fn read_stream(

@@ -27,8 +27,8 @@ pub(super) struct Gateway {
     connect_lock: tokio::sync::Mutex<()>,
     is_healthy: AtomicBool,
     has_received: AtomicBool,
-    /// Cancelled and replaced when the gateway goes silent.
-    silence: Mutex<CancellationToken>,
+    /// Cancelled and replaced when the gateway goes silent. Each open attempt holds a reference.
+    silence: Mutex<Arc<CancellationToken>>,
 }
 
 impl Gateway {
@@ -57,7 +57,7 @@ impl Gateway {
         self.has_received.store(true, Ordering::Relaxed);
     }
 
-    pub fn get_silence_token(&self) -> CancellationToken {
+    pub fn get_silence_token(&self) -> Arc<CancellationToken> {
         self.silence.lock().clone()
     }
 
@@ -114,6 +114,21 @@ impl Gateway {
         Ok(is_healthy)
     }
 
+    /// Returns once a probe has a reply, or has failed while no attempt is open. A gateway that
+    /// drains refuses connections, so a failed probe must not restart the count of its silence.
+    async fn probe_until_reply(&self, interval: Duration) {
+        loop {
+            match self.probe_health().await {
+                Ok(is_healthy) => return self.is_healthy.store(is_healthy, Ordering::Relaxed),
+                Err(_) => self.mark_unhealthy(),
+            }
+            if Arc::strong_count(&self.silence.lock()) == 1 {
+                return;
+            }
+            sleep(interval).await;
+        }
+    }
+
     /// Counts intervals, not elapsed time, so that a pause of this process is not taken for the
     /// gateway's.
     async fn wait_for_silence(&self, interval: Duration) {
@@ -133,7 +148,7 @@ impl Gateway {
         loop {
             tokio::select! {
                 biased;
-                result = self.probe_health() => self.is_healthy.store(result.unwrap_or(false), Ordering::Relaxed),
+                () = self.probe_until_reply(interval) => {}
                 () = self.wait_for_silence(interval) => {
                     self.mark_unhealthy();
                     self.pooled_connections.lock().clear();

@@ -139,6 +139,18 @@ impl CompletionState {
         self.is_attempt_sent = true;
     }
 
+    /// The gateway gives this attempt at most `max_tokens`, so later attempts must not exceed that.
+    /// It precedes the attempt's tokens.
+    pub fn handle_token_limit(&mut self, max_tokens: u32) {
+        let total_count = max_tokens.saturating_add(self.tokens.len() as u32);
+        self.limits.max_tokens = self.limits.max_tokens.min(total_count);
+    }
+
+    /// Returns the time since the first attempt was sent, if the present one resumes it.
+    pub fn get_resumed_after(&self, now: Timestamp) -> Option<Duration> {
+        self.is_resuming.then(|| now - self.arrived_at)
+    }
+
     /// Appends one whole chunk. If the chunk has a finish reason, the completion ends with it:
     /// a resume after the last token would generate past the end.
     pub fn handle_tokens(&mut self, tokens: &[u32]) {

@@ -138,6 +138,53 @@ async fn answer_survives_a_paused_gateway() {
 }
 
 #[tokio::test]
+async fn answer_survives_a_gateway_that_pauses_while_it_drains() {
+    let behaviors = [
+        Behavior::PauseInDrainAfter(MID_STREAM_BYTES),
+        Behavior::Answer,
+    ];
+    run_against(&behaviors, &create_request())
+        .await
+        .0
+        .assert_complete();
+}
+
+#[tokio::test]
+async fn an_attempt_without_a_response_is_resumed_with_its_age() {
+    let behaviors = [Behavior::CloseAfter(0), Behavior::Answer];
+    let (_, gateways) = run_against(&behaviors, &create_request()).await;
+    let has_age = |gateway: &MockGateway| {
+        gateway.take_requests()[0]
+            .head
+            .contains("x-resumed-after-ms: ")
+    };
+    assert_eq!(Vec::from_iter(gateways.iter().map(has_age)), [false, true]);
+}
+
+#[tokio::test]
+async fn a_resumed_answer_keeps_the_first_gateways_token_limit() {
+    let mut request = create_request();
+    (request.limits.min_tokens, request.limits.ignore_eos) = (0, true);
+    let (observation, _) =
+        run_against(&[Behavior::LimitAndClose, Behavior::Answer], &request).await;
+    assert_eq!(
+        observation.result.unwrap().tokens,
+        get_expected_tokens()[..4]
+    );
+}
+
+#[tokio::test]
+async fn a_resumed_attempt_returns_the_first_gateways_epoch() {
+    let behaviors = [Behavior::LimitAndClose, Behavior::Answer];
+    let (_, gateways) = run_against(&behaviors, &create_request()).await;
+    assert!(
+        gateways[1].take_requests()[0]
+            .head
+            .contains("x-cache-epoch: 77\r\n")
+    );
+}
+
+#[tokio::test]
 async fn slow_request_on_a_live_gateway_times_out_without_moving() {
     let request = CompletionRequest {
         timeout: Duration::from_secs(2),

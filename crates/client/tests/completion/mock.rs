@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 #[derive(Clone, Copy)]
@@ -17,8 +18,12 @@ pub enum Behavior {
     Answer,
     /// Closes the connection after this many bytes of the response.
     CloseAfter(usize),
+    /// Announces a limit of 4 tokens and epoch 77, and closes the connection after the first chunk.
+    LimitAndClose,
     /// Stops answering anything, probes included, after this many bytes of the response.
     PauseAfter(usize),
+    /// The same, but it has closed its listener, as a gateway does when it drains.
+    PauseInDrainAfter(usize),
     /// Answers probes, but not the request.
     Hang,
     /// Sends this status and error code.
@@ -37,6 +42,7 @@ pub struct ReceivedRequest {
 struct Shared {
     behavior: Behavior,
     is_paused: AtomicBool,
+    drain: CancellationToken,
     requests: Mutex<Vec<ReceivedRequest>>,
 }
 
@@ -58,11 +64,16 @@ impl MockGateway {
         let shared = Arc::new(Shared {
             behavior,
             is_paused: false.into(),
+            drain: CancellationToken::new(),
             requests: Mutex::default(),
         });
         let server_shared = shared.clone();
         let server = tokio::spawn(async move {
-            while let Ok((stream, _)) = listener.accept().await {
+            while let Some(Ok((stream, _))) = server_shared
+                .drain
+                .run_until_cancelled(listener.accept())
+                .await
+            {
                 let (shared, tls) = (server_shared.clone(), tls.clone());
                 tokio::spawn(async move {
                     match tls {
@@ -104,6 +115,10 @@ pub fn create_response(body: &Value, behavior: Behavior) -> String {
             )
         })
         .collect();
+    if let Behavior::LimitAndClose = behavior {
+        let headers = "connection: close\r\nx-max-tokens: 4\r\nx-cache-epoch: 77";
+        return format!("HTTP/1.1 200 OK\r\n{headers}\r\n\r\n{}", events[0]);
+    }
     if let Behavior::RepeatLastChunk = behavior {
         events.extend(events.last().cloned());
     }
@@ -154,7 +169,9 @@ async fn serve_connection(
     let response = create_response(&body, shared.behavior);
     shared.requests.lock().push(ReceivedRequest { head, body });
     let byte_count = match shared.behavior {
-        Behavior::CloseAfter(count) | Behavior::PauseAfter(count) => count.min(response.len()),
+        Behavior::CloseAfter(count)
+        | Behavior::PauseAfter(count)
+        | Behavior::PauseInDrainAfter(count) => count.min(response.len()),
         Behavior::Hang => 0,
         _ => response.len(),
     };
@@ -162,7 +179,12 @@ async fn serve_connection(
     if let Behavior::PauseAfter(_) = shared.behavior {
         shared.is_paused.store(true, Ordering::Relaxed);
     }
-    if let Behavior::PauseAfter(_) | Behavior::Hang = shared.behavior {
+    if let Behavior::PauseInDrainAfter(_) = shared.behavior {
+        shared.drain.cancel();
+    }
+    if let Behavior::PauseAfter(_) | Behavior::PauseInDrainAfter(_) | Behavior::Hang =
+        shared.behavior
+    {
         return std::future::pending().await;
     }
     stream.shutdown().await

@@ -11,6 +11,7 @@ mod deletion;
 mod gzip;
 mod record;
 mod response;
+mod resumption;
 mod routes;
 mod server;
 mod socket;

@@ -20,6 +20,7 @@ use super::connection_state::ConnectionState;
 use super::deletion::{answer_cache_request, read_deletion_body};
 use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response, get_unix_time};
+use super::resumption::parse_resumption;
 use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
@@ -165,6 +166,7 @@ impl Router {
         let tenant = self.authenticate_tenant(&headers)?;
         record.set_tenant(&tenant);
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
+        let resumption = parse_resumption(&headers)?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
         if !connection.acquire_permit()
             || self.status.active_requests.get_count() > self.config.gateway.max_connections
@@ -182,6 +184,8 @@ impl Router {
             api,
             tenant,
             timeout,
+            resumption,
+            deletion_batch_count: self.completions.count_deletion_batches(),
         })
     }
 

@@ -1,8 +1,6 @@
 //! The decision on a new request. It is admitted by its workers' acceptance or, if the refusal cutoff
 //! comes first, on its plan or on credit. Otherwise it is refused. See `journal/admission-credit.md`.
 
-use std::sync::Arc;
-
 use kvfleet_protocol::{RefusalReason, Timestamp};
 
 use super::request::{Phase, Request};
@@ -12,9 +10,7 @@ use super::{REFUSAL_CUTOFF, Refusal, RequestManager};
 
 impl<C> RequestManager<C> {
     pub(super) fn open_request(&mut self, now: Timestamp, mut request: Request<C>) {
-        let submission = &mut request.submission;
-        Arc::make_mut(&mut submission.prompt).set_owner(self.deletions.get_owner(submission.scope));
-        let arrived_at = submission.arrived_at;
+        let arrived_at = request.submission.arrived_at;
         request.cutoff_at = arrived_at + self.round_trip.get_refusal_cutoff();
         if now - arrived_at > REFUSAL_CUTOFF * 2 / 3 {
             request.refusal = Refusal::GatewayOverload;
@@ -23,6 +19,7 @@ impl<C> RequestManager<C> {
         let is_deadline_too_short = earliest_admission > request.get_failure_time();
         let is_past_cutoff = earliest_admission > request.get_expiry_time();
         let slot = self.requests.insert(request);
+        self.assign_epoch(slot);
         self.retry_budget.record_new_request();
         if is_deadline_too_short {
             self.refuse_request(

@@ -2,6 +2,9 @@
 //!
 //! A deletion first probes every scheduler, and goes to the first that reaches a majority. One that
 //! is paused or cut off thus neither delays the deletion nor repeats it later.
+//!
+//! The gateway also tells its workers the log's version, so that one whose schedulers lack a record
+//! can pull it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,7 +12,7 @@ use std::time::Duration;
 use kvfleet_protocol::{
     BatchAction, BlockOwner, CONFIRMATION_TIMEOUT, CacheScope, ClusterId, Confirmations,
     DeletionLog, DeletionMessage, DeletionReply, DeletionRequest, FollowerState, LogBatch,
-    NetworkCommand, NodeId, TenantId, Timestamp,
+    LogSegment, LogView, NetworkCommand, NodeId, TenantId, Timestamp,
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -21,6 +24,9 @@ const REPLY_MARGIN: Duration = Duration::from_secs(2);
 const DELETION_INTERVAL: Duration = Duration::from_millis(10);
 /// The deletions that a tenant may send at once.
 const DELETION_BURST: u32 = 1000;
+/// The pause between two announcements to all workers is this long for each, which bounds the
+/// messages that a stream of deletions costs.
+const ANNOUNCEMENT_INTERVAL_PER_WORKER: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DeletionOutcome {
@@ -28,6 +34,14 @@ pub enum DeletionOutcome {
     /// With the cause. The deletion may still take effect.
     Unavailable(String),
     RateLimited,
+}
+
+/// The deletions that a gateway has learned of.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct DeletedScopes {
+    pub scopes: Vec<CacheScope>,
+    /// Records were truncated or lost before the gateway received them, so any scope may be deleted.
+    pub has_unknown_scopes: bool,
 }
 
 struct OpenRequest {
@@ -55,12 +69,55 @@ pub(super) struct Deletions {
     rate_limits: BTreeMap<TenantId, Timestamp>,
     commands: VecDeque<NetworkCommand>,
     outcomes: VecDeque<(u64, DeletionOutcome)>,
-    deleted_scopes: Vec<CacheScope>,
+    deleted_scopes: DeletedScopes,
+    has_unannounced_records: bool,
+    next_announcement_at: Timestamp,
 }
 
 impl Deletions {
     pub fn get_owner(&self, scope: CacheScope) -> BlockOwner {
         self.log.get_owner(scope)
+    }
+
+    pub fn get_log_view(&self) -> LogView<'_> {
+        LogView {
+            cluster: self.cluster,
+            log: &self.log,
+        }
+    }
+
+    pub fn announce_version(&mut self, worker: NodeId) {
+        if self.log.get_version().count_records() > 0 {
+            self.send_segments(worker, Vec::new());
+        }
+    }
+
+    pub fn announce_new_records(&mut self, now: Timestamp, workers: impl Iterator<Item = NodeId>) {
+        if now >= self.next_announcement_at && std::mem::take(&mut self.has_unannounced_records) {
+            self.next_announcement_at = now;
+            for worker in workers {
+                self.announce_version(worker);
+                self.next_announcement_at += ANNOUNCEMENT_INTERVAL_PER_WORKER;
+            }
+        }
+    }
+
+    pub fn handle_worker_message(&mut self, worker: NodeId, message: &DeletionMessage) {
+        if let DeletionMessage::Pull(bounds) = message {
+            let version = self.log.get_version();
+            let segments = (self.log).list_segments(bounds, version, LogBatch::MAX_RECORDS);
+            self.send_segments(worker, segments);
+        }
+    }
+
+    fn send_segments(&mut self, worker: NodeId, segments: Vec<LogSegment>) {
+        let batch = LogBatch {
+            cluster: self.cluster,
+            segments,
+            version: self.log.get_version().clone(),
+            ..LogBatch::default()
+        };
+        (self.commands).push_back(DeletionMessage::Records(batch).into_command(worker));
     }
 
     pub fn add_scheduler(&mut self, scheduler: NodeId) {
@@ -139,7 +196,11 @@ impl Deletions {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
+        let announcement_at = (self.has_unannounced_records).then_some(self.next_announcement_at);
         self.next_timeout_at
+            .into_iter()
+            .chain(announcement_at)
+            .min()
     }
 
     pub fn poll_command(&mut self) -> Option<NetworkCommand> {
@@ -150,7 +211,7 @@ impl Deletions {
         self.outcomes.pop_front()
     }
 
-    pub fn take_deleted_scopes(&mut self) -> Vec<CacheScope> {
+    pub fn take_deleted_scopes(&mut self) -> DeletedScopes {
         std::mem::take(&mut self.deleted_scopes)
     }
 
@@ -158,11 +219,16 @@ impl Deletions {
         let (action, previous_cluster) = (batch.select_action(self.cluster), self.cluster);
         if action == BatchAction::Replace {
             self.log = DeletionLog::default();
+            self.deleted_scopes.has_unknown_scopes = true;
         }
         if action != BatchAction::Ignore {
             self.cluster = batch.cluster;
             for segment in &batch.segments {
-                self.deleted_scopes.extend(self.log.merge(segment));
+                let has_gap = self.log.ends_before(segment);
+                let scopes = self.log.merge(segment);
+                self.has_unannounced_records |= has_gap || !scopes.is_empty();
+                self.deleted_scopes.has_unknown_scopes |= has_gap;
+                self.deleted_scopes.scopes.extend(scopes);
             }
         }
         for scheduler in self.schedulers.clone() {

@@ -28,6 +28,17 @@ pub struct Submission {
     pub timeout: Duration,
     /// The client reads the tokens as they come, so they pass through the playout buffer.
     pub is_streaming: bool,
+    /// Present if the request continues one that another gateway may have admitted.
+    pub resumption: Option<Resumption>,
+}
+
+/// What a client knows of the first attempt of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resumption {
+    /// [`super::RequestManager::get_fencing_token`] at that attempt.
+    WithToken(Option<u64>),
+    /// The attempt began `elapsed` ago.
+    WithoutResponse { elapsed: Duration },
 }
 
 /// Why a request was not admitted. No prefill work was done for it.

@@ -10,6 +10,7 @@
 mod admission;
 mod credit;
 mod deletions;
+mod epochs;
 mod execution;
 mod interface;
 mod placement;
@@ -41,8 +42,8 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use credit::CreditAccount;
-pub use deletions::DeletionOutcome;
 use deletions::Deletions;
+pub use deletions::{DeletedScopes, DeletionOutcome};
 pub use interface::*;
 use playout::Playout;
 use readiness::Readiness;
@@ -66,6 +67,8 @@ pub struct RequestManager<C> {
     config: RequestsConfig,
     block_tokens: u32,
     progress_timeout: Duration,
+    /// The least time for which the deletion log keeps a record.
+    log_retention: Duration,
     random: Xoshiro256PlusPlus,
     requests: RequestTable<C>,
     schedulers: SchedulerSet,
@@ -92,6 +95,7 @@ impl<C> RequestManager<C> {
             progress_timeout: config.worker.stream_interval
                 + MIN_PROGRESS_TIMEOUT
                     .max(config.requests.token_interval_target * PROGRESS_TIMEOUT_TOKENS),
+            log_retention: config.pool.max_idle_age,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             requests: RequestTable::new(),
             schedulers: SchedulerSet::default(),
@@ -129,6 +133,7 @@ impl<C> RequestManager<C> {
         submission.prompt = Arc::new(Prompt {
             namespace: Namespace::default(),
             owner: Default::default(),
+            log_position: None,
             chain: keys.collect(),
             block_seeds: vec![0; block_count as usize],
             last_prefix_hash: [0; 32],
@@ -151,7 +156,9 @@ impl<C> RequestManager<C> {
         };
         let request = &mut self.requests[slot];
         if std::mem::take(&mut request.is_estimate) {
-            Arc::make_mut(&mut prompt).set_owner(request.submission.prompt.owner);
+            let (estimate, exact) = (&request.submission.prompt, Arc::make_mut(&mut prompt));
+            exact.set_owner(estimate.owner);
+            exact.log_position.clone_from(&estimate.log_position);
             request.submission.prompt = prompt;
             request.submission.limits = limits;
             if request.is_admitted {
@@ -199,7 +206,7 @@ impl<C> RequestManager<C> {
     }
 
     /// Returns the scopes whose deletion, through any gateway, is new since the last call.
-    pub fn take_deleted_scopes(&mut self) -> Vec<CacheScope> {
+    pub fn take_deleted_scopes(&mut self) -> DeletedScopes {
         self.deletions.take_deleted_scopes()
     }
 
@@ -222,7 +229,10 @@ impl<C> RequestManager<C> {
                     self.schedulers.insert(now, peer.id, rank);
                     self.deletions.add_scheduler(peer.id);
                 }
-                None => self.workers.handle_connection(peer.id),
+                None => {
+                    self.workers.handle_connection(peer.id);
+                    self.deletions.announce_version(peer.id);
+                }
             },
             NetworkEvent::SchedulerRankChanged { peer, rank } => {
                 self.schedulers.set_rank(peer, rank);
@@ -259,6 +269,7 @@ impl<C> RequestManager<C> {
         }
         self.schedulers.handle_timeout(now, &mut self.commands);
         self.deletions.handle_timeout(now);
+        (self.deletions).announce_new_records(now, self.workers.iter_connected_workers());
         while let Some(slot) = self.requests.pop_due_timer(now) {
             self.handle_request_timer(now, slot);
         }
@@ -322,6 +333,7 @@ impl<C> RequestManager<C> {
             }
             Message::Deletion(message) => self.deletions.handle_message(now, scheduler, *message),
             Message::PlanReply(reply) => self.handle_plan_reply(now, scheduler, reply),
+            Message::ObsoleteEpoch(attempt) => self.handle_obsolete_epoch(now, attempt),
             Message::PoolRefilling => self.last_refill_notice_at = now,
             Message::Credit(credit) if self.schedulers.can_grant_credit(now, scheduler) => {
                 self.credit.accept_grant(now, scheduler, *credit);
@@ -340,6 +352,7 @@ impl<C> RequestManager<C> {
                 attempt,
                 computed_tokens,
             } => self.handle_prefill_finished(now, worker, attempt, computed_tokens),
+            Message::Deletion(message) => self.deletions.handle_worker_message(worker, &message),
             Message::Aborted(attempt, reason) => self.handle_aborted(now, worker, attempt, reason),
             Message::EngineRejected { attempt, cause } => {
                 self.handle_engine_rejection(now, attempt, cause);

@@ -28,6 +28,7 @@ const FIRST_TOKEN_SLACK: Duration = Duration::from_millis(250);
 impl<C> RequestManager<C> {
     /// Starts the next attempt of a request that has no live one.
     pub(super) fn request_plan(&mut self, now: Timestamp, slot: usize) {
+        self.check_epoch(slot);
         let request = &mut self.requests[slot];
         let submission = &request.submission;
         let prompt = if request.output.is_empty() {
@@ -49,6 +50,7 @@ impl<C> RequestManager<C> {
             tenant: submission.scope.tenant,
             salt: prompt.owner.scope.salt,
             deletion_epoch: prompt.owner.epoch,
+            log_position: prompt.log_position.clone(),
             priority: submission.priority,
             chain: prompt.chain.clone(),
             prompt_tokens: prompt.get_token_count(self.block_tokens),
@@ -253,7 +255,10 @@ impl<C> RequestManager<C> {
             return;
         };
         request.participants[index].is_pending = false;
-        if let Err(reason) = result {
+        if result == Err(RejectionReason::ObsoleteEpoch) {
+            self.assign_random_epoch(slot);
+            self.retry_placement(now, slot);
+        } else if let Err(reason) = result {
             tracing::debug!(request_id = %attempt.request, %worker, ?reason, "reservation rejected");
             self.counters.failed_reservation_count += 1;
             request.avoided_workers.push(worker);

@@ -90,6 +90,7 @@ impl<C> RequestManager<C> {
                     return self.fail_request(now, slot, Failure::EngineFailed);
                 }
             }
+            AbortReason::ObsoleteEpoch => self.assign_random_epoch(slot),
             AbortReason::EngineFailed | AbortReason::TooLate | AbortReason::Expired => {}
         }
         self.handle_participant_lost(now, slot, worker);

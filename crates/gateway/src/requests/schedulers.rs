@@ -108,7 +108,7 @@ impl SchedulerSet {
                     .map(|ready| ready.max_context_tokens);
                 self.max_context_tokens = limits.max().unwrap_or(self.max_context_tokens);
             }
-            Message::PlanReply(_) => link.reply_overdue_since = None,
+            Message::PlanReply(_) | Message::ObsoleteEpoch(_) => link.reply_overdue_since = None,
             _ => {}
         }
         true

@@ -79,6 +79,10 @@ impl WorkerLinks {
         self.connected_count
     }
 
+    pub fn iter_connected_workers(&self) -> impl Iterator<Item = NodeId> {
+        (self.links.iter()).filter_map(|(&worker, link)| link.is_connected().then_some(worker))
+    }
+
     pub fn get_excluded_workers(&self) -> &BTreeSet<NodeId> {
         &self.excluded_workers
     }

@@ -3,6 +3,7 @@
 mod chat;
 mod control_tokens;
 mod decoder;
+mod deletion_history;
 mod encoder;
 mod files;
 mod length_bound;

@@ -11,6 +11,7 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use twox_hash::XxHash3_128;
 
+use super::deletion_history::DeletionHistory;
 use super::encoder::{Encoder, SEGMENT_BYTES, TextKind};
 use crate::error::ApiError;
 
@@ -72,6 +73,8 @@ pub(crate) struct TextPrompt {
     suffix: Vec<u32>,
     /// The cache key of the last segment.
     key: PrefixKey,
+    /// [`TextPromptBuilder::count_deletion_batches`] when the request arrived.
+    pub deletion_batch_count: u64,
 }
 
 impl TextPrompt {
@@ -135,6 +138,7 @@ pub(crate) struct TextPromptBuilder {
     encoder: Encoder,
     block_tokens: u32,
     cache: Cache<PrefixKey, Arc<Segment>, SegmentWeighter>,
+    deletions: DeletionHistory,
     hash_seed: u64,
 }
 
@@ -157,6 +161,7 @@ impl TextPromptBuilder {
             encoder,
             block_tokens,
             cache,
+            deletions: DeletionHistory::new(),
             hash_seed: rand::random(),
         }
     }
@@ -180,6 +185,7 @@ impl TextPromptBuilder {
             encoded_bytes: 0,
             id_count: prefix.len(),
             suffix,
+            deletion_batch_count: self.count_deletion_batches(),
             key: PrefixKey {
                 namespace,
                 scope,
@@ -228,6 +234,13 @@ impl TextPromptBuilder {
                 }
                 None => compute_segment()?,
             };
+            // This follows the insertion, and a deletion is recorded before its scan of the cache,
+            // so one of the two removes the segment.
+            if let Some(key) = &key
+                && (self.deletions).is_deleted_after(prompt.deletion_batch_count, key.scope)
+            {
+                self.cache.remove(key);
+            }
             prompt.append_segment(segment, &self.encoder);
             prompt.key = key.unwrap_or(prompt.key);
         }
@@ -237,8 +250,19 @@ impl TextPromptBuilder {
         Ok(Some(prompt.join_segments()))
     }
 
-    /// Removes the cached token ids that deletions of `scopes` cover.
+    pub fn count_deletion_batches(&self) -> u64 {
+        self.deletions.get_batch_count()
+    }
+
+    pub fn forget_all_scopes(&self) {
+        self.deletions.record_all_scopes();
+        self.cache.retain(|_, _| false);
+    }
+
+    /// Removes the cached token ids that deletions of `scopes` cover, and keeps the requests that
+    /// have arrived from caching more.
     pub fn forget_scopes(&self, scopes: Vec<CacheScope>) {
+        self.deletions.record_scopes(&scopes);
         let scopes = HashSet::<_>::from_iter(scopes);
         self.cache.retain(|&PrefixKey { scope, .. }, _| {
             !scopes.contains(&scope) && !scopes.contains(&CacheScope { salt: 0, ..scope })

@@ -1,6 +1,6 @@
 //! What planning and pool queries read of the log.
 
-use kvfleet_protocol::LogView;
+use kvfleet_protocol::{LogView, PlanRequest};
 
 use super::DeletionService;
 
@@ -13,5 +13,13 @@ impl DeletionService {
             cluster: storage.get_state().get_cluster_id(),
             log: storage.get_log(),
         }
+    }
+
+    /// Returns whether a deletion that its gateway did not know at admission may cover `request`.
+    pub(crate) fn is_obsolete(&self, request: &PlanRequest) -> bool {
+        (request.log_position.as_ref()).is_some_and(|position| {
+            self.get_log_view()
+                .is_obsolete(request.get_owner(), position)
+        })
     }
 }

@@ -104,7 +104,7 @@ impl Follower {
     /// Returns the next batch, if the follower may be sent one and lacks anything.
     pub fn take_batch(&mut self, storage: &LogStorage) -> Option<LogBatch> {
         let state = self.state.as_mut().filter(|state| state.requests_batch)?;
-        let cluster = storage.get_state().get_cluster_id();
+        let mut cluster = storage.get_state().get_cluster_id();
         let verified_generation = match self.verification {
             Some(Verification::Finished { generation }) => Some(generation),
             _ => None,
@@ -113,10 +113,14 @@ impl Follower {
         let empty_bounds = LogBounds::default();
         let known = match (state.cluster, verified_generation) {
             _ if state.cluster == cluster => state.bounds.as_ref()?,
-            // A worker joins the cluster only after the log has adopted what it brings.
-            (None, None) if self.is_worker => return None,
             // Before the first record, the cluster's id may not be saved.
             (None, None) if version.count_records() == 0 => return None,
+            // A worker joins the cluster only after the log has adopted what it brings. Until then
+            // it needs the records for what it caches in DRAM.
+            (None, None) if self.is_worker => {
+                cluster = None;
+                state.bounds.as_ref()?
+            }
             (None, _) => state.bounds.as_ref()?,
             (Some(_), Some(_)) => &empty_bounds,
             (Some(_), None) => return None,

@@ -404,6 +404,10 @@ impl Scheduler {
     fn handle_gateway_message(&mut self, now: Timestamp, gateway: NodeId, message: &Message) {
         let fleet = &mut self.fleet;
         match *message {
+            Message::PlanRequest(ref request) if self.deletions.is_obsolete(request) => {
+                let reply = Message::ObsoleteEpoch(request.attempt);
+                self.outputs.push_back(NetworkCommand::Send(gateway, reply));
+            }
             Message::PlanRequest(ref request) => self.plan_queue.push(QueuedRequest {
                 gateway,
                 request: request.clone(),

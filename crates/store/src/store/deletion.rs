@@ -48,29 +48,55 @@ impl<P: Payload> Store<P> {
     pub fn merge_log_batch(&mut self, batch: &LogBatch) -> bool {
         let action = batch.select_action(self.coverage.identity.cluster);
         let log = &mut self.coverage.log;
+        let truncated_count = log.get_bounds().start.count_records();
         match action {
             BatchAction::Ignore => return false,
             BatchAction::Replace => {
                 *log = DeletionLog::default();
                 self.purge.forget_log();
-                self.invalidate_blocks();
+                self.invalidate_blocks(self.list_extent_ids());
             }
             BatchAction::Merge => {
                 if (batch.segments.iter()).any(|segment| log.ends_before(segment)) {
-                    self.invalidate_blocks();
+                    self.invalidate_blocks(self.list_extent_ids());
                 }
             }
         }
         if let Some(cluster) = batch.cluster
             && batch.cluster != self.coverage.identity.cluster
         {
+            self.invalidate_unwritten_blocks();
             self.coverage.set_cluster(cluster);
             self.purge.request_round();
         }
         (batch.segments.iter()).for_each(|segment| self.coverage.merge_segment(segment));
         // The next batch may already truncate these records.
         self.apply_deletions();
+        let log = &self.coverage.log;
+        if log.get_bounds().start.count_records() != truncated_count {
+            // A truncation gives new requests the keys of the covered blocks that are still pinned.
+            let ids = self.coverage.get_covered_ids().iter().copied();
+            let ids = ids.filter(|&id| !log.is_covered(self.table.get(id).owner));
+            self.invalidate_blocks(ids.collect());
+        }
         self.coverage.log.get_version().includes(&batch.version)
+    }
+
+    /// Covers what a store has cached before it joined a cluster, and so has not written to its
+    /// disk. The deletions of those blocks may be in a log that this store will never receive.
+    pub fn invalidate_unwritten_blocks(&mut self) {
+        let is_unwritten = |span: &Span| span.is_in_dram() && !span.is_on_ssd();
+        for id in self.list_extent_ids() {
+            self.update_spans(&self.table.get_whole_range(id), |span| {
+                if is_unwritten(span) {
+                    span.remove_unless_pinned();
+                }
+            });
+        }
+        // Only a whole extent can wait for its pins.
+        let mut ids = self.list_extent_ids();
+        ids.retain(|&id| self.table.get(id).spans.iter().any(is_unwritten));
+        self.invalidate_blocks(ids);
     }
 
     /// Withdraws the covered blocks from events and snapshots, and removes those without a pin.
@@ -160,8 +186,8 @@ impl<P: Payload> Store<P> {
         self.take_events();
     }
 
-    fn invalidate_blocks(&mut self) {
-        for id in self.list_extent_ids() {
+    fn invalidate_blocks(&mut self, ids: Vec<ExtentId>) {
+        for id in ids {
             self.coverage.invalidate_extent(id);
             self.update_coverage(id);
             self.update_spans(&self.table.get_whole_range(id), |span| {

@@ -206,7 +206,10 @@ fn version_2_fixture_is_read_and_written_byte_for_byte() {
     let mut tiers = Tiers::open(written.path(), create_options(20, 20));
     let mut log = DeletionLog::default();
     let scope = CacheScope::new("tenant", Some("salt"));
-    log.append(7, scope);
+    tiers.store.merge_log_batch(&kvfleet_protocol::LogBatch {
+        segments: vec![log.append(7, scope)],
+        ..Default::default()
+    });
     tiers.purge();
     tiers.owner = log.get_owner(scope);
     create_fixture_chains()

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    AnswerDeltas, BlockOwner, BlockRange, Chain, FinishReason, Payload, Reservation, Role,
-    Timestamp,
+    AnswerDeltas, BlockOwner, BlockRange, Chain, FinishReason, LogPosition, Payload, Reservation,
+    Role, Timestamp,
 };
 
 pub use profile::{ComputeCost, EngineLoad, EngineProfile, PrefillWork};
@@ -107,6 +107,7 @@ pub enum EngineEvent<P> {
     /// followed by its answer.
     AnswerBlocks {
         owner: BlockOwner,
+        log_position: Option<Arc<LogPosition>>,
         chain: Chain,
         first_index: u32,
         blocks: Vec<P>,

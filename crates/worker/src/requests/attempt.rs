@@ -7,6 +7,7 @@ use kvfleet_protocol::{
     AbortReason, Assignment, AttemptId, AttemptUpdate, NodeId, Reservation, Role, Timestamp,
 };
 
+use super::fence::EpochFence;
 use crate::blocks::{AcquisitionOptions, Fallback, is_within_chain};
 use crate::priority::Priority;
 
@@ -34,6 +35,7 @@ pub(super) enum Phase {
 
 pub(super) struct Attempt {
     pub reservation: Arc<Reservation>,
+    pub fence: EpochFence,
     pub prompt_tokens: u32,
     pub phase: Phase,
     /// The index in `plan.prefill`, or `None` on the decode worker.
@@ -54,6 +56,7 @@ impl Attempt {
         settings: &AttemptSettings,
         min_step_time: Duration,
         reservation: Arc<Reservation>,
+        fence: EpochFence,
     ) -> Option<Self> {
         let Reservation {
             prompt,
@@ -107,6 +110,7 @@ impl Attempt {
             .max(predicted + tolerance);
         Some(Self {
             reservation,
+            fence,
             prompt_tokens,
             phase: Phase::Reserved,
             segment_index,

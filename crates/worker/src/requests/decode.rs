@@ -96,6 +96,12 @@ impl DecodeRequests {
         self.requests.len() - self.owners.len()
     }
 
+    pub fn iter_waiting_attempts_mut(&mut self) -> impl Iterator<Item = (DecodeId, &mut Attempt)> {
+        (self.requests.iter_mut())
+            .filter(|(_, request)| matches!(request.stage, Stage::Waiting { .. }))
+            .map(|(id, request)| (id, &mut *request.attempt))
+    }
+
     /// Returns the requests that wait only for the engine.
     fn list_ready_requests(&self) -> impl Iterator<Item = &DecodeRequest> {
         let waiting = self.owners.values().map(|&id| &self.requests[id]);

@@ -8,6 +8,7 @@ mod context;
 mod decode;
 mod decode_memory;
 mod estimator;
+mod fence;
 mod gateways;
 mod prefill;
 mod prefill_order;
@@ -27,6 +28,7 @@ pub(crate) use context::Context;
 use decode::DecodeRequests;
 use decode_memory::MigrationPacer;
 use estimator::Estimator;
+use fence::EpochFence;
 use gateways::{AttemptEnd, Gateways, RequestKey};
 pub(crate) use gateways::{GatewayId, RequestOutput};
 use prefill::PrefillRequests;
@@ -107,7 +109,7 @@ impl Requests {
             Message::Reserve(reservation) => {
                 let attempt = reservation.attempt;
                 let result = match is_accepting {
-                    true => self.reserve_attempt(context, gateway, reservation.into()),
+                    true => self.reserve_attempt(context, gateway, *reservation),
                     false => Err(RejectionReason::Draining),
                 };
                 if let Err(reason) = result {
@@ -141,12 +143,21 @@ impl Requests {
         &mut self,
         context: &mut Context<E>,
         gateway: GatewayId,
-        reservation: Arc<Reservation>,
+        mut reservation: Reservation,
     ) -> Result<(), RejectionReason> {
+        let view = context.blocks.get_store().get_log_view();
+        let fence = EpochFence::admit_prompt(&mut reservation.prompt, view)?;
+        let reservation = Arc::new(reservation);
         let min_step_time = self.estimator.get_decode_cost().get_decode_time(1, 0);
-        let attempt = Attempt::parse(context.now, &self.settings, min_step_time, reservation)
-            .filter(|attempt| self.gateways.find_attempt(attempt.get_id()).is_none())
-            .ok_or(RejectionReason::InvalidPlan)?;
+        let attempt = Attempt::parse(
+            context.now,
+            &self.settings,
+            min_step_time,
+            reservation,
+            fence,
+        )
+        .filter(|attempt| self.gateways.find_attempt(attempt.get_id()).is_none())
+        .ok_or(RejectionReason::InvalidPlan)?;
         if u64::from(attempt.get_assignment().block_count) > self.max_block_count {
             return Err(RejectionReason::OutOfMemory);
         }
@@ -307,10 +318,16 @@ impl Requests {
             }
             EngineEvent::AnswerBlocks {
                 owner,
+                log_position,
                 chain,
                 first_index,
                 blocks,
-            } => (context.blocks).store_home_blocks(now, owner, &chain, first_index, &blocks),
+            } => {
+                let view = context.blocks.get_store().get_log_view();
+                if !log_position.is_some_and(|position| view.is_obsolete(owner, &position)) {
+                    (context.blocks).store_home_blocks(now, owner, &chain, first_index, &blocks);
+                }
+            }
             EngineEvent::AnswerDeltas(deltas) => {
                 gateways.send_attempt_message(now, deltas.attempt, Message::AnswerDeltas(deltas))
             }

@@ -59,6 +59,10 @@ impl PrefillRequests {
         self.requests.keys().collect()
     }
 
+    pub fn iter_attempts_mut(&mut self) -> impl Iterator<Item = (PrefillId, &mut Attempt)> {
+        (self.requests.iter_mut()).map(|(id, request)| (id, &mut request.attempt))
+    }
+
     fn estimate_remaining_time(&self, now: Timestamp, request: &PrefillRequest) -> Duration {
         let work = request.estimate_remaining_work(now, &self.cost, self.block_tokens);
         self.cost.get_prefill_time(work)
@@ -358,7 +362,10 @@ impl PrefillRequests {
             && !matches!(
                 end,
                 AttemptEnd::Aborted(
-                    AbortReason::OutOfMemory | AbortReason::Draining | AbortReason::EngineFailed
+                    AbortReason::OutOfMemory
+                        | AbortReason::Draining
+                        | AbortReason::EngineFailed
+                        | AbortReason::ObsoleteEpoch
                 )
             );
         if !may_continue {

@@ -48,6 +48,8 @@ pub struct Node {
     pub saved_role: Option<Role>,
     pub is_drained: bool,
     pub reports: Vec<WorkerReport>,
+    /// With their receivers.
+    pub deletion_messages: Vec<(usize, DeletionMessage)>,
     pub longest_ingress_wait: Duration,
     /// By time.
     inbox: VecDeque<(Timestamp, Input)>,
@@ -153,6 +155,7 @@ impl Cluster {
             saved_role: None,
             is_drained: false,
             reports: Vec::new(),
+            deletion_messages: Vec::new(),
             longest_ingress_wait: Duration::ZERO,
             inbox: VecDeque::new(),
             egress: FifoDevice::default(),
@@ -191,10 +194,13 @@ impl Cluster {
             request: RequestId(self.requests.len() as u64),
             number: 0,
         };
+        let mut prompt = self.build_prompt(&request.tokens);
+        prompt.set_owner(request.owner);
+        prompt.log_position = request.log_position.clone().map(Arc::new);
         let reservation = Reservation {
             attempt,
             tenant: request.tenant,
-            prompt: Arc::new(self.build_prompt(&request.tokens)),
+            prompt: Arc::new(prompt),
             plan: Arc::new(request.plan.clone()),
             limits: request.limits,
             deadline_after: request.deadline_after,
@@ -448,7 +454,9 @@ impl Cluster {
             Output::Network(NetworkCommand::Send(_, Message::Report(report))) => {
                 node.reports.push(*report)
             }
-            Output::Network(NetworkCommand::Send(_, Message::Deletion(_))) => {}
+            Output::Network(NetworkCommand::Send(receiver, Message::Deletion(message))) => {
+                node.deletion_messages.push((to_index(receiver), *message))
+            }
             Output::Network(NetworkCommand::Send(_, message)) if !self.is_gateway_paused => {
                 self.handle_gateway_message(message)
             }

@@ -3,6 +3,7 @@
 mod acquisition;
 mod cluster;
 mod decode;
+mod deletion;
 mod devices;
 mod engine;
 mod faults;

@@ -63,6 +63,8 @@ pub fn create_assignment(
 /// What the gateway sends for one request.
 pub struct Request {
     pub tenant: TenantId,
+    pub owner: BlockOwner,
+    pub log_position: Option<LogPosition>,
     pub tokens: Vec<u32>,
     pub limits: OutputLimits,
     pub plan: Plan,
@@ -80,6 +82,8 @@ impl Request {
         let block_count = tokens.len() as u32 / 512;
         Self {
             tenant: TenantId::default(),
+            owner: BlockOwner::default(),
+            log_position: None,
             tokens,
             limits: OutputLimits {
                 max_tokens: 5,

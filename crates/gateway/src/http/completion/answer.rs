@@ -44,6 +44,7 @@ impl AsRef<[u8]> for ChargedOutput {
 /// Writes one answer, whole or as chunks.
 pub(super) struct AnswerWriter {
     pub options: Arc<RequestOptions>,
+    pub max_tokens: u32,
     pub usage: Usage,
     /// The fields that start every object, up to the opening of `choices`.
     envelope: Vec<u8>,
@@ -78,6 +79,7 @@ impl AnswerWriter {
             deltas,
             reasoning_tokens: None,
             options: request.options,
+            max_tokens: request.limits.max_tokens,
             usage: Usage {
                 prompt_tokens: request.prompt.get_token_count(model.block_tokens),
                 completion_tokens: 0,

@@ -26,6 +26,7 @@ use self::upload::read_body;
 use super::body::{RequestBody, discard_body};
 use super::record::RequestRecord;
 use super::response::{build_json_response, insert_duration_header};
+use super::resumption::insert_resumption_headers;
 use super::socket::SocketActivity;
 use crate::answer_deltas::DeltaQueue;
 use crate::answer_text::AnswerText;
@@ -35,7 +36,7 @@ use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::parsing::{Api, RequestOptions};
 use crate::preparation::{Estimate, PreparedRequest, Preparer, Stage};
-use crate::requests::{REFUSAL_CUTOFF, Submission};
+use crate::requests::{REFUSAL_CUTOFF, Resumption, Submission};
 use crate::tokenizer::Tokenizer;
 
 /// A request that waited this long for its HTTP thread shows that the gateway is busy.
@@ -50,6 +51,9 @@ pub(super) struct RequestHead {
     pub api: Api,
     pub tenant: String,
     pub timeout: Option<Duration>,
+    pub resumption: Option<Resumption>,
+    /// The tokenizer's count when the headers arrived.
+    pub deletion_batch_count: u64,
 }
 
 pub(super) type Response = http::Response<Either<Full<Bytes>, EventStream>>;
@@ -130,6 +134,7 @@ impl CompletionHandler {
 
         let (id, arrived_at) = (record.id, record.arrived_at);
         let (timeout, tenant_name) = (head.timeout, head.tenant.clone());
+        let resumption = head.resumption;
         let deltas = LazyLock::<Arc<DeltaQueue>>::default();
         let get_deltas =
             |options: &RequestOptions| options.is_engine_formatted.then(|| deltas.clone());
@@ -150,6 +155,7 @@ impl CompletionHandler {
                 scope: options.get_scope(&tenant_name),
                 priority: options.priority,
                 is_streaming: options.is_streaming,
+                resumption,
                 timeout: timeout.unwrap_or(config.requests.get_default_timeout(limits.max_tokens)),
             };
             let stop_text = (options.text.has_stop_condition() && !options.is_engine_formatted)
@@ -232,6 +238,10 @@ impl CompletionHandler {
         }
     }
 
+    pub(super) fn count_deletion_batches(&self) -> u64 {
+        self.tokenizer.prompt_builder.count_deletion_batches()
+    }
+
     fn check_backlog(&self, tenant: TenantId) -> Result<(), ApiError> {
         self.cpu_pool
             .check_backlog(tenant)
@@ -248,6 +258,7 @@ impl CompletionHandler {
             config: &self.config,
             context_limit: self.get_context_limit(),
             tokenizer: &self.tokenizer,
+            deletion_batch_count: head.deletion_batch_count,
         }
     }
 
@@ -258,10 +269,11 @@ impl CompletionHandler {
         writer: Option<AnswerWriter>,
         mut record: RequestRecord,
     ) -> Response {
-        let (admitted_after, first_token_at, outcome) = poll_fn(|context| {
+        let (admitted_after, fencing_token, first_token_at, outcome) = poll_fn(|context| {
             request.poll_progress(context, |progress| {
                 (
                     progress.admitted_after,
+                    progress.fencing_token,
                     progress.first_token_at,
                     progress.outcome.clone(),
                 )
@@ -275,6 +287,7 @@ impl CompletionHandler {
                 .first_token_seconds
                 .observe(latency.as_secs_f64());
         }
+        let max_tokens = writer.as_ref().map(|writer| writer.max_tokens);
         let mut response = match (outcome, writer) {
             (Some(Err(error)), _) => record.respond_with_error(&error).map(Either::Left),
             (_, None) => unreachable!("request {} has tokens but no prompt", record.id),
@@ -289,6 +302,9 @@ impl CompletionHandler {
                 build_stream_response(client_timeout, request, writer, record).map(Either::Right)
             }
         };
+        if let Some(max_tokens) = max_tokens.filter(|_| response.status().is_success()) {
+            insert_resumption_headers(response.headers_mut(), fencing_token, max_tokens);
+        }
         if let Some(admitted_after) = admitted_after {
             insert_duration_header(
                 response.headers_mut(),

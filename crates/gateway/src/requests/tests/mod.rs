@@ -3,6 +3,7 @@
 mod admission;
 mod credit;
 mod engine_failures;
+mod epochs;
 mod migration;
 mod playout;
 mod silence;
@@ -248,6 +249,7 @@ impl Harness {
 
     fn create_submission(&self, id: RequestId) -> Submission {
         Submission {
+            resumption: None,
             id,
             arrived_at: self.now,
             prompt: Arc::new(create_prompt(&[])),

@@ -13,6 +13,7 @@ use kvfleet_protocol::{AnswerDeltas, AttemptId, Block, EngineInput, OutputLimits
 use serde_json::{Map, Value, json};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::cache_salt::derive_cache_salt;
 use super::exchange::{BlockExchange, Grant};
 use super::server::{StatusError, Step, VllmServer};
 use crate::engine::vllm::{Completion, CompletionId, JobResult};
@@ -114,12 +115,7 @@ impl CompletionRunner {
                 (prompt.tail.len() as u32 + limits.max_tokens) / self.block_tokens,
             ),
         };
-        // The first key covers the tenant, the salt and deletions, which vLLM's own cache must too.
-        let salt = prompt
-            .chain
-            .first()
-            .map_or_else(rand::random, |key| u128::from_le_bytes(key.0));
-        request["cache_salt"] = format!("{salt:032x}").into();
+        request["cache_salt"] = derive_cache_salt(prompt).into();
         let saved = SavedBlocks {
             grant: self
                 .exchange
@@ -146,6 +142,7 @@ impl CompletionRunner {
         self.send_result(JobResult::Block {
             id,
             owner: prompt.owner,
+            log_position: prompt.log_position.clone(),
             chain: prompt.chain.clone(),
             index: saved.next_index - 1,
             block,

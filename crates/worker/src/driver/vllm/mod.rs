@@ -1,6 +1,7 @@
 //! Runs the worker as the sidecar of a vLLM server: requests go over HTTP, and blocks through
 //! shared memory. See `docs/vllm.md`.
 
+mod cache_salt;
 mod completion;
 mod exchange;
 mod server;

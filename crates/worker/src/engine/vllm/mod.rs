@@ -12,7 +12,7 @@ use std::sync::Arc;
 use kvfleet_config::Config;
 use kvfleet_protocol::{
     AnswerDeltas, Block, BlockOwner, BlockRange, Chain, EngineCapabilities, FinishReason,
-    Reservation, Role, Timestamp,
+    LogPosition, Reservation, Role, Timestamp,
 };
 
 use super::{
@@ -53,6 +53,7 @@ pub enum JobResult {
     Block {
         id: CompletionId,
         owner: BlockOwner,
+        log_position: Option<Arc<LogPosition>>,
         chain: Chain,
         index: u32,
         block: Block,
@@ -167,11 +168,13 @@ impl Engine for VllmEngine {
             JobResult::Block {
                 id: CompletionId::Answer(_),
                 owner,
+                log_position,
                 chain,
                 index,
                 block,
             } => outbox.events.push_back(EngineEvent::AnswerBlocks {
                 owner,
+                log_position,
                 chain,
                 first_index: index,
                 blocks: vec![block],

@@ -108,6 +108,7 @@ fn return_blocks(engine: &mut VllmEngine, id: CompletionId, blocks: BlockRange) 
         let result = JobResult::Block {
             id,
             owner: prompt.owner,
+            log_position: None,
             chain: prompt.chain.clone(),
             index,
             block,

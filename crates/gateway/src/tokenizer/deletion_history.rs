@@ -1,0 +1,97 @@
+//! Which scopes were deleted while a request was being prepared.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use kvfleet_protocol::CacheScope;
+use rustc_hash::FxBuildHasher;
+
+/// Scopes share buckets, which bounds the memory. A collision only leaves one text uncached.
+const BUCKET_COUNT: usize = 1 << 14;
+
+/// Numbers the batches of deletions from 1.
+pub(super) struct DeletionHistory {
+    batch_count: AtomicU64,
+    /// For each bucket, the last batch that deleted one of its scopes.
+    last_batches: Box<[AtomicU64]>,
+}
+
+impl DeletionHistory {
+    pub fn new() -> Self {
+        Self {
+            batch_count: AtomicU64::new(0),
+            last_batches: (0..BUCKET_COUNT).map(|_| AtomicU64::new(0)).collect(),
+        }
+    }
+
+    pub fn get_batch_count(&self) -> u64 {
+        self.batch_count.load(SeqCst)
+    }
+
+    pub fn record_scopes(&self, scopes: &[CacheScope]) {
+        self.record_batch(scopes.iter().map(|&scope| self.get_bucket(scope)));
+    }
+
+    pub fn record_all_scopes(&self) {
+        self.record_batch(self.last_batches.iter());
+    }
+
+    /// Returns whether a batch after the first `batch_count` may cover `scope`.
+    pub fn is_deleted_after(&self, batch_count: u64, scope: CacheScope) -> bool {
+        let scopes = [scope, CacheScope { salt: 0, ..scope }];
+        (scopes.iter()).any(|&scope| self.get_bucket(scope).load(SeqCst) > batch_count)
+    }
+
+    fn record_batch<'a>(&self, buckets: impl Iterator<Item = &'a AtomicU64>) {
+        let number = self.batch_count.fetch_add(1, SeqCst) + 1;
+        buckets.for_each(|bucket| _ = bucket.fetch_max(number, SeqCst));
+    }
+
+    fn get_bucket(&self, scope: CacheScope) -> &AtomicU64 {
+        &self.last_batches[FxBuildHasher.hash_one(scope) as usize % BUCKET_COUNT]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_config::Config;
+    use kvfleet_protocol::Namespace;
+
+    use super::*;
+    use crate::tokenizer::{TextKind, Tokenizer};
+
+    #[test]
+    fn a_text_that_is_tokenized_during_its_deletion_is_not_cached() {
+        let scope = CacheScope::new("a", Some("x"));
+        for (deleted, is_covered) in [
+            (Some(scope), true),
+            (Some(CacheScope::new("a", None)), true),
+            (None, true),
+            (Some(CacheScope::new("a", Some("y"))), false),
+        ] {
+            let builder = Tokenizer::load(&Config::default()).unwrap().prompt_builder;
+            let start_prompt = || {
+                let text = "word ".repeat(20_000);
+                builder.start_prompt(text, TextKind::Raw, false, Namespace::default(), scope)
+            };
+            let (mut started, batch_count) = (start_prompt(), builder.count_deletion_batches());
+            assert!(builder.advance_prompt(&mut started, 1).unwrap().is_none());
+            match deleted {
+                Some(deleted) => builder.forget_scopes(vec![deleted]),
+                None => builder.forget_all_scopes(),
+            }
+            // A request can be admitted before its chat is rendered.
+            let mut rendered_later = start_prompt();
+            rendered_later.deletion_batch_count = batch_count;
+            let prompts = [started, rendered_later]
+                .map(|mut text| builder.advance_prompt(&mut text, usize::MAX).unwrap());
+            assert_eq!(builder.get_cached_segment_count() == 0, is_covered);
+            let expected = builder
+                .advance_prompt(&mut start_prompt(), usize::MAX)
+                .unwrap();
+            assert_eq!(prompts, [expected.clone(), expected]);
+            assert!(builder.get_cached_segment_count() > 0);
+        }
+    }
+}

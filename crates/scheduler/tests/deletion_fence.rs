@@ -1,0 +1,73 @@
+//! What a scheduler does with gateways and workers that lack one of its deletions.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::extend_chain;
+use common::harness::{GATEWAY, Harness};
+use kvfleet_protocol::*;
+
+const SCOPE: CacheScope = CacheScope {
+    tenant: TenantId(1),
+    salt: 1,
+};
+
+fn send_state(harness: &mut Harness, port: u16, log: &DeletionLog) {
+    let state = DeletionMessage::State(FollowerState {
+        bounds: Some(log.get_bounds().clone()),
+        requests_batch: true,
+        worker: Some(WorkerLogState::default()),
+        ..FollowerState::default()
+    });
+    harness.receive_message(port, Message::Deletion(state.into()));
+}
+
+/// Returns a scheduler that has pulled a deletion of `SCOPE` from worker 1. Worker 2 lacks it.
+fn start_scheduler() -> (Harness, DeletionLog) {
+    let (mut harness, mut log) = (Harness::new(), DeletionLog::default());
+    harness.start_worker(1, Role::Prefill);
+    harness.start_worker(2, Role::Decode);
+    send_state(&mut harness, 2, &log);
+    let records = DeletionMessage::Records(LogBatch {
+        segments: vec![log.append(1, SCOPE)],
+        ..LogBatch::default()
+    });
+    send_state(&mut harness, 1, &log);
+    harness.receive_message(1, Message::Deletion(records.into()));
+    harness.advance_time(Duration::from_millis(300));
+    (harness, log)
+}
+
+#[test]
+fn a_request_under_an_obsolete_epoch_gets_no_plan() {
+    let ((mut harness, log), empty_log) = (start_scheduler(), DeletionLog::default());
+    for (log, salt, is_obsolete) in [
+        (&empty_log, 1, true),
+        (&empty_log, 3, false),
+        (&log, 1, false),
+    ] {
+        let request = PlanRequest {
+            tenant: SCOPE.tenant,
+            salt,
+            deletion_epoch: log.get_epoch(CacheScope { salt, ..SCOPE }),
+            log_position: Some(LogView { cluster: None, log }.get_position().into()),
+            ..Arc::unwrap_or_clone(harness.create_request(&extend_chain(&[], 1, 10)))
+        };
+        harness.outputs.clear();
+        harness.receive_message(GATEWAY, Message::PlanRequest(request.into()));
+        let replies = Vec::from_iter(harness.get_messages_to(GATEWAY));
+        assert_eq!(
+            replies.contains(&&Message::ObsoleteEpoch(harness.last_attempt)),
+            is_obsolete
+        );
+        let is_plan = |message| {
+            matches!(
+                message,
+                &Message::PlanReply(PlanReply { result: Ok(_), .. })
+            )
+        };
+        assert_eq!(replies.into_iter().any(is_plan), !is_obsolete);
+    }
+}

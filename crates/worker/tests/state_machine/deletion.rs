@@ -1,0 +1,165 @@
+//! Requests whose gateway's copy of the deletion log differs from the worker's.
+
+use kvfleet_config::Config;
+use kvfleet_protocol::*;
+
+use crate::cluster::*;
+
+const SCOPE: CacheScope = CacheScope {
+    tenant: TenantId(1),
+    salt: 1,
+};
+const CLUSTER: Option<ClusterId> = Some(ClusterId(1));
+
+/// Returns the log before a deletion of `scope`, after it, and after the truncation of its record.
+fn create_logs(scope: CacheScope) -> [DeletionLog; 3] {
+    let mut log = DeletionLog::default();
+    log.append(1, scope);
+    let mut truncated = log.clone();
+    truncated.truncate(log.get_version(), u64::MAX);
+    [DeletionLog::default(), log, truncated]
+}
+
+fn send_batch(cluster: &mut Cluster, sender: usize, log: &DeletionLog, segments: Vec<LogSegment>) {
+    let message = DeletionMessage::Records(LogBatch {
+        cluster: CLUSTER,
+        segments,
+        version: log.get_version().clone(),
+        verified_generation: (sender == SCHEDULER).then_some(0),
+        ..LogBatch::default()
+    });
+    for worker in 0..cluster.nodes.len() {
+        cluster.send_message(sender, worker, Message::Deletion(message.clone().into()));
+    }
+    cluster.run_for(milliseconds(1));
+}
+
+fn send_log(cluster: &mut Cluster, sender: usize, log: &DeletionLog) {
+    send_batch(
+        cluster,
+        sender,
+        log,
+        log.list_segments_after(&LogBounds::default()),
+    );
+}
+
+fn start_cluster(log: &DeletionLog) -> Cluster {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    send_log(&mut cluster, SCHEDULER, log);
+    cluster
+}
+
+/// Returns a request from a gateway with `log`. Its fifth token completes a block.
+fn create_request(log: &DeletionLog) -> Request {
+    let view = LogView {
+        cluster: CLUSTER,
+        log,
+    };
+    Request {
+        owner: log.get_owner(SCOPE),
+        log_position: Some(view.get_position()),
+        ..Request::new(create_tokens(1, 20 * 512 - 5), 0, &[], 1).with_max_tokens(20)
+    }
+}
+
+fn count_stored_extents(cluster: &mut Cluster) -> usize {
+    cluster.run_for(milliseconds(2000));
+    let count_extents = |node: &Node| {
+        node.worker
+            .get_store()
+            .list_owners()
+            .chain(node.disk.list_owners())
+            .count()
+    };
+    cluster.nodes.iter().map(count_extents).sum()
+}
+
+#[test]
+fn a_reservation_is_rejected_if_its_keys_may_name_deleted_blocks() {
+    let [empty, retained, truncated] = create_logs(SCOPE);
+    let [_, unrelated, unrelated_truncated] = create_logs(CacheScope { salt: 3, ..SCOPE });
+    for (gateway_log, worker_log, is_rejected) in [
+        (&empty, &retained, true),
+        (&empty, &truncated, true),
+        (&truncated, &empty, true),
+        (&truncated, &retained, true),
+        (&truncated, &truncated, false),
+        (&retained, &empty, false),
+        (&empty, &unrelated, false),
+        (&unrelated, &unrelated_truncated, false),
+        (&unrelated_truncated, &unrelated, false),
+    ] {
+        let mut cluster = start_cluster(worker_log);
+        let attempt = cluster.submit_request(create_request(gateway_log));
+        assert_eq!(
+            cluster.wait_for_outcome(attempt).rejection,
+            is_rejected.then_some(RejectionReason::ObsoleteEpoch),
+            "{gateway_log:?} at {worker_log:?}"
+        );
+    }
+}
+
+#[test]
+fn an_answer_that_outlives_its_deletion_record_stores_nothing() {
+    for (salt, is_covered) in [(SCOPE.salt, true), (3, false)] {
+        let [empty, retained, truncated] = create_logs(CacheScope { salt, ..SCOPE });
+        let mut cluster = start_cluster(&empty);
+        let attempt = cluster.submit_request(create_request(&empty));
+        cluster.run_until(|cluster| !cluster.get_record(attempt).tokens.is_empty());
+        send_log(&mut cluster, SCHEDULER, &retained);
+        send_log(&mut cluster, SCHEDULER, &truncated);
+        cluster.expect_answer(attempt);
+        assert_eq!(count_stored_extents(&mut cluster) == 0, is_covered);
+    }
+}
+
+#[test]
+fn a_prefill_that_outlives_its_deletion_record_returns_to_its_gateway() {
+    let [empty, retained, truncated] = create_logs(SCOPE);
+    let mut cluster = start_cluster(&empty);
+    let attempt = cluster.submit_request(create_request(&empty));
+    cluster.run_until(|cluster| cluster.get_record(attempt).has_prefill_started);
+    send_log(&mut cluster, SCHEDULER, &retained);
+    assert_eq!(cluster.get_record(attempt).abort, None);
+    send_log(&mut cluster, SCHEDULER, &truncated);
+    assert_eq!(
+        cluster.wait_for_outcome(attempt).abort,
+        Some(AbortReason::ObsoleteEpoch)
+    );
+
+    let mut request = create_request(&truncated);
+    (request.owner.epoch, request.log_position) = (0x5eed, None);
+    cluster.complete_request(request);
+    assert_eq!(count_stored_extents(&mut cluster), 0);
+}
+
+#[test]
+fn a_worker_drops_what_it_cached_before_it_joined_a_cluster() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    for node in &mut cluster.nodes {
+        let disconnection = NetworkEvent::Disconnected(to_node_id(SCHEDULER));
+        for event in [
+            disconnection,
+            create_connection(SCHEDULER, Role::Scheduler, Some(0)),
+        ] {
+            node.worker.handle_network_event(cluster.now, event);
+        }
+    }
+    cluster.complete_request(Request::new(create_tokens(1, 2000), 0, &[], 1));
+    assert!(count_stored_extents(&mut cluster) > 0);
+    send_log(&mut cluster, SCHEDULER, &DeletionLog::default());
+    assert_eq!(count_stored_extents(&mut cluster), 0);
+}
+
+#[test]
+fn a_worker_pulls_from_a_gateway_the_record_that_its_scheduler_lacks() {
+    let [empty, retained, _] = create_logs(SCOPE);
+    let mut cluster = start_cluster(&empty);
+    cluster.complete_request(create_request(&empty));
+    send_batch(&mut cluster, GATEWAY, &retained, Vec::new());
+    assert!(count_stored_extents(&mut cluster) > 0);
+    let pull = (GATEWAY, DeletionMessage::Pull(LogBounds::default()));
+    assert!((cluster.nodes.iter()).all(|node| node.deletion_messages.contains(&pull)));
+    send_log(&mut cluster, GATEWAY, &retained);
+    assert_eq!(count_stored_extents(&mut cluster), 0);
+}
