@@ -32,7 +32,7 @@ impl<C> RequestManager<C> {
             return;
         };
         if std::mem::take(&mut request.participants[index].is_pending) {
-            request.computed_tokens = request.computed_tokens.saturating_add(computed_tokens);
+            request.count_reported_prefill(computed_tokens, self.block_tokens);
             if !request.has_pending_participant() {
                 let decode_worker = request.participants[0].worker;
                 self.send_to_worker(now, decode_worker, Message::Activate(attempt));

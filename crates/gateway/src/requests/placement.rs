@@ -75,6 +75,7 @@ impl<C> RequestManager<C> {
             asked_schedulers: SmallVec::new(),
             booking_schedulers: SmallVec::new(),
             plan: None,
+            reported_tokens: 0,
         }));
         if !self.ask_next_scheduler(now, slot) {
             self.handle_refusal(now, slot, Refusal::Unavailable);

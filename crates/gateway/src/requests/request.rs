@@ -47,6 +47,16 @@ pub(super) struct Placement {
     /// The schedulers that hold a booking for the attempt, or may be about to make one.
     pub booking_schedulers: SmallVec<[NodeId; 3]>,
     pub plan: Option<Arc<Plan>>,
+    /// The part of the planned tokens that prefill workers have reported as computed.
+    pub reported_tokens: u32,
+}
+
+impl Placement {
+    /// Returns the length of the suffix of `prompt` that the plan did not find cached.
+    fn count_planned_tokens(&self, block_tokens: u32) -> u32 {
+        let cached_blocks = self.plan.as_ref().map_or(0, |plan| plan.cached_blocks);
+        (self.plan_request.prompt_tokens).saturating_sub(cached_blocks.saturating_mul(block_tokens))
+    }
 }
 
 pub(super) struct Request<C> {
@@ -90,7 +100,10 @@ pub(super) struct Request<C> {
     pub starts_without_token: u32,
     /// The evidence that the request makes engines fail.
     pub engine_failure_score: u32,
-    pub computed_tokens: u32,
+    /// The longest suffix of the client's prompt that an attempt has computed as planned.
+    computed_tokens: u32,
+    /// What attempts have computed beyond their plans, because fetches failed.
+    unplanned_tokens: u32,
 }
 
 impl<C> Request<C> {
@@ -124,6 +137,7 @@ impl<C> Request<C> {
             starts_without_token: 0,
             engine_failure_score: 0,
             computed_tokens: 0,
+            unplanned_tokens: 0,
             submission,
         }
     }
@@ -145,20 +159,35 @@ impl<C> Request<C> {
 
     pub fn get_cached_tokens(&self, block_tokens: u32) -> u32 {
         let prompt_tokens = self.submission.prompt.get_token_count(block_tokens);
-        prompt_tokens.saturating_sub(self.computed_tokens)
+        prompt_tokens.saturating_sub(self.computed_tokens.saturating_add(self.unplanned_tokens))
+    }
+
+    /// Accounts for the `token_count` tokens that one prefill worker of the live attempt has computed.
+    pub fn count_reported_prefill(&mut self, token_count: u32, block_tokens: u32) {
+        let Some(placement) = &mut self.placement else {
+            return;
+        };
+        let planned_count = token_count
+            .min(placement.count_planned_tokens(block_tokens) - placement.reported_tokens);
+        placement.reported_tokens += planned_count;
+        let suffix_tokens = placement.reported_tokens;
+        self.unplanned_tokens = (self.unplanned_tokens).saturating_add(token_count - planned_count);
+        self.count_computed_suffix(suffix_tokens);
+    }
+
+    /// An attempt's prompt ends with the answer so far, which is no part of the client's prompt.
+    fn count_computed_suffix(&mut self, token_count: u32) {
+        let prompt_tokens = token_count.saturating_sub(self.attempt_offset);
+        self.computed_tokens = self.computed_tokens.max(prompt_tokens);
     }
 
     /// Accounts for a started attempt that ends before its prefill workers have all reported.
     /// The next attempt may find their blocks cached, although they were computed for this
     /// request, so every token that the plan did not find cached counts as computed.
     pub fn count_unreported_prefill(&mut self, block_tokens: u32) {
-        let Some(placement) = &self.placement else {
-            return;
-        };
-        let cached_blocks = placement.plan.as_ref().map_or(0, |plan| plan.cached_blocks);
-        let planned_tokens = (placement.plan_request.prompt_tokens)
-            .saturating_sub(cached_blocks.saturating_mul(block_tokens));
-        self.computed_tokens = self.computed_tokens.max(planned_tokens);
+        if let Some(placement) = &self.placement {
+            self.count_computed_suffix(placement.count_planned_tokens(block_tokens));
+        }
     }
 
     pub fn find_participant(&self, worker: NodeId) -> Option<usize> {

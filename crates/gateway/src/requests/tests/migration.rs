@@ -43,10 +43,31 @@ fn migrates_off_a_paused_worker_and_drops_its_late_tokens() {
     harness.receive_tokens(1, get_attempt(2), 2, &[9], true);
     let completed = Observed::Completed {
         tokens: vec![8],
-        cached_tokens: PROMPT_TOKENS - 200,
+        cached_tokens: PROMPT_TOKENS - 100,
     };
     assert_eq!(harness.events, [Observed::Tokens(vec![7]), completed]);
     harness.assert_idle();
+}
+
+#[test]
+fn cached_tokens_count_neither_the_answer_nor_a_token_twice() {
+    for (computed_tokens, expected_count) in [(0, 100), (106, 100), (514, 508)] {
+        let mut harness = start_streaming();
+        harness.handle_event(NetworkEvent::Disconnected(get_decode(0)));
+        let attempt = get_attempt(2);
+        harness.accept_attempt(attempt, 1);
+        let message = Message::PrefillFinished {
+            attempt,
+            computed_tokens,
+        };
+        harness.receive(get_prefill(1), message);
+        harness.receive_tokens(1, attempt, 0, &[7], true);
+        let completed = Observed::Completed {
+            tokens: vec![7],
+            cached_tokens: PROMPT_TOKENS - expected_count,
+        };
+        assert_eq!(harness.events, [completed]);
+    }
 }
 
 #[test]
