@@ -17,6 +17,14 @@ pub enum ContentFormat {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
+    /// The SHA-256 of the engines' `tokenizer.json`. A gateway with another file does not start.
+    pub tokenizer_sha256: Option<String>,
+    /// A JSON object with the sections of `tokenizer.json`, and the keys of its `model`, that the
+    /// engines' tokenizer class replaces.
+    pub tokenizer_overrides: Option<String>,
+    /// A JSON object with the engines' named tokens and chat templates, in the format of
+    /// `tokenizer_config.json`. With it, gateways read no file but `tokenizer.json`.
+    pub tokenizer_config: Option<String>,
     /// The Jinja source of a chat template that replaces the tokenizer's.
     pub chat_template: Option<String>,
     /// Whether the template gets a message's content as a `string`, or as parts (`openai`). With
@@ -45,6 +53,9 @@ pub struct ApiConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         Self {
+            tokenizer_sha256: None,
+            tokenizer_overrides: None,
+            tokenizer_config: None,
             chat_template: None,
             content_format: ContentFormat::Auto,
             template_variables: "{}".to_owned(),

@@ -5,24 +5,25 @@ another engine's answer, and do not tell the server's settings.
 """
 
 import asyncio
+import hashlib
 import json
 from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import aclosing
 from typing import Any
 
-from fastapi import Request
+from fastapi import HTTPException, Request
 from fastapi.responses import JSONResponse, StreamingResponse
 from starlette.datastructures import State
 from starlette.types import ASGIApp, Receive, Scope, Send
 from vllm.entrypoints.openai.completion.protocol import CompletionRequest
 from vllm.entrypoints.serve.utils.api_utils import with_cancellation
 from vllm.inputs import tokens_input
-from vllm.sampling_params import RequestOutputKind
+from vllm.sampling_params import RequestOutputKind, SamplingParams, SamplingType
 from vllm.utils import random_uuid
 
+from kvfleet.vllm.continuation import ANSWER_TOKENS_KEY
 from kvfleet.vllm.frontend_format import create_formatter
 from kvfleet.vllm.frontend_settings import describe_settings
-from kvfleet.vllm.grammar import ANSWER_LENGTH_KEY
 
 
 class Frontend:
@@ -35,18 +36,38 @@ class Frontend:
         if scope["type"] == "lifespan":
             server = scope["app"]
             server.get("/v1/kvfleet/settings")(_get_settings)
-            server.post("/v1/kvfleet/generate")(with_cancellation(_open_stream))
+            server.post("/v1/kvfleet/generate/{digest}")(
+                with_cancellation(_open_stream)
+            )
         await self._app(scope, receive, send)
 
 
 async def _get_settings(raw_request: Request) -> JSONResponse:
     """A worker takes no request before this has answered."""
-    state = raw_request.app.state
-    if not hasattr(state, "kvfleet_warm_up"):
-        state.kvfleet_settings = describe_settings(state)
-        state.kvfleet_warm_up = asyncio.create_task(_warm_up_sampler(state))
-    await asyncio.shield(state.kvfleet_warm_up)
-    return JSONResponse(state.kvfleet_settings)
+    return JSONResponse(await _get_description(raw_request.app.state))
+
+
+async def _get_description(state: State) -> dict[str, Any]:
+    """An API server exits with its engine, so the description holds for the life of this process."""
+    if not hasattr(state, "kvfleet_description"):
+        state.kvfleet_description = asyncio.create_task(_describe_server(state))
+    description: dict[str, Any] = await asyncio.shield(state.kvfleet_description)
+    return description
+
+
+async def _describe_server(state: State) -> dict[str, Any]:
+    description: dict[str, Any] = {"settings": describe_settings(state)}
+    parameters = SamplingParams(
+        max_tokens=1, extra_args={"kv_transfer_params": {"kvfleet": "describe"}}
+    )
+    async for result in state.engine_client.generate(
+        tokens_input([0]), parameters, f"kvfleet-{random_uuid()}"
+    ):
+        description |= result.kv_transfer_params
+    await _warm_up_sampler(state)
+    # On a GPU, vLLM sizes its cache by the free memory, which varies between starts.
+    content = json.dumps(description | {"block_count": None}, sort_keys=True)
+    return description | {"digest": hashlib.sha256(content.encode()).hexdigest()}
 
 
 async def _warm_up_sampler(state: State) -> None:
@@ -57,7 +78,11 @@ async def _warm_up_sampler(state: State) -> None:
 
 
 async def _open_stream(raw_request: Request) -> StreamingResponse:
-    steps = _generate_steps(raw_request.app.state, **await raw_request.json())
+    state = raw_request.app.state
+    # Another server may have taken the address of the one that the worker has checked.
+    if raw_request.path_params["digest"] != (await _get_description(state))["digest"]:
+        raise HTTPException(404, "the engine has other weights or settings")
+    steps = _generate_steps(state, **await raw_request.json())
     # vLLM validates a request on the way to its first token, so the status waits for that.
     first_step = await anext(steps)
 
@@ -80,13 +105,18 @@ async def _generate_steps(
 ) -> AsyncGenerator[dict[str, Any], None]:
     """Continue `token_ids`, of which the last `answer_length` are the answer so far.
 
-    `fields` are those of a completion request. `answer_format` is JSON with further ones, and asks
-    for a delta with each token.
+    `fields` are those of a completion request, with the limits of the rest of the answer.
+    `answer_format` is JSON with further ones, and asks for a delta with each token.
     """
+    prompt_ids = token_ids[: len(token_ids) - answer_length]
+    answer_ids = token_ids[len(prompt_ids) :]
+    for limit in ("max_tokens", "min_tokens"):
+        if fields.get(limit):
+            fields[limit] += answer_length
     formatter, reasoning_options = None, {}
     if answer_format:
         fields |= json.loads(answer_format)
-        formatter = await create_formatter(state, fields, token_ids, answer_length)
+        formatter = await create_formatter(state, fields, prompt_ids, answer_ids)
         parameters = formatter.parameters.clone()
         reasoning_options = formatter.get_reasoning_options()
     else:
@@ -96,12 +126,16 @@ async def _generate_steps(
         )
     # The engine has not seen the start of a resumed answer, so it cannot match stop strings.
     parameters.stop = []
-    parameters.detokenize = parameters.logprobs is not None
+    parameters.detokenize = False
     parameters.output_kind = RequestOutputKind.DELTA
     parameters.extra_args = (parameters.extra_args or {}) | {
-        ANSWER_LENGTH_KEY: answer_length
+        ANSWER_TOKENS_KEY: answer_ids
     }
-    prompt = tokens_input(token_ids, cache_salt=cache_salt)
+    is_seeded = parameters.sampling_type == SamplingType.RANDOM_SEED
+    if answer_ids and is_seeded and state.vllm_config.speculative_config:
+        # The random numbers depend on drafts that the earlier engine has rejected.
+        raise ValueError("speculative decoding cannot continue an answer with a seed")
+    prompt = tokens_input(prompt_ids, cache_salt=cache_salt)
     async with aclosing(
         state.engine_client.generate(
             prompt, parameters, f"kvfleet-{random_uuid()}", **reasoning_options

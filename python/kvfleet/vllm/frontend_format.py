@@ -22,8 +22,11 @@ from vllm.entrypoints.openai.chat_completion.stream_processor import ChatStreamP
 from vllm.entrypoints.openai.completion.protocol import CompletionRequest
 from vllm.entrypoints.serve.engine.protocol import ErrorResponse
 from vllm.entrypoints.serve.utils.tool_calls_utils import resolve_finish_reason
+from vllm.logprobs import Logprob
 from vllm.outputs import CompletionOutput
+from vllm.tokenizers.detokenizer_utils import convert_ids_list_to_tokens
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
+from vllm.v1.engine.logprobs import LogprobsProcessor
 
 Json = dict[str, Any]
 
@@ -46,6 +49,10 @@ class AnswerFormatter(ABC):
                 prompt_embeds=None,
             ),
         )
+        self._logprobs_processor = LogprobsProcessor.from_new_request(
+            self._tokenizer, SimpleNamespace(sampling_params=self.parameters)
+        )
+        self._logprobs_context: list[int] = []
 
     def get_reasoning_options(self) -> Json:
         """Return the arguments of `generate` that tell a grammar where to start."""
@@ -60,9 +67,9 @@ class AnswerFormatter(ABC):
         """Return vLLM's `logprobs` object of one token."""
 
     async def replay_tokens(self, tokens: list[int]) -> None:
-        self._detokenizer.min_tokens += len(tokens)
+        self._detokenizer.min_tokens = max(self._detokenizer.min_tokens, len(tokens))
         for token in tokens:
-            self._format_token(token, None, None, None)
+            self._format_token(token, {token: Logprob(0.0)}, None, None)
             # A long answer must not stall the other streams.
             await asyncio.sleep(0)
 
@@ -84,6 +91,18 @@ class AnswerFormatter(ABC):
         tokens = output.token_ids[: len(deltas)]
         return {"tokens": tokens, "deltas": deltas, "finish_reason": finish_reason}
 
+    def _decode_logprobs(self, token: int, logprobs: dict[int, Logprob]) -> None:
+        """Set each candidate's text, which can complete a character that another engine began."""
+        candidates = list(logprobs)
+        texts = self._logprobs_processor._verify_tokens(
+            convert_ids_list_to_tokens(self._tokenizer, candidates),
+            candidates,
+            self._logprobs_context,
+        )
+        for entry, text in zip(logprobs.values(), texts, strict=True):
+            entry.decoded_token = text
+        self._logprobs_context.append(token)
+
     def _format_token(
         self,
         token: int,
@@ -91,6 +110,8 @@ class AnswerFormatter(ABC):
         finish_reason: str | None,
         stop_reason: int | str | None,
     ) -> Json:
+        if logprobs and self.parameters.logprobs is not None:
+            self._decode_logprobs(token, logprobs)
         if stop_string := self._detokenizer.update([token], finish_reason == "stop"):
             finish_reason, stop_reason = "stop", stop_string
         delta: Json = {}
@@ -194,10 +215,9 @@ class _ChatFormatter(AnswerFormatter):
 
 
 async def create_formatter(
-    state: State, fields: Json, token_ids: list[int], answer_length: int
+    state: State, fields: Json, prompt: list[int], answer: list[int]
 ) -> AnswerFormatter:
     """`fields` are those of a chat if they have `earlier_call_count` in place of `messages`."""
-    prompt = token_ids[: len(token_ids) - answer_length]
     formatter: AnswerFormatter
     if "earlier_call_count" in fields:
         earlier_calls: list[Json] = [{}] * fields.pop("earlier_call_count")
@@ -214,5 +234,5 @@ async def create_formatter(
         formatter = _CompletionFormatter(
             state.openai_serving_completion, request, prompt
         )
-    await formatter.replay_tokens(token_ids[len(prompt) :])
+    await formatter.replay_tokens(answer)
     return formatter

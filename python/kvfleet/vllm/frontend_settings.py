@@ -15,6 +15,8 @@ from vllm.entrypoints.common.cli_args import BaseFrontendArgs
 from vllm.renderers.hf import HfRenderer, resolve_chat_template
 from vllm.sampling_params import SamplingParams
 
+from kvfleet.vllm.frontend_tokenizer import describe_tokenizer
+
 _SUPPORTED_FLAGS = {
     "chat_template",
     "chat_template_content_format",
@@ -62,6 +64,7 @@ def describe_settings(state: State) -> dict[str, Any]:
         "step_tokens": scheduler.max_num_scheduled_tokens
         or scheduler.max_num_batched_tokens,
         "api": {
+            **describe_tokenizer(chat.renderer.tokenizer, chat.model_config),
             "chat_template": _get_replacement_template(chat),
             "content_format": arguments.chat_template_content_format,
             "template_variables": json.dumps(
@@ -95,6 +98,10 @@ def _list_unsupported_settings(state: State) -> Iterator[str]:
         yield "--skip-tokenizer-init"
     if type(state.engine_client.renderer) is not HfRenderer:
         yield "a --tokenizer-mode other than hf"
+    elif not model.skip_tokenizer_init and not hasattr(
+        state.openai_serving_chat.renderer.tokenizer, "backend_tokenizer"
+    ):
+        yield "a --tokenizer that is not built on the `tokenizers` library"
     if state.online_renderer.use_harmony:
         yield "the Harmony prompts of gpt-oss"
     revision = arguments.tokenizer_revision or arguments.revision

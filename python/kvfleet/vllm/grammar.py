@@ -6,8 +6,8 @@ from vllm.config import VllmConfig
 from vllm.v1.request import Request
 from vllm.v1.structured_output import StructuredOutputManager
 
-# In a request's `extra_args`: how many of its last prompt tokens are the answer so far.
-ANSWER_LENGTH_KEY = "kvfleet_answer_length"
+# In a request's `extra_args`, once its grammar has the tokens of other engines.
+_RESUMED_KEY = "kvfleet_grammar_resumed"
 
 
 class GrammarResumer:
@@ -25,9 +25,12 @@ class GrammarResumer:
         """Call it after the grammar is compiled and before `request` runs. Repeats do nothing."""
         if not request.use_structured_output:
             return
-        count = (request.sampling_params.extra_args or {}).pop(ANSWER_LENGTH_KEY, 0)
-        if not isinstance(count, int) or count <= 0:
+        parameters = request.sampling_params
+        if _RESUMED_KEY in (parameters.extra_args or {}):
             return
-        if not self._manager.accept_tokens(request, request.prompt_token_ids[-count:]):
+        parameters.extra_args = (parameters.extra_args or {}) | {_RESUMED_KEY: True}
+        if request.num_output_tokens and not self._manager.accept_tokens(
+            request, list(request.output_token_ids)
+        ):
             # vLLM ends a request with an error if its grammar rejects a sampled token.
             request.structured_output_request.grammar.accept_tokens = lambda *_: False

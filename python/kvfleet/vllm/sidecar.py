@@ -25,11 +25,12 @@ from vllm.v1.request import Request
 
 from kvfleet._paged_cache import BlockView
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
+from kvfleet.vllm.continuation import extend_model_runner, restore_answer
 from kvfleet.vllm.grammar import GrammarResumer
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
-_PROTOCOL_VERSION = 2
+_PROTOCOL_VERSION = 3
 # The job's secret, whether to save, the rank and the block's index.
 _MESSAGE = struct.Struct("<16sIII")
 _SUCCESS = b"\1"
@@ -95,6 +96,12 @@ class KvfleetWorkerConnector(BlockConnector):
         self._stripe_executor = create_executor("stripe", _LOAD_STRIPES)
         self._idle_memory: queue.SimpleQueue[_SharedBlock] = queue.SimpleQueue()
         self._grammar_resumer = GrammarResumer(vllm_config)
+        if role == KVConnectorRole.WORKER:
+            extend_model_runner(vllm_config)
+
+    def on_new_request(self, request: Request) -> None:
+        restore_answer(request, self._vllm_config)
+        super().on_new_request(request)
 
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int

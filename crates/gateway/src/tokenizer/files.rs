@@ -6,11 +6,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use serde_json::Value;
+use kvfleet_config::ApiConfig;
+use serde_json::{Map, Value};
+use sha2::{Digest, Sha256};
 use ureq::tls::{RootCerts, TlsConfig};
 
 const BUILT_IN_TOKENIZER: &[u8] = include_bytes!("../../assets/gpt2-tokenizer.json.gz");
 const TOKENIZER_FILE: &str = "tokenizer.json";
+const CONFIG_FILE: &str = "tokenizer_config.json";
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
@@ -26,7 +29,7 @@ pub(super) struct TokenizerFiles {
 
 impl TokenizerFiles {
     /// `source` is a file, a directory or a model name. `None` selects the built-in tokenizer.
-    pub fn load(source: Option<&str>) -> anyhow::Result<Self> {
+    pub fn load(source: Option<&str>, api: &ApiConfig) -> anyhow::Result<Self> {
         let Some(source) = source else {
             let tokenizer = read_to_string(flate2::read::GzDecoder::new(BUILT_IN_TOKENIZER))?;
             return Ok(Self {
@@ -36,14 +39,14 @@ impl TokenizerFiles {
         };
         let path = Path::new(source);
         if path.is_dir() {
-            Self::load_with(|name| read_file(&path.join(name)))
+            Self::load_with(api, |name| read_file(&path.join(name)))
         } else if path.exists() {
-            Self::load_with(|name| match name {
+            Self::load_with(api, |name| match name {
                 TOKENIZER_FILE => read_file(path),
                 _ => read_file(&path.with_file_name(name)),
             })
         } else if is_model_name(source) {
-            Self::load_with(|name| download_file(source, name))
+            Self::load_with(api, |name| download_file(source, name))
                 .context("it is not a file or directory, and the download from the Hub failed")
         } else {
             bail!("no such file or directory")
@@ -51,14 +54,20 @@ impl TokenizerFiles {
     }
 
     fn load_with(
+        api: &ApiConfig,
         get_file: impl Fn(&str) -> anyhow::Result<Option<String>>,
     ) -> anyhow::Result<Self> {
         let tokenizer = get_file(TOKENIZER_FILE)?.context("tokenizer.json was not found")?;
+        let tokenizer = apply_engine_overrides(tokenizer, api)?;
+        let get_file = |name: &str| match &api.tokenizer_config {
+            Some(config) => Ok((name == CONFIG_FILE).then(|| config.clone())),
+            None => get_file(name),
+        };
         let get_json = |name| {
             serde_json::from_str::<Value>(get_file(name)?.as_deref().unwrap_or("{}"))
                 .with_context(|| format!("{name} is not valid JSON"))
         };
-        let config = get_json("tokenizer_config.json")?;
+        let config = get_json(CONFIG_FILE)?;
         let token_maps = [
             &get_json("special_tokens_map.json")?,
             &config["extra_special_tokens"],
@@ -94,6 +103,33 @@ impl TokenizerFiles {
             tool_template,
         })
     }
+}
+
+/// Returns the `tokenizer.json` of the tokenizer that the engines have built from `file`.
+fn apply_engine_overrides(file: String, api: &ApiConfig) -> anyhow::Result<String> {
+    if let Some(expected) = &api.tokenizer_sha256 {
+        let digest = Sha256::digest(&file);
+        let actual: String = digest.iter().map(|byte| format!("{byte:02x}")).collect();
+        ensure!(
+            actual == *expected,
+            "tokenizer.json has the SHA-256 {actual}, but api.tokenizer_sha256 is {expected}; give \
+             the gateway the engines' file"
+        );
+    }
+    let Some(overrides) = &api.tokenizer_overrides else {
+        return Ok(file);
+    };
+    let overrides: Map<_, _> =
+        serde_json::from_str(overrides).context("api.tokenizer_overrides is not a JSON object")?;
+    let mut sections: Map<_, _> =
+        serde_json::from_str(&file).context("tokenizer.json is not a JSON object")?;
+    for (name, replacement) in overrides {
+        match (sections.entry(&name).or_insert(Value::Null), replacement) {
+            (Value::Object(model), Value::Object(keys)) if name == "model" => model.extend(keys),
+            (section, replacement) => *section = replacement,
+        }
+    }
+    Ok(Value::Object(sections).to_string())
 }
 
 /// Returns the templates named `default` and `tool_use`. `field` is one template, or named ones in

@@ -40,7 +40,7 @@ impl Tokenizer {
     /// Blocks while it reads or downloads the files.
     pub fn load(config: &Config) -> anyhow::Result<Self> {
         let source = config.gateway.tokenizer.as_deref();
-        TokenizerFiles::load(source)
+        TokenizerFiles::load(source, &config.api)
             .and_then(|mut files| {
                 if let Some(template) = &config.api.chat_template {
                     (files.default_template, files.tool_template) = (Some(template.clone()), None);

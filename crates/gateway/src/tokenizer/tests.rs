@@ -13,8 +13,14 @@ use crate::parsing::tests::parse_conversation;
 
 pub(crate) static BUILT_IN: LazyLock<Arc<Tokenizer>> =
     LazyLock::new(|| Arc::new(Tokenizer::load(&Config::default()).unwrap()));
-static REFERENCE: LazyLock<tokenizers::Tokenizer> =
-    LazyLock::new(|| tokenizers::from_str(&TokenizerFiles::load(None).unwrap().tokenizer).unwrap());
+static REFERENCE: LazyLock<tokenizers::Tokenizer> = LazyLock::new(|| {
+    tokenizers::from_str(
+        &TokenizerFiles::load(None, &Default::default())
+            .unwrap()
+            .tokenizer,
+    )
+    .unwrap()
+});
 
 pub(crate) fn encode_text(tokenizer: &Tokenizer, text: &str, namespace: u8) -> Vec<u32> {
     let namespace = Namespace([namespace; 32]);

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use http::StatusCode;
 use kvfleet_model::extend_prompt;
 use kvfleet_protocol::{AnswerDeltas, AttemptId, Block, EngineInput, OutputLimits, Prompt};
 use serde_json::{Map, Value, json};
@@ -15,15 +14,17 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::cache_salt::derive_cache_salt;
 use super::exchange::{BlockExchange, Grant};
-use super::server::{StatusError, Step, VllmServer};
+use super::server::{Step, VllmServer};
+use crate::engine::DecodeId;
 use crate::engine::vllm::{Completion, CompletionId, JobResult};
-use crate::engine::{DecodeId, Rejection};
 
 /// The longest wait for the next block of a completion that has ended.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct CompletionRunner {
     pub server: VllmServer,
+    /// Of the engine that the worker checked at its start.
+    pub digest: String,
     pub exchange: Arc<BlockExchange>,
     pub block_tokens: u32,
     pub results: UnboundedSender<JobResult>,
@@ -67,30 +68,13 @@ impl SavedBlocks {
 }
 
 impl CompletionRunner {
-    pub async fn run_completion(&self, completion: Completion) -> Result<(), Rejection> {
-        let attempt = completion.reservation.attempt;
-        self.try_completion(completion).await.map_err(|error| {
-            // The message of a rejection may quote the request, so it is not logged.
-            let rejection = (error.downcast_ref::<StatusError>())
-                .filter(|error| {
-                    [StatusCode::BAD_REQUEST, StatusCode::UNPROCESSABLE_ENTITY]
-                        .contains(&error.status)
-                })
-                .map(|error| error.message.as_str().into());
-            if rejection.is_none() {
-                tracing::warn!(?attempt, "the engine failed a request: {error:#}");
-            }
-            rejection
-        })
-    }
-
     pub fn send_result(&self, result: JobResult) {
         self.result_count.fetch_add(1, Ordering::Relaxed);
         // The receiver is gone only while the process exits.
         let _ = self.results.send(result);
     }
 
-    async fn try_completion(&self, completion: Completion) -> Result<()> {
+    pub async fn run_completion(&self, completion: Completion) -> Result<()> {
         let (prompt, limits) = (
             &completion.reservation.prompt,
             completion.reservation.limits,
@@ -158,7 +142,7 @@ impl CompletionRunner {
         mut saved: SavedBlocks,
         end_index: u32,
     ) -> Result<()> {
-        let mut response = std::pin::pin!(self.server.open_stream(request));
+        let mut response = std::pin::pin!(self.server.open_stream(&self.digest, request));
         loop {
             tokio::select! {
                 () = saved.receive_block() => {}
@@ -183,7 +167,7 @@ impl CompletionRunner {
         mut context: Prompt,
         mut saved: SavedBlocks,
     ) -> Result<()> {
-        let mut stream = self.server.open_stream(request).await?;
+        let mut stream = self.server.open_stream(&self.digest, request).await?;
         let mut answer_length = context
             .engine_input
             .take()
@@ -246,8 +230,7 @@ fn build_answer_request(input: &EngineInput, limits: OutputLimits) -> Value {
         "top_p": sampling.top_p,
         "top_k": sampling.top_k,
         "min_p": sampling.min_p,
-        // A migrated answer must not reuse the random numbers of its first tokens.
-        "seed": sampling.seed.map(|seed| seed.wrapping_add(answer_length.into())),
+        "seed": sampling.seed,
         "presence_penalty": sampling.presence_penalty,
         "frequency_penalty": sampling.frequency_penalty,
         "repetition_penalty": sampling.repetition_penalty,

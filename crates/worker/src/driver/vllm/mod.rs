@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use http::StatusCode;
 use kvfleet_config::{Config, NodeOptions};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -23,6 +24,7 @@ use super::{DriverOptions, EngineResources, JobRunner, run_worker_with_engine};
 use crate::engine::vllm::{Completion, Job, JobResult, VllmEngine};
 use completion::CompletionRunner;
 use exchange::BlockExchange;
+use server::StatusError;
 pub use server::{EngineDescription, VllmServer};
 pub use settings::derive_config;
 
@@ -62,6 +64,7 @@ pub async fn run_vllm_worker(
         let _context = runtime.enter();
         let runner = Arc::new(CompletionRunner {
             server,
+            digest: description.digest.clone(),
             exchange: BlockExchange::start(socket, &description, resources.memory),
             block_tokens: description.block_tokens,
             results: resources.results,
@@ -92,7 +95,7 @@ async fn wait_for_engine(server: &VllmServer) -> Result<EngineDescription> {
 
 #[derive(Default)]
 struct HealthSignals {
-    /// The worker has found the engine hung, or a failed completion has found it dead.
+    /// The worker has found the engine hung, or a failed completion has found it dead or replaced.
     probe: Notify,
     /// A cancellation has left the engine without work, so the worker cannot find it hung.
     last_cancelled: Notify,
@@ -135,24 +138,35 @@ fn create_job_runner(
     })
 }
 
-/// Reports a dead engine before the failure of its completion. Until the next periodic check, the worker
-/// would otherwise accept requests, and gateways would count each one's failure as a crash that it caused.
+/// Reports a dead or replaced engine before the failure of its completion. The worker would otherwise
+/// accept further requests, and gateways would count each one's failure as a crash that it caused.
 async fn run_job(
     runner: Arc<CompletionRunner>,
     signals: Arc<HealthSignals>,
     completion: Completion,
 ) {
-    let id = completion.id;
-    let Err(rejection) = runner.run_completion(completion).await else {
+    let (id, attempt) = (completion.id, completion.reservation.attempt);
+    let Err(error) = runner.run_completion(completion).await else {
         return;
     };
-    if rejection.is_none()
-        && let Ok(Err(error)) = timeout(HEALTH_INTERVAL, runner.server.check_health()).await
-    {
-        runner.send_result(JobResult::Unavailable(format!("{error:#}")));
+    let status_error = error.downcast_ref::<StatusError>();
+    let unavailability = match status_error.map(|error| (error.status, error.message.as_str())) {
+        // The message of a rejection may quote the request, so it is not logged.
+        Some((StatusCode::BAD_REQUEST | StatusCode::UNPROCESSABLE_ENTITY, message)) => {
+            return runner.send_result(JobResult::Failed(id, Some(message.into())));
+        }
+        Some((StatusCode::NOT_FOUND, _)) => Some(format!("{error:#}")),
+        _ => match timeout(HEALTH_INTERVAL, runner.server.check_health()).await {
+            Ok(Err(error)) => Some(format!("{error:#}")),
+            _ => None,
+        },
+    };
+    tracing::warn!(?attempt, "the engine failed a request: {error:#}");
+    if let Some(reason) = unavailability {
+        runner.send_result(JobResult::Unavailable(reason));
         signals.probe.notify_one();
     }
-    runner.send_result(JobResult::Failed(id, rejection));
+    runner.send_result(JobResult::Failed(id, None));
 }
 
 /// Finds a dead or paused server even while it has no work. A server counts as recovered only

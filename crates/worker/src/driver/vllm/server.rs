@@ -17,7 +17,7 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, Lines};
 use tokio_util::io::StreamReader;
 
 /// The version of the messages between this crate and `python/kvfleet/vllm`.
-const PROTOCOL_VERSION: u32 = 2;
+const PROTOCOL_VERSION: u32 = 3;
 /// An error message may quote much of its request.
 const MAX_ERROR_BYTES: usize = 1024;
 
@@ -25,6 +25,9 @@ const MAX_ERROR_BYTES: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct EngineDescription {
     protocol_version: u32,
+    /// The server's hash of the weights and settings. Only a server with this one accepts a completion.
+    #[serde(default)]
+    pub digest: String,
     /// The name under which the server offers the model.
     #[serde(default)]
     pub model: String,
@@ -123,8 +126,8 @@ impl VllmServer {
         let model = models["data"][0]["id"]
             .as_str()
             .context("/v1/models lists no model")?;
-        let settings = self.call("/v1/kvfleet/settings", None).await;
-        let error = settings
+        let description = self.call("/v1/kvfleet/settings", None).await;
+        let error = description
             .as_ref()
             .err()
             .and_then(|error| error.downcast_ref::<StatusError>());
@@ -135,8 +138,7 @@ impl VllmServer {
         );
         Ok(EngineDescription {
             model: model.to_owned(),
-            settings: settings?,
-            ..serde_json::from_value(parameters)?
+            ..description?
         })
     }
 
@@ -146,11 +148,10 @@ impl VllmServer {
         Ok(serde_json::from_value(response["tokens"].take())?)
     }
 
-    /// Returns with the first token.
-    pub(super) async fn open_stream(&self, request: Value) -> Result<TokenStream> {
-        let response = self
-            .send_request("/v1/kvfleet/generate", Some(&request))
-            .await?;
+    /// Returns with the first token. A server without this [`EngineDescription::digest`] answers 404.
+    pub(super) async fn open_stream(&self, digest: &str, request: Value) -> Result<TokenStream> {
+        let path = format!("/v1/kvfleet/generate/{digest}");
+        let response = self.send_request(&path, Some(&request)).await?;
         let body = response.into_body().into_data_stream();
         let reader: Box<dyn AsyncBufRead + Send + Unpin> =
             Box::new(StreamReader::new(body.map_err(std::io::Error::other)));

@@ -21,6 +21,8 @@ const TIMEOUT_TO_TARGET_RATIO: u32 = 5;
 const DRAM_PROMPT_COUNT: u64 = 4;
 const MIN_DRAM_CAPACITY: ByteSize = ByteSize::gb(2);
 const SSD_TO_DRAM_RATIO: u64 = 2;
+/// A value of `[api]` may be as long as a vocabulary.
+const MAX_QUOTED_CHARACTERS: usize = 1000;
 
 impl EngineDescription {
     fn to_model_config(&self, base: &ModelConfig) -> ModelConfig {
@@ -57,9 +59,10 @@ pub(super) fn adopt_engine(config: &mut Config, engine: &EngineDescription) -> R
     for (key, expected) in expected.as_object().into_iter().flatten() {
         ensure!(
             actual[key] == *expected,
-            "api.{key} is {}, but the engine has {expected}; `kvfleet describe-engine` writes a \
-             matching config file",
-            actual[key]
+            "api.{key} is {:.MAX_QUOTED_CHARACTERS$}, but the engine has \
+             {:.MAX_QUOTED_CHARACTERS$}; `kvfleet describe-engine` writes a matching config file",
+            actual[key].to_string(),
+            expected.to_string()
         );
     }
     config.hardware.decode_memory_tokens = engine.get_memory_tokens();
@@ -128,7 +131,7 @@ async fn measure_engine(
         let request = json!({"token_ids": prompt, "cache_salt": salt, "fields":
             {"temperature": 0, "max_tokens": MEASURED_STEP_COUNT + 1, "ignore_eos": true}});
         let mut last_token_at = Instant::now();
-        let mut stream = server.open_stream(request).await?;
+        let mut stream = server.open_stream(&engine.digest, request).await?;
         let mut delays = Vec::new();
         loop {
             let Step {
