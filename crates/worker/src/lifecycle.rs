@@ -29,13 +29,20 @@ enum DrainState {
     Drained,
 }
 
+/// A value that changes when an engine makes progress.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum EngineProgress {
+    Load(EngineLoad),
+    ResponseCount(u64),
+}
+
 pub(crate) struct Lifecycle {
     drain_timeout: Duration,
     engine_timeout: Duration,
     drain: DrainState,
     is_engine_available: bool,
-    /// The engine's load when it last showed progress or had no work.
-    engine_load: EngineLoad,
+    engine_progress: EngineProgress,
+    /// When the engine last showed progress or had no work.
     engine_progress_at: Timestamp,
 }
 
@@ -46,7 +53,7 @@ impl Lifecycle {
             engine_timeout: config.worker.engine_timeout,
             drain: DrainState::Serving,
             is_engine_available: true,
-            engine_load: EngineLoad::default(),
+            engine_progress: EngineProgress::Load(EngineLoad::default()),
             engine_progress_at: now,
         }
     }
@@ -112,10 +119,10 @@ impl Lifecycle {
         &mut self,
         now: Timestamp,
         pause: Duration,
-        load: EngineLoad,
+        progress: EngineProgress,
         estimate_silence: impl FnOnce() -> Option<Duration>,
     ) -> bool {
-        let is_unchanged = std::mem::replace(&mut self.engine_load, load) == load;
+        let is_unchanged = std::mem::replace(&mut self.engine_progress, progress) == progress;
         let Some(silence) = is_unchanged.then(estimate_silence).flatten() else {
             self.engine_progress_at = now;
             return false;

@@ -16,7 +16,7 @@ use crate::decommission::Decommission;
 use crate::deletion_relay::DeletionRelay;
 use crate::deletion_sync::DeletionSync;
 use crate::engine::{Engine, EngineEvent};
-use crate::lifecycle::Lifecycle;
+use crate::lifecycle::{EngineProgress, Lifecycle};
 use crate::reports::{ALL_STREAMS, ReportContents, Reporter};
 use crate::requests::{Context, RequestOutput, Requests};
 use crate::role::{ProposalOutcome, RoleState, SwitchAction};
@@ -387,7 +387,9 @@ impl<E: Engine> Worker<E> {
     }
 
     fn route_engine_event(&mut self, now: Timestamp, event: EngineEvent<E::Payload>) {
-        self.lifecycle.record_engine_progress(now);
+        if self.engine.get_response_count().is_none() {
+            self.lifecycle.record_engine_progress(now);
+        }
         match event {
             EngineEvent::Unavailable(reason) => self.handle_engine_failure(now, &reason),
             EngineEvent::Available => {
@@ -588,9 +590,13 @@ impl<E: Engine> Worker<E> {
     }
 
     fn check_engine_hang(&mut self, now: Timestamp, pause: Duration) {
-        let (load, requests) = (self.engine.get_load(), &self.requests);
+        let progress = match self.engine.get_response_count() {
+            Some(count) => EngineProgress::ResponseCount(count),
+            None => EngineProgress::Load(self.engine.get_load()),
+        };
+        let requests = &self.requests;
         if (self.lifecycle)
-            .check_engine_hang(now, pause, load, || requests.estimate_engine_silence())
+            .check_engine_hang(now, pause, progress, || requests.estimate_engine_silence())
         {
             self.handle_engine_failure(now, "it showed no progress for worker.engine_timeout");
             self.engine.probe_health();

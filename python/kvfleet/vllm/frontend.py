@@ -82,7 +82,10 @@ async def _open_stream(raw_request: Request) -> StreamingResponse:
     # Another server may have taken the address of the one that the worker has checked.
     if raw_request.path_params["digest"] != (await _get_description(state))["digest"]:
         raise HTTPException(404, "the engine has other weights or settings")
-    steps = _generate_steps(state, **await raw_request.json())
+    body = await raw_request.json()
+    if answer_format := body.pop("validated_format", None):
+        await _validate_format(state, answer_format)
+    steps = _generate_steps(state, **body)
     # vLLM validates a request on the way to its first token, so the status waits for that.
     first_step = await anext(steps)
 
@@ -93,6 +96,21 @@ async def _open_stream(raw_request: Request) -> StreamingResponse:
                 yield json.dumps(step) + "\n"
 
     return StreamingResponse(write_lines(), media_type="application/jsonl")
+
+
+async def _validate_format(state: State, answer_format: str) -> None:
+    """Raise before a prefill what the decode engine would raise after it."""
+    fields = {"max_tokens": 1, "kv_transfer_params": {}} | json.loads(answer_format)
+    formatter, config = (
+        await create_formatter(state, fields, [0], []),
+        state.vllm_config,
+    )
+    formatter.parameters.verify(
+        config.model_config,
+        config.speculative_config,
+        config.structured_outputs_config,
+        state.engine_client.renderer.tokenizer,
+    )
 
 
 async def _generate_steps(

@@ -148,6 +148,12 @@ pub trait Engine {
     /// event, for `worker.engine_timeout`.
     fn get_load(&self) -> EngineLoad;
 
+    /// Counts the responses of an engine in another process. Only they show its progress, because
+    /// submissions and cancellations change its load and cause events without it.
+    fn get_response_count(&self) -> Option<u64> {
+        None
+    }
+
     /// Adds the request, or replaces its input. `read_blocks` returns prompt blocks that are not
     /// missing.
     fn submit_prefill(

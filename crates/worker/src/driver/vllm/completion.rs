@@ -1,6 +1,7 @@
 //! Runs one prefill or one answer on the server.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -20,6 +21,8 @@ use crate::engine::vllm::{Completion, CompletionId, JobResult};
 
 /// The longest wait for the next block of a completion that has ended.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The silence after which an engine that may be compiling a grammar is probed.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct CompletionRunner {
     pub server: VllmServer,
@@ -29,6 +32,8 @@ pub(super) struct CompletionRunner {
     pub block_tokens: u32,
     pub results: UnboundedSender<JobResult>,
     pub result_count: AtomicU64,
+    /// Held by the one completion that probes the engine.
+    pub probe_lock: tokio::sync::Mutex<()>,
 }
 
 /// Puts the blocks that the engine saves in order.
@@ -90,8 +95,11 @@ impl CompletionRunner {
                     (first_index + completion.prefill_block_count) * self.block_tokens;
                 let tokens = input.token_ids.get(..token_count as usize);
                 let tokens = tokens.context("the request has fewer token ids than blocks")?;
-                let request =
-                    json!({"token_ids": tokens, "fields": {"max_tokens": 1, "temperature": 0}});
+                let request = json!({
+                    "token_ids": tokens,
+                    "validated_format": input.answer_format,
+                    "fields": {"max_tokens": 1, "temperature": 0},
+                });
                 (request, completion.prefill_block_count)
             }
             CompletionId::Answer(_) => (
@@ -159,6 +167,23 @@ impl CompletionRunner {
         Ok(())
     }
 
+    /// vLLM compiles a grammar on another thread, which can take any time and gives no sign of
+    /// progress. An engine that computes a token for another request meanwhile is not hung.
+    async fn probe_while_silent(&self) -> Infallible {
+        let _guard = self.probe_lock.lock().await;
+        loop {
+            let initial_count = self.result_count.load(Ordering::Relaxed);
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            let request =
+                json!({"token_ids": [0], "cache_salt": "probe", "fields": {"max_tokens": 1}});
+            if self.result_count.load(Ordering::Relaxed) == initial_count
+                && self.server.open_stream(&self.digest, request).await.is_ok()
+            {
+                self.send_result(JobResult::Responsive);
+            }
+        }
+    }
+
     async fn stream_answer(
         &self,
         id: DecodeId,
@@ -167,7 +192,11 @@ impl CompletionRunner {
         mut context: Prompt,
         mut saved: SavedBlocks,
     ) -> Result<()> {
-        let mut stream = self.server.open_stream(&self.digest, request).await?;
+        let can_have_grammar = !request["answer_format"].is_null();
+        let mut stream = tokio::select! {
+            stream = self.server.open_stream(&self.digest, request) => stream?,
+            never = self.probe_while_silent(), if can_have_grammar => match never {},
+        };
         let mut answer_length = context
             .engine_input
             .take()

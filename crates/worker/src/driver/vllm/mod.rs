@@ -69,6 +69,7 @@ pub async fn run_vllm_worker(
             block_tokens: description.block_tokens,
             results: resources.results,
             result_count: 0.into(),
+            probe_lock: Default::default(),
         });
         (
             engine,

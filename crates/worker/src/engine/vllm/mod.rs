@@ -66,6 +66,8 @@ pub enum JobResult {
         finish_reason: Option<FinishReason>,
     },
     Failed(CompletionId, Rejection),
+    /// vLLM has computed a token while its completions were silent.
+    Responsive,
     Unavailable(String),
     Available,
 }
@@ -82,6 +84,7 @@ pub struct VllmEngine {
     prefill: PrefillQueue,
     decode: DecodeBatch,
     outbox: Outbox,
+    response_count: u64,
 }
 
 impl VllmEngine {
@@ -99,6 +102,7 @@ impl VllmEngine {
             prefill: PrefillQueue::new(config),
             decode: DecodeBatch::new(config, max_sequences),
             outbox: Outbox::default(),
+            response_count: 0,
         }
     }
 }
@@ -114,6 +118,10 @@ impl Engine for VllmEngine {
 
     fn get_load(&self) -> EngineLoad {
         self.outbox.load
+    }
+
+    fn get_response_count(&self) -> Option<u64> {
+        Some(self.response_count)
     }
 
     fn submit_prefill(
@@ -158,6 +166,8 @@ impl Engine for VllmEngine {
     }
 
     fn handle_job_result(&mut self, now: Timestamp, result: JobResult) {
+        // The API server can fail a request while the model is hung.
+        self.response_count += u64::from(!matches!(result, JobResult::Failed(..)));
         let outbox = &mut self.outbox;
         match result {
             JobResult::Block {
@@ -191,6 +201,7 @@ impl Engine for VllmEngine {
             JobResult::Failed(CompletionId::Answer(id), rejection) => {
                 self.decode.fail_sequence(id, rejection, outbox)
             }
+            JobResult::Responsive => {}
             JobResult::Unavailable(reason) => {
                 outbox.events.push_back(EngineEvent::Unavailable(reason));
             }
