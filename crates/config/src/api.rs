@@ -46,6 +46,10 @@ pub struct ApiConfig {
     pub sampling_defaults: BTreeMap<String, f64>,
     /// The tokens at which the engines end an answer.
     pub eos_token_ids: Vec<u32>,
+    /// The tokenizer's own end token. Unlike the other `eos_token_ids`, it is no `stop_reason`.
+    pub primary_eos_token_id: Option<u32>,
+    /// The most candidates for which a request may ask with `logprobs` or `top_logprobs`.
+    pub max_logprobs: Option<u32>,
     /// The engines' parsers of `tool_calls` and `reasoning`. With either, engines format every chat answer.
     pub parsers: BTreeMap<String, String>,
 }
@@ -66,6 +70,8 @@ impl Default for ApiConfig {
             skip_special_tokens: true,
             sampling_defaults: BTreeMap::new(),
             eos_token_ids: Vec::new(),
+            primary_eos_token_id: None,
+            max_logprobs: None,
             parsers: BTreeMap::new(),
         }
     }

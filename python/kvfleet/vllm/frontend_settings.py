@@ -59,6 +59,7 @@ def describe_settings(state: State) -> dict[str, Any]:
     arguments, chat = state.args, state.openai_serving_chat
     scheduler = state.vllm_config.scheduler_config
     defaults = dict(chat.default_sampling_params)
+    max_logprobs = chat.model_config.max_logprobs
     return {
         "max_sequences": scheduler.max_num_active_seqs or scheduler.max_num_seqs,
         "step_tokens": scheduler.max_num_scheduled_tokens
@@ -77,6 +78,8 @@ def describe_settings(state: State) -> dict[str, Any]:
             "skip_special_tokens": defaults.pop("skip_special_tokens", True),
             "sampling_defaults": defaults,
             "eos_token_ids": _list_eos_token_ids(chat),
+            "primary_eos_token_id": chat.renderer.get_eos_token_id(),
+            "max_logprobs": None if max_logprobs < 0 else max_logprobs,
             "parsers": _list_parsers(chat.parser_cls),
         },
     }

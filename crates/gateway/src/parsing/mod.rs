@@ -3,6 +3,7 @@
 mod answer_format;
 mod bulk;
 mod fields;
+mod format_validation;
 mod masks;
 mod messages;
 mod options;
@@ -135,6 +136,7 @@ impl ParsedRequest {
             body.strings.restore_strings(value)?;
         }
         if options.is_engine_formatted {
+            format_validation::validate_format(&fields, options.api, &config.api)?;
             let format = answer_format::build_answer_format(&fields, &options)?;
             Arc::make_mut(&mut options).answer_format = Some(format);
         }
@@ -165,7 +167,12 @@ impl ParsedRequest {
             adds_generation_prompt: fields.add_generation_prompt,
             continues_final_message: fields.continue_final_message == Some(true),
         };
-        Ok((options, PromptInput::Chat(build_conversation(chat_fields)?)))
+        let conversation = build_conversation(chat_fields)?;
+        if conversation.variables["add_generation_prompt"] == false {
+            let role = (conversation.messages.last()).and_then(|message| message["role"].as_str());
+            Arc::make_mut(&mut options).continued_role = role.map(String::from);
+        }
+        Ok((options, PromptInput::Chat(conversation)))
     }
 }
 

@@ -63,6 +63,10 @@ pub(crate) struct RequestOptions {
     pub is_engine_formatted: bool,
     /// What the engine needs for that, once the body's long strings are decoded.
     pub answer_format: Option<String>,
+    /// The role of a chat's last message, if the answer continues it instead of being the assistant's.
+    pub continued_role: Option<String>,
+    /// [`ApiConfig::primary_eos_token_id`], unless the request ignores it.
+    pub primary_eos_token_id: Option<u32>,
 }
 
 impl RequestOptions {
@@ -109,6 +113,9 @@ impl RequestOptions {
             sampling: validate_sampling(fields, &text.stop_token_ids, config)?,
             is_engine_formatted: needs_engine_format(fields, api, config)?,
             answer_format: None,
+            continued_role: None,
+            primary_eos_token_id: (config.api.primary_eos_token_id)
+                .filter(|_| fields.ignore_eos != Some(true)),
             text: Arc::new(text),
             priority: fields.priority.unwrap_or(0),
             is_streaming: fields.stream == Some(true),

@@ -203,8 +203,11 @@ impl AnswerWriter {
         self.reasoning_tokens = fields.remove("reasoning_tokens");
         fields.shift_insert(0, "index".into(), 0.into());
         fields.entry("finish_reason").or_insert(Value::Null);
+        if let Some(Value::Object(message)) = fields.get_mut("message") {
+            message.insert("role".into(), self.get_role().into());
+        }
         if is_first && let Some(Value::Object(delta)) = fields.get_mut("delta") {
-            delta.shift_insert(0, "role".into(), "assistant".into());
+            delta.shift_insert(0, "role".into(), self.get_role().into());
             if delta.get("content").is_none_or(Value::is_null) {
                 delta.insert("content".into(), "".into());
             }
@@ -223,14 +226,16 @@ impl AnswerWriter {
     ) {
         let (text_start, text_end) = match (self.options.api, self.options.is_streaming) {
             (Api::Completions, _) => (r#"{"index":0,"text":"#, ""),
-            (Api::Chat, false) => (
-                r#"{"index":0,"message":{"role":"assistant","content":"#,
-                "}",
-            ),
-            (Api::Chat, true) if is_first => {
-                (r#"{"index":0,"delta":{"role":"assistant","content":"#, "}")
+            (Api::Chat, true) if !is_first => (r#"{"index":0,"delta":{"content":"#, "}"),
+            (Api::Chat, is_streaming) => {
+                output.extend_from_slice(match is_streaming {
+                    true => br#"{"index":0,"delta":{"role":"#,
+                    false => br#"{"index":0,"message":{"role":"#,
+                });
+                serde_json::to_writer(&mut *output, self.get_role())
+                    .expect("a Vec accepts every write");
+                (r#","content":"#, "}")
             }
-            (Api::Chat, true) => (r#"{"index":0,"delta":{"content":"#, "}"),
         };
         output.extend_from_slice(text_start.as_bytes());
         self.write_text(tokens, completion, output);
@@ -244,13 +249,30 @@ impl AnswerWriter {
             }
             None => output.extend_from_slice(b"null"),
         }
-        if let Some(reason) = self.text.get_stop_reason() {
-            let reason = match reason {
-                StopReason::String(stop) => Value::from(stop.as_str()),
-                &StopReason::TokenId(id) => id.into(),
-            };
+        if let Some(reason) = self.find_stop_reason(tokens, completion) {
             output.extend_from_slice(format!(r#","stop_reason":{reason}"#).as_bytes());
         }
+    }
+
+    fn get_role(&self) -> &str {
+        self.options
+            .continued_role
+            .as_deref()
+            .unwrap_or("assistant")
+    }
+
+    /// vLLM names the string or the token that ended an answer, unless that is the primary end token.
+    fn find_stop_reason(&self, tokens: &[u32], completion: Option<Completion>) -> Option<Value> {
+        let primary_eos = self.options.primary_eos_token_id;
+        let token = match self.text.get_stop_reason() {
+            Some(StopReason::String(stop)) => return Some(stop.as_str().into()),
+            Some(&StopReason::TokenId(token)) => token,
+            None if completion?.finish_reason == FinishReason::Stop => {
+                primary_eos.and(tokens.last().copied())?
+            }
+            None => return None,
+        };
+        (Some(token) != primary_eos).then(|| token.into())
     }
 
     /// Appends the new text as a JSON string.
