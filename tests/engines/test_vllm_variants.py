@@ -1,4 +1,4 @@
-"""Engine configurations that each need their own servers. Run them with `pytest -m slow`."""
+"""Engine configurations that each need their own servers."""
 
 import itertools
 import json
@@ -41,8 +41,6 @@ from transformers import (
     AutoModelForCausalLM,
     LlamaConfig,
 )
-
-pytestmark = pytest.mark.slow
 
 # Without vLLM's own prefix cache, every hit comes from the pool.
 FLAGS = ["--no-enable-prefix-caching", "--max-model-len", 1024]
