@@ -26,7 +26,6 @@ from harness import (
     LOG_PROBABILITY_TOLERANCE,
     MODEL,
     Cluster,
-    create_reference_tokenizer,
     divide_cores,
     get_text,
     is_healthy,
@@ -321,11 +320,7 @@ def main() -> None:
                 directory,
                 [None],
                 [reference_cores],
-                flags=[
-                    "--no-enable-prefix-caching",
-                    "--tokenizer",
-                    create_reference_tokenizer(directory),
-                ],
+                flags=["--no-enable-prefix-caching"],
             )
         )
         # The small DRAM tier sends blocks to SSD.

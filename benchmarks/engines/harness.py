@@ -4,6 +4,7 @@ KVFLEET_BINARY names the binary; the default is the debug build of this checkout
 benchmark's logs.
 """
 
+import atexit
 import json
 import os
 import re
@@ -55,8 +56,8 @@ def download_model(model: str = MODEL, files: Sequence[str] = MODEL_FILES) -> Pa
     return Path(paths[0]).parent
 
 
-def create_reference_tokenizer(directory: Path, model: Path | None = None) -> Path:
-    """Copy the tokenizer's files, so that vLLM follows `tokenizer.json` as the gateway does.
+def create_reference_tokenizer(directory: Path) -> Path:
+    """Copy the tokenizer's files, so that vLLM follows `tokenizer.json`.
 
     A model's own class in `transformers` 5 replaces some of that file's rules.
     """
@@ -64,7 +65,7 @@ def create_reference_tokenizer(directory: Path, model: Path | None = None) -> Pa
     ignored_files = shutil.ignore_patterns(
         "*.safetensors", "config.json", "generation*"
     )
-    shutil.copytree(model or download_model(), path, ignore=ignored_files)
+    shutil.copytree(download_model(), path, ignore=ignored_files)
     config_path = path / "tokenizer_config.json"
     config = json.loads(config_path.read_text())
     config["tokenizer_class"] = "PreTrainedTokenizerFast"
@@ -83,8 +84,12 @@ def wait_until(
 
 
 def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+    """Only a server with SO_REUSEADDR can take the port, so tests may run side by side."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    atexit.register(reservation.close)
+    return int(reservation.getsockname()[1])
 
 
 @dataclass

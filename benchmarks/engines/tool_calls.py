@@ -13,7 +13,6 @@ from harness import (
     LOG_PROBABILITY_TOLERANCE,
     MODEL,
     MODEL_FILES,
-    create_reference_tokenizer,
     divide_cores,
     download_model,
     open_directory,
@@ -151,7 +150,6 @@ def main() -> None:
                 model=model,
             )
         )
-        flags += ["--tokenizer", str(create_reference_tokenizer(directory, model))]
         (plain,) = stack.enter_context(
             start_engines(
                 directory, [None], divide_cores(2)[:1], 32, flags, model=model

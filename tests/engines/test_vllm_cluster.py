@@ -1,5 +1,7 @@
 """`kvfleet up --engine vllm`: the gateway, the scheduler, the pool and real engines."""
 
+import itertools
+import json
 import os
 import re
 import signal
@@ -22,6 +24,7 @@ from harness import (
     Cluster,
     create_reference_tokenizer,
     is_healthy,
+    open_request,
     pause_processes,
     post_json,
     read_documents,
@@ -213,10 +216,22 @@ def test_completions_equal_the_engines(cluster: Cluster, options) -> None:
 
 
 def test_an_engines_rejection_is_final_and_has_its_cause(cluster: Cluster) -> None:
-    with pytest.raises(openai.BadRequestError, match="logprobs of 1000"):
+    with pytest.raises(openai.BadRequestError, match="logprobs of 49152"):
         stream_answer(
-            cluster.get_url(), build_messages(0), logprobs=True, top_logprobs=1000
+            cluster.get_url(), build_messages(0), logprobs=True, top_logprobs=-1
         )
+
+
+def test_an_unknown_tool_choice_is_rejected_before_admission(cluster: Cluster) -> None:
+    choice = {"type": "function", "function": {"name": "unknown"}}
+    with pytest.raises(openai.BadRequestError, match="tool_choice") as failure:
+        stream_answer(
+            cluster.get_url(),
+            build_messages(0),
+            tools=[WEATHER_TOOL],
+            tool_choice=choice,
+        )
+    assert "x-admitted-after-ms" not in failure.value.response.headers
 
 
 def test_the_engines_settings_bind_gateways_and_workers(cluster: Cluster) -> None:
@@ -245,6 +260,68 @@ def test_a_grammar_and_a_parser_continue_on_another_worker(cluster: Cluster) -> 
         )
     assert re.fullmatch(pattern, answer.text)
     assert compare_with_plain_request(cluster, answer, **options) in MATCHES
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"frequency_penalty": 2},
+        {"temperature": 1, "seed": 7},
+        {
+            "prompt": "</think>Faces:",
+            "logprobs": 0,
+            "structured_outputs": {"regex": "(🙂語){20}"},
+        },
+        # The penalty outweighs the bias of token 260 after a few steps, and token 4 ends the reasoning.
+        {
+            "prompt": "<think>",
+            "logit_bias": {260: 100, 4: 90},
+            "repetition_penalty": 2,
+            "structured_outputs": {"regex": "[0-9]{90}"},
+        },
+    ],
+)
+def test_a_moved_answer_equals_the_uninterrupted_one(cluster: Cluster, options) -> None:
+    body = {
+        "prompt": "The cat sat on the mat. The cat",
+        "temperature": 0,
+        "stream": True,
+    }
+    body |= {"max_tokens": 72, "min_tokens": 72, "return_token_ids": True} | options
+
+    def read_entries(url: str) -> Iterator[tuple]:
+        """Yield each token's id and, with `logprobs`, its text and offset."""
+        with open_request(f"{url}/v1/completions", body) as response:
+            for line in filter(lambda line: line.startswith(b"data: {"), response):
+                (choice,) = json.loads(line[6:])["choices"]
+                logprobs = choice["logprobs"]
+                columns = [
+                    logprobs[key] for key in ("tokens", "text_offset") if logprobs
+                ]
+                yield from zip(choice["token_ids"], *columns, strict=True)
+
+    gateway = cluster.get_nodes("gateway")[0]
+    wait_until(
+        "the decode workers are idle",
+        lambda: (
+            not any(
+                read_state(worker)["reservation_count"]
+                for worker in cluster.get_nodes("decode")
+            )
+        ),
+    )
+    migration_count = read_metric(
+        gateway["admin_url"], "kvfleet_gateway_migrations_total"
+    )
+    stream = read_entries(cluster.get_url())
+    entries = list(itertools.islice(stream, 8))
+    with pause_processes([find_decoding_worker(cluster)["pid"]]):
+        entries += stream
+    assert (
+        read_metric(gateway["admin_url"], "kvfleet_gateway_migrations_total")
+        > migration_count
+    )
+    assert entries == list(read_entries(get_plain_url(cluster)))
 
 
 def test_a_disconnection_cancels_the_engines_request(cluster: Cluster) -> None:
