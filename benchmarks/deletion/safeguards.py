@@ -122,8 +122,8 @@ SAFEGUARDS = [
     (
         "erase-for-another-cluster",
         STORE,
-        "self.purge.forget_log(); self.invalidate_blocks();",
-        "self.purge.forget_log(); if !REMOVED { self.invalidate_blocks(); }",
+        "self.purge.forget_log(); self.invalidate_blocks(self.list_extent_ids()",
+        "TEXT.into_iter().filter(|_| !REMOVED).collect()",
     ),
     (
         "erase-before-confirming",

@@ -5,8 +5,8 @@ mod common;
 use std::sync::Arc;
 use std::time::Duration;
 
-use common::extend_chain;
 use common::harness::{GATEWAY, Harness};
+use common::{create_stored_event, extend_chain};
 use kvfleet_protocol::*;
 
 const SCOPE: CacheScope = CacheScope {
@@ -70,4 +70,34 @@ fn a_request_under_an_obsolete_epoch_gets_no_plan() {
         };
         assert_eq!(replies.into_iter().any(is_plan), !is_obsolete);
     }
+}
+
+#[test]
+fn a_worker_holds_no_values_of_a_scope_until_it_has_the_deletion() {
+    let ((mut harness, log), chain) = (start_scheduler(), extend_chain(&[], 1, 1));
+    harness.send_report(
+        2,
+        vec![create_stored_event(&chain, 0, 0..1, Tier::Dram, true)],
+    );
+    let is_located = |harness: &mut Harness, tenant, salt| {
+        let query = PoolQuery::Locate {
+            chain: chain.clone().into(),
+            salt,
+        };
+        !harness
+            .scheduler
+            .handle_pool_query(tenant, &query)
+            .unwrap()
+            .is_empty()
+    };
+    assert!(!is_located(&mut harness, SCOPE.tenant, SCOPE.salt));
+    assert!(!is_located(
+        &mut harness,
+        SCOPE.tenant,
+        CacheScope::UNKNOWN_SALT
+    ));
+    assert!(is_located(&mut harness, SCOPE.tenant, NO_POOL_SALT));
+    assert!(is_located(&mut harness, TenantId(2), SCOPE.salt));
+    send_state(&mut harness, 2, &log);
+    assert!(is_located(&mut harness, SCOPE.tenant, SCOPE.salt));
 }

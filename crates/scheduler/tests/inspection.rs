@@ -153,7 +153,12 @@ fn a_pool_client_gets_the_holders_of_every_range_with_dram_first() {
         salt: 0,
         chain: chain.clone().into(),
     };
-    assert_eq!(Harness::new().scheduler.handle_pool_query(&query), None);
+    assert_eq!(
+        Harness::new()
+            .scheduler
+            .handle_pool_query(Default::default(), &query),
+        None
+    );
     let mut harness = start_fleet(4);
     for (port, blocks, tier) in [
         (1, 0..40, Tier::Ssd),
@@ -177,7 +182,12 @@ fn a_pool_client_gets_the_holders_of_every_range_with_dram_first() {
         create_step(40..50, &[2]),
         create_step(60..70, &[3]),
     ];
-    assert_eq!(harness.scheduler.handle_pool_query(&query), Some(expected));
+    assert_eq!(
+        harness
+            .scheduler
+            .handle_pool_query(Default::default(), &query),
+        Some(expected)
+    );
 }
 
 #[test]
@@ -196,7 +206,10 @@ fn a_put_goes_to_existing_homes_and_spreads_over_available_workers() {
         blocks: 10..5000,
         byte_count: 1,
     };
-    let steps = harness.scheduler.handle_pool_query(&query).unwrap();
+    let steps = harness
+        .scheduler
+        .handle_pool_query(Default::default(), &query)
+        .unwrap();
     assert_eq!(
         (steps[0].blocks.start, steps[0].sources[0]),
         (10, get_node_id(1))
@@ -206,7 +219,12 @@ fn a_put_goes_to_existing_homes_and_spreads_over_available_workers() {
     assert_eq!(steps.last().unwrap().blocks.end, 5000);
     let workers: std::collections::BTreeSet<_> = steps.iter().map(|step| step.sources[0]).collect();
     assert_eq!(workers, (1..=4).map(get_node_id).collect());
-    assert_eq!(harness.scheduler.handle_pool_query(&query), Some(steps));
+    assert_eq!(
+        harness
+            .scheduler
+            .handle_pool_query(Default::default(), &query),
+        Some(steps)
+    );
 }
 
 #[test]

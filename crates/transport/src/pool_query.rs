@@ -4,7 +4,7 @@ use std::io;
 
 use kvfleet_protocol::{
     CacheScope, Chain, MAX_POOL_FRAME_BYTES, MAX_POOL_KEYS, PoolAnswer, PoolKey, PoolQuery,
-    PoolScope, derive_pool_chain,
+    PoolScope, TenantId, derive_pool_chain,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -16,7 +16,7 @@ const QUERY_QUEUE_CAPACITY: usize = 256;
 
 /// A valid query with derived keys, and the channel for its answer.
 pub enum PendingPoolQuery {
-    Blocks(PoolQuery, oneshot::Sender<PoolAnswer>),
+    Blocks(TenantId, PoolQuery, oneshot::Sender<PoolAnswer>),
     Scope(CacheScope, oneshot::Sender<Option<PoolScope>>),
 }
 
@@ -84,7 +84,9 @@ async fn forward_queries(
                 continue;
             }
         };
-        let answer = request_answer(&queries, |sender| PendingPoolQuery::Blocks(query, sender));
+        let answer = request_answer(&queries, |sender| {
+            PendingPoolQuery::Blocks(TenantId::from_name(&tenant), query, sender)
+        });
         connection.queue_frame(&answer.await?)?;
     }
 }

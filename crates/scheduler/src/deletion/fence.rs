@@ -1,6 +1,6 @@
 //! What planning and pool queries read of the log.
 
-use kvfleet_protocol::{LogView, PlanRequest};
+use kvfleet_protocol::{CacheScope, LogVersion, LogView, NodeId, PlanRequest};
 
 use super::DeletionService;
 
@@ -21,5 +21,16 @@ impl DeletionService {
             self.get_log_view()
                 .is_obsolete(request.get_owner(), position)
         })
+    }
+
+    /// Returns whether `worker` may lack a deletion of `scope`. The keys of pool values have no
+    /// epoch, so such a worker would serve deleted values.
+    pub(crate) fn lacks_deletion(&self, worker: NodeId, scope: CacheScope) -> bool {
+        let (view, empty_version) = (self.get_log_view(), LogVersion::default());
+        let bounds = (self.followers.get_state(worker))
+            .filter(|state| state.cluster.is_none() || state.cluster == view.cluster)
+            .and_then(|state| state.bounds.as_ref());
+        let version = bounds.map_or(&empty_version, |bounds| &bounds.end);
+        view.log.has_record_after(version, scope)
     }
 }

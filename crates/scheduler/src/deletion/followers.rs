@@ -49,6 +49,10 @@ impl Followers {
         self.followers.iter().map(|(&id, follower)| (id, follower))
     }
 
+    pub fn get_state(&self, id: NodeId) -> Option<&FollowerState> {
+        self.followers.get(&id)?.state.as_ref()
+    }
+
     pub fn add_follower(&mut self, info: &NodeInfo) {
         self.followers.insert(info.id, Follower::new(info));
     }

@@ -83,7 +83,7 @@ impl DecisionLoop {
                     self.complete_tasks(tasks.expect("the planner's thread panicked"));
                 }
                 Some(query) = pool_queries.recv() => match query {
-                    PendingPoolQuery::Blocks(query, answer) => _ = answer.send(self.scheduler.handle_pool_query(&query)),
+                    PendingPoolQuery::Blocks(tenant, query, answer) => _ = answer.send(self.scheduler.handle_pool_query(tenant, &query)),
                     PendingPoolQuery::Scope(scope, answer) => _ = answer.send(self.scheduler.get_pool_scope(scope)),
                 },
                 () = async {}, if is_busy || timeout.is_none() => tokio::task::consume_budget().await,

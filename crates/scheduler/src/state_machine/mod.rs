@@ -26,8 +26,8 @@ use std::time::Duration;
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
     CacheScope, MembershipUpdate, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo, Plan,
-    PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, RefusalReason, Role, Timestamp,
-    WorkerReport,
+    PlanReply, PlanRequest, PoolAnswer, PoolQuery, PoolScope, RefusalReason, Role, TenantId,
+    Timestamp, WorkerReport,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -241,14 +241,27 @@ impl Scheduler {
         })
     }
 
-    pub fn handle_pool_query(&mut self, query: &PoolQuery) -> PoolAnswer {
+    pub fn handle_pool_query(&mut self, tenant: TenantId, query: &PoolQuery) -> PoolAnswer {
         if !self.readiness.heartbeat.is_ready {
             return None;
         }
         self.telemetry.totals.pool_query_count += 1;
         let seed = self.telemetry.totals.pool_query_count;
         let stripe_blocks = self.config.pool.stripe_blocks;
-        pool_queries::answer_pool_query(&self.fleet, &self.pool, query, stripe_blocks, seed)
+        let is_holder = |worker| match *query {
+            PoolQuery::Locate { salt, .. } => !self
+                .deletions
+                .lacks_deletion(worker, CacheScope { tenant, salt }),
+            _ => true,
+        };
+        pool_queries::answer_pool_query(
+            &self.fleet,
+            &self.pool,
+            query,
+            is_holder,
+            stripe_blocks,
+            seed,
+        )
     }
 
     pub(crate) fn start_timeout(&mut self, now: Timestamp) {

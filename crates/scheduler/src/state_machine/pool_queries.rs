@@ -11,11 +11,12 @@ use crate::workers::WorkerTable;
 
 type Sources = SmallVec<[NodeId; 2]>;
 
-/// `seed` must differ between queries.
+/// Ignores the blocks of the workers for which `is_holder` is false. `seed` must differ between queries.
 pub(super) fn answer_pool_query(
     fleet: &FleetTracker,
     pool: &Pool,
     query: &PoolQuery,
+    is_holder: impl Fn(NodeId) -> bool,
     stripe_blocks: u32,
     seed: u64,
 ) -> PoolAnswer {
@@ -24,7 +25,9 @@ pub(super) fn answer_pool_query(
     };
     let (mut lookup, mut steps) = (ChainLookup::default(), Vec::new());
     (fleet.get_index().read()).find_holdings(chain, seed, &mut lookup);
-    let holdings = (lookup.get_holdings().iter()).map(|holding| (holding, holding.blocks.clone()));
+    let holdings = (lookup.get_holdings().iter())
+        .filter(|holding| is_holder(fleet.get_workers()[holding.worker].id))
+        .map(|holding| (holding, holding.blocks.clone()));
     let (workers, block_count) = (fleet.get_workers(), chain.len() as u32);
     let PoolQuery::Place { blocks, .. } = query else {
         visit_subranges(holdings, 0..block_count, |blocks, covering| {
