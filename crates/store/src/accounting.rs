@@ -24,6 +24,7 @@ pub(crate) struct Accounting {
     pub dirty_bytes: u64,
     pub pinned_bytes: u64,
     pub reserved_bytes: u64,
+    pub unscrubbed_bytes: u64,
     pub pin_count: u64,
     pub digest: StoreDigest,
     pub counters: StoreCounters,
@@ -47,6 +48,7 @@ impl Accounting {
         adjust_total(&mut self.pinned_bytes, |span| {
             span.is_in_dram() && span.pin_count > 0
         });
+        adjust_total(&mut self.unscrubbed_bytes, |span| span.needs_scrub);
         if before.is_in_dram() != after.is_in_dram() {
             adjust_digest(&mut self.digest.dram, keys, after.is_in_dram());
         }

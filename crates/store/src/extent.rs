@@ -47,6 +47,8 @@ pub(crate) struct Span {
     pub ssd: SsdState,
     /// A deletion that the store does not know of may cover the blocks, so they take no new pin.
     pub is_unverified: bool,
+    /// No read has shown yet that the slots hold these blocks, and not those of a torn write.
+    pub needs_scrub: bool,
 }
 
 impl Span {
@@ -110,7 +112,7 @@ impl Span {
             self.keep_for_milliseconds = 0;
         }
         if self.ssd == SsdState::Absent {
-            (self.slot_offset, self.slot_class_index) = (0, 0);
+            (self.slot_offset, self.slot_class_index, self.needs_scrub) = (0, 0, false);
         }
         if self.is_vacant() {
             self.block_bytes = 0;

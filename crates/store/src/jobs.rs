@@ -42,6 +42,8 @@ pub struct SsdWrite<P> {
     pub(crate) payloads: Vec<P>,
     pub(crate) slot_bytes: u32,
     pub(crate) first_slot: u32,
+    /// The slots that hold no bytes, and so take new space on the volume.
+    pub(crate) empty_slot_count: u32,
     pub(crate) root: u32,
     pub(crate) owner: Option<BlockOwner>,
     pub(crate) last_use: Timestamp,
@@ -71,6 +73,8 @@ impl<P> SsdWrite<P> {
 #[derive(Debug)]
 pub struct SsdErasure {
     pub(crate) slots: Vec<SizedSlots>,
+    /// Occupied slots whose records lack the owner that a request has revealed.
+    pub(crate) revealed_owners: Vec<(SizedSlots, BlockOwner)>,
     /// With this, the job confirms deletions, so every erased and replaced block must stay so after
     /// a power loss.
     pub(crate) log_write: Option<LogWrite<LogIdentity>>,

@@ -22,7 +22,7 @@ mod table;
 pub use accounting::StoreCounters;
 pub use disk::{
     DiskError, FileDisk, LogFile, LogIdentity, LogMetadata, LogWrite, MemoryDisk, RecoveredDisk,
-    SavedLog, lock_directory,
+    SavedLog, TornWrite, lock_directory,
 };
 pub use events::SnapshotCursor;
 pub use jobs::{SsdErasure, SsdRead, SsdWrite};

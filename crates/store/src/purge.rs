@@ -4,6 +4,7 @@
 //! covered, waits for their pins, and ends with a job that erases every freed slot and saves the
 //! log. So the saved log never has a record whose blocks are still on the disk. Blocks that a
 //! covered request stores later are never announced or written, and leave with their last pin.
+//! While a scrub runs, rounds erase and save as usual, but confirm nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -37,6 +38,10 @@ pub(crate) struct PurgeState {
     is_round_requested: bool,
     started_round_count: u64,
     last_finished_round: u64,
+    /// The first round whose job starts after the scrub. `None` while that runs.
+    first_confirming_round: Option<u64>,
+    /// Extents whose records on the disk lack their owner.
+    revealed_ids: BTreeSet<ExtentId>,
     /// By the scope of their deletion: the blocks that the next round erases.
     covered_block_counts: BTreeMap<CacheScope, u64>,
     /// The same for finished rounds.
@@ -51,8 +56,9 @@ pub(crate) struct PurgeState {
 
 impl PurgeState {
     /// Nothing is confirmed before the first round, which erases the slots that a crash left.
-    pub fn new(saved_bounds: LogBounds) -> Self {
+    pub fn new(saved_bounds: LogBounds, needs_scrub: bool) -> Self {
         Self {
+            first_confirming_round: (!needs_scrub).then_some(0),
             saved_bounds,
             is_round_requested: true,
             ..Self::default()
@@ -82,6 +88,38 @@ impl PurgeState {
     pub fn request_round(&mut self) -> u64 {
         self.is_round_requested = true;
         self.started_round_count + 1
+    }
+
+    pub fn finish_scrub(&mut self) {
+        if self.first_confirming_round.is_none() {
+            let is_job_waiting = self.round.is_some() && !self.is_erasing;
+            self.first_confirming_round = Some(match is_job_waiting {
+                true => self.started_round_count,
+                false => self.request_round(),
+            });
+        }
+    }
+
+    /// Returns whether the slots that the scrub has freed are erased.
+    fn is_scrub_finished(&self) -> bool {
+        (self.first_confirming_round).is_some_and(|round| self.is_round_finished(round))
+    }
+
+    pub fn is_disk_consistent(&self, ssd_space: &SsdSpace) -> bool {
+        self.is_scrub_finished() && self.write_count == 0 && !self.is_erasure_pending(ssd_space)
+    }
+
+    pub fn is_erasing(&self) -> bool {
+        self.is_erasing
+    }
+
+    /// Has the next erasure save the owner of the extent.
+    pub fn record_revealed_owner(&mut self, id: ExtentId) {
+        self.revealed_ids.insert(id);
+    }
+
+    pub fn take_revealed_ids(&mut self) -> BTreeSet<ExtentId> {
+        std::mem::take(&mut self.revealed_ids)
     }
 
     pub fn forget_extent(&mut self, id: ExtentId) {
@@ -131,6 +169,7 @@ impl PurgeState {
 
     pub fn is_erasure_pending(&self, ssd_space: &SsdSpace) -> bool {
         self.is_erasing
+            || !self.revealed_ids.is_empty()
             || (self.erasure_due_at == Timestamp::ZERO && ssd_space.has_unerased_slots())
     }
 
@@ -153,12 +192,13 @@ impl PurgeState {
             slots = ssd_space.take_unerased_slots();
             self.erasure_due_at = now + ERASURE_INTERVAL;
         }
-        if slots.is_empty() && round.is_none() {
+        if slots.is_empty() && round.is_none() && self.revealed_ids.is_empty() {
             return None;
         }
         self.is_erasing = true;
         Some(SsdErasure {
             slots,
+            revealed_owners: Vec::new(),
             log_write: round.map(|round| round.log_write.clone()),
             started_at: now,
         })
@@ -180,8 +220,10 @@ impl PurgeState {
         }
         self.erasure_allowed_at = now + (now - job.started_at).max(MIN_ERASURE_PAUSE);
         if let Some(round) = self.round.take_if(|_| job.log_write.is_some()) {
-            self.confirmed_version = round.bounds.end.clone();
             self.last_finished_round = self.started_round_count;
+            if self.is_scrub_finished() {
+                self.confirmed_version = round.bounds.end.clone();
+            }
             self.saved_bounds = round.bounds;
             self.erased_block_counts.extend(round.block_counts);
         }

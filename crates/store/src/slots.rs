@@ -28,6 +28,12 @@ impl SlotSet {
         Some(start..start + length.min(slot_count))
     }
 
+    /// Returns the range that contains `slot`.
+    pub fn find_range(&self, slot: u32) -> Option<SlotRange> {
+        let (&start, &end) = self.end_by_start.range(..=slot).next_back()?;
+        (slot < end).then_some(start..end)
+    }
+
     /// Adds `slots`, none of which is in the set.
     pub fn insert(&mut self, mut slots: SlotRange) {
         if let Some((&start, &end)) = self.end_by_start.range(..slots.start).next_back()

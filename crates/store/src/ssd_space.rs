@@ -10,6 +10,8 @@ pub(crate) type SlotClassIndex = u16;
 const MIN_SLOT_BYTES: u32 = 256;
 /// Slot sizes keep this many leading bits of a value's size, which wastes at most an eighth.
 const SLOT_SIZE_BITS: u32 = 4;
+/// The unit in which file systems allocate space.
+pub(crate) const PAGE_BYTES: u32 = 4096;
 
 /// Returns the size of the slots that hold values of `value_bytes`.
 pub(crate) fn compute_slot_bytes(value_bytes: u32, model_block_bytes: u64) -> u32 {
@@ -33,6 +35,24 @@ struct SlotClass {
     quarantined_slots: SlotSet,
     /// The free and quarantined slots that may still hold bytes of an earlier block.
     unerased_slots: SlotSet,
+}
+
+impl SlotClass {
+    /// Adds the unoccupied neighbors that share a page with `slots`. A file system frees a page only
+    /// if one hole covers all of it.
+    fn extend_to_pages(&self, slots: SlotRange) -> SlotRange {
+        if self.slot_bytes.is_multiple_of(PAGE_BYTES) {
+            return slots;
+        }
+        let find_range = |slot| {
+            (self.free_slots.find_range(slot)).or_else(|| self.quarantined_slots.find_range(slot))
+        };
+        let margin = PAGE_BYTES.div_ceil(self.slot_bytes);
+        let before = slots.start.checked_sub(1).and_then(find_range);
+        let start = before.map_or(slots.start, |range| range.start);
+        let end = find_range(slots.end).map_or(slots.end, |range| range.end);
+        start.max(slots.start.saturating_sub(margin))..end.min(slots.end + margin)
+    }
 }
 
 pub(crate) struct SsdSpace {
@@ -68,34 +88,39 @@ impl SsdSpace {
         self.get_usable_bytes().saturating_sub(self.used_bytes)
     }
 
-    /// Returns up to `slot_count` consecutive slots that fit in the capacity, if any do.
-    pub fn allocate(
-        &mut self,
-        slot_bytes: u32,
-        slot_count: u32,
-    ) -> Option<(SlotClassIndex, SlotRange)> {
+    /// Returns up to `slot_count` consecutive free slots that fit in the capacity, if any do.
+    pub fn find_free_slots(&mut self, slot_bytes: u32, slot_count: u32) -> Option<SlotRange> {
         let fitting_count = (self.get_free_bytes() / u64::from(slot_bytes)).min(slot_count.into());
         if fitting_count == 0 {
             return None;
         }
         let class = self.get_or_create_class(slot_bytes);
-        let slots = class.free_slots.find_best_fit(fitting_count as u32)?;
-        Some((self.occupy(slot_bytes, &slots), slots))
+        class.free_slots.find_best_fit(fitting_count as u32)
     }
 
-    /// Takes `slots`, which are free.
-    pub fn occupy(&mut self, slot_bytes: u32, slots: &SlotRange) -> SlotClassIndex {
+    /// Takes `slots`, which no block occupies. Returns their class, and how many hold no bytes.
+    pub fn occupy(&mut self, slot_bytes: u32, slots: &SlotRange) -> (SlotClassIndex, u32) {
         self.used_bytes += u64::from(count_blocks(slots)) * u64::from(slot_bytes);
         let class = self.get_or_create_class(slot_bytes);
+        let unerased_count = class.unerased_slots.get_slot_count();
         class.free_slots.remove(slots);
         class.unerased_slots.remove(slots);
-        self.find_class_index(slot_bytes).unwrap_or_default() as SlotClassIndex
+        let overwritten_count = unerased_count - class.unerased_slots.get_slot_count();
+        let class_index = self.find_class_index(slot_bytes).unwrap_or_default();
+        (
+            class_index as SlotClassIndex,
+            count_blocks(slots) - overwritten_count,
+        )
     }
 
+    /// Slots beyond a capacity that was lowered are not used again.
     pub fn free(&mut self, class_index: SlotClassIndex, slots: SlotRange) {
         let class = &mut self.classes[usize::from(class_index)];
         self.used_bytes -= u64::from(count_blocks(&slots)) * u64::from(class.slot_bytes);
-        class.free_slots.insert(slots.clone());
+        let end = (slots.end).min(count_slots(self.capacity_bytes, class.slot_bytes));
+        if slots.start < end {
+            class.free_slots.insert(slots.start..end);
+        }
         class.unerased_slots.insert(slots);
     }
 
@@ -117,7 +142,9 @@ impl SsdSpace {
 
     /// Records that `slots`, which no block occupies, may hold bytes.
     pub fn mark_unerased(&mut self, SizedSlots { slot_bytes, slots }: SizedSlots) {
-        (self.get_or_create_class(slot_bytes).unerased_slots).insert(slots);
+        let unerased_slots = &mut self.get_or_create_class(slot_bytes).unerased_slots;
+        unerased_slots.remove(&slots);
+        unerased_slots.insert(slots);
     }
 
     /// Returns whether the files take more than the capacity. Slots that one size has freed stay
@@ -139,6 +166,7 @@ impl SsdSpace {
         for class in &mut self.classes {
             let slot_bytes = class.slot_bytes;
             let slots = std::mem::take(&mut class.unerased_slots).into_ranges();
+            let slots = slots.map(|slots| class.extend_to_pages(slots));
             ranges.extend(slots.map(|slots| SizedSlots { slot_bytes, slots }));
         }
         ranges

@@ -245,6 +245,13 @@ impl<E: Engine> Worker<E> {
         });
     }
 
+    /// The volume of the SSD tier lacks `byte_count` bytes of its reserve.
+    pub fn handle_volume_shortfall(&mut self, now: Timestamp, byte_count: u64) {
+        self.apply_input(now, |worker| {
+            (worker.blocks.get_store_mut()).shrink_ssd_tier(now, byte_count)
+        });
+    }
+
     pub fn begin_put(
         &mut self,
         now: Timestamp,

@@ -1,23 +1,27 @@
 //! The SSD tier on real files.
 //!
-//! Blocks are not synced: after a power loss a record may describe other bytes, which fails the
-//! payload's checksum and costs a recomputation. An erasure that confirms a deletion is synced.
+//! Blocks are not synced: after a crash or a power loss a record may describe other bytes, even of
+//! another owner. The store therefore scrubs a disk that was not closed. An erasure that confirms a
+//! deletion is synced.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use kvfleet_protocol::{Block, DataDirectory, Timestamp};
+use rustix::fs::fstatvfs;
 use rustix::io::ReadWriteFlags;
 
+use super::clean_stop;
 use super::format::parse_file_name;
 use super::log_file::LogFile;
-use super::migration::migrate_version_1;
+use super::migration::{migrate_version_1, remove_version_1_files};
 use super::recovery::{RecoveredDisk, rebuild_extents};
+use super::reserve::{VolumeSpace, is_out_of_space, retry_with_freed_space};
 use super::slot_files::{LARGE_BLOCK_BYTES, SlotFiles};
 use super::worker_log::{LogIdentity, open_worker_log, read_or_create_id};
 use crate::ssd_space::SizedSlots;
@@ -56,10 +60,11 @@ pub fn lock_directory(directory: &Path) -> Result<File, DiskError> {
 pub struct FileDisk {
     directory: PathBuf,
     /// Holds the lock on `directory`.
-    _directory_lock: File,
+    directory_lock: File,
     options: StoreOptions,
     files_by_slot_bytes: Mutex<BTreeMap<u32, Arc<SlotFiles>>>,
     log_file: Mutex<LogFile<LogIdentity>>,
+    is_log_out_of_space: AtomicBool,
     next_sequence_number: AtomicU64,
 }
 
@@ -71,7 +76,9 @@ impl FileDisk {
         options: StoreOptions,
         now: Timestamp,
     ) -> Result<(Self, RecoveredDisk), DiskError> {
-        Self::recover(directory, lock_directory(directory)?, options, now)
+        let directory_lock = lock_directory(directory)?;
+        let recover = || Self::recover(directory, directory_lock.try_clone()?, options, now);
+        retry_with_freed_space(directory, recover)
             .map_err(|source| DiskError::from_io(directory, source))
     }
 
@@ -81,6 +88,7 @@ impl FileDisk {
         options: StoreOptions,
         now: Timestamp,
     ) -> io::Result<(Self, RecoveredDisk)> {
+        let was_closed = clean_stop::take_marker(directory)?;
         migrate_version_1(directory, options.block_bytes as u32, now)?;
         let (log_file, saved) = open_worker_log(directory)?;
         let mut slot_sizes = BTreeSet::from([options.block_bytes as u32]);
@@ -98,15 +106,17 @@ impl FileDisk {
         let sequence_numbers = records.iter().map(|slot| slot.record.sequence_number);
         let disk = Self {
             directory: directory.to_owned(),
-            _directory_lock: directory_lock,
+            directory_lock,
             options,
             files_by_slot_bytes: files_by_slot_bytes.into(),
             log_file: log_file.into(),
+            is_log_out_of_space: false.into(),
             next_sequence_number: sequence_numbers.max().unwrap_or(0).wrapping_add(1).into(),
         };
         let recovered = RecoveredDisk {
             extents: rebuild_extents(records),
             written_slots,
+            needs_scrub: !was_closed,
             saved,
             directory: DataDirectory::Open(read_or_create_id(directory)?),
         };
@@ -142,6 +152,10 @@ impl FileDisk {
     }
 
     pub fn write(&self, job: &SsdWrite<Block>) -> io::Result<()> {
+        if u64::from(job.slot_bytes) != self.options.block_bytes {
+            // The store does not count preallocated space, and gives other sizes the whole capacity.
+            self.end_preallocation()?;
+        }
         let sequence_number = self.next_sequence_number.fetch_add(1, Ordering::Relaxed);
         (self.get_or_open_files(job.slot_bytes)?).write(job, sequence_number)
     }
@@ -150,17 +164,52 @@ impl FileDisk {
         for SizedSlots { slot_bytes, slots } in &job.slots {
             self.get_or_open_files(*slot_bytes)?.erase(slots)?;
         }
+        for (SizedSlots { slot_bytes, slots }, owner) in &job.revealed_owners {
+            self.get_or_open_files(*slot_bytes)?
+                .save_owner(slots, *owner)?;
+        }
         if let Some(write) = &job.log_write {
+            remove_version_1_files(&self.directory)?;
             // Earlier erasures and writes were not synced, and may have replaced covered blocks.
-            let files = self
-                .files_by_slot_bytes
-                .lock()
-                .expect("no holder panics")
-                .clone();
-            files.values().try_for_each(|files| files.sync())?;
-            (self.log_file.lock().expect("no holder panics")).append(write)?;
+            self.sync_slot_files()?;
+            let result = (self.log_file.lock().expect("no holder panics")).append(write);
+            let is_log_out_of_space = result.as_ref().is_err_and(is_out_of_space);
+            (self.is_log_out_of_space).store(is_log_out_of_space, Ordering::Relaxed);
+            result?;
         }
         Ok(())
+    }
+
+    /// Spares the next start its scrub. The store must [be consistent](crate::Store::is_disk_consistent),
+    /// and no job may follow.
+    pub fn close(&self) -> io::Result<()> {
+        self.sync_slot_files()?;
+        clean_stop::write_marker(&self.directory)
+    }
+
+    /// Returns the bytes that the store must evict to restore the reserve of the volume, after
+    /// freeing any preallocated space.
+    pub fn measure_volume_shortfall(&self) -> io::Result<u64> {
+        let measure_space = || fstatvfs(&self.directory_lock).map(VolumeSpace::from);
+        // The log may exceed the reserve, or a quota that the volume does not report.
+        let is_log_out_of_space = self.is_log_out_of_space.swap(false, Ordering::Relaxed);
+        if is_log_out_of_space || measure_space()?.get_allocatable_bytes() == 0 {
+            self.end_preallocation()?;
+        }
+        let space = measure_space()?;
+        Ok(match is_log_out_of_space {
+            true => space.reserve_bytes,
+            false => space.reserve_bytes.saturating_sub(space.available_bytes),
+        })
+    }
+
+    fn end_preallocation(&self) -> io::Result<()> {
+        (self.get_or_open_files(self.options.block_bytes as u32)?).end_preallocation()
+    }
+
+    fn sync_slot_files(&self) -> io::Result<()> {
+        let files = (self.files_by_slot_bytes.lock().expect("no holder panics")).clone();
+        files.values().try_for_each(|files| files.sync())
     }
 
     fn get_or_open_files(&self, slot_bytes: u32) -> io::Result<Arc<SlotFiles>> {

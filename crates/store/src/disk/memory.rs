@@ -36,6 +36,13 @@ struct LiveRange<P> {
     run: Arc<WrittenRun<P>>,
 }
 
+/// The part of an interrupted write that reaches the disk.
+#[derive(Clone, Copy, Debug)]
+pub enum TornWrite {
+    PayloadsOnly,
+    RecordsOnly,
+}
+
 /// A clone is a snapshot: restarting from an earlier one simulates an old disk.
 #[derive(Clone)]
 pub struct MemoryDisk<P> {
@@ -43,6 +50,8 @@ pub struct MemoryDisk<P> {
     ranges: BTreeMap<SlotAddress, LiveRange<P>>,
     /// Slots whose payload fails its checksum.
     damaged_slots: FxHashSet<SlotAddress>,
+    /// The blocks whose bytes torn writes have left under another record, or under none.
+    hidden_blocks: Vec<(SlotAddress, BlockKey, Option<BlockOwner>)>,
     directory: DataDirectory,
     saved: SavedLog<LogIdentity>,
     next_sequence_number: u64,
@@ -54,6 +63,7 @@ impl<P> Default for MemoryDisk<P> {
         Self {
             ranges: BTreeMap::new(),
             damaged_slots: FxHashSet::default(),
+            hidden_blocks: Vec::new(),
             directory: DataDirectory::Absent,
             saved: SavedLog::default(),
             next_sequence_number: 0,
@@ -92,7 +102,12 @@ impl<P: Payload> MemoryDisk<P> {
             );
             written_slots.push(SizedSlots { slot_bytes, slots });
         }
+        written_slots.extend(self.hidden_blocks.iter().map(|&(slot, ..)| SizedSlots {
+            slot_bytes: (slot >> 32) as u32,
+            slots: slot as u32..slot as u32 + 1,
+        }));
         RecoveredDisk {
+            needs_scrub: !self.hidden_blocks.is_empty(),
             extents: rebuild_extents(records),
             written_slots,
             saved: self.saved.clone(),
@@ -143,6 +158,31 @@ impl<P: Payload> MemoryDisk<P> {
         Ok(())
     }
 
+    /// Executes a part of `job`, as a crash or a power loss does.
+    pub fn tear_write(&mut self, job: &SsdWrite<P>, written_part: TornWrite) {
+        let first_slot = compute_address(job.slot_bytes, job.first_slot);
+        let slots = first_slot..first_slot + job.keys.len() as u64;
+        let find_hidden_block = |slot| match written_part {
+            TornWrite::PayloadsOnly => {
+                Some((slot, job.keys[(slot - first_slot) as usize], job.owner))
+            }
+            TornWrite::RecordsOnly => {
+                let run = &self.find_range(slot)?.run;
+                Some((
+                    slot,
+                    run.keys[(slot - run.first_slot) as usize],
+                    run.first_record.owner,
+                ))
+            }
+        };
+        let mut hidden_blocks = self.hidden_blocks.clone();
+        hidden_blocks.extend(slots.clone().filter_map(find_hidden_block));
+        if matches!(written_part, TornWrite::PayloadsOnly) || self.write(job).is_ok() {
+            self.hidden_blocks = hidden_blocks;
+            self.damaged_slots.extend(slots);
+        }
+    }
+
     pub fn erase(&mut self, job: &SsdErasure) {
         for SizedSlots { slot_bytes, slots } in &job.slots {
             let get_address = |slot| compute_address(*slot_bytes, slot);
@@ -155,14 +195,19 @@ impl<P: Payload> MemoryDisk<P> {
 
     /// Returns the owners of all bytes on the disk, those of evicted blocks included.
     pub fn list_owners(&self) -> impl Iterator<Item = Option<BlockOwner>> {
-        (self.ranges.values()).map(|range| range.run.first_record.owner)
+        (self.ranges.values())
+            .map(|range| range.run.first_record.owner)
+            .chain(self.hidden_blocks.iter().map(|&(.., owner)| owner))
     }
 
     /// Returns the keys of all bytes on the disk, those of evicted blocks included.
     pub fn list_keys(&self) -> impl Iterator<Item = &BlockKey> {
-        (self.ranges.iter()).flat_map(|(start_slot, LiveRange { end_slot, run })| {
-            &run.keys[(start_slot - run.first_slot) as usize..(end_slot - run.first_slot) as usize]
-        })
+        (self.ranges.iter())
+            .flat_map(|(start_slot, LiveRange { end_slot, run })| {
+                &run.keys
+                    [(start_slot - run.first_slot) as usize..(end_slot - run.first_slot) as usize]
+            })
+            .chain(self.hidden_blocks.iter().map(|(_, key, _)| key))
     }
 
     /// Damages about `fraction` of the written slots: half lose their record, and half keep it but
@@ -208,6 +253,8 @@ impl<P: Payload> MemoryDisk<P> {
         }
         if !self.damaged_slots.is_empty() {
             self.damaged_slots.retain(|slot| !slots.contains(slot));
+            self.hidden_blocks
+                .retain(|(slot, ..)| !slots.contains(slot));
         }
     }
 }

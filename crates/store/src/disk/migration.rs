@@ -17,9 +17,10 @@ use super::format::{
 use super::open::{open_regular_file, read_records};
 
 const RECORD_FILE_NAME: &str = "kvfleet-v1.records";
-const DATA_FILE_NAME: &str = "kvfleet-v1.blocks";
+pub(super) const DATA_FILE_NAME: &str = "kvfleet-v1.blocks";
 
 /// Format 1 has no times, so the blocks count as used just before `now`, in the order written.
+/// Files of another block size stay until [`remove_version_1_files`], as `block_bytes` may be a mistake.
 pub(super) fn migrate_version_1(
     directory: &Path,
     block_bytes: u32,
@@ -34,6 +35,9 @@ pub(super) fn migrate_version_1(
         let records = read_records(&old_file, u32::MAX, |bytes, slot| {
             decode_version_1_record(bytes, block_bytes, slot)
         });
+        if records.is_empty() {
+            return Ok(());
+        }
         let sequence_numbers = records.iter().map(|(_, old)| old.record.sequence_number);
         let last_sequence_number = sequence_numbers.max().unwrap_or(0);
         let new_file = open_regular_file(&directory.join(format_record_file_name(block_bytes)))?;
@@ -56,8 +60,15 @@ pub(super) fn migrate_version_1(
         )?;
         fs::File::open(directory)?.sync_all()?;
     }
-    if record_path.try_exists()? {
-        fs::remove_file(record_path)?;
+    remove_version_1_files(directory)
+}
+
+pub(super) fn remove_version_1_files(directory: &Path) -> io::Result<()> {
+    for path in [DATA_FILE_NAME, RECORD_FILE_NAME].map(|name| directory.join(name)) {
+        if path.try_exists()? {
+            fs::remove_file(path)?;
+            fs::File::open(directory)?.sync_all()?;
+        }
     }
     Ok(())
 }

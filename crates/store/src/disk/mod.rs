@@ -1,5 +1,6 @@
 //! Disks that execute SSD jobs: real files, and memory for the simulator.
 
+mod clean_stop;
 mod file;
 mod format;
 mod log_file;
@@ -8,12 +9,13 @@ mod migration;
 mod open;
 mod recovery;
 mod released_log;
+mod reserve;
 mod slot_files;
 mod worker_log;
 
 pub use file::{DiskError, FileDisk, lock_directory};
 pub use log_file::{LogFile, LogMetadata, LogWrite, SavedLog};
-pub use memory::MemoryDisk;
+pub use memory::{MemoryDisk, TornWrite};
 pub use recovery::RecoveredDisk;
 pub(crate) use recovery::RecoveredExtent;
 pub use worker_log::LogIdentity;

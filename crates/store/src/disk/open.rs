@@ -1,9 +1,10 @@
 //! Opens the files of a data directory, and reads their records at startup.
 
-use std::fs::{File, OpenOptions};
+use std::collections::BTreeMap;
+use std::fs::{File, Metadata, OpenOptions};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use nix::libc;
 
@@ -25,6 +26,21 @@ pub(super) fn open_regular_file(path: &Path) -> io::Result<File> {
         false => Err(io::Error::other("it is not a regular file")),
     });
     result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}
+
+/// Returns the entries of `directory` whose names pass `is_selected`.
+pub(super) fn list_files(
+    directory: &Path,
+    is_selected: impl Fn(&str) -> bool,
+) -> io::Result<BTreeMap<PathBuf, Metadata>> {
+    let mut files = BTreeMap::new();
+    for entry in std::fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(&is_selected) {
+            files.insert(entry.path(), entry.metadata()?);
+        }
+    }
+    Ok(files)
 }
 
 /// Returns the valid records of the first `slot_count` slots, up to the first read error.

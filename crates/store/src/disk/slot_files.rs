@@ -2,14 +2,14 @@
 
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut};
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Mutex, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvfleet_protocol::Block;
+use kvfleet_protocol::{Block, BlockOwner};
 use nix::libc;
 use nix::sys::uio::pwritev;
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
@@ -21,11 +21,12 @@ use super::format::{
 };
 use super::open::{build_open_options, open_regular_file, read_records};
 use super::recovery::{WrittenSlot, link_records};
+use super::reserve::VolumeSpace;
 use crate::slots::SlotRange;
-use crate::ssd_space::count_slots;
+use crate::ssd_space::{PAGE_BYTES, count_slots};
 use crate::{SsdRead, SsdWrite, StoreOptions};
 
-/// Blocks of at least this size are read into a buffer each and bypass the page cache.
+/// Blocks of at least this size bypass the page cache.
 pub(super) const LARGE_BLOCK_BYTES: usize = 64 << 10;
 /// The step by which the data file of large model blocks grows.
 const PREALLOCATION_BYTES: u64 = 1 << 30;
@@ -45,30 +46,22 @@ pub(super) struct SlotFiles {
     direct_file: Option<File>,
     slot_bytes: usize,
     slot_count: u32,
-    /// The length of the data file, if it is preallocated.
-    allocated_bytes: Option<Mutex<u64>>,
+    /// The end of the data file that no write has reached, while the file grows by preallocation.
+    preallocated: Mutex<Option<Range<u64>>>,
+    /// Keeps reads from seeing a record whose checksummed fields are being rewritten.
+    record_lock: RwLock<()>,
     renewal_interval: Duration,
 }
 
 impl SlotFiles {
-    /// Opens or creates both files, and shortens them to the capacity.
+    /// Opens or creates both files. They may have slots beyond a capacity that was lowered.
     pub fn open(directory: &Path, slot_bytes: u32, options: &StoreOptions) -> io::Result<Self> {
         let slot_count = count_slots(options.ssd_bytes, slot_bytes);
-        let open_slots = |path: &Path, bytes_per_slot: u64| {
-            let file = open_regular_file(path)?;
-            let (length, max_length) = (
-                file.metadata()?.len(),
-                u64::from(slot_count) * bytes_per_slot,
-            );
-            if length > max_length {
-                file.set_len(max_length)?;
-            }
-            io::Result::Ok((file, length.min(max_length)))
-        };
         let record_path = directory.join(format_record_file_name(slot_bytes));
         let data_path = directory.join(format_data_file_name(slot_bytes));
-        let (record_file, _) = open_slots(&record_path, RECORD_BYTES as u64)?;
-        let (data_file, data_bytes) = open_slots(&data_path, slot_bytes.into())?;
+        let record_file = open_regular_file(&record_path)?;
+        let data_file = open_regular_file(&data_path)?;
+        let data_bytes = data_file.metadata()?.len();
         let is_model_size = u64::from(slot_bytes) == options.block_bytes;
         let slot_bytes = slot_bytes as usize;
         let is_direct =
@@ -77,7 +70,10 @@ impl SlotFiles {
             .then(|| build_open_options(libc::O_DIRECT).open(&data_path).ok())
             .flatten();
         Ok(Self {
-            allocated_bytes: (is_model_size && direct_file.is_some()).then(|| data_bytes.into()),
+            preallocated: Mutex::new(
+                (is_model_size && direct_file.is_some()).then_some(data_bytes..data_bytes),
+            ),
+            record_lock: RwLock::default(),
             record_file,
             data_file,
             direct_file,
@@ -91,7 +87,7 @@ impl SlotFiles {
     pub fn recover_records(&self, slots: &mut Vec<WrittenSlot>) -> io::Result<u32> {
         let slot_bytes = self.slot_bytes as u32;
         let data_bytes = self.data_file.metadata()?.len();
-        let whole_slot_count = (data_bytes / u64::from(slot_bytes)) as u32;
+        let whole_slot_count = count_slots(data_bytes, slot_bytes);
         let records = read_records(&self.record_file, whole_slot_count, |bytes, slot| {
             decode_record(bytes, slot_bytes, slot)
         });
@@ -114,53 +110,103 @@ impl SlotFiles {
     where
         B: AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
     {
-        let mut record_bytes = vec![[0; RECORD_BYTES]; job.keys.len()];
-        let record_offset = u64::from(job.first_slot) * RECORD_BYTES as u64;
-        let record_buffer = &mut [IoSliceMut::new(record_bytes.as_flattened_mut())];
-        let result = preadv2(&self.record_file, record_buffer, record_offset, flags);
-        if result != Ok(job.keys.len() * RECORD_BYTES) {
+        let records_guard = match flags.contains(ReadWriteFlags::NOWAIT) {
+            true => self.record_lock.try_read().ok(),
+            false => self.record_lock.read().ok(),
+        };
+        if records_guard.is_none() {
             return Vec::new();
         }
-        let mut records: Vec<_> = (record_bytes.iter().zip(job.first_slot..))
-            .map_while(|(bytes, slot)| decode_record(bytes, self.slot_bytes as u32, slot))
-            .collect();
+        let slots = job.first_slot..job.first_slot + job.keys.len() as u32;
+        let records = self.read_slot_records(&slots, flags).into_iter();
+        let mut records: Vec<_> = records.map_while(|record| record).collect();
         if let Some(used_at) = job.used_at
             && (records.iter()).any(|old| used_at - old.record.last_use > self.renewal_interval)
         {
             if flags.contains(ReadWriteFlags::NOWAIT) {
                 return Vec::new();
             }
-            (records.iter_mut()).for_each(|old| old.record.last_use = used_at);
+            for PayloadRecord { record, .. } in &mut records {
+                record.last_use = record.last_use.max(used_at);
+            }
             // After a failure the blocks only expire sooner at the next start.
             _ = self.write_records(job.first_slot, records.iter().copied());
         }
+        drop(records_guard);
         let payloads = self
-            .split_batches(&job.keys, job.first_slot)
+            .split_batches(&job.keys[..records.len()], job.first_slot)
             .flat_map(|(keys, offset)| self.read_batch(keys.len(), offset, &mut allocate, flags));
         (payloads.zip(records).zip(&job.keys))
-            .map_while(
-                |(
-                    (
-                        mut bytes,
-                        PayloadRecord {
-                            checksum, length, ..
-                        },
-                    ),
-                    &key,
-                )| {
-                    bytes.truncate(length as usize);
-                    Some(Block::from_plaintext(bytes, checksum))
-                        .filter(|block| block.verify_checksum(key))
-                },
-            )
+            .map_while(|((mut bytes, record), &key)| {
+                // A torn write can leave the bytes of another block in the padding alone.
+                let padding = bytes.get(record.length as usize..)?;
+                let is_padding_zero = padding.iter().fold(0, |union, byte| union | byte) == 0;
+                bytes.truncate(record.length as usize);
+                Some(Block::from_plaintext(bytes, record.checksum))
+                    .filter(|block| is_padding_zero && block.verify_checksum(key))
+            })
             .collect()
     }
 
+    /// Returns the record of each of `slots` if it is valid, or nothing if they cannot be read.
+    fn read_slot_records(
+        &self,
+        slots: &SlotRange,
+        flags: ReadWriteFlags,
+    ) -> Vec<Option<PayloadRecord>> {
+        let mut bytes = vec![[0; RECORD_BYTES]; slots.len()];
+        let offset = u64::from(slots.start) * RECORD_BYTES as u64;
+        let buffer = &mut [IoSliceMut::new(bytes.as_flattened_mut())];
+        if preadv2(&self.record_file, buffer, offset, flags) != Ok(slots.len() * RECORD_BYTES) {
+            return Vec::new();
+        }
+        (bytes.iter().zip(slots.clone()))
+            .map(|(bytes, slot)| decode_record(bytes, self.slot_bytes as u32, slot))
+            .collect()
+    }
+
+    /// Writes `owner` into the valid records of `slots`.
+    pub fn save_owner(&self, slots: &SlotRange, owner: BlockOwner) -> io::Result<()> {
+        let _records_guard = self.record_lock.write().expect("no holder panics");
+        let records = self.read_slot_records(slots, ReadWriteFlags::empty());
+        for (mut record, slot) in records.into_iter().zip(slots.clone()) {
+            (record.iter_mut()).for_each(|payload| payload.record.owner = Some(owner));
+            self.write_records(slot, record.into_iter())?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the job would take a part of the volume's reserve.
     pub fn write(&self, job: &SsdWrite<Block>, sequence_number: u64) -> io::Result<()> {
         let slots = job.first_slot..job.first_slot + job.keys.len() as u32;
-        self.preallocate_slots(slots.end)?;
+        let allocatable_bytes =
+            VolumeSpace::from(fstatvfs(&self.data_file)?).get_allocatable_bytes();
+        let new_bytes = self.count_new_bytes(job);
+        if new_bytes > allocatable_bytes {
+            let message = format!(
+                "the write needs {new_bytes} bytes, but the volume has {allocatable_bytes} beyond its reserve"
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        self.preallocate_slots(slots.end, allocatable_bytes);
         // A partial write would keep the volume's last bytes, which the other files need.
         (self.write_slots(job, sequence_number)).inspect_err(|_| _ = self.erase(&slots))
+    }
+
+    /// Returns the most space that the volume must allocate for `job`.
+    fn count_new_bytes(&self, job: &SsdWrite<Block>) -> u64 {
+        if job.empty_slot_count == 0 {
+            return 0;
+        }
+        let start = u64::from(job.first_slot) * self.slot_bytes as u64;
+        let preallocated = (self.preallocated.lock().expect("no holder panics")).clone();
+        let preallocated_bytes = preallocated.map_or(0, |offsets| {
+            (offsets.end.min(start + job.byte_count)).saturating_sub(offsets.start.max(start))
+        });
+        // Each end of the range, in each of the two files, may take a further page.
+        let rounding_bytes = 4 * u64::from(PAGE_BYTES);
+        (u64::from(job.empty_slot_count) * (self.slot_bytes + RECORD_BYTES) as u64 + rounding_bytes)
+            .saturating_sub(preallocated_bytes)
     }
 
     fn write_slots(&self, job: &SsdWrite<Block>, sequence_number: u64) -> io::Result<()> {
@@ -225,26 +271,34 @@ impl SlotFiles {
     }
 
     /// Allocates the data file in large steps, because direct writes that extend a file run one at a
-    /// time. A step takes at most half of the volume's free space, so that records can be written.
-    fn preallocate_slots(&self, slot_count: u32) -> io::Result<()> {
-        let Some(allocated_bytes) = &self.allocated_bytes else {
-            return Ok(());
-        };
+    /// time. A step takes at most half of the volume's allocatable space.
+    fn preallocate_slots(&self, slot_count: u32, allocatable_bytes: u64) {
         let slot_bytes = self.slot_bytes as u64;
         let required_bytes = u64::from(slot_count) * slot_bytes;
         // Held during the call, or concurrent writes would overtake it and extend the file.
-        let mut allocated_bytes = allocated_bytes.lock().expect("no holder panics");
-        let start = *allocated_bytes;
+        let mut guard = self.preallocated.lock().expect("no holder panics");
+        let Some(preallocated) = &mut *guard else {
+            return;
+        };
+        let start = preallocated.end;
         if start < required_bytes {
-            let volume = fstatvfs(&self.data_file)?;
             let end = (required_bytes.next_multiple_of(PREALLOCATION_BYTES))
                 .min(u64::from(self.slot_count) * slot_bytes)
-                .min(start + volume.f_bavail * volume.f_frsize / 2);
+                .min(start + allocatable_bytes / 2);
             // If this fails, the write that follows reports why.
             _ = fallocate(&self.data_file, FallocateFlags::empty(), start, end - start);
-            *allocated_bytes = end.max(required_bytes);
+            preallocated.end = end.max(required_bytes);
         }
-        Ok(())
+        preallocated.start = preallocated.start.max(required_bytes);
+    }
+
+    /// Frees the preallocated space that no write has reached. The file then grows by its writes.
+    pub fn end_preallocation(&self) -> io::Result<()> {
+        let mut guard = self.preallocated.lock().expect("no holder panics");
+        match guard.take().filter(|offsets| !offsets.is_empty()) {
+            Some(offsets) => self.data_file.set_len(offsets.start),
+            None => Ok(()),
+        }
     }
 
     /// Splits a job's `items`, one for each block, into the parts for one system call, each with its
@@ -272,13 +326,8 @@ impl SlotFiles {
     where
         B: AsRef<[u8]> + AsMut<[u8]> + Send + 'static,
     {
-        let buffer_blocks = if self.slot_bytes >= LARGE_BLOCK_BYTES {
-            1
-        } else {
-            block_count
-        };
-        let lengths =
-            std::iter::repeat_n(buffer_blocks * self.slot_bytes, block_count / buffer_blocks);
+        // A shared buffer would keep the bytes of removed blocks in memory, and uncharged.
+        let lengths = std::iter::repeat_n(self.slot_bytes, block_count);
         let mut buffers: Vec<B> = lengths.map(allocate).collect();
         let mut slices: Vec<_> = buffers
             .iter_mut()
@@ -291,13 +340,7 @@ impl SlotFiles {
             offset as u64,
             flags,
         );
-        let split_buffer =
-            |mut bytes: Bytes| (0..buffer_blocks).map(move |_| bytes.split_to(self.slot_bytes));
-        buffers
-            .into_iter()
-            .map(Bytes::from_owner)
-            .flat_map(split_buffer)
-            .collect()
+        buffers.into_iter().map(Bytes::from_owner).collect()
     }
 
     fn select_data_file(&self, buffers: &[impl Deref<Target = [u8]>]) -> &File {

@@ -2,7 +2,7 @@
 
 use kvfleet_protocol::{
     BatchAction, BlockKey, BlockOwner, CacheScope, DataDirectory, DeletionLog, LogBatch,
-    LogVersion, LogView, Payload,
+    LogVersion, LogView, Payload, Timestamp,
 };
 
 use super::Store;
@@ -122,7 +122,13 @@ impl<P: Payload> Store<P> {
             }
             self.normalize_extent(id);
         }
+        if self.accounting.unscrubbed_bytes == 0 {
+            self.purge.finish_scrub();
+        }
         if self.is_verified {
+            // The disk may exceed a capacity that was lowered. A worker that the cluster refuses
+            // for a wrong configuration is never verified, and so loses nothing.
+            self.evict_ssd(Timestamp::MAX, 0, 0);
             self.purge.start_round(&self.coverage);
         }
     }
@@ -162,6 +168,9 @@ impl<P: Payload> Store<P> {
         let extent = self.table.get_mut(id);
         self.queues.remove_extent(id, &mut extent.queue_positions);
         extent.owner = owner;
+        if owner.is_some() && extent.spans.iter().any(Span::is_on_ssd) {
+            self.purge.record_revealed_owner(id);
+        }
         self.coverage.set_scope(id, extent.get_scope());
         self.update_coverage(id);
     }

@@ -95,11 +95,12 @@ impl<P: Payload> Store<P> {
         byte_count: u64,
         overshoot_bytes: u64,
     ) {
-        while self.ssd_space.get_free_bytes() < byte_count
+        while let required_bytes = self.ssd_space.get_used_bytes() + byte_count
+            && required_bytes > self.ssd_space.get_usable_bytes()
             && let Some(victim) = self.peek_queue(Queue::Ssd)
             && victim.time + victim.protection < ranked_before
         {
-            let victim_bytes = byte_count - self.ssd_space.get_free_bytes() + overshoot_bytes;
+            let victim_bytes = required_bytes - self.ssd_space.get_usable_bytes() + overshoot_bytes;
             let slot_bytes = self.ssd_space.get_slot_bytes(victim.span.slot_class_index);
             self.evicted_last_use = Some(victim.time);
             let extent_range = victim.take_tail(victim_bytes.div_ceil(slot_bytes.into()));

@@ -6,6 +6,7 @@ use kvfleet_protocol::{BlockKey, BlockRange, HomeRun, Payload, Timestamp};
 
 use super::Store;
 use crate::extent::{DramState, Span, count_blocks};
+use crate::table::ExtentRange;
 
 impl<P: Payload> Store<P> {
     /// Returns the home and SSD copies in runs of up to `max_blocks`, each with its last use, the
@@ -66,6 +67,20 @@ impl<P: Payload> Store<P> {
             self.update_spans(&self.table.get_whole_range(id), Span::remove_unless_pinned);
         }
         (self.emptying_round).is_some_and(|round| self.purge.is_round_finished(round))
+    }
+
+    /// Returns whether a deletion covers the run, or separates it from the blocks that the store
+    /// holds under its keys. The keys of pool values are the same before and after a deletion.
+    pub fn is_run_obsolete(&self, run: &HomeRun) -> bool {
+        let has_other_owner = |extent_range: &ExtentRange| {
+            (self.table.get(extent_range.id).owner.zip(run.owner))
+                .is_some_and(|(held, offered)| held != offered)
+        };
+        self.coverage.log.is_covered(run.owner)
+            || (self
+                .find_extent_ranges_in(&self.complete_chain(run), &run.get_blocks())
+                .iter())
+            .any(has_other_owner)
     }
 
     /// Returns the chain with which to insert the run. It has the earlier keys of any extent that

@@ -100,7 +100,7 @@ impl<P: Payload> Store<P> {
         Ok(())
     }
 
-    pub(super) fn restore_extent(&mut self, recovered: RecoveredExtent) {
+    pub(super) fn restore_extent(&mut self, recovered: RecoveredExtent, needs_scrub: bool) {
         let mut start = recovered.first_index;
         let id = (self.table).create_extent(recovered.root, start, &recovered.keys);
         let extent = self.table.get_mut(id);
@@ -109,7 +109,7 @@ impl<P: Payload> Store<P> {
         for (run, last_use) in recovered.runs {
             let blocks = start..start + count_blocks(&run.slots);
             let slot_offset = run.slots.start.wrapping_sub(start);
-            let class_index = self.ssd_space.occupy(run.slot_bytes, &run.slots);
+            let (class_index, _) = self.ssd_space.occupy(run.slot_bytes, &run.slots);
             start = blocks.end;
             self.change_spans(&ExtentRange { id, blocks }, |span| {
                 span.ssd = SsdState::Stored;
@@ -117,8 +117,10 @@ impl<P: Payload> Store<P> {
                 span.slot_offset = slot_offset;
                 span.block_bytes = run.slot_bytes;
                 span.last_use = last_use;
+                span.needs_scrub = needs_scrub;
             });
         }
+        (self.unscrubbed_ranges).extend(needs_scrub.then(|| self.table.get_whole_range(id)));
         self.normalize_extent(id);
     }
 

@@ -8,6 +8,7 @@ mod eviction;
 mod handover;
 mod insertion;
 mod removal;
+mod scrub;
 mod ssd_transfers;
 
 use kvfleet_protocol::{
@@ -75,6 +76,8 @@ pub struct Store<P> {
     purge: PurgeState,
     coverage: Coverage,
     is_verified: bool,
+    /// Recovered blocks for which the scrub has begun no read. Their extents may be gone.
+    unscrubbed_ranges: Vec<ExtentRange>,
     /// The round of `purge` that erases the last block of a worker that leaves.
     emptying_round: Option<u64>,
     directory: DataDirectory,
@@ -89,6 +92,7 @@ impl<P: Payload> Store<P> {
     /// `recovered` comes from the disk that executes this store's jobs. Those extents appear in
     /// snapshots, not in events.
     pub fn new(options: StoreOptions, recovered: RecoveredDisk) -> Self {
+        let needs_scrub = recovered.needs_scrub && !recovered.extents.is_empty();
         let mut store = Self {
             options,
             table: ExtentTable::new(),
@@ -96,9 +100,10 @@ impl<P: Payload> Store<P> {
             accounting: Accounting::default(),
             changes: ChangeLog::default(),
             ssd_space: SsdSpace::new(options.ssd_bytes),
-            purge: PurgeState::new(recovered.saved.log.get_bounds().clone()),
+            purge: PurgeState::new(recovered.saved.log.get_bounds().clone(), needs_scrub),
             coverage: Coverage::new(recovered.saved),
             is_verified: true,
+            unscrubbed_ranges: Vec::new(),
             emptying_round: None,
             directory: recovered.directory,
             write_backoff: WriteBackoff::default(),
@@ -108,11 +113,8 @@ impl<P: Payload> Store<P> {
         };
         (recovered.written_slots.into_iter())
             .for_each(|slots| store.ssd_space.mark_unerased(slots));
-        (recovered.extents.into_iter()).for_each(|extent| store.restore_extent(extent));
-        // The files of several slot sizes may together exceed a capacity that was lowered.
-        if store.ssd_space.get_used_bytes() > options.ssd_bytes {
-            store.evict_ssd(Timestamp::MAX, 1, options.block_bytes);
-        }
+        (recovered.extents.into_iter())
+            .for_each(|extent| store.restore_extent(extent, needs_scrub));
         store.take_events();
         store
     }

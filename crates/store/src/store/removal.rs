@@ -5,6 +5,7 @@ use kvfleet_protocol::{Payload, Timestamp};
 use super::Store;
 use crate::extent::Span;
 use crate::jobs::SsdErasure;
+use crate::ssd_space::SizedSlots;
 use crate::table::ExtentId;
 
 /// A scan for idle blocks reads every extent, so there are at most this many in one
@@ -60,7 +61,19 @@ impl<P: Payload> Store<P> {
     /// Starts an erasure if one is due.
     /// Demotion pauses until it is passed to [`Self::finish_erasure`].
     pub fn begin_erasure(&mut self, now: Timestamp) -> Option<SsdErasure> {
-        self.purge.begin_erasure(now, &mut self.ssd_space)
+        let mut job = self.purge.begin_erasure(now, &mut self.ssd_space)?;
+        let ids = self.purge.take_revealed_ids().into_iter();
+        // No write begins during the job, so none of these slots can get another block.
+        for extent in ids.filter_map(|id| self.table.extents.get(id as usize)) {
+            for (blocks, span) in extent.iter_spans().filter(|(_, span)| span.is_on_ssd()) {
+                let slots = SizedSlots {
+                    slot_bytes: self.ssd_space.get_slot_bytes(span.slot_class_index),
+                    slots: span.get_slot(blocks.start)..span.get_slot(blocks.end),
+                };
+                job.revealed_owners.extend(Some(slots).zip(extent.owner));
+            }
+        }
+        Some(job)
     }
 
     pub fn finish_erasure(&mut self, now: Timestamp, job: SsdErasure, is_executed: bool) {

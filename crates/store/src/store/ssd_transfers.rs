@@ -9,7 +9,7 @@ use crate::extent::{Span, SsdState, count_blocks};
 use crate::jobs::{SsdRead, SsdWrite};
 use crate::pin::Pin;
 use crate::queues::Queue;
-use crate::ssd_space::compute_slot_bytes;
+use crate::ssd_space::{compute_slot_bytes, count_slots};
 use crate::table::ExtentRange;
 
 /// Demotion keeps this fraction of DRAM free or evictable without loss, surplus copies included.
@@ -74,13 +74,18 @@ impl<P: Payload> Store<P> {
             // Successive probes would keep a deleted block pinned.
             .filter(|candidate| !self.table.get(candidate.extent_range.id).is_covered)?;
         let span = candidate.span;
-        let block_count = u64::from(max_blocks) * self.options.block_bytes
-            / u64::from(self.ssd_space.get_slot_bytes(span.slot_class_index));
-        Some(self.create_ssd_read(None, candidate.take_tail(block_count.max(1)), span))
+        let block_count = self.count_read_slots(&span, max_blocks);
+        Some(self.create_ssd_read(None, candidate.take_tail(block_count.into()), span))
+    }
+
+    /// Returns how many slots of `span` take the bytes of `max_blocks` model blocks, or 1.
+    pub(super) fn count_read_slots(&self, span: &Span, max_blocks: u32) -> u32 {
+        let slot_bytes = self.ssd_space.get_slot_bytes(span.slot_class_index);
+        count_slots(u64::from(max_blocks) * self.options.block_bytes, slot_bytes).max(1)
     }
 
     /// The blocks of `extent_range` are in consecutive slots, from one of `first_span`.
-    fn create_ssd_read(
+    pub(super) fn create_ssd_read(
         &mut self,
         used_at: Option<Timestamp>,
         extent_range: ExtentRange,
@@ -104,6 +109,11 @@ impl<P: Payload> Store<P> {
     /// Ends a read whose first `verified_count` blocks passed their checksums. The others leave
     /// the SSD tier.
     pub fn finish_ssd_read(&mut self, job: SsdRead, verified_count: u32) {
+        if self.accounting.unscrubbed_bytes > 0 && verified_count > 0 {
+            let mut verified = job.extent_range.clone();
+            verified.blocks.end = verified.blocks.start + verified_count;
+            self.update_spans(&verified, |span| span.needs_scrub = false);
+        }
         let mut failed = job.extent_range;
         failed.blocks.start += verified_count;
         if !failed.blocks.is_empty() {
@@ -165,7 +175,10 @@ impl<P: Payload> Store<P> {
             required_bytes,
             spare_bytes,
         );
-        let (class_index, slots) = self.ssd_space.allocate(slot_bytes, block_count as u32)?;
+        let slots = self
+            .ssd_space
+            .find_free_slots(slot_bytes, block_count as u32)?;
+        let (class_index, empty_slot_count) = self.ssd_space.occupy(slot_bytes, &slots);
         extent_range.blocks.end = extent_range.blocks.start + count_blocks(&slots);
         self.change_spans(&extent_range, |span| {
             span.ssd = SsdState::Writing;
@@ -183,6 +196,7 @@ impl<P: Payload> Store<P> {
             payloads: extent.payloads[offsets].iter().flatten().cloned().collect(),
             first_slot: slots.start,
             slot_bytes,
+            empty_slot_count,
             root: extent.root,
             owner: extent.owner,
             last_use: candidate.time,
@@ -200,13 +214,33 @@ impl<P: Payload> Store<P> {
             SsdState::Absent
         };
         self.change_spans(&job.extent_range, |span| span.ssd = state);
+        if job.owner != self.table.get(job.extent_range.id).owner {
+            self.purge.record_revealed_owner(job.extent_range.id);
+        }
         self.unpin_without_use(job.pin);
         if !is_written {
-            let backoff = &mut self.write_backoff;
-            self.ssd_space.begin_quarantine();
-            backoff.retry_at = now + WRITE_RETRY_DELAY;
-            backoff.quarantine_ends_at = Some(now + QUARANTINE_DURATION);
+            self.write_backoff.retry_at = now + WRITE_RETRY_DELAY;
+            self.quarantine_free_slots(now);
         }
+    }
+
+    /// Returns `byte_count` bytes of the least recently used copies, and all free slots, to the
+    /// volume. Does nothing during an erasure, which may already be freeing that space.
+    pub fn shrink_ssd_tier(&mut self, now: Timestamp, byte_count: u64) {
+        if !self.purge.is_erasing() {
+            self.evict_ssd(
+                Timestamp::MAX,
+                self.ssd_space.get_free_bytes() + byte_count,
+                0,
+            );
+            self.quarantine_free_slots(now);
+        }
+    }
+
+    fn quarantine_free_slots(&mut self, now: Timestamp) {
+        self.ssd_space.begin_quarantine();
+        self.write_backoff.quarantine_ends_at = Some(now + QUARANTINE_DURATION);
+        self.purge.request_erasure();
     }
 
     /// Returns whether demotion is behind, so that an insertion may soon lose a home copy.

@@ -15,7 +15,7 @@ use crate::support::*;
 
 pub const RECORD_FILE_NAME: &str = "kvfleet-v2-64.records";
 pub const LOG_FILE_NAME: &str = "kvfleet-v3.deletions";
-const RELEASED_LOG_FILE_NAME: &str = "kvfleet-v2.deletions";
+pub const RELEASED_LOG_FILE_NAME: &str = "kvfleet-v2.deletions";
 pub const DATA_FILE_NAME: &str = "kvfleet-v2-64.blocks";
 
 pub struct Tiers {
@@ -82,8 +82,16 @@ impl Tiers {
         }
     }
 
-    /// Runs deletion, expiry and erasure a second later.
+    /// Finishes the scrub, and runs deletion, expiry and erasure a second later.
     pub fn purge(&mut self) {
+        while let Some(job) = self.store.begin_scrub_read(1) {
+            let blocks = self.disk.read(&job, allocate_aligned);
+            self.store.finish_ssd_read(job, blocks.len() as u32);
+        }
+        self.run_erasure();
+    }
+
+    pub fn run_erasure(&mut self) {
         self.now += std::time::Duration::from_secs(1);
         self.store.apply_deletions();
         self.store.expire_blocks(self.now);
@@ -152,7 +160,7 @@ fn restart_recovers_chains_and_branches_at_every_block_size() {
 
 const VERSION_1_FILE_NAMES: [&str; 2] = ["kvfleet-v1.records", "kvfleet-v1.blocks"];
 
-fn read_fixture(name: &str) -> Vec<u8> {
+pub fn read_fixture(name: &str) -> Vec<u8> {
     let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/store/fixtures");
     fs::read(fixture_directory.join(name)).unwrap()
 }
@@ -313,8 +321,11 @@ fn files_are_sparse_and_stay_within_the_capacity() {
     assert_eq!(get_metadata(DATA_FILE_NAME).len(), 25 * BLOCK_BYTES);
     drop(tiers);
 
-    let tiers = Tiers::open(directory.path(), create_options(10, 10));
-    assert_eq!(get_metadata(DATA_FILE_NAME).len(), 10 * BLOCK_BYTES);
+    let mut tiers = Tiers::open(directory.path(), create_options(10, 10));
+    tiers.purge();
+    let bytes = fs::read(directory.path().join(DATA_FILE_NAME)).unwrap();
+    let slots = bytes.chunks(BLOCK_BYTES as usize);
+    assert_eq!(slots.filter(|slot| *slot != [0; 64]).count(), 10);
     assert_eq!(tiers.store.get_digest().ssd.block_count, 10);
 }
 
@@ -427,4 +438,45 @@ fn other_files_and_link_targets_are_untouched() {
         .unwrap();
     assert!(error.to_string().contains(DATA_FILE_NAME));
     assert_eq!(fs::read(other_path).unwrap(), [7; 5000]);
+}
+
+#[test]
+fn a_start_with_wrong_options_loses_no_block_before_the_verification() {
+    let write_version_2: fn(&Path) = |path| {
+        let mut tiers = Tiers::open(path, create_options(20, 20));
+        (create_fixture_chains().iter()).for_each(|chain| tiers.write_chain(chain));
+    };
+    for fill_directory in [copy_version_1_fixture, write_version_2] {
+        for block_bytes in [BLOCK_BYTES, BLOCK_BYTES / 2] {
+            let directory = tempdir().unwrap();
+            fill_directory(directory.path());
+            let wrong_options = StoreOptions {
+                block_bytes,
+                ..create_options(2, 2)
+            };
+            let mut tiers = Tiers::open(directory.path(), wrong_options);
+            tiers.store.mark_unverified();
+            tiers.purge();
+            drop(tiers);
+
+            let mut tiers = Tiers::open(directory.path(), create_options(20, 20));
+            let read_counts = create_fixture_chains().map(|chain| tiers.read_chain(&chain));
+            assert_eq!(read_counts, [6, 5]);
+        }
+    }
+}
+
+#[test]
+fn each_block_of_a_read_has_its_own_buffer() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(20, 20));
+    let chain = extend_chain(&[], 1, 4);
+    tiers.write_chain(&chain);
+    let job = tiers.store.begin_ssd_read(tiers.now, &chain, 0..4).unwrap();
+    let mut lengths = Vec::new();
+    let blocks = tiers.disk.read(&job, |length| {
+        lengths.push(length as u64);
+        vec![0; length]
+    });
+    assert_eq!((blocks.len(), lengths), (4, vec![BLOCK_BYTES; 4]));
 }

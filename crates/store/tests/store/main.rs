@@ -10,3 +10,4 @@ mod recovery_fuzz;
 mod shares;
 mod small_volume;
 mod support;
+mod torn_writes;

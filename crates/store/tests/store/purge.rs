@@ -17,14 +17,14 @@ use crate::disk::{LOG_FILE_NAME, Tiers, copy_version_1_fixture, create_fixture_c
 use crate::support::*;
 
 /// A test block repeats its key, so this finds payloads as well as records.
-fn is_on_disk(directory: &Path, chain: &[BlockKey]) -> bool {
+pub fn is_on_disk(directory: &Path, chain: &[BlockKey]) -> bool {
     fs::read_dir(directory).unwrap().any(|entry| {
         let bytes = fs::read(entry.unwrap().path()).unwrap();
         (bytes.windows(16)).any(|window| chain.iter().any(|key| key.0 == window))
     })
 }
 
-fn delete_scope(tiers: &mut Tiers, log: &mut DeletionLog, scope: CacheScope) {
+pub fn delete_scope(tiers: &mut Tiers, log: &mut DeletionLog, scope: CacheScope) {
     log.append(1, scope);
     send_log(tiers, log, 1);
 }
@@ -40,7 +40,7 @@ fn send_log(tiers: &mut Tiers, log: &DeletionLog, cluster: u64) {
     tiers.purge();
 }
 
-fn write_scope(
+pub fn write_scope(
     tiers: &mut Tiers,
     log: &DeletionLog,
     scope: CacheScope,
@@ -516,4 +516,39 @@ fn a_running_store_repairs_a_corrupted_or_truncated_log_file() {
         assert_eq!(saved_log.get_bounds(), log.get_bounds());
         assert_eq!(saved_log.get_owner(tenant), log.get_owner(tenant));
     }
+}
+
+#[test]
+fn a_revealed_owner_survives_a_restart() {
+    let (directory, options) = (tempdir().unwrap(), create_options(20, 20));
+    copy_version_1_fixture(directory.path());
+    let mut tiers = Tiers::open(directory.path(), options);
+    let ([chain, _], mut log) = (create_fixture_chains(), DeletionLog::default());
+    insert_chain(&mut tiers.store, tiers.now, &chain[..1], Retention::Home);
+    delete_scope(&mut tiers, &mut log, CacheScope::new("other", None));
+    drop(tiers);
+
+    let mut tiers = Tiers::open(directory.path(), options);
+    tiers.store.mark_verified();
+    assert_eq!(tiers.read_chain(&chain), chain.len());
+    delete_scope(&mut tiers, &mut log, CacheScope::default());
+    assert!(!is_on_disk(directory.path(), &chain));
+}
+
+#[test]
+fn a_deletion_erases_version_1_files_of_another_block_size() {
+    let directory = tempdir().unwrap();
+    copy_version_1_fixture(directory.path());
+    let mut options = create_options(20, 20);
+    options.block_bytes /= 2;
+    let mut tiers = Tiers::open(directory.path(), options);
+    delete_scope(
+        &mut tiers,
+        &mut DeletionLog::default(),
+        CacheScope::default(),
+    );
+    assert!(!is_on_disk(
+        directory.path(),
+        &create_fixture_chains().concat()
+    ));
 }

@@ -4,7 +4,7 @@ use kvfleet_protocol::{
     AbortReason, BlockOwner, BlockRange, Chain, FetchStep, NodeId, Payload, RequestId, Retention,
     Tier, Timestamp,
 };
-use kvfleet_store::{Insertion, Pin, ReservedBytes, Store, StoreFull};
+use kvfleet_store::{Insertion, Pin, ReservedBytes, Store};
 use smallvec::SmallVec;
 
 use super::adoption::Adoption;
@@ -199,8 +199,12 @@ impl Acquisition {
         store: &mut Store<P>,
         first_index: u32,
         blocks: &[P],
-    ) -> Result<(), StoreFull> {
+    ) -> Result<(), AbortReason> {
         let options = &self.options;
+        if (options.adoption.as_ref()).is_some_and(|adoption| store.is_run_obsolete(&adoption.run))
+        {
+            return Err(*self.failure.insert(AbortReason::BlocksUnavailable));
+        }
         let completed_chain =
             (options.adoption.as_ref()).map(|adoption| store.complete_chain(&adoption.run));
         let insertion = Insertion {
@@ -216,7 +220,7 @@ impl Acquisition {
                 insertion,
                 &mut self.reserved_bytes,
             )
-            .inspect_err(|_| self.failure = Some(AbortReason::OutOfMemory))
+            .map_err(|_| *self.failure.insert(AbortReason::OutOfMemory))
     }
 
     pub fn apply_retention<P: Payload>(
@@ -424,7 +428,7 @@ impl Acquisition {
         }
         let (reader, options) = (SsdReader::Acquisition(context.id), &self.options);
         let unreadable = context.storage.queue_reads(
-            context.now,
+            options.get_use_time(context.now),
             reader,
             &options.chain,
             options.priority,

@@ -165,7 +165,7 @@ impl<P: Payload> OutboundStreams<P> {
         if let Some(flow) = stream.flow {
             self.link.close_flow(flow, stream.is_finished());
         }
-        storage.store.unpin(now, stream.pin);
+        storage.store.unpin(stream.get_use_time(now), stream.pin);
         storage.store.release(stream.reserved_bytes);
         storage.cancel_reads(SsdReader::Outbound(id), &stream.ssd_reads);
         Some(stream.chain)
@@ -218,7 +218,8 @@ impl<P: Payload> OutboundStreams<P> {
     ) -> RangeSet {
         let stream = &mut self.streams[id];
         let (mut awaited, mut on_ssd) = (RangeSet::from(blocks.clone()), RangeSet::default());
-        for location in (storage.store).pin(now, &stream.chain, blocks, &mut stream.pin) {
+        let used_at = stream.get_use_time(now);
+        for location in (storage.store).pin(used_at, &stream.chain, blocks, &mut stream.pin) {
             match location.tier {
                 Tier::Dram => {
                     awaited.remove(location.blocks.clone());
@@ -272,9 +273,12 @@ impl<P: Payload> OutboundStreams<P> {
                 self.awaiting.remove(id);
             }
             for range in arrived.iter() {
-                storage
-                    .store
-                    .pin(now, chain, range.clone(), &mut stream.pin);
+                storage.store.pin(
+                    stream.get_use_time(now),
+                    chain,
+                    range.clone(),
+                    &mut stream.pin,
+                );
                 queue_dram_blocks(now, settings, storage, stream, range);
             }
             self.advance_stream(now, settings, storage, id);
@@ -303,9 +307,10 @@ impl<P: Payload> OutboundStreams<P> {
             }
         }
         if !stream.ssd_reads.is_finished() && stream.can_begin_reads() {
+            let used_at = stream.get_use_time(now);
             let (reader, reads) = (SsdReader::Outbound(id), &mut stream.ssd_reads);
             let unreadable =
-                storage.queue_reads(now, reader, &stream.chain, stream.priority, reads);
+                storage.queue_reads(used_at, reader, &stream.chain, stream.priority, reads);
             self.relocate_blocks(now, settings, storage, id, &unreadable);
         }
         if self.streams[id].is_finished() {

@@ -104,6 +104,15 @@ impl<P: Payload> OutboundStream<P> {
         }
     }
 
+    /// Returns the time of the use that the stream makes of its blocks. A background stream serves
+    /// a copy or a handover, which leaves their age unchanged.
+    pub fn get_use_time(&self, now: Timestamp) -> Timestamp {
+        match self.priority.is_background {
+            true => Timestamp::ZERO,
+            false => now,
+        }
+    }
+
     pub fn queue_blocks(
         &mut self,
         now: Timestamp,

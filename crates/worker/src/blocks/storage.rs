@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{BlockKey, Payload, Timestamp, WorkerCounters};
-use kvfleet_store::{SsdErasure, SsdWrite, Store};
+use kvfleet_store::{SsdErasure, SsdRead, SsdWrite, Store};
 
 use super::command::{BlockCommand, SsdReadJob, SsdReader};
 use super::ssd_reads::{ReadQueue, count_job_blocks};
@@ -102,7 +102,7 @@ impl<P: Payload> Storage<P> {
     /// Begins the reader's next reads. Returns the pending blocks that have left the SSD tier.
     pub fn queue_reads(
         &mut self,
-        now: Timestamp,
+        used_at: Timestamp,
         reader: SsdReader,
         chain: &[BlockKey],
         priority: Priority,
@@ -112,7 +112,7 @@ impl<P: Payload> Storage<P> {
         while reads.outstanding_count < MAX_OUTSTANDING_READS
             && let Some(range) = reads.pending.get_front(self.reads.get_read_blocks())
         {
-            if let Some(read) = self.store.begin_ssd_read(now, chain, range.clone()) {
+            if let Some(read) = self.store.begin_ssd_read(used_at, chain, range.clone()) {
                 reads.pending.remove(read.get_blocks());
                 reads.outstanding_count += 1;
                 self.reads.push(priority, SsdReadJob { read, reader });
@@ -155,6 +155,7 @@ impl<P: Payload> Storage<P> {
         }
         self.checksum_failures += u64::from(!failed.is_empty());
         self.store.finish_ssd_read(job.read, verified_count);
+        self.queue_own_reads(now, Store::begin_scrub_read);
         failed
     }
 
@@ -189,14 +190,20 @@ impl<P: Payload> Storage<P> {
         let erasure = self.store.begin_erasure(now).map(Box::new);
         self.commands.extend(erasure.map(BlockCommand::EraseSsd));
         self.queue_demotions(now);
+        self.queue_own_reads(now, Store::begin_scrub_read);
         if self.reads.is_probe_due(now) && !self.is_closed {
-            self.queue_probes(now);
+            self.queue_own_reads(now, Store::begin_probe_read);
         }
     }
 
-    fn queue_probes(&mut self, now: Timestamp) {
+    /// Queues background reads whose blocks nobody waits for. A scrub read counts as a probe.
+    fn queue_own_reads(
+        &mut self,
+        now: Timestamp,
+        begin_read: fn(&mut Store<P>, u32) -> Option<SsdRead>,
+    ) {
         while self.outstanding_probe_count < MAX_OUTSTANDING_READS
-            && let Some(read) = self.store.begin_probe_read(self.reads.get_read_blocks())
+            && let Some(read) = begin_read(&mut self.store, self.reads.get_read_blocks())
         {
             self.outstanding_probe_count += 1;
             let reader = SsdReader::Probe;

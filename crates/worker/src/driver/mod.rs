@@ -5,6 +5,7 @@
 //! runtime keeps only control messages and timers.
 
 mod clock_file;
+mod disk_maintenance;
 mod emulation;
 mod engine;
 mod executors;
@@ -88,7 +89,10 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     let audit_log = audit_log.transpose()?;
     let memory = memory::create_block_memory(&mut config);
     let clock = clock_file::start_clock(options.data_dir.as_deref());
-    let (store, disk) = open_store(&config, &options, clock.now())?;
+    let (mut store, disk) = open_store(&config, &options, clock.now())?;
+    if let Some(disk) = &disk {
+        disk_maintenance::start_scrub(&mut store, disk, &memory);
+    }
     let clock_stop = CancellationToken::new();
     let clock_task = (options.data_dir.clone().filter(|_| disk.is_some())).map(|directory| {
         let (max_idle_age, stop) = (config.pool.max_idle_age, clock_stop.clone());
@@ -121,6 +125,9 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         create_engine,
     )?;
     let _stop_tasks = node.stopped.clone().drop_guard();
+    let reserve_task = AbortOnDropHandle::new(tokio::spawn(disk_maintenance::maintain_reserve(
+        node.clone(),
+    )));
     metrics::register_metrics(&config, &node, &mut registry);
     let (health_node, state_node) = (node.clone(), node.clone());
     let get_state = async move || Json(state_node.inspect_worker(|worker, _| worker.get_state()));
@@ -141,7 +148,9 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
         () = drain => {}
         result = &mut event_loop => result.context("the worker's event loop failed")?,
     }
+    drop(reserve_task);
     node.close().await;
+    disk_maintenance::close_disk(&node).await;
     clock_stop.cancel();
     if let Some(task) = clock_task {
         _ = tokio::time::timeout(CLOCK_SAVE_TIMEOUT, task).await;

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use slotmap::SecondaryMap;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::task::{AbortHandle, yield_now};
+use tokio::task::{AbortHandle, JoinHandle, yield_now};
 use tokio_util::sync::CancellationToken;
 
 use super::emulation::EmulatedDevices;
@@ -366,24 +366,26 @@ impl<E: ProcessEngine> Node<E> {
                 }
             }
             BlockCommand::ReadSsd(job) => self.run_ssd_read(core, job),
-            BlockCommand::WriteSsd(mut job) => self.spawn_ssd_job(move |node, disk| {
-                // The SSD tier holds plaintext, so that no key is ever saved.
-                for block in job.get_payloads_mut() {
-                    *block = node.memory.decrypt_block(block);
-                }
-                let result = disk.write(&job);
-                if let Err(error) = &result {
-                    tracing::warn!(%error, "cannot write to the SSD tier");
-                }
-                node.complete_ssd_job(move |worker, now| {
-                    worker.handle_ssd_write(now, job, result.is_ok())
-                });
-            }),
+            BlockCommand::WriteSsd(mut job) => {
+                _ = self.spawn_ssd_job(move |node, disk| {
+                    // The SSD tier holds plaintext, so that no key is ever saved.
+                    for block in job.get_payloads_mut() {
+                        *block = node.memory.decrypt_block(block);
+                    }
+                    let result = disk.write(&job);
+                    if let Err(error) = &result {
+                        tracing::warn!(%error, "cannot write to the SSD tier");
+                    }
+                    node.complete_ssd_job(move |worker, now| {
+                        worker.handle_ssd_write(now, job, result.is_ok())
+                    });
+                })
+            }
             // A directory that could not be opened may still hold covered blocks.
             BlockCommand::EraseSsd(job) if self.disk.is_none() => {
                 (core.worker).handle_ssd_erasure(self.clock.now(), *job, !self.has_data_directory);
             }
-            BlockCommand::EraseSsd(job) => self.spawn_ssd_job(move |node, disk| {
+            BlockCommand::EraseSsd(job) => _ = self.spawn_ssd_job(move |node, disk| {
                 let result = disk.erase(&job);
                 if let Err(error) = &result {
                     tracing::warn!(%error, "cannot erase blocks or save deletions on the SSD tier");
@@ -409,10 +411,14 @@ impl<E: ProcessEngine> Node<E> {
         });
     }
 
-    fn spawn_ssd_job(
+    pub fn has_disk(&self) -> bool {
+        self.disk.is_some()
+    }
+
+    pub fn spawn_ssd_job(
         self: &Arc<Self>,
         run_job: impl FnOnce(&Arc<Self>, &FileDisk) + Send + 'static,
-    ) {
+    ) -> JoinHandle<()> {
         let node = self.clone();
         self.executors.control.spawn_blocking(move || {
             let disk = node
@@ -420,12 +426,12 @@ impl<E: ProcessEngine> Node<E> {
                 .as_ref()
                 .expect("a store without a disk has no SSD capacity");
             run_job(&node, disk);
-        });
+        })
     }
 
     /// With small blocks, `input` runs on the control thread. What the state machine allocates
     /// outlives the job, and would pin pages in the heap of each SSD thread (journal/soak.md).
-    fn complete_ssd_job(
+    pub fn complete_ssd_job(
         self: &Arc<Self>,
         input: impl FnOnce(&mut Worker<E>, Timestamp) + Send + 'static,
     ) {

@@ -7,6 +7,7 @@ mod deletion;
 mod devices;
 mod engine;
 mod faults;
+mod handover;
 mod lifecycle;
 mod prefill;
 mod random_plans;

@@ -1,0 +1,153 @@
+//! Deletions after a crash or a power loss during a write.
+
+use std::fs;
+use std::path::Path;
+
+use kvfleet_protocol::{Block, BlockKey, CacheScope, DeletionLog, LogBatch, Retention};
+use kvfleet_store::{MemoryDisk, Store, TornWrite};
+use tempfile::tempdir;
+
+use crate::disk::{DATA_FILE_NAME, Tiers};
+use crate::purge::{delete_scope, is_on_disk, write_scope};
+use crate::support::*;
+
+const FILE_NAMES: [&str; 2] = ["kvfleet-v2-256.blocks", "kvfleet-v2-256.records"];
+const SLOT_COUNT: usize = 3;
+
+fn create_scopes() -> [CacheScope; 2] {
+    ["old", "new"].map(|tenant| CacheScope::new(tenant, None))
+}
+
+/// Returns the contents of `FILE_NAMES` for a tier that holds only `chain`.
+fn create_files(scope: CacheScope, chain: &[BlockKey], value_bytes: u64) -> [Vec<u8>; 2] {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+    tiers.owner = DeletionLog::default().get_owner(scope);
+    let values = Vec::from_iter(chain.iter().map(|&key| create_block(key, value_bytes)));
+    tiers.write_values(chain, &values);
+    FILE_NAMES.map(|name| fs::read(directory.path().join(name)).unwrap())
+}
+
+/// The directories have no other files than release 0.3.0 leaves.
+#[test]
+fn a_deletion_erases_its_bytes_wherever_an_overwrite_was_interrupted() {
+    let (scopes, chains) = (
+        create_scopes(),
+        [1, 2].map(|seed| extend_chain(&[], seed, SLOT_COUNT)),
+    );
+    let old_files = create_files(scopes[0], &chains[0], 256);
+    // Half of each new slot is padding, so a write can end between a value and its padding.
+    let new_files = create_files(scopes[1], &chains[1], 128);
+    let step_count = 2 * SLOT_COUNT;
+    for data_step in 0..=step_count {
+        for record_step in [0, 2, 3, step_count] {
+            for (&scope, chain) in scopes.iter().zip(&chains) {
+                let directory = tempdir().unwrap();
+                for (index, step) in [data_step, record_step].into_iter().enumerate() {
+                    let offset = old_files[index].len() * step / step_count;
+                    let bytes = [&new_files[index][..offset], &old_files[index][offset..]].concat();
+                    fs::write(directory.path().join(FILE_NAMES[index]), bytes).unwrap();
+                }
+                let mut tiers = Tiers::open(directory.path(), create_options(100, 100));
+                let mut log = DeletionLog::default();
+                delete_scope(&mut tiers, &mut log, scope);
+                assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+                assert!(
+                    !is_on_disk(directory.path(), chain),
+                    "{data_step}, {record_step}"
+                );
+                let expected_count = match scope == scopes[0] {
+                    true => data_step.min(record_step) / 2,
+                    false => (step_count - data_step.max(record_step)) / 2,
+                };
+                assert_eq!(
+                    tiers.store.get_digest().ssd.block_count,
+                    expected_count as u64
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn only_a_closed_and_unchanged_disk_confirms_a_deletion_without_a_scrub() {
+    type Stop = fn(Tiers, &Path);
+    let stops: [(Stop, bool); 4] = [
+        (|tiers, _| tiers.disk.close().unwrap(), true),
+        (|_, _| {}, false),
+        (
+            |tiers, path| {
+                tiers.disk.close().unwrap();
+                drop(tiers);
+                Tiers::open(path, create_options(20, 20));
+            },
+            false,
+        ),
+        (
+            |tiers, path| {
+                tiers.disk.close().unwrap();
+                let bytes = fs::read(path.join(DATA_FILE_NAME)).unwrap();
+                fs::write(path.join(DATA_FILE_NAME), bytes.repeat(2)).unwrap();
+            },
+            false,
+        ),
+    ];
+    for (stop_tiers, is_clean) in stops {
+        let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
+        let mut tiers = Tiers::open(directory.path(), create_options(20, 20));
+        let [kept_scope, deleted_scope] = create_scopes();
+        let kept_chain = write_scope(&mut tiers, &log, kept_scope, 1);
+        let deleted_chain = write_scope(&mut tiers, &log, deleted_scope, 2);
+        stop_tiers(tiers, directory.path());
+
+        let mut tiers = Tiers::open(directory.path(), create_options(20, 20));
+        tiers.store.merge_log_batch(&LogBatch {
+            segments: vec![log.append(1, deleted_scope)],
+            ..LogBatch::default()
+        });
+        tiers.run_erasure();
+        assert!(!is_on_disk(directory.path(), &deleted_chain));
+        assert_eq!(
+            tiers.store.get_confirmed_version() == log.get_version(),
+            is_clean
+        );
+        assert_eq!(tiers.store.is_disk_consistent(), is_clean);
+        tiers.purge();
+        assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+        assert!(tiers.store.is_disk_consistent());
+        assert_eq!(tiers.read_chain(&kept_chain), 5);
+    }
+}
+
+#[test]
+fn a_scrub_removes_the_torn_writes_of_a_memory_disk() {
+    for written_part in [TornWrite::PayloadsOnly, TornWrite::RecordsOnly] {
+        let (mut disk, options) = (MemoryDisk::<Block>::default(), create_options(8, 4));
+        let mut store = Store::new(options, disk.recover());
+        for seconds in [1, 2] {
+            let now = convert_seconds(seconds);
+            insert_chain(
+                &mut store,
+                now,
+                &extend_chain(&[], seconds, 4),
+                Retention::Home,
+            );
+            let job = store.begin_demotion(now, 4, true).unwrap();
+            match seconds {
+                1 => disk.write(&job).unwrap(),
+                _ => disk.tear_write(&job, written_part),
+            }
+            store.finish_demotion(now, job, true);
+        }
+        assert_eq!(disk.list_keys().count(), 8);
+
+        let mut store = Store::<Block>::new(options, disk.recover());
+        while let Some(job) = store.begin_scrub_read(4) {
+            let verified_count = disk.read(&job).len() as u32;
+            store.finish_ssd_read(job, verified_count);
+        }
+        store.apply_deletions();
+        disk.erase(&store.begin_erasure(convert_seconds(3)).unwrap());
+        assert_eq!(disk.list_keys().count(), 0);
+    }
+}

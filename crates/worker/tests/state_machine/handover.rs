@@ -1,0 +1,91 @@
+//! The blocks that a decommissioned worker gives to another.
+
+use std::time::Duration;
+
+use kvfleet_config::Config;
+use kvfleet_protocol::*;
+
+use crate::cluster::*;
+
+pub fn create_chain(seed: u8, key_count: u8) -> Chain {
+    let create_key = |index| BlockKey(std::array::from_fn(|offset| [seed, index][offset % 2]));
+    (0..key_count).map(create_key).collect()
+}
+
+/// Stores `value` under each key of `chain`, as a pool client does.
+pub fn put_values(cluster: &mut Cluster, worker: usize, chain: &Chain, value: Vec<u8>) {
+    let (worker, value) = (&mut cluster.nodes[worker].worker, bytes::Bytes::from(value));
+    let byte_count = (chain.len() * value.len()) as u64;
+    let put = worker.begin_put(cluster.now, CacheScope::default(), byte_count);
+    let blocks = chain.iter().map(|&key| Block::seal(key, value.clone()));
+    (worker.handle_put(cluster.now, put.unwrap(), chain, 0, blocks.collect())).unwrap();
+}
+
+/// Leaves the worker's blocks only on its SSD.
+pub fn demote_and_restart(cluster: &mut Cluster, worker: usize) {
+    cluster.run_for(milliseconds(2000));
+    cluster.restart_worker(worker);
+    cluster.run_for(milliseconds(1000));
+}
+
+/// Offers all blocks of worker 0 to worker 1.
+fn offer_blocks(cluster: &mut Cluster) {
+    let runs = cluster.nodes[0].worker.get_store().list_home_runs(24);
+    for ((run, last_use), offer_id) in runs.into_iter().zip(0..) {
+        let offer = HandoverMessage::Offer(HandoverOffer {
+            source: to_node_id(0),
+            offer_id,
+            attempt_index: 0,
+            requires_room: true,
+            run,
+            idle_for: cluster.now - last_use,
+        });
+        cluster.send_message(SCHEDULER, 1, Message::Handover(Box::new(offer)));
+    }
+}
+
+#[test]
+fn a_handover_does_not_renew_the_age_of_its_source() {
+    let mut config = Config::default();
+    config.pool.max_idle_age = Duration::from_secs(40);
+    let mut cluster = Cluster::new(config, 1, 1);
+    put_values(&mut cluster, 0, &create_chain(1, 4), vec![1; 1000]);
+    demote_and_restart(&mut cluster, 0);
+    cluster.run_for(Duration::from_secs(20));
+    offer_blocks(&mut cluster);
+    let count_keys =
+        |cluster: &Cluster| [0, 1].map(|index| cluster.nodes[index].disk.list_keys().count());
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(count_keys(&cluster), [4, 4]);
+    cluster.run_for(Duration::from_secs(10));
+    assert_eq!(count_keys(&cluster), [0, 0]);
+}
+
+#[test]
+fn deleted_values_that_arrive_late_are_not_served() {
+    let (mut cluster, chain) = (Cluster::new(Config::default(), 1, 1), create_chain(1, 2));
+    put_values(&mut cluster, 0, &chain, vec![1; 1000]);
+    cluster.nodes[0].is_paused = true;
+    offer_blocks(&mut cluster);
+    let batch = LogBatch {
+        segments: vec![DeletionLog::default().append(1, CacheScope::default())],
+        ..LogBatch::default()
+    };
+    let deletion = Message::Deletion(Box::new(DeletionMessage::Records(batch)));
+    cluster.send_message(SCHEDULER, 1, deletion);
+    cluster.run_for(milliseconds(100));
+
+    let request = FetchRequest {
+        chain,
+        blocks: 0..2,
+        due_after: Some(Duration::ZERO),
+        ..FetchRequest::default()
+    };
+    cluster.nodes[1].worker.handle_get(cluster.now, request);
+    cluster.nodes[0].is_paused = false;
+    cluster.run_for(milliseconds(500));
+    assert_eq!(
+        [0, 1].map(|index| cluster.get_counters(index).sent_bytes),
+        [2000, 0]
+    );
+}
