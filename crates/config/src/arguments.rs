@@ -9,6 +9,9 @@ use bytesize::ByteSize;
 
 use crate::{Config, PolicyName};
 
+/// No message may quote what the user wrote in this section.
+const SECRET_SECTION: &str = "security";
+
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Configuration")]
 pub struct ConfigArgs {
@@ -51,8 +54,11 @@ impl ConfigArgs {
             None => defaults.clone(),
         };
         for assignment in &self.assignments {
-            // The value may be a secret.
-            let key = assignment.split('=').next().unwrap_or_default();
+            // The value may be a secret, and so may a mistyped key of that section.
+            let key = match assignment.trim_start().starts_with(SECRET_SECTION) {
+                true => SECRET_SECTION,
+                false => assignment.split('=').next().unwrap_or_default(),
+            };
             config = apply_assignment(&config, assignment)
                 .with_context(|| format!("invalid --set {key}"))?;
         }
@@ -91,15 +97,10 @@ fn read_config(path: &Path, defaults: &Config) -> anyhow::Result<Config> {
 }
 
 fn parse_config(text: &str) -> anyhow::Result<Config> {
-    // The error's own text quotes the line, which may hold a secret.
-    let config: Config = toml::from_str(text).map_err(|mut error| {
+    let config: Config = toml::from_str(text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = text[..offset].matches('\n').count() + 1;
-        error.set_input(None);
-        anyhow!(
-            "line {line_number}: {}",
-            error.to_string().trim_end().replace('\n', " ")
-        )
+        anyhow!("line {line_number}: {}", describe_error(error))
     })?;
     config
         .validate()
@@ -108,6 +109,22 @@ fn parse_config(text: &str) -> anyhow::Result<Config> {
             None => anyhow!(message),
         })?;
     Ok(config)
+}
+
+/// Returns the cause and the key of `error`, without a secret.
+fn describe_error(mut error: toml::de::Error) -> String {
+    // With its input, the error quotes the line. Without, its last line is "in `section.key`".
+    error.set_input(None);
+    let (text, cause) = (error.to_string(), error.message());
+    let location = text.strip_prefix(cause).unwrap_or_default().trim();
+    let is_secret = location.starts_with(&format!("in `{SECRET_SECTION}"));
+    // Serde quotes the input before ", expected", and only the schema after it.
+    let cause = match cause.rsplit_once(", expected ") {
+        _ if !is_secret || cause.starts_with("missing field") => cause.replace('\n', " "),
+        Some((_, expected)) => format!("expected {expected}"),
+        None => "invalid value".into(),
+    };
+    format!("{cause} {location}").trim_end().into()
 }
 
 /// Returns the line of `text` that sets the `section.key` with which `message` begins.
@@ -134,7 +151,7 @@ fn apply_assignment(config: &Config, assignment: &str) -> anyhow::Result<Config>
     table
         .with_context(|| format!("unknown section `{section}`"))?
         .insert(key.to_owned(), value);
-    Ok(document.try_into()?)
+    (document.try_into()).map_err(|error| anyhow!(describe_error(error)))
 }
 
 impl Config {
@@ -178,6 +195,40 @@ mod tests {
         );
         let error = get_error("[model]\nname = \"a\"\nvocab_size = 0\n");
         assert!(error.contains("line 3: model.vocab_size is 0"), "{error}");
+    }
+
+    #[test]
+    fn errors_hold_no_value_of_the_security_section() {
+        for (key, value) in [
+            ("api_keys", r#"["7654321"]"#),
+            ("api_keys", r#""7654321, expected 7654321""#),
+            ("api_keys", r#"[{ 7654321 = "a" }]"#),
+            ("api_keys", r#"{ 7654321 = "a" }"#),
+            ("api_keys", r#"[{ key = 7654321, tenant = "a" }]"#),
+            ("api_keys", r#"[{ key = "7654321", tenant = "a" }"#),
+            ("admin_token", "7654321"),
+            ("admin_token", "7654321.5"),
+            ("admin_token 7654321", "1"),
+            ("7654321", r#""a""#),
+        ] {
+            let arguments = ConfigArgs {
+                assignments: vec![format!("security.{key}={value}")],
+                ..ConfigArgs::default()
+            };
+            let error = format!("{:#}", arguments.load_config().unwrap_err());
+            assert!(
+                error.contains("security") && !error.contains("7654321"),
+                "{error}"
+            );
+            let error = get_error(&format!("[security]\n{key} = {value}"));
+            assert!(
+                error.contains("line 2") && !error.contains("7654321"),
+                "{error}"
+            );
+        }
+        assert!(!get_error(r#"security = "7654321""#).contains("7654321"));
+        let error = get_error("[security]\napi_keys = [{ key = 'a' }]");
+        assert!(error.contains("missing field `tenant`"), "{error}");
     }
 
     #[test]

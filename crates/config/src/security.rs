@@ -13,7 +13,7 @@ pub const MAX_TENANT_LABELS: usize = 100;
 pub const OTHER_TENANTS_LABEL: &str = "other";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, expecting = "a table with `key` and `tenant`")]
 pub struct ApiKey {
     pub key: String,
     pub tenant: String,
