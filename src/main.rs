@@ -4,6 +4,7 @@ mod allocator;
 mod chaos;
 mod cluster;
 mod commands;
+mod log_output;
 mod process;
 mod reload;
 
@@ -82,6 +83,7 @@ fn main() -> ExitCode {
         process::reserve_descriptor_table(descriptor_count);
     }
     process::ignore_file_size_signal();
+    log_output::start_log_thread();
     let result = match cli.command {
         Command::Demo(args) => commands::demo::run(args),
         Command::Up(args) => commands::up::run(args),
@@ -99,11 +101,13 @@ fn main() -> ExitCode {
         Command::DescribeEngine(args) => commands::describe_engine::run(args),
         Command::Certs(args) => commands::certs::run(args),
     };
-    match result {
+    let exit_code = match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            log_output::write_log_line(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
-    }
+    };
+    log_output::flush_log();
+    exit_code
 }

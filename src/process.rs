@@ -7,6 +7,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
+use crate::log_output::LogOutput;
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
     Text,
@@ -18,7 +20,7 @@ pub fn initialize_logging(format: LogFormat) {
         EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,tk_encode=warn"));
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr);
+        .with_writer(|| LogOutput);
     match format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),
@@ -60,6 +62,13 @@ pub fn ignore_file_size_signal() {
     if let Err(error) = unsafe { signal(Signal::SIGXFSZ, SigHandler::SigIgn) } {
         tracing::warn!(%error, "cannot ignore SIGXFSZ");
     }
+}
+
+/// Makes SIGHUP do nothing. Children do not inherit a handler, as they would `SIG_IGN`. Needs a Tokio
+/// runtime.
+pub fn ignore_hangup_signal() -> std::io::Result<()> {
+    // Tokio keeps its handler after the stream is dropped.
+    signal(SignalKind::hangup()).map(drop)
 }
 
 /// Returns a token that the next SIGINT or SIGTERM cancels. Needs a Tokio runtime.

@@ -136,3 +136,32 @@ fn gateway_starts_with_a_descriptor_table_for_all_of_its_connections() {
     let max_connections = Config::default().gateway.max_connections as u64;
     assert!(table_size >= max_connections.min(limit), "{table_size}");
 }
+
+#[test]
+fn hangup_does_not_end_up() {
+    let mut cluster = TestCluster::start(&SMALL_CLUSTER);
+    let pid = nix::unistd::Pid::from_raw(cluster.up.id() as i32);
+    nix::sys::signal::kill(pid, Signal::SIGHUP).unwrap();
+    assert!(get_admin_text(cluster.get_process("decode-0"), "/health").is_some());
+    assert!(cluster.stop().success());
+}
+
+#[test]
+fn commands_refuse_the_manifest_of_a_cluster_that_was_killed() {
+    let mut killed_cluster = TestCluster::start(&SMALL_CLUSTER);
+    killed_cluster.up.kill().unwrap();
+    killed_cluster.up.wait().unwrap();
+    // Another cluster now has the addresses that the stale file lists.
+    let other_cluster = TestCluster::start(&SMALL_CLUSTER);
+    let state_directory = killed_cluster.state_directory.path();
+    let manifest = other_cluster.manifest.to_string();
+    std::fs::write(state_directory.join("cluster.json"), manifest).unwrap();
+    for arguments in [&["delete-cache"][..], &["status"], &["confirm-roster"]] {
+        let mut command = Command::new(BINARY);
+        command.args(arguments).arg("--state-dir");
+        let output = command.arg(state_directory).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success(), "{arguments:?}");
+        assert!(error.contains("no running cluster"), "{error}");
+    }
+}

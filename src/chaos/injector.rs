@@ -22,6 +22,7 @@ use super::proxy::{Link, LinkEffect, Proxies};
 use super::schedule::COOLDOWN_TIME;
 use super::slow_disk::SlowDisk;
 use crate::cluster::{LocalCluster, ProcessEntry};
+use crate::log_output::write_log_line;
 
 /// The time between checks of a node that exits or restarts.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -186,10 +187,10 @@ impl<'a> Injector<'a> {
             let kill_time = end_time.max(origin + drain_limit);
             match timeout_at(kill_time, futures::future::try_join_all(drains)).await {
                 Ok(result) => drop(result?),
-                Err(_) => eprintln!(
+                Err(_) => write_log_line(format_args!(
                     "{} is cut short by SIGKILL before it is overdue",
                     fault.script
-                ),
+                )),
             }
         }
         match (kind, level) {

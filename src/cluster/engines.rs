@@ -120,7 +120,8 @@ impl LocalEngines {
         index: usize,
     ) -> anyhow::Result<()> {
         self.spawn_engine(cluster, index)?;
-        cluster.layout.manifest.write(&cluster.state_directory.path)
+        cluster.update_manifest_file();
+        Ok(())
     }
 
     /// Returns the index of each server that has exited since the last call, with a message.

@@ -8,6 +8,8 @@ use kvfleet_model::ModelConfig;
 use kvfleet_protocol::Role;
 use serde::{Deserialize, Serialize};
 
+use super::directory_lock::is_directory_locked;
+
 /// Where `up` keeps its state, and where `status` looks for it, without `--state-dir`.
 pub const DEFAULT_STATE_DIRECTORY: &str = ".kvfleet";
 const FILE_NAME: &str = "cluster.json";
@@ -51,6 +53,12 @@ pub struct ProcessEntry {
 impl ClusterManifest {
     pub fn read(state_directory: &Path) -> anyhow::Result<Self> {
         let path = state_directory.join(FILE_NAME);
+        // After SIGKILL or a reboot the file remains, and another cluster may have its addresses.
+        anyhow::ensure!(
+            !path.exists() || is_directory_locked(state_directory)?,
+            "no running cluster: the process that wrote {} has ended",
+            path.display()
+        );
         let text = std::fs::read_to_string(&path)
             .with_context(|| format!("no running cluster: cannot read {}", path.display()))?;
         serde_json::from_str(&text).with_context(|| format!("invalid {}", path.display()))

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod devices;
+mod directory_lock;
 mod engine_config;
 mod engines;
 mod large_fleet;
@@ -209,7 +210,15 @@ impl LocalCluster {
     /// Starts a node that has exited, and updates its process id in `cluster.json`.
     pub fn restart_node(&mut self, index: usize) -> anyhow::Result<()> {
         self.spawn_node(index)?;
-        self.layout.manifest.write(&self.state_directory.path)
+        self.update_manifest_file();
+        Ok(())
+    }
+
+    /// A full volume must not stop a running cluster. Only process ids change after the launch.
+    fn update_manifest_file(&self) {
+        if let Err(error) = self.layout.manifest.write(&self.state_directory.path) {
+            tracing::warn!(%error, "cannot update the process ids in cluster.json");
+        }
     }
 
     /// Returns `None` once the node's exit has been collected.

@@ -11,6 +11,7 @@ use kvfleet_scheduler::deletion::merge_log_directories;
 use tempfile::TempDir;
 
 use super::ClusterManifest;
+use super::directory_lock::lock_directory;
 use super::layout::{CONFIG_FILE_NAME, MAX_SCHEDULERS};
 
 /// Locked against a second cluster. `cluster.json` is removed on drop.
@@ -33,13 +34,7 @@ impl StateDirectory {
         };
         std::fs::create_dir_all(path.join("logs"))
             .with_context(|| format!("cannot create the state directory {}", path.display()))?;
-        let lock = File::create(path.join("cluster.lock"))?;
-        lock.try_lock().with_context(|| {
-            format!(
-                "another cluster uses {}; choose another --state-dir",
-                path.display()
-            )
-        })?;
+        let lock = lock_directory(&path)?;
         ClusterManifest::remove(&path)?;
         write_config(config.clone(), &path.join(CONFIG_FILE_NAME))?;
         Ok(Self {

@@ -18,6 +18,7 @@ use kvfleet_protocol::Role;
 use crate::cluster::{
     CONFIG_FILE_NAME, ClusterArgs, ClusterManifest, LayoutOptions, LocalCluster, get_audit_log_path,
 };
+use crate::log_output::write_log_line;
 use crate::process::watch_shutdown_signals;
 
 #[derive(clap::Args)]
@@ -265,10 +266,10 @@ async fn measure_local_cluster(
     cluster.launch().await?;
     let ready_seconds = launched_at.elapsed().as_secs_f64();
     let manifest = cluster.get_manifest();
-    eprintln!(
+    write_log_line(format_args!(
         "{} processes are ready after {ready_seconds:.1} s",
         manifest.processes.len()
-    );
+    ));
     let monitor = create_monitor(manifest, &config);
     let job = LoadJob::new(
         workload,

@@ -17,6 +17,7 @@ use kvfleet_sim::{ScriptedFault, Topology};
 use super::bench::{create_client_options, create_monitor, prepare_config};
 use crate::chaos::{Injector, generate_faults};
 use crate::cluster::{ClusterArgs, LayoutOptions, LocalCluster, get_audit_log_path};
+use crate::log_output::write_log_line;
 use crate::process::watch_shutdown_signals;
 
 /// The end of a run has no seeded fault: 10 s to recover, then the time in which recovery is scored.
@@ -124,11 +125,11 @@ async fn record_run(args: &Args) -> anyhow::Result<Report> {
         .into_iter()
         .map(|script| injector.resolve_fault(script));
     let faults = faults.collect::<anyhow::Result<Vec<_>>>()?;
-    eprintln!(
+    write_log_line(format_args!(
         "injecting {} faults in {:?} of load",
         faults.len(),
         job.plan.scored_time.end
-    );
+    ));
     let mut records = Vec::new();
     let (mut observations, mut faults) = tokio::try_join!(
         run_load(&job, None, |record| records.push(record)),

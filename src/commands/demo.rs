@@ -7,6 +7,7 @@ use kvfleet_config::ConfigArgs;
 
 use super::bench::run_local;
 use crate::cluster::ClusterArgs;
+use crate::log_output::write_log_line;
 
 const PREFILL_WORKER_COUNT: u32 = 4;
 const ARRIVAL_TIME: Duration = Duration::from_secs(10);
@@ -34,6 +35,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         duration: Some(ARRIVAL_TIME),
         ..WorkloadOptions::default()
     };
-    eprintln!("starting a local cluster, then sending {ARRIVAL_TIME:?} of long-document requests");
+    write_log_line(format_args!(
+        "starting a local cluster, then sending {ARRIVAL_TIME:?} of long-document requests"
+    ));
     run_local(&cluster, config, &workload, &args.report)
 }

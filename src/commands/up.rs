@@ -1,5 +1,6 @@
 //! `kvfleet up`: a local cluster that runs until SIGINT or SIGTERM.
 
+use std::io::Write;
 use std::time::Duration;
 
 use kvfleet_config::ConfigArgs;
@@ -8,7 +9,8 @@ use kvfleet_model::EngineKind;
 use crate::cluster::{
     ClusterArgs, DEFAULT_STATE_DIRECTORY, LayoutOptions, LocalCluster, LocalEngines,
 };
-use crate::process::watch_shutdown_signals;
+use crate::log_output::write_log_line;
+use crate::process::{ignore_hangup_signal, watch_shutdown_signals};
 
 /// Also the least time between two restarts of a node that keeps exiting.
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -56,6 +58,8 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         .state_dir
         .get_or_insert_with(|| DEFAULT_STATE_DIRECTORY.into());
     let shutdown = watch_shutdown_signals()?;
+    // Nodes reload on SIGHUP, so an operator may send it to every kvfleet process.
+    ignore_hangup_signal()?;
     let options = LayoutOptions {
         preferred_http_port: Some(args.port),
         ..Default::default()
@@ -77,37 +81,46 @@ async fn supervise_cluster(
 ) -> anyhow::Result<()> {
     if let Some(model) = &args.model {
         let logs = cluster.get_state_directory().join("logs");
-        eprintln!(
+        write_log_line(format_args!(
             "starting vLLM with {model}; its logs are in {}",
             logs.display()
-        );
+        ));
         let config = engines
             .start(cluster, model, &args.engine_flags, &args.config)
             .await?;
         cluster.replace_config(&config)?;
     }
     cluster.launch().await?;
-    print_summary(cluster);
+    if let Err(error) = print_summary(cluster) {
+        tracing::warn!(%error, "cannot write to standard output");
+    }
     loop {
         tokio::time::sleep(EXIT_POLL_INTERVAL).await;
         for (index, status) in cluster.collect_exits() {
-            eprintln!("{}", cluster.describe_exit(index, status));
+            write_log_line(cluster.describe_exit(index, status));
             if args.restart {
                 cluster.restart_node(index)?;
-                eprintln!("restarted {}", cluster.get_manifest().processes[index].name);
+                write_log_line(format_args!(
+                    "restarted {}",
+                    cluster.get_manifest().processes[index].name
+                ));
             }
         }
         for (index, message) in engines.collect_exits(cluster) {
-            eprintln!("{message}");
+            write_log_line(message);
             if args.restart {
                 engines.restart_engine(cluster, index)?;
-                eprintln!("restarted {}", cluster.get_manifest().engines[index].name);
+                write_log_line(format_args!(
+                    "restarted {}",
+                    cluster.get_manifest().engines[index].name
+                ));
             }
         }
     }
 }
 
-fn print_summary(cluster: &LocalCluster) {
+fn print_summary(cluster: &LocalCluster) -> std::io::Result<()> {
+    let mut output = std::io::stdout();
     let manifest = cluster.get_manifest();
     let fleet = manifest.get_fleet();
     let workers = match fleet.is_elastic {
@@ -117,11 +130,15 @@ fn print_summary(cluster: &LocalCluster) {
             fleet.prefill_workers, fleet.decode_workers
         ),
     };
-    println!("ready: {workers} workers; Ctrl-C stops them");
-    println!("  model      {}", manifest.model.name);
+    writeln!(output, "ready: {workers} workers; Ctrl-C stops them")?;
+    writeln!(output, "  model      {}", manifest.model.name)?;
     for url in &manifest.gateway_urls {
-        println!("  API        {url}/v1");
+        writeln!(output, "  API        {url}/v1")?;
     }
-    println!("  live page  {}", manifest.processes[0].admin_url);
-    println!("  state      {}", cluster.get_state_directory().display());
+    writeln!(output, "  live page  {}", manifest.processes[0].admin_url)?;
+    writeln!(
+        output,
+        "  state      {}",
+        cluster.get_state_directory().display()
+    )
 }

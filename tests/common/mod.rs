@@ -30,8 +30,13 @@ fn spawn_up(state_directory: &TempDir, flags: &[&str]) -> Child {
 impl TestCluster {
     pub fn start(flags: &[&str]) -> Self {
         let state_directory = TempDir::new().unwrap();
+        Self::from_process(spawn_up(&state_directory, flags), state_directory)
+    }
+
+    /// Waits until the cluster of the process `up` can serve.
+    pub fn from_process(up: Child, state_directory: TempDir) -> Self {
         let mut cluster = Self {
-            up: spawn_up(&state_directory, flags),
+            up,
             state_directory,
             manifest: Value::Null,
         };

@@ -67,7 +67,7 @@ impl FleetMonitor {
         Ok(FleetObservations {
             usage: usage
                 .inspect_err(|error| {
-                    eprintln!("warning: the report has no figures from the workers: {error:#}")
+                    tracing::warn!("the report has no figures from the workers: {error:#}")
                 })
                 .ok(),
             processes,
