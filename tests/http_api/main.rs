@@ -1,6 +1,7 @@
 //! The HTTP API of a real cluster.
 
 mod answers;
+mod body_memory;
 mod client;
 #[path = "../common/mod.rs"]
 mod common;

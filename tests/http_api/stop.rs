@@ -112,3 +112,33 @@ fn stop_string_matches_across_a_migration() {
     assert_eq!(collect_token_ids(&chunks), compute_answer(&PROMPT, 60));
     wait_for_metric(&cluster, "migrations_total 1");
 }
+
+#[test]
+fn a_stream_can_be_continued_after_each_of_its_chunks() {
+    let (_cluster, client) = start_cluster(&["worker.stream_interval=0s"]);
+    let [text_2, text_5, text_7, text_12] = [2, 5, 7, 12].map(|count| get_text(&client, count));
+    // The answer holds the start of the first string, and then all of the second.
+    let stop = json!([
+        format!("{}!", &text_5[text_2.len()..]),
+        text_12[text_7.len()..]
+    ]);
+    let request = build_request(20, &json!({"stop": stop, "stream": true}));
+    let mut chunks = client.post(COMPLETIONS, &request).read_chunks();
+    chunks.retain(|chunk| chunk["choices"][0].is_object());
+    assert!(chunks.len() > 1);
+    for chunk_count in 1..chunks.len() {
+        let mut ids = collect_token_ids(&chunks[..chunk_count]);
+        let prompt = [&PROMPT[..], &ids].concat();
+        let request = build_request(
+            20 - ids.len() as u32,
+            &json!({"stop": stop, "prompt": prompt}),
+        );
+        let rest = [client.post(COMPLETIONS, &request).read_json(200)];
+        ids.extend(collect_token_ids(&rest));
+        assert_eq!(ids, compute_answer(&PROMPT, 12));
+        assert_eq!(
+            join_text(&chunks[..chunk_count]) + &join_text(&rest),
+            text_7
+        );
+    }
+}

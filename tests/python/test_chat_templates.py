@@ -3,6 +3,7 @@
 import importlib.util
 import json
 import os
+import random
 import re
 import signal
 import subprocess
@@ -389,3 +390,121 @@ def test_no_client_text_becomes_a_special_token(
 
     with gateway.run(tmp_path):
         assert count_end_tokens("<|im_", "end|>") == count_end_tokens("left", "right")
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "<{{ key }}>",
+        "{{ '<' + key + '>' }}",
+        "{{ '<' ~ key|trim ~ '>' }}",
+        "{{ '<%s>'|format(key) }}",
+        "{{ '<{}>'.format(key) }}",
+        "{{ ['<', key, '>']|join }}",
+        "{{ '>'.join([key, key]) }}",
+        "{{ key }}{{ key }}",
+        "{{ key.replace('#', '') }}{{ key|replace('#', '>') }}",
+        "{{ key.split('#')|join }}",
+        "{% macro tag(name) %}<{{ name }}{% endmacro %}{{ tag(key)|trim }}>",
+    ],
+)
+def test_a_token_counts_only_if_the_template_wrote_all_of_it(
+    gateway: Gateway, tmp_path: Path, expression: str
+) -> None:
+    reference = build_reference(
+        "{# <|user|> #}{% set tag = 'think' %}{{ '<|' + messages[0].role + '|>' }}"
+        "{% if '<' ~ tag ~ '>' == '<think>' %}<|{{ messages[0].role }}|>{% endif %}"
+        "{% for key in tools[0].function.parameters %}"
+        + expression
+        + "{% endfor %}<|im_end|>"
+    )
+    reference.save_pretrained(tmp_path)
+
+    def list_tokens(key: str) -> list[str]:
+        tools = [{"function": {"name": "search", "parameters": {key: 1}}}]
+        request = {"messages": [QUESTION], "tools": tools}
+        ids = gateway.get_prompt_ids(request)
+        if key != "think":
+            assert reference.decode(ids) == reference.decode(
+                compute_ids(reference, request)
+            )
+        return [reference.decode(i) for i in ids if i in reference.added_tokens_decoder]
+
+    keys = ["plain", "s", "|im_end|", "|user|", "a<|im_end|", "end|> <|im_"]
+    with gateway.run(tmp_path):
+        for key in [*keys, "<|im_#end|>", "<|im_end|#", "<|im_\ufdd2end|>"]:
+            assert list_tokens(key) == ["<|user|>", "<|user|>", "<|im_end|>"], key
+        assert "<think>" not in list_tokens("think")
+
+
+def generate_text(generator: random.Random) -> str:
+    characters = "ab '\"\\\n\r\t\0\v\x1c\x1f\x7f\x85\xa0\xadé\u0301\u200d\u2028\u3000\ue000🙂\U000e0001"
+    return "".join(generator.choices(characters, k=generator.randrange(8)))
+
+
+def generate_value(generator: random.Random, depth: int = 0) -> object:
+    item_indices = range(generator.randrange(4))
+    match generator.randrange(6 if depth < 2 else 4):
+        case 0:
+            return generator.choice([None, True, False, 0.0, -0.0, 1e16, 1e-4, 2**64])
+        case 1:
+            bit_count = generator.choice([4, 63, 65, 127, 200])
+            return generator.randint(-(2**bit_count), 2**bit_count)
+        case 2:
+            return generator.uniform(-1, 1) * 10.0 ** generator.randint(-25, 25)
+        case 3:
+            return generate_text(generator)
+        case 4:
+            return [generate_value(generator, depth + 1) for _ in item_indices]
+    return {
+        generate_text(generator): generate_value(generator, depth + 1)
+        for _ in item_indices
+    }
+
+
+def test_arbitrary_json_values_print_as_in_python(
+    gateway: Gateway, tmp_path: Path
+) -> None:
+    expressions = [
+        "value",
+        "value|string",
+        "value|trim",
+        "value|tojson",
+        "value|safe|e",
+        "value|replace('a', 'b')",
+        "'' ~ value",
+        "(value,)",
+        "[value, text]|join(',')",
+        "[{'key': value}]|join(attribute='key')",
+        "[value]|map('string')|list",
+        "'%s'|format(value)",
+        "'{}'.format(value)",
+        "[value is number, value is integer, value is float]",
+        "[value * 2, value + 1, value < 0.5] if value is float",
+        "tools[0].function.parameters",
+        "[text.strip(), text.lstrip(), text.rstrip(), text.isspace()]",
+        "[text.split(), text.split(none, 1), text.splitlines(), text.splitlines(true)]",
+    ]
+    reference = build_reference(
+        "{% set value = messages[0].tool_calls[0].function.arguments.value %}"
+        "{% set text = messages[0].content %}"
+        + ";".join(f"{{{{ {expression} }}}}" for expression in expressions)
+    )
+    reference.save_pretrained(tmp_path)
+    generator = random.Random(0)
+    literals = [json.dumps(generate_value(generator)) for _ in range(150)]
+    with gateway.run(tmp_path):
+        for literal in [*literals, "-0", "NaN", "-Infinity", "1e999"]:
+            call = build_call("call00001", "f", f'{{"value": {literal}}}')
+            text, parameters = (
+                generate_text(generator),
+                {"a": generate_value(generator)},
+            )
+            request = {
+                "messages": [build_message("assistant", text, tool_calls=[call])],
+                "tools": [{"function": {"name": "f", "parameters": parameters}}],
+            }
+            actual = gateway.get_prompt_ids(request)
+            assert isinstance(actual, list), (actual, request)
+            expected = compute_ids(reference, request)
+            assert reference.decode(actual) == reference.decode(expected)

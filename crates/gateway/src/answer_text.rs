@@ -20,18 +20,24 @@ pub(crate) struct AnswerText {
     decoder_state: DecoderState,
     /// Decoded and not yet taken.
     text: String,
+    /// Follows `text`. See [`TextOptions::waits_for_complete_text`].
+    incomplete_text: String,
     token_count: u32,
+    /// The latest `token_count`, with the length of `text`, at which no text was held back.
+    continuation_point: (u32, usize),
     stop_reason: Option<StopReason>,
 }
 
 impl AnswerText {
     pub fn new(tokenizer: Arc<Tokenizer>, options: Arc<TextOptions>) -> Self {
         Self {
+            decoder_state: tokenizer.decoder.create_state(&options.last_prompt_ids),
             tokenizer,
             options,
-            decoder_state: DecoderState::default(),
             text: String::new(),
+            incomplete_text: String::new(),
             token_count: 0,
+            continuation_point: (0, 0),
             stop_reason: None,
         }
     }
@@ -47,6 +53,9 @@ impl AnswerText {
                 return index;
             }
             self.stop_reason = self.append_token(token);
+            if self.incomplete_text.is_empty() && self.find_stop_prefix().is_none() {
+                self.continuation_point = (self.token_count, self.text.len());
+            }
         }
         tokens.len()
     }
@@ -63,8 +72,14 @@ impl AnswerText {
                 &mut self.decoder_state,
                 token,
                 options.skips_special_tokens,
-                &mut self.text,
+                &mut self.incomplete_text,
             );
+            let is_incomplete = self.decoder_state.has_incomplete_character()
+                || self.incomplete_text.ends_with(char::REPLACEMENT_CHARACTER);
+            if !(options.waits_for_complete_text && is_incomplete) {
+                self.text.push_str(&self.incomplete_text);
+                self.incomplete_text.clear();
+            }
         }
         if can_stop && !options.stop_strings.is_empty() {
             // The string that ends first wins, and of those the first in the list.
@@ -90,20 +105,41 @@ impl AnswerText {
     /// Passes the new text to `read_text`. Until `is_last`, it holds back an end that could be the
     /// start of a stop string.
     pub fn take_text(&mut self, is_last: bool, read_text: impl FnOnce(&str)) {
-        let length = if is_last {
+        if is_last && !self.options.waits_for_complete_text {
             (self.tokenizer.decoder).flush_pending(&mut self.decoder_state, &mut self.text);
-            self.text.len()
-        } else {
-            let bytes = self.text.as_bytes();
-            let find_start = |stop: &String| {
-                (bytes.len().saturating_sub(stop.len() - 1)..bytes.len())
-                    .find(|&start| stop.as_bytes().starts_with(&bytes[start..]))
-            };
-            let starts = self.options.stop_strings.iter().filter_map(find_start);
-            starts.min().unwrap_or(bytes.len())
-        };
+        }
+        let length = self.find_stop_prefix().filter(|_| !is_last);
+        self.take_prefix(length.unwrap_or(self.text.len()), read_text);
+    }
+
+    /// Like [`Self::take_text`] before the end, but only up to a token after which another request
+    /// can continue the answer: it knows no text that is held back here. Returns the number of
+    /// tokens after that one.
+    pub fn take_continuable_text(&mut self, read_text: impl FnOnce(&str)) -> usize {
+        let (token_count, length) = self.continuation_point;
+        self.take_prefix(length, read_text);
+        (self.token_count - token_count) as usize
+    }
+
+    fn take_prefix(&mut self, length: usize, read_text: impl FnOnce(&str)) {
         read_text(&self.text[..length]);
         self.text.drain(..length);
+        self.continuation_point.1 = self.continuation_point.1.saturating_sub(length);
+    }
+
+    /// Returns the first index from which the rest of `text` is the start of a stop string.
+    fn find_stop_prefix(&self) -> Option<usize> {
+        let bytes = self.text.as_bytes();
+        let find_start = |stop: &String| {
+            (bytes.len().saturating_sub(stop.len() - 1)..bytes.len()).find(|&start| {
+                bytes[start] == stop.as_bytes()[0] && stop.as_bytes().starts_with(&bytes[start..])
+            })
+        };
+        self.options
+            .stop_strings
+            .iter()
+            .filter_map(find_start)
+            .min()
     }
 }
 

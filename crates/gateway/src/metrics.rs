@@ -122,7 +122,7 @@ type StatusMetric<T> = (&'static str, &'static str, fn(&T) -> u64);
 #[rustfmt::skip]
 const HTTP_GAUGES: [StatusMetric<GatewayStatus>; 4] = [
     ("connections", "Open client connections.", |status| status.connections.get_count() as u64),
-    ("active_requests", "Completion requests between their headers and the end of their response.",
+    ("active_requests", "Completion and cache requests between their headers and the end of their response.",
         |status| status.active_requests.get_count() as u64),
     ("body_bytes", "Memory charged to gateway.body_memory_limit.",
         |status| status.body_bytes.load(Ordering::Relaxed) as u64),

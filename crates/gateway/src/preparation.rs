@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kvfleet_config::Config;
 use kvfleet_model::{EngineKind, derive_namespace};
-use kvfleet_protocol::{EngineInput, OutputLimits, Prompt};
+use kvfleet_protocol::{EngineInput, Namespace, OutputLimits, Prompt};
 use serde_json::Value;
 
 use crate::error::ApiError;
@@ -16,7 +16,7 @@ use crate::parsing::{
     Api, BodyScanner, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids,
     parse_request, reject_empty,
 };
-use crate::tokenizer::{TextKind, TextPrompt, Tokenizer};
+use crate::tokenizer::{ChatContext, TextKind, TextPrompt, Tokenizer};
 
 /// An HTTP thread parses this much JSON in under 0.5 ms.
 const SHORT_STRUCTURE_BYTES: usize = 64 << 10;
@@ -28,6 +28,8 @@ const STEP_BYTES: usize = 40 << 10;
 const BUSY_UNCACHED_TEXT_BYTES: usize = 1 << 10;
 /// Tokenizing a longer segment takes over 25 MB, and up to a second without interruption.
 const LONG_SEGMENT_BYTES: usize = 1 << 20;
+/// Decoding and rendering a larger body takes tens of megabytes.
+const LONG_BODY_BYTES: usize = 4 << 20;
 /// Predicts the length of a text before any of it is tokenized.
 const TYPICAL_BYTES_PER_TOKEN: usize = 4;
 
@@ -53,7 +55,17 @@ pub(crate) enum Stage {
     Parse(ScannedBody),
     /// Decode the long strings, render a chat and look up the text in the tokenizer's cache.
     Render(Box<ParsedRequest>),
+    /// Render a chat again, with more fuel.
+    RenderChat(Box<PendingText>, ChatContext),
     Tokenize(Arc<RequestOptions>, TextPrompt),
+}
+
+/// What a request needs, besides its text, to be tokenized.
+pub(crate) struct PendingText {
+    options: Arc<RequestOptions>,
+    namespace: Namespace,
+    adds_special_tokens: bool,
+    body_bytes: usize,
 }
 
 impl Stage {
@@ -66,10 +78,13 @@ impl Stage {
         match self {
             Self::Parse(body) => body.get_structure_bytes() <= SHORT_STRUCTURE_BYTES,
             Self::Render(request) => {
-                request.body.token_ids.is_some()
+                (request.options.api == Api::Completions
+                    && request.body.token_ids.is_some()
+                    && request.body.get_text_bytes() == 0)
                     || (request.body.get_structure_bytes() <= SHORT_STRUCTURE_BYTES
                         && request.body.get_text_bytes() <= SHORT_TEXT_BYTES)
             }
+            Self::RenderChat(..) => false,
             // Writing the ids as JSON takes about as long as tokenizing.
             Self::Tokenize(options, text) if options.returns_token_ids => {
                 text.get_total_bytes() <= max_uncached_bytes
@@ -79,13 +94,21 @@ impl Stage {
     }
 
     pub fn is_long(&self) -> bool {
-        matches!(self, Self::Tokenize(_, text) if text.get_next_segment().len() > LONG_SEGMENT_BYTES)
+        match self {
+            Self::Parse(_) => false,
+            Self::Render(request) => request.body.get_total_bytes() > LONG_BODY_BYTES,
+            Self::RenderChat(text, context) => {
+                text.body_bytes > LONG_BODY_BYTES || context.is_long()
+            }
+            Self::Tokenize(_, text) => text.get_next_segment().len() > LONG_SEGMENT_BYTES,
+        }
     }
 
     pub fn get_remaining_bytes(&self) -> usize {
         match self {
             Self::Parse(body) => body.get_total_bytes(),
             Self::Render(request) => request.body.get_total_bytes(),
+            Self::RenderChat(text, _) => text.body_bytes,
             Self::Tokenize(_, text) => text.get_remaining_bytes(),
         }
     }
@@ -96,6 +119,7 @@ impl Stage {
         let (options, token_count) = match self {
             Self::Parse(_) => return None,
             Self::Render(request) => (&request.options, typical_tokens),
+            Self::RenderChat(text, _) => (&text.options, typical_tokens),
             Self::Tokenize(options, text) => (
                 options,
                 text.extrapolate_id_count().unwrap_or(typical_tokens),
@@ -129,6 +153,7 @@ impl Preparer<'_> {
                 Ok(ControlFlow::Continue(Stage::Render(Box::new(request))))
             }
             Stage::Render(request) => self.render_prompt(*request),
+            Stage::RenderChat(pending, context) => self.render_chat(*pending, context),
             Stage::Tokenize(options, text) => self.tokenize_text(options, text),
         }
     }
@@ -136,17 +161,43 @@ impl Preparer<'_> {
     fn render_prompt(&self, request: ParsedRequest) -> Step {
         let namespace = derive_namespace(&self.config.model, self.tenant, request.get_cache_salt());
         let adds_special_tokens = request.adds_special_tokens();
+        let body_bytes = request.body.get_total_bytes();
         let (options, input) = request.into_input(self.config)?;
-        let (text, kind) = match input {
+        let pending = PendingText {
+            options,
+            namespace,
+            adds_special_tokens,
+            body_bytes,
+        };
+        match input {
             PromptInput::TokenIds(token_ids) => {
                 let prompt = token_ids.hasher.into_prompt(namespace);
-                return self.finish_request(options, prompt, || token_ids.ids, None);
+                self.finish_request(pending.options, prompt, || token_ids.ids, None)
             }
-            PromptInput::Text(text) => (text, TextKind::Raw),
+            PromptInput::Text(text) => self.start_tokenizing(pending, text, TextKind::Raw),
             PromptInput::Chat(conversation) => {
-                (self.tokenizer.render_chat(conversation)?, TextKind::Chat)
+                self.render_chat(pending, self.tokenizer.build_chat_context(conversation)?)
             }
-        };
+        }
+    }
+
+    fn render_chat(&self, pending: PendingText, mut context: ChatContext) -> Step {
+        match self.tokenizer.render_chat(&mut context)? {
+            Some(text) => self.start_tokenizing(pending, text, TextKind::Chat),
+            None => Ok(ControlFlow::Continue(Stage::RenderChat(
+                pending.into(),
+                context,
+            ))),
+        }
+    }
+
+    fn start_tokenizing(&self, pending: PendingText, text: String, kind: TextKind) -> Step {
+        let PendingText {
+            options,
+            namespace,
+            adds_special_tokens,
+            ..
+        } = pending;
         let builder = &self.tokenizer.prompt_builder;
         let mut text = builder.start_prompt(
             text,
@@ -314,6 +365,86 @@ mod tests {
         let follow_up = document + &"more ".repeat(1000);
         assert!((40_000..42_000).contains(&run_short_steps(&follow_up, true).unwrap()));
         assert_eq!(run_short_steps(&follow_up, false), None);
+    }
+
+    #[test]
+    fn large_chat_leaves_the_http_thread_despite_unused_token_ids() {
+        let message = json!({"role": "user", "content": "a ".repeat(SHORT_TEXT_BYTES)});
+        let body = json!({"messages": [message], "prompt": [1]}).to_string();
+        let config = Config::default();
+        let mut scanner = BodyScanner::new(&config.model, 0);
+        scanner.scan_frame(body.as_bytes()).unwrap();
+        let request = parse_request(scanner.finish(), Api::Chat, &config, 1 << 20).unwrap();
+        assert!(!Stage::Render(request.into()).is_short(false));
+    }
+
+    #[test]
+    fn slow_template_leaves_the_http_thread_and_runs_in_long_steps_up_to_a_limit() {
+        let mut config = Config::default();
+        let template = "{% for a in messages %}{% for b in messages %}\
+            {% set text = a.content * 50000 %}{% endfor %}{% endfor %}end";
+        config.api.chat_template = Some(template.into());
+        let tokenizer = Tokenizer::load(&config).unwrap();
+        let run_chat = |message_count, is_running: &dyn Fn(&Stage) -> bool| {
+            let messages = vec![json!({"role": "user", "content": "a"}); message_count];
+            run_steps_while(
+                &config,
+                &tokenizer,
+                &json!({"messages": messages}),
+                is_running,
+            )
+        };
+        assert!(
+            run_chat(50, &|stage| stage.is_short(false))
+                .unwrap()
+                .is_continue()
+        );
+        assert!(
+            run_chat(50, &|stage| !stage.is_long())
+                .unwrap()
+                .is_continue()
+        );
+        assert!(run_chat(50, &|_| true).unwrap().is_break());
+        let message = run_chat(1000, &|_| true).err().unwrap().message;
+        assert!(
+            message.contains("too long for the chat template"),
+            "{message}"
+        );
+    }
+
+    #[test]
+    fn tool_arguments_have_the_limits_of_a_body() {
+        let get_error = |arguments: &str, call_count| {
+            let call = json!({"function": {"name": "f", "arguments": arguments}});
+            let message = json!({"role": "assistant", "tool_calls": vec![call; call_count]});
+            let result = prepare_request(&ModelConfig::default(), json!({"messages": [message]}));
+            result.err().map(|error| error.message)
+        };
+        let many_values = json!({"a": vec![0; 60_000]}).to_string();
+        assert_eq!(get_error(&many_values, 1), None);
+        assert!(
+            get_error(&many_values, 2)
+                .unwrap()
+                .contains("limit of 100000")
+        );
+        let nested = format!(r#"{{"a":{}{}}}"#, "[".repeat(64), "]".repeat(64));
+        assert!(get_error(&nested, 1).unwrap().contains("`arguments`"));
+        let long_string = json!({"a": "\"[,".repeat(110_000)}).to_string();
+        assert_eq!(get_error(&long_string, 1), None);
+        assert_eq!(get_error(&"[".repeat(1000), 1), None);
+    }
+
+    #[test]
+    fn real_engine_receives_the_digits_of_a_large_integer_in_a_schema() {
+        let mut config = Config::default();
+        config.model.engine = EngineKind::Vllm;
+        let schema = r#"{"json":{"const":25000000000000000001,"title":":25000000000000000001"}}"#;
+        let body = format!(r#"{{"prompt":"a","temperature":-0,"structured_outputs":{schema}}}"#);
+        let mut scanner = BodyScanner::new(&config.model, 0);
+        scanner.scan_frame(body.as_bytes()).unwrap();
+        let request = parse_request(scanner.finish(), Api::Completions, &config, 100).unwrap();
+        let format = request.into_input(&config).unwrap().0.answer_format.clone();
+        assert!(format.as_ref().unwrap().contains(schema), "{format:?}");
     }
 
     #[test]

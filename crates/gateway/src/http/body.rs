@@ -11,7 +11,7 @@ use http_body_util::{BodyExt, Either};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use tokio::time::timeout;
 
-use super::gzip::GzipDecoder;
+use super::gzip::{DECODER_BYTES, GzipDecoder};
 use crate::error::ApiError;
 
 /// How long a request's own task discards its body before a background task takes over.
@@ -58,6 +58,10 @@ impl RequestBody {
             }
         }
         Ok(())
+    }
+
+    pub fn get_decoder_bytes(&self) -> usize {
+        self.gzip.as_ref().map_or(0, |_| DECODER_BYTES)
     }
 
     fn poll_data(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, ApiError>> {

@@ -14,6 +14,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::body::RequestBody;
+use super::completion::{BodyMemory, MemoryCharge};
 use super::response::{JsonResponse, build_json_response};
 use crate::driver::Submitter;
 use crate::error::ApiError;
@@ -31,8 +32,15 @@ pub(super) async fn read_deletion_body(
     head: &Parts,
     body: &mut RequestBody,
     client_timeout: Duration,
+    memory: &BodyMemory,
+    charge: &mut MemoryCharge,
 ) -> Result<Vec<u8>, ApiError> {
     body.select_decoder(&head.headers, MAX_BODY_BYTES as u64)?;
+    let header_bytes = (head.headers.iter()).map(|(name, value)| name.as_str().len() + value.len());
+    let overhead_bytes = header_bytes.sum::<usize>()
+        + head.uri.query().map_or(0, str::len)
+        + body.get_decoder_bytes();
+    memory.grow_charge(charge, overhead_bytes)?;
     let read = async {
         let mut bytes = Vec::new();
         while let Some(frame) = body.frame().await {
@@ -42,6 +50,7 @@ pub(super) async fn read_deletion_body(
                     format!("the body is larger than the limit of {MAX_BODY_BYTES} bytes");
                 return Err(ApiError::reject_size(message));
             }
+            memory.grow_charge(charge, overhead_bytes + bytes.capacity())?;
         }
         Ok(bytes)
     };

@@ -8,6 +8,9 @@ use flate2::write::MultiGzDecoder;
 /// A step ends at this much output. Deflate expands up to 1,032 times.
 const STEP_BYTES: usize = 32 << 10;
 
+/// The window, tables and output buffer of one decoder.
+pub(super) const DECODER_BYTES: usize = 96 << 10;
+
 pub(super) struct GzipDecoder {
     decoder: MultiGzDecoder<Vec<u8>>,
     input: Bytes,

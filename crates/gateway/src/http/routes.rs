@@ -88,7 +88,7 @@ impl Router {
                 self.serve_completion(id, api, head.headers, incoming, connection)
                     .await
             }
-            Ok(Route::Cache) => (self.serve_cache_request(&head, incoming).await)
+            Ok(Route::Cache) => (self.serve_cache_request(&head, incoming, connection).await)
                 .unwrap_or_else(|error| build_error_response(&error))
                 .map(Either::Left),
             route => {
@@ -168,13 +168,7 @@ impl Router {
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
         let resumption = parse_resumption(&headers)?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
-        if !connection.acquire_permit()
-            || self.status.active_requests.get_count() > self.config.gateway.max_connections
-        {
-            return Err(ApiError::refuse_locally(
-                "gateway.max_connections is reached",
-            ));
-        }
+        self.check_request_limit(connection)?;
         let now = Instant::now();
         let has_credit = self.status.get_manager_status().has_credit;
         if should_shed_request(now, connection.socket.get_wait(now), has_credit) {
@@ -189,22 +183,40 @@ impl Router {
         })
     }
 
+    /// The caller's request must be counted in `active_requests` already.
+    fn check_request_limit(&self, connection: &ConnectionState) -> Result<(), ApiError> {
+        if !connection.acquire_permit()
+            || self.status.active_requests.get_count() > self.config.gateway.max_connections
+        {
+            return Err(ApiError::refuse_locally(
+                "gateway.max_connections is reached",
+            ));
+        }
+        Ok(())
+    }
+
     async fn serve_cache_request(
         &self,
         head: &Parts,
         mut incoming: RequestBody,
+        connection: &ConnectionState,
     ) -> Result<JsonResponse, ApiError> {
-        let timeout = self.config.gateway.client_timeout;
+        let _counted = self.status.active_requests.create_guard();
+        let (timeout, memory) = (
+            self.config.gateway.client_timeout,
+            &self.completions.body_memory,
+        );
         let request = async {
             let tenant = self.authenticate_tenant(&head.headers)?;
-            Ok::<_, ApiError>((
-                tenant,
-                read_deletion_body(head, &mut incoming, timeout).await?,
-            ))
+            self.check_request_limit(connection)?;
+            let mut charge = memory.create_charge(&tenant);
+            let body =
+                read_deletion_body(head, &mut incoming, timeout, memory, &mut charge).await?;
+            Ok::<_, ApiError>((tenant, body, charge))
         };
         let request = request.await;
         discard_body(incoming, timeout).await;
-        let (tenant, body) = request?;
+        let (tenant, body, _charge) = request?;
         answer_cache_request(&self.completions.submitter, &tenant, head, &body).await
     }
 

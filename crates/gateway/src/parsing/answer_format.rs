@@ -83,7 +83,7 @@ pub(super) fn build_answer_format(
     if let Value::Object(map) = &mut format {
         map.retain(|_, value| !value.is_null());
     }
-    let format = format.to_string();
+    let format = super::numbers::serialize_with_literals(&format);
     if format.len() > MAX_FORMAT_BYTES {
         return Err(ApiError::reject_value(format!(
             "`tools`, `response_format`, `structured_outputs` and `chat_template_kwargs` have {} \

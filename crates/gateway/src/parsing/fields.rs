@@ -95,6 +95,24 @@ pub(super) struct Fields {
 }
 
 impl Fields {
+    /// Takes the values that reach a template or an engine from `body`, which is the same request
+    /// with its numbers wrapped. Typed fields would reject such a number.
+    pub fn replace_untyped_values(&mut self, body: &[u8]) -> serde_json::Result<()> {
+        let mut body: Value = serde_json::from_slice(body)?;
+        self.messages = serde_json::from_value(body["messages"].take())?;
+        self.tools = serde_json::from_value(body["tools"].take())?;
+        self.documents = serde_json::from_value(body["documents"].take())?;
+        self.chat_template_kwargs = serde_json::from_value(body["chat_template_kwargs"].take())?;
+        for (name, value) in self
+            .other_fields
+            .iter_mut()
+            .filter(|(_, value)| value.is_object())
+        {
+            *value = body[name].take();
+        }
+        Ok(())
+    }
+
     /// Unknown fields pass.
     pub fn check_support(&self) -> Result<(), ApiError> {
         self.reject_fields(UNSUPPORTED_FIELDS, "other values are not supported")

@@ -216,9 +216,7 @@ fn remove_billing_header(part: &mut Value) -> bool {
     }
 }
 
-/// Templates expect `arguments` as an object. A model can write invalid JSON, which must not end the
-/// conversation, so that becomes an empty object. Some templates print a call as JSON, so its keys get
-/// a fixed order.
+/// Some templates print a call as JSON, so its keys get a fixed order.
 fn convert_tool_calls(tool_calls: Value) -> Result<Vec<Value>, FieldError> {
     let Value::Array(mut tool_calls) = tool_calls else {
         return Err(reject_field("tool_calls", "an array"));
@@ -231,12 +229,11 @@ fn convert_tool_calls(tool_calls: Value) -> Result<Vec<Value>, FieldError> {
                 "a call of type \"function\"",
             ));
         }
-        let arguments = match call["function"]["arguments"].take() {
-            Value::Object(arguments) => arguments,
-            Value::String(json) => serde_json::from_str(&json).unwrap_or_default(),
-            _ => Map::new(),
-        };
-        let function = json!({"arguments": arguments, "name": call["function"]["name"]});
+        let function = ["arguments", "name"].map(|key| (key, call["function"][key].take()));
+        let mut function = Value::from_iter(function);
+        if function["arguments"].is_null() {
+            function["arguments"] = Map::new().into();
+        }
         let entries = [
             ("id", call["id"].take()),
             ("function", function),

@@ -6,11 +6,13 @@ mod fields;
 mod format_validation;
 mod masks;
 mod messages;
+mod numbers;
 mod options;
 mod scanner;
 #[cfg(test)]
 pub(crate) mod tests;
 mod token_ids;
+mod tool_arguments;
 
 use std::sync::Arc;
 
@@ -21,6 +23,7 @@ use serde_json::Value;
 use self::fields::Fields;
 use self::messages::{ChatFields, build_conversation};
 pub(crate) use self::messages::{Conversation, Message};
+pub(crate) use self::numbers::{get_number_literal, wrap_number_literals};
 pub(crate) use self::options::{RequestOptions, TextOptions, check_token_ids};
 pub(crate) use self::scanner::{BodyScanner, ScannedBody};
 use self::token_ids::{TokenIds, is_json_whitespace};
@@ -76,11 +79,16 @@ pub(crate) fn parse_request(
         return Err(ApiError::reject_model(name, &model.name));
     }
     fields.check_support()?;
+    if let Some(structure) = wrap_number_literals(&body.structure) {
+        (fields.replace_untyped_values(&structure)).map_err(ApiError::reject_value)?;
+    }
+    let token_ids = body.token_ids.as_ref().filter(|_| api == Api::Completions);
     let options = Arc::new(RequestOptions::new(
         &mut fields,
         api,
         config,
         context_limit,
+        token_ids.map_or(&[], |token_ids| &token_ids.last_ids),
     )?);
     if let Some(length) = fields.cache_salt.as_ref().map(|salt| salt.chars().count())
         && !(1..=MAX_CACHE_SALT_CHARACTERS).contains(&length)
@@ -158,8 +166,10 @@ impl ParsedRequest {
                 .cloned()
                 .unwrap_or(effort)
         };
+        let mut messages = fields.messages.unwrap_or_default();
+        tool_arguments::parse_tool_arguments(&mut messages, &config.model)?;
         let chat_fields = ChatFields {
-            messages: fields.messages.unwrap_or_default(),
+            messages,
             tools: fields.tools,
             documents: fields.documents,
             template_variables: fields.chat_template_kwargs.unwrap_or_default(),

@@ -32,6 +32,10 @@ pub(crate) struct TextOptions {
     pub min_tokens: u32,
     pub includes_stop_text: bool,
     pub skips_special_tokens: bool,
+    /// As in vLLM, text that ends in U+FFFD or inside a character waits for a complete character.
+    pub waits_for_complete_text: bool,
+    /// The end of a prompt of ids, whose last character the answer may complete.
+    pub last_prompt_ids: Vec<u32>,
 }
 
 impl TextOptions {
@@ -75,6 +79,7 @@ impl RequestOptions {
         api: Api,
         config: &Config,
         context_limit: u32,
+        last_prompt_ids: &[u32],
     ) -> Result<Self, ApiError> {
         let (max_tokens_field, max_tokens) = match (fields.max_completion_tokens, fields.max_tokens)
         {
@@ -99,7 +104,11 @@ impl RequestOptions {
         }
         let stream_options = fields.stream_options.take().unwrap_or_default();
         let includes_usage = stream_options.include_usage == Some(true);
-        let text = validate_text_options(fields, &config.api)?;
+        let text = TextOptions {
+            waits_for_complete_text: config.model.engine != EngineKind::Simulated,
+            last_prompt_ids: last_prompt_ids.into(),
+            ..validate_text_options(fields, &config.api)?
+        };
         let options = Self {
             limits: OutputLimits {
                 max_tokens,
@@ -203,6 +212,7 @@ fn validate_text_options(fields: &mut Fields, config: &ApiConfig) -> Result<Text
         skips_special_tokens: fields
             .skip_special_tokens
             .unwrap_or(config.skip_special_tokens),
+        ..TextOptions::default()
     })
 }
 

@@ -18,6 +18,8 @@ pub(super) const MAX_VALUE_COUNT: usize = 100_000;
 /// estimated, so a larger one would miss the admission window even on an idle gateway.
 pub(super) const MAX_STRUCTURE_BYTES: usize = 8 << 20;
 pub(super) const MIN_LONG_STRING_BYTES: usize = 512;
+/// What one counted symbol can take in the trees of `serde_json` and of the chat template.
+const TREE_BYTES_PER_VALUE: usize = 256;
 /// Token ids are hashed after this much of their text, while they are in the L1 cache.
 const ID_BATCH_BYTES: usize = 8 << 10;
 
@@ -134,6 +136,27 @@ impl<'a> BodyScanner<'a> {
 
     pub fn get_text_bytes(&self) -> usize {
         self.body.get_text_bytes()
+    }
+
+    /// Predicts the memory that the parsed structure takes beyond its text.
+    pub fn get_tree_bytes(&self) -> usize {
+        self.value_count * TREE_BYTES_PER_VALUE
+    }
+
+    /// Adds `json`, the content of a string, to the values counted so far. An error adds nothing.
+    pub(super) fn count_embedded_json(&mut self, mut json: &[u8]) -> Result<(), ApiError> {
+        let earlier_count = self.value_count;
+        self.depth = 0;
+        while let Some(&byte) = json.split_off_first() {
+            (self.count_symbol(byte)).inspect_err(|_| self.value_count = earlier_count)?;
+            if byte == b'"' {
+                json = match find_string_end(json, false) {
+                    StringEnd::Quote(index) => &json[index + 1..],
+                    StringEnd::Later { .. } => &[],
+                };
+            }
+        }
+        Ok(())
     }
 
     /// If the body ended inside its bulk, the structure is incomplete and `serde_json` reports it.

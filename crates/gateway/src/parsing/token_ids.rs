@@ -1,9 +1,11 @@
 //! Parses a JSON array of token ids, the bulk of most bodies. See `journal/request-parsing.md`.
 
 use kvfleet_model::{EngineKind, ModelConfig, PrefixHasher};
+use smallvec::SmallVec;
 
 use super::masks::{WINDOW_BYTES, find_bytes};
 use crate::error::ApiError;
+use crate::tokenizer::PROMPT_CONTEXT_TOKENS;
 
 /// The longest element that the fast path converts.
 const WORD_BYTES: usize = 8;
@@ -15,6 +17,8 @@ pub(crate) struct TokenIds {
     /// Empty for the simulated engine, which needs only the hashes.
     pub ids: Vec<u32>,
     keeps_ids: bool,
+    /// The ids that can hold an incomplete character at the end.
+    pub(super) last_ids: SmallVec<[u32; 2 * PROMPT_CONTEXT_TOKENS]>,
 }
 
 impl TokenIds {
@@ -23,11 +27,15 @@ impl TokenIds {
             hasher: PrefixHasher::new(model.block_tokens),
             ids: Vec::new(),
             keeps_ids: model.engine != EngineKind::Simulated,
+            last_ids: SmallVec::new(),
         }
     }
 
     pub(super) fn append_ids(&mut self, ids: &[u32]) {
         self.hasher.append_tokens(ids);
+        let count_excess = |ids: &[u32]| ids.len().saturating_sub(PROMPT_CONTEXT_TOKENS);
+        self.last_ids.extend_from_slice(&ids[count_excess(ids)..]);
+        self.last_ids.drain(..count_excess(&self.last_ids));
         if self.keeps_ids {
             self.ids.extend_from_slice(ids);
         }

@@ -11,6 +11,12 @@ use crate::parsing::Message;
 /// The start and the end of a marked token. Unicode reserves them for a program's internal use.
 /// Where a client's text has one, it is marked like a token.
 pub(super) const MARKERS: [char; 2] = ['\u{FDD0}', '\u{FDD1}'];
+/// Exists only during rendering. See `chat/token_boundaries.rs`.
+pub(super) const BOUNDARY_MARKER: char = '\u{FDD2}';
+
+pub(super) fn is_marker(character: char) -> bool {
+    MARKERS.contains(&character) || character == BOUNDARY_MARKER
+}
 
 /// A piece of a rendered chat.
 #[derive(Debug, PartialEq)]
@@ -28,6 +34,10 @@ pub(super) struct ControlTokens {
     special_tokens: Regex,
     /// A marked token in its one group, or a lone marker.
     marked_token: Regex,
+    /// The texts of `all_tokens`, without the markers.
+    sorted_tokens: Vec<String>,
+    pub max_token_bytes: usize,
+    is_first_byte: [bool; 256],
 }
 
 impl ControlTokens {
@@ -38,13 +48,26 @@ impl ControlTokens {
         let [start, end] = MARKERS;
         let join_alternatives = |mut tokens: Vec<String>| {
             tokens.extend(MARKERS.map(String::from));
+            tokens.push(BOUNDARY_MARKER.into());
             // The first alternative wins, and one token may start another.
             tokens.sort_by_key(|token| std::cmp::Reverse(token.len()));
             let patterns: Vec<_> = tokens.iter().map(|token| regex::escape(token)).collect();
             patterns.join("|")
         };
-        let all_tokens = join_alternatives([special_tokens, template_tokens].concat());
+        let mut sorted_tokens = [special_tokens, template_tokens].concat();
+        sorted_tokens.sort();
+        let all_tokens = join_alternatives(sorted_tokens.clone());
+        let mut is_first_byte = [false; 256];
+        for byte in sorted_tokens
+            .iter()
+            .filter_map(|token| token.bytes().next())
+        {
+            is_first_byte[usize::from(byte)] = true;
+        }
         Ok(Self {
+            max_token_bytes: sorted_tokens.iter().map(String::len).max().unwrap_or(0),
+            sorted_tokens,
+            is_first_byte,
             marked_token: Regex::new(&format!("{start}({all_tokens}){end}|[{start}{end}]"))?,
             all_tokens: Regex::new(&all_tokens)?,
             special_tokens: Regex::new(&join_alternatives(special_tokens.to_vec()))?,
@@ -68,6 +91,29 @@ impl ControlTokens {
 
     pub fn mark_value(&self, value: &mut Value) {
         mark_strings(value, &self.all_tokens);
+    }
+
+    /// Returns the suffixes of `text` that are the start of a longer token.
+    pub fn find_token_starts<'a>(&self, text: &'a str) -> impl Iterator<Item = &'a str> {
+        (text.len().saturating_sub(self.max_token_bytes)..text.len())
+            .filter(|&index| self.is_first_byte[usize::from(text.as_bytes()[index])])
+            .map(|index| &text[index..])
+            .filter(|&suffix| self.find_tokens(suffix).any(|token| token != suffix))
+    }
+
+    pub fn is_token_prefix(&self, text: &str) -> bool {
+        self.find_tokens(text).next().is_some()
+    }
+
+    fn find_tokens(&self, prefix: &str) -> impl Iterator<Item = &String> {
+        let index = (self.sorted_tokens).partition_point(|token| token.as_str() < prefix);
+        (self.sorted_tokens[index..].iter()).take_while(move |token| token.starts_with(prefix))
+    }
+
+    /// Returns the longest token with which `text` starts.
+    pub fn find_leading_token<'a>(&self, text: &'a str) -> Option<&'a str> {
+        let token = self.all_tokens.find(text)?;
+        (token.start() == 0).then_some(token.as_str())
     }
 
     /// Returns the pieces of `text`, of which the first is unmarked. A template's string methods can

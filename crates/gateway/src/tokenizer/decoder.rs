@@ -1,26 +1,38 @@
-//! Turns generated ids into text, with one table lookup for most tokens.
+//! Turns generated ids into text, with one table lookup for each token.
 
-use anyhow::Context;
-use tokenizers::DecodeOptions;
+use std::char::REPLACEMENT_CHARACTER;
 
-/// A run of tokens with parts of characters is decoded after each token. At this length its first
-/// half is dropped, so that invalid UTF-8 takes linear time.
-const MAX_RUN_TOKENS: usize = 32;
-/// An incomplete character has up to three bytes, and a decoder may write U+FFFD for each.
-const MAX_INCOMPLETE_BYTES: usize = 3 * char::REPLACEMENT_CHARACTER.len_utf8();
+use anyhow::{Context, ensure};
+use smallvec::SmallVec;
+use tokenizers::{DecodeOptions, decoders};
+
+/// The tokens at the end of a prompt that can affect the answer's text: those of an incomplete
+/// character or the end of a word, and special tokens among them.
+pub(crate) const PROMPT_CONTEXT_TOKENS: usize = 8;
+const MAX_INCOMPLETE_BYTES: usize = 3;
 
 enum TokenText {
     Whole(Box<str>),
+    /// A space follows the text if another token does.
+    WordEnd(Box<str>),
     Special(Box<str>),
-    /// The token holds part of a character.
-    Partial,
+    /// A token of a byte-level vocabulary that holds part of a character.
+    Partial(Box<[u8]>),
+    /// A token such as `<0xF0>`, which a vocabulary of characters has for the ones that it lacks.
+    FallbackByte(u8),
+}
+
+impl TokenText {
+    fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Whole(text) | Self::WordEnd(text) | Self::Special(text) => text.as_bytes(),
+            Self::Partial(bytes) => bytes,
+            Self::FallbackByte(byte) => std::slice::from_ref(byte),
+        }
+    }
 }
 
 pub(crate) struct Decoder {
-    tokenizer: tokenizers::Tokenizer,
-    /// An ordinary token and its text. Decoding after it keeps the leading space that some
-    /// tokenizers strip at the start of a text.
-    anchor: (u32, String),
     /// By id.
     texts: Vec<TokenText>,
 }
@@ -28,59 +40,149 @@ pub(crate) struct Decoder {
 /// The state of decoding one answer.
 #[derive(Default)]
 pub(crate) struct DecoderState {
-    /// The tokens whose text ends in an incomplete character.
-    pending_ids: Vec<u32>,
-    /// The length of the start of that text which is in the output already.
-    written_bytes: usize,
+    /// The start of an incomplete character.
+    pending_bytes: SmallVec<[u8; 4]>,
+    /// How many of them are the prompt's. These have no text unless the answer completes them.
+    prompt_byte_count: usize,
+    fallback_run: FallbackRun,
+    is_after_word_end: bool,
+}
+
+/// The latest consecutive `FallbackByte` tokens. The library writes U+FFFD for every byte of a run
+/// that is not UTF-8, and otherwise one for each invalid sequence.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum FallbackRun {
+    #[default]
+    Empty,
+    Valid,
+    Invalid,
+}
+
+impl DecoderState {
+    pub fn has_incomplete_character(&self) -> bool {
+        !self.pending_bytes.is_empty()
+    }
+
+    fn append_byte(&mut self, byte: u8, output: &mut String) {
+        if self.fallback_run == FallbackRun::Invalid {
+            return output.push(REPLACEMENT_CHARACTER);
+        }
+        self.pending_bytes.push(byte);
+        if let Ok(character) = str::from_utf8(&self.pending_bytes) {
+            output.push_str(character);
+            self.pending_bytes.clear();
+            self.prompt_byte_count = 0;
+        } else if !is_incomplete_character(&self.pending_bytes) {
+            // A byte that ends an invalid sequence may start the next character.
+            let next_byte = (self.pending_bytes.len() > 1).then(|| self.pending_bytes.pop());
+            self.replace_pending_bytes(output);
+            if self.fallback_run == FallbackRun::Valid {
+                self.fallback_run = FallbackRun::Invalid;
+            }
+            if next_byte.is_some() {
+                self.append_byte(byte, output);
+            }
+        }
+    }
+
+    fn replace_pending_bytes(&mut self, output: &mut String) {
+        let byte_count = self.pending_bytes.len() - std::mem::take(&mut self.prompt_byte_count);
+        self.pending_bytes.clear();
+        let character_count = match self.fallback_run {
+            FallbackRun::Empty => byte_count.min(1),
+            _ => byte_count,
+        };
+        output.extend(std::iter::repeat_n(REPLACEMENT_CHARACTER, character_count));
+    }
 }
 
 impl Decoder {
     pub(super) fn new(tokenizer: tokenizers::Tokenizer) -> anyhow::Result<Self> {
+        ensure!(
+            !matches!(tokenizer.get_decoder(), Some(decoders::Decoder::CTC(_))),
+            "the CTC decoder is not supported"
+        );
+        let word_suffix = match tokenizer.get_decoder() {
+            Some(decoders::Decoder::BPE(decoder)) => Some(decoder.suffix.as_str()),
+            _ => None,
+        };
         let id_count = tokenizer
             .get_vocab(true)
             .map(|(_, id)| id + 1)
             .max()
             .unwrap_or(0);
-        let anchor = (0..id_count)
+        let get_token = |id| tokenizer.id_to_token(id).unwrap_or_default();
+        let is_word_end = |id| word_suffix.is_some_and(|suffix| get_token(id).ends_with(suffix));
+        // Decoding after an ordinary token keeps the leading space that some tokenizers strip at
+        // the start of a text.
+        let (anchor_id, anchor_text) = (0..id_count)
+            .filter(|&id| parse_fallback_byte(&get_token(id)).is_none() && !is_word_end(id))
+            .filter(|&id| {
+                !tokenizer
+                    .decode_tokens(&[id], &DecodeOptions::default())
+                    .is_empty()
+            })
             .filter_map(|id| Some((id, tokenizer.decode(&[id], &DecodeOptions::default()).ok()?)))
             .find(|(_, text)| !text.is_empty() && text.chars().all(char::is_alphabetic))
             .context("the vocabulary has no token that consists of letters")?;
-        let mut decoder = Self {
-            tokenizer,
-            anchor,
-            texts: Vec::new(),
+        let decode_continuation = |id, options| -> Box<str> {
+            let text = tokenizer.decode(&[anchor_id, id], &options);
+            let text = text.unwrap_or_else(|_| REPLACEMENT_CHARACTER.into());
+            text.strip_prefix(&anchor_text).unwrap_or(&text).into()
         };
         let texts = (0..id_count).map(|id| {
-            match decoder.decode_continuation(&[id], &DecodeOptions::default()) {
-                text if text.contains(char::REPLACEMENT_CHARACTER) => TokenText::Partial,
-                text if text.is_empty() => TokenText::Special(
-                    decoder
-                        .decode_continuation(&[id], &DecodeOptions::keep_specials())
-                        .into(),
-                ),
-                text => TokenText::Whole(text.into()),
+            let (token, text) = (
+                get_token(id),
+                decode_continuation(id, DecodeOptions::default()),
+            );
+            if text.is_empty() {
+                TokenText::Special(decode_continuation(id, DecodeOptions::keep_specials()))
+            } else if let Some(byte) = parse_fallback_byte(&token)
+                && !text.contains(&token)
+            {
+                TokenText::FallbackByte(byte)
+            } else if text.contains(REPLACEMENT_CHARACTER)
+                && let Some(bytes) = token.chars().map(decode_byte_symbol).collect()
+            {
+                TokenText::Partial(bytes)
+            } else if is_word_end(id) {
+                TokenText::WordEnd(text)
+            } else {
+                TokenText::Whole(text)
             }
         });
-        decoder.texts = texts.collect();
-        Ok(decoder)
-    }
-
-    fn decode_continuation(&self, ids: &[u32], options: &DecodeOptions) -> String {
-        let (anchor_id, anchor_text) = &self.anchor;
-        let text = self
-            .tokenizer
-            .decode(&[&[*anchor_id], ids].concat(), options);
-        let text = text.unwrap_or_else(|_| char::REPLACEMENT_CHARACTER.into());
-        text.strip_prefix(anchor_text).unwrap_or(&text).to_owned()
+        Ok(Self {
+            texts: texts.collect(),
+        })
     }
 
     /// Returns the text of every token, with U+FFFD for a part of a character.
     pub(super) fn list_token_texts(&self) -> Vec<String> {
-        let texts = self.texts.iter().zip(0..).map(|(text, id)| match text {
-            TokenText::Whole(text) | TokenText::Special(text) => text.to_string(),
-            TokenText::Partial => self.decode_continuation(&[id], &DecodeOptions::default()),
-        });
-        texts.collect()
+        let texts = self.texts.iter().map(TokenText::as_bytes);
+        texts
+            .map(|bytes| String::from_utf8_lossy(bytes).into())
+            .collect()
+    }
+
+    /// Returns the state after a prompt that ends with `last_ids`, perhaps inside a character.
+    pub fn create_state(&self, last_ids: &[u32]) -> DecoderState {
+        let texts = || {
+            last_ids
+                .iter()
+                .filter_map(|&id| self.texts.get(id as usize))
+        };
+        let texts = || texts().filter(|text| !matches!(text, TokenText::Special(_)));
+        let bytes: SmallVec<[u8; 64]> = texts().flat_map(TokenText::as_bytes).copied().collect();
+        let pending_bytes = (bytes.len().saturating_sub(MAX_INCOMPLETE_BYTES)..bytes.len())
+            .map(|start| &bytes[start..])
+            .find(|suffix| is_incomplete_character(suffix))
+            .unwrap_or_default();
+        DecoderState {
+            pending_bytes: pending_bytes.into(),
+            prompt_byte_count: pending_bytes.len(),
+            fallback_run: FallbackRun::Empty,
+            is_after_word_end: matches!(texts().next_back(), Some(TokenText::WordEnd(_))),
+        }
     }
 
     /// Appends the characters that `id` completes. An id that the tokenizer lacks has no text.
@@ -91,43 +193,47 @@ impl Decoder {
         skips_special_tokens: bool,
         output: &mut String,
     ) {
-        match self.texts.get(id as usize) {
-            Some(TokenText::Special(_)) if skips_special_tokens => {}
-            Some(TokenText::Whole(text) | TokenText::Special(text)) => {
+        let Some(token) = self.texts.get(id as usize) else {
+            return;
+        };
+        match token {
+            TokenText::Special(text) if skips_special_tokens || text.is_empty() => {}
+            TokenText::Whole(text) | TokenText::WordEnd(text) | TokenText::Special(text) => {
                 self.flush_pending(state, output);
+                output.extend(state.is_after_word_end.then_some(' '));
                 output.push_str(text);
+                state.is_after_word_end = matches!(token, TokenText::WordEnd(_));
             }
-            Some(TokenText::Partial) => self.append_partial_token(state, id, output),
-            None => {}
+            TokenText::Partial(bytes) => {
+                (bytes.iter()).for_each(|&byte| state.append_byte(byte, output))
+            }
+            &TokenText::FallbackByte(byte) => {
+                if state.fallback_run == FallbackRun::Empty {
+                    state.fallback_run = FallbackRun::Valid;
+                }
+                state.append_byte(byte, output);
+            }
         }
     }
 
-    /// The complete characters of such a token may end a stop string, so they cannot wait.
-    fn append_partial_token(&self, state: &mut DecoderState, id: u32, output: &mut String) {
-        state.pending_ids.push(id);
-        let text = self.decode_unwritten_text(state);
-        let complete_text = text.trim_end_matches(char::REPLACEMENT_CHARACTER);
-        let incomplete_bytes = (text.len() - complete_text.len()).min(MAX_INCOMPLETE_BYTES);
-        output.push_str(&text[..text.len() - incomplete_bytes]);
-        state.written_bytes += text.len() - incomplete_bytes;
-        if incomplete_bytes == 0 {
-            *state = DecoderState::default();
-        } else if state.pending_ids.len() == MAX_RUN_TOKENS {
-            state.pending_ids.drain(..MAX_RUN_TOKENS / 2);
-            let text = self.decode_continuation(&state.pending_ids, &DecodeOptions::default());
-            state.written_bytes = text.len().saturating_sub(incomplete_bytes);
-        }
-    }
-
-    fn decode_unwritten_text(&self, state: &DecoderState) -> String {
-        let mut text = self.decode_continuation(&state.pending_ids, &DecodeOptions::default());
-        text.split_off(text.ceil_char_boundary(state.written_bytes))
-    }
-
-    /// Appends the tokens that still wait, with U+FFFD for an incomplete character.
+    /// Appends U+FFFD for an incomplete character.
     pub fn flush_pending(&self, state: &mut DecoderState, output: &mut String) {
-        if !state.pending_ids.is_empty() {
-            output.push_str(&self.decode_unwritten_text(&std::mem::take(state)));
-        }
+        state.replace_pending_bytes(output);
+        state.fallback_run = FallbackRun::Empty;
     }
+}
+
+fn is_incomplete_character(bytes: &[u8]) -> bool {
+    str::from_utf8(bytes).is_err_and(|error| (error.valid_up_to(), error.error_len()) == (0, None))
+}
+
+fn parse_fallback_byte(token: &str) -> Option<u8> {
+    u8::from_str_radix(token.strip_prefix("<0x")?.strip_suffix('>')?, 16).ok()
+}
+
+/// A byte-level vocabulary writes a byte that is printable in Latin-1 as that character, and the
+/// others, in their order, as the characters from U+0100.
+fn decode_byte_symbol(symbol: char) -> Option<u8> {
+    let mut unprintable_bytes = (0..=0x20).chain(0x7F..=0xA0).chain([0xAD]);
+    (u8::try_from(symbol).ok()).or_else(|| unprintable_bytes.nth(symbol as usize - 0x100))
 }

@@ -3,6 +3,8 @@
 mod chat;
 mod control_tokens;
 mod decoder;
+#[cfg(test)]
+mod decoder_tests;
 mod deletion_history;
 mod encoder;
 mod files;
@@ -15,9 +17,10 @@ use anyhow::{Context, anyhow};
 use kvfleet_config::Config;
 use serde_json::Value;
 
+pub(crate) use self::chat::ChatContext;
 use self::chat::ChatTemplate;
 use self::control_tokens::ControlTokens;
-pub(crate) use self::decoder::{Decoder, DecoderState};
+pub(crate) use self::decoder::{Decoder, DecoderState, PROMPT_CONTEXT_TOKENS};
 use self::encoder::Encoder;
 pub(crate) use self::encoder::TextKind;
 use self::files::TokenizerFiles;
@@ -76,7 +79,7 @@ impl Tokenizer {
         let encoder = Encoder::new(encoding_tokenizer, control_tokens.clone());
         let decoder = Decoder::new(tokenizer)?;
         Ok(Self {
-            chat_template: ChatTemplate::new(files, &config.api)?,
+            chat_template: ChatTemplate::new(files, &config.api, &control_tokens)?,
             control_tokens,
             length_bound: (encoder.preserves_ascii_text())
                 .then(|| LengthBound::new(decoder.list_token_texts().iter().map(String::as_str))),
@@ -89,10 +92,13 @@ impl Tokenizer {
         })
     }
 
-    /// Returns a text of [`TextKind::Chat`].
-    pub fn render_chat(&self, conversation: Conversation) -> Result<String, ApiError> {
-        self.chat_template
-            .render(conversation, &self.control_tokens)
+    pub fn build_chat_context(&self, conversation: Conversation) -> Result<ChatContext, ApiError> {
+        (self.chat_template).build_context(conversation, &self.control_tokens)
+    }
+
+    /// Returns a text of [`TextKind::Chat`], or `None` if `context` needs another call.
+    pub fn render_chat(&self, context: &mut ChatContext) -> Result<Option<String>, ApiError> {
+        self.chat_template.render(context)
     }
 
     /// Returns a lower bound on the tokens of `text`. The count stops above `limit`.

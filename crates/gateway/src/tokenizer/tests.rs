@@ -120,7 +120,9 @@ fn load_from(path: &std::path::Path) -> anyhow::Result<Tokenizer> {
 }
 
 fn render_chat(tokenizer: &Tokenizer, messages: Value) -> Result<String, ApiError> {
-    tokenizer.render_chat(parse_conversation(&json!({"messages": messages})))
+    let conversation = parse_conversation(&json!({"messages": messages}));
+    let text = tokenizer.render_chat(&mut tokenizer.build_chat_context(conversation)?)?;
+    Ok(text.unwrap())
 }
 
 #[test]

@@ -51,6 +51,8 @@ pub(super) struct AnswerWriter {
     /// Goes into the first object.
     prompt_token_ids: Option<(Vec<u8>, MemoryCharge)>,
     text: AnswerText,
+    /// The ids that wait for their text, if the client asked for ids.
+    held_token_ids: Vec<u32>,
     /// When the engine stops by itself, its last token marks the end and is not text.
     ends_with_eos_token: bool,
     /// Takes the place of `text` if the engine formats the answer.
@@ -76,6 +78,7 @@ impl AnswerWriter {
         Self {
             text: AnswerText::new(tokenizer, request.options.text.clone()),
             ends_with_eos_token: model.engine != EngineKind::Simulated && !request.options.text.includes_stop_text,
+            held_token_ids: Vec::new(),
             deltas,
             reasoning_tokens: None,
             options: request.options,
@@ -165,18 +168,21 @@ impl AnswerWriter {
         self.usage.completion_tokens += tokens.len() as u32;
         output.extend_from_slice(&self.envelope);
         let mut returns_token_ids = self.options.returns_token_ids;
-        match &self.deltas {
+        let held_count = match &self.deltas {
             Some(deltas) => {
                 let fields = deltas.take_fields(tokens.len());
                 // The engine sets it to null if the ids would reveal excluded reasoning.
                 returns_token_ids &= !fields.contains_key("token_ids");
-                self.write_engine_choice(fields, is_first, output)
+                self.write_engine_choice(fields, is_first, output);
+                0
             }
             None => self.write_text_choice(tokens, completion, is_first, output),
-        }
+        };
         if returns_token_ids {
             output.extend_from_slice(br#","token_ids":"#);
-            write_token_ids(tokens.iter().copied(), output);
+            self.held_token_ids.extend_from_slice(tokens);
+            let token_count = self.held_token_ids.len() - held_count;
+            write_token_ids(self.held_token_ids.drain(..token_count), output);
         }
         // vLLM puts the prompt's ids inside the choice for completions, and after it for chat.
         let (before_prompt, after_prompt) = match self.options.api {
@@ -216,14 +222,14 @@ impl AnswerWriter {
         output.pop();
     }
 
-    /// Leaves the choice open.
+    /// Leaves the choice open. Returns the number of ids that wait for their text.
     fn write_text_choice(
         &mut self,
         tokens: &[u32],
         completion: Option<Completion>,
         is_first: bool,
         output: &mut Vec<u8>,
-    ) {
+    ) -> usize {
         let (text_start, text_end) = match (self.options.api, self.options.is_streaming) {
             (Api::Completions, _) => (r#"{"index":0,"text":"#, ""),
             (Api::Chat, true) if !is_first => (r#"{"index":0,"delta":{"content":"#, "}"),
@@ -238,7 +244,7 @@ impl AnswerWriter {
             }
         };
         output.extend_from_slice(text_start.as_bytes());
-        self.write_text(tokens, completion, output);
+        let held_count = self.write_text(tokens, completion, output);
         output.extend_from_slice(text_end.as_bytes());
         output.extend_from_slice(br#","logprobs":null,"finish_reason":"#);
         match completion {
@@ -252,6 +258,7 @@ impl AnswerWriter {
         if let Some(reason) = self.find_stop_reason(tokens, completion) {
             output.extend_from_slice(format!(r#","stop_reason":{reason}"#).as_bytes());
         }
+        held_count
     }
 
     fn get_role(&self) -> &str {
@@ -275,17 +282,27 @@ impl AnswerWriter {
         (Some(token) != primary_eos).then(|| token.into())
     }
 
-    /// Appends the new text as a JSON string.
-    fn write_text(&mut self, tokens: &[u32], completion: Option<Completion>, output: &mut Vec<u8>) {
+    /// Appends the new text as a JSON string. Returns the number of ids that wait for their text.
+    fn write_text(
+        &mut self,
+        tokens: &[u32],
+        completion: Option<Completion>,
+        output: &mut Vec<u8>,
+    ) -> usize {
         let has_eos_token = self.ends_with_eos_token
             && completion.is_some_and(|end| {
                 end.finish_reason == FinishReason::Stop && !end.is_stopped_by_client
             });
         self.text
             .append_tokens(&tokens[..tokens.len().saturating_sub(has_eos_token.into())]);
-        self.text.take_text(completion.is_some(), |text| {
+        let write_string = |text: &str| {
             serde_json::to_writer(output, text).expect("a Vec accepts every write");
-        });
+        };
+        if self.options.returns_token_ids && completion.is_none() {
+            return self.text.take_continuable_text(write_string);
+        }
+        self.text.take_text(completion.is_some(), write_string);
+        0
     }
 
     fn write_usage(&self, completion: Option<Completion>, output: &mut Vec<u8>) {

@@ -13,7 +13,7 @@ use crate::error::ApiError;
 /// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
 pub(super) const LARGE_BODY_BYTES: usize = 1 << 20;
 
-pub(super) struct BodyMemory {
+pub(crate) struct BodyMemory {
     total_bytes: Arc<AtomicI64>,
     /// API keys bound the number of entries.
     tenant_bytes: Mutex<HashMap<String, Arc<AtomicI64>>>,
@@ -50,12 +50,14 @@ impl BodyMemory {
         }
     }
 
-    /// Resizes the `charge` of a body, and fails if it does not fit.
+    /// Resizes the `charge` of a body, and fails if it does not fit. No body is charged more than
+    /// `gateway.max_body_size`, so that each valid one fits into an idle gateway.
     pub fn grow_charge(
         &self,
         charge: &mut MemoryCharge,
         byte_count: usize,
     ) -> Result<(), ApiError> {
+        let byte_count = byte_count.min(self.guaranteed_bytes as usize);
         let (total_bytes, tenant_bytes) = charge.resize(byte_count);
         let free_bytes = self.limit_bytes - total_bytes;
         if tenant_bytes > self.guaranteed_bytes.max(free_bytes)
@@ -78,7 +80,7 @@ impl BodyMemory {
 }
 
 /// Bytes counted against the limit until this is dropped.
-pub(super) struct MemoryCharge {
+pub(crate) struct MemoryCharge {
     total_bytes: Arc<AtomicI64>,
     tenant_bytes: Arc<AtomicI64>,
     byte_count: usize,

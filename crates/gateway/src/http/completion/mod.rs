@@ -19,7 +19,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 
 use self::answer::AnswerWriter;
-use self::memory::{BodyMemory, MemoryCharge};
+pub(super) use self::memory::{BodyMemory, MemoryCharge};
 pub(super) use self::stream::EventStream;
 use self::stream::build_stream_response;
 use self::upload::read_body;
@@ -66,7 +66,7 @@ pub(crate) struct CompletionHandler {
     config: Arc<Config>,
     tokenizer: Arc<Tokenizer>,
     cpu_pool: CpuPool,
-    body_memory: BodyMemory,
+    pub(super) body_memory: BodyMemory,
     pub(super) submitter: Submitter,
     metrics: Arc<Metrics>,
 }

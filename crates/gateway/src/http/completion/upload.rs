@@ -37,6 +37,7 @@ pub(super) async fn read_body(
     check_size(declared_bytes)?;
     let mut scanner = BodyScanner::new(model, (declared_bytes as usize).min(LARGE_BODY_BYTES));
     let mut byte_count = 0;
+    memory.grow_charge(charge, incoming.get_decoder_bytes())?;
     let mut deadline = Instant::now() + config.client_timeout;
     let mut timer = pin!(sleep_until(deadline));
     loop {
@@ -60,8 +61,9 @@ pub(super) async fn read_body(
         };
         byte_count += data.len();
         check_size(byte_count as u64)?;
-        memory.grow_charge(charge, byte_count)?;
         scanner.scan_frame(data)?;
+        let overhead_bytes = incoming.get_decoder_bytes() + scanner.get_tree_bytes();
+        memory.grow_charge(charge, byte_count + overhead_bytes)?;
         check_text(scanner.get_text_bytes())?;
         if incoming.is_end_stream() {
             return Ok(scanner.finish());

@@ -6,7 +6,7 @@ use minijinja::{Environment, Error, ErrorKind, Value, tests};
 use regex::Regex;
 
 use super::python_json::format_json;
-use super::values::is_scientific_float;
+use super::values::is_large_integer;
 
 pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
     let mut environment = Environment::new();
@@ -16,8 +16,6 @@ pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
             .lstrip_blocks(true)
             .build()?,
     );
-    environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
-    super::python_operators::add_filters(&mut environment);
     environment.add_filter("tojson", format_json);
     environment.add_test("iterable", |value: &Value| {
         !value.is_none() && tests::is_iterable(value)
@@ -26,10 +24,10 @@ pub(super) fn build_environment() -> Result<Environment<'static>, Error> {
         tests::is_sequence(value) || matches!(value.kind(), ValueKind::String | ValueKind::Map)
     });
     environment.add_test("number", |value: &Value| {
-        tests::is_number(value) || is_scientific_float(value)
+        tests::is_number(value) || is_large_integer(value)
     });
-    environment.add_test("float", |value: &Value| {
-        tests::is_float(value) || is_scientific_float(value)
+    environment.add_test("integer", |value: &Value| {
+        tests::is_integer(value) || is_large_integer(value)
     });
     environment.add_function("raise_exception", |message: String| {
         Err::<String, _>(create_error(message))

@@ -5,23 +5,35 @@ mod content_format;
 mod environment;
 mod python_json;
 mod python_operators;
+mod python_repr;
+mod python_strings;
+mod token_boundaries;
 mod values;
+
+use std::sync::Arc;
 
 use anyhow::Context;
 use kvfleet_config::{ApiConfig, ContentFormat};
-use minijinja::Environment;
+use minijinja::{Environment, ErrorKind};
 use serde_json::{Map, Value, json};
 
 pub(super) use self::environment::remove_comments;
 use self::python_operators::CompiledTemplate;
+use self::python_strings::is_whitespace;
+use self::token_boundaries::TokenBoundaries;
 use super::control_tokens::ControlTokens;
 use super::files::TokenizerFiles;
 use crate::error::ApiError;
-use crate::parsing::{Conversation, Message};
+use crate::parsing::{Conversation, Message, wrap_number_literals};
 
 /// Appended to a message that is to be continued, to find its end in the rendered text. A template
 /// that trims messages removes the space.
 const CONTINUATION_TAG: &str = "CONTINUE_FINAL_MESSAGE_TAG ";
+
+/// The fuel of each attempt to render a chat. A unit is one instruction, or 64 bytes of text. A
+/// template's time can grow with the square of the messages, and MiniJinja cannot pause, so a chat
+/// that needs more starts again in a later step.
+const FUEL_LIMITS: [u64; 4] = [1 << 16, 1 << 20, 1 << 24, 1 << 27];
 
 /// ChatML, for a tokenizer that has no template.
 const DEFAULT_TEMPLATE: &str = "\
@@ -39,8 +51,26 @@ struct NamedTemplate {
     has_developer_role: bool,
 }
 
+/// A conversation as the variables of a template.
+pub(crate) struct ChatContext {
+    variables: minijinja::Value,
+    has_tools: bool,
+    continued_text: Option<String>,
+    /// The next attempt's index in `FUEL_LIMITS`.
+    attempt_index: usize,
+}
+
+impl ChatContext {
+    /// Returns whether the next attempt can take more than tens of milliseconds.
+    pub fn is_long(&self) -> bool {
+        self.attempt_index >= 2
+    }
+}
+
 pub(crate) struct ChatTemplate {
-    environment: Environment<'static>,
+    /// One for each of `FUEL_LIMITS`.
+    environments: [Environment<'static>; FUEL_LIMITS.len()],
+    boundaries: Arc<TokenBoundaries>,
     default_template: NamedTemplate,
     /// Takes the place of the default in a request with `tools`.
     tool_template: Option<NamedTemplate>,
@@ -48,17 +78,23 @@ pub(crate) struct ChatTemplate {
 }
 
 impl ChatTemplate {
-    pub(super) fn new(files: &TokenizerFiles, config: &ApiConfig) -> anyhow::Result<Self> {
+    pub(super) fn new(
+        files: &TokenizerFiles,
+        config: &ApiConfig,
+        control_tokens: &ControlTokens,
+    ) -> anyhow::Result<Self> {
         let mut environment = environment::build_environment()?;
         for (name, token) in &files.named_tokens {
             environment.add_global(name.clone(), token.clone());
         }
-        let add_template = |name, source: &str| {
+        let mut boundaries = TokenBoundaries::new(control_tokens.clone());
+        let mut add_template = |name, source: &str| {
             anyhow::Ok(NamedTemplate {
                 compiled: CompiledTemplate::new(
                     &environment,
                     name,
                     environment::adapt_source(source),
+                    &mut boundaries,
                 )
                 .with_context(|| format!("the chat template {name:?} is not valid"))?,
                 reads_content_parts: match config.content_format {
@@ -77,30 +113,43 @@ impl ChatTemplate {
         let tool_template = (files.tool_template.as_deref())
             .map(|source| add_template("tool_use", source))
             .transpose()?;
+        let boundaries = Arc::new(boundaries);
+        python_operators::add_filters(&mut environment, &boundaries);
+        python_strings::add_filters(&mut environment, &boundaries);
+        let variables = config.template_variables.as_bytes();
+        let wrapped_variables = wrap_number_literals(variables);
         Ok(Self {
-            environment,
+            environments: FUEL_LIMITS.map(|fuel| {
+                environment.set_fuel(Some(fuel));
+                environment.clone()
+            }),
+            boundaries,
             default_template,
             tool_template,
-            default_variables: serde_json::from_str(&config.template_variables)
-                .context("api.template_variables is not a JSON object")?,
+            default_variables: serde_json::from_slice(
+                wrapped_variables.as_deref().unwrap_or(variables),
+            )
+            .context("api.template_variables is not a JSON object")?,
         })
     }
 
+    fn select_template(&self, has_tools: bool) -> &NamedTemplate {
+        (self.tool_template.as_ref().filter(|_| has_tools)).unwrap_or(&self.default_template)
+    }
+
     /// In the result, the control tokens of the client's strings are marked as text.
-    pub(super) fn render(
+    pub(super) fn build_context(
         &self,
         conversation: Conversation,
         control_tokens: &ControlTokens,
-    ) -> Result<String, ApiError> {
+    ) -> Result<ChatContext, ApiError> {
         let Conversation {
             mut messages,
             mut variables,
             continues_final_message,
         } = conversation;
-        let template = match &self.tool_template {
-            Some(template) if !variables["tools"].is_null() => template,
-            _ => &self.default_template,
-        };
+        let has_tools = !variables["tools"].is_null();
+        let template = self.select_template(has_tools);
         for message in &mut messages {
             if !template.reads_content_parts || message["role"] == "tool" {
                 message["content"] = join_parts(message["content"].take()).into();
@@ -129,15 +178,46 @@ impl ChatTemplate {
             false => None,
         };
         variables.insert("messages".into(), messages.into());
-        let context = values::convert_json(variables.into());
-        let text = (template.compiled.render(&self.environment, context)).map_err(|error| {
-            ApiError::reject_value(format!("the chat template rejects `messages`: {error}"))
-        })?;
-        match continued_text {
-            Some(continued_text) => cut_at_tag(text, &continued_text),
-            None => Ok(text),
+        Ok(ChatContext {
+            variables: values::convert_json(variables.into()),
+            has_tools,
+            continued_text,
+            attempt_index: 0,
+        })
+    }
+
+    /// Returns `None` if `context` needs another attempt.
+    pub(super) fn render(&self, context: &mut ChatContext) -> Result<Option<String>, ApiError> {
+        let environment = &self.environments[context.attempt_index];
+        context.attempt_index += 1;
+        let template = &self.select_template(context.has_tools).compiled;
+        let text = match template.render(environment, context.variables.clone()) {
+            Ok(text) => text,
+            Err(error) if !is_out_of_fuel(&error) => {
+                let message = format!("the chat template rejects `messages`: {error}");
+                return Err(ApiError::reject_value(message));
+            }
+            Err(_) if context.attempt_index < FUEL_LIMITS.len() => return Ok(None),
+            Err(_) => {
+                return Err(ApiError::reject_length(format!(
+                    "`messages` is too long for the chat template, which may run {} instructions",
+                    environment.fuel().unwrap_or_default()
+                )));
+            }
+        };
+        let get_variable = |name: &str| context.variables.get_attr(name).ok();
+        let text = self.boundaries.resolve_markers(text, &get_variable);
+        match &context.continued_text {
+            Some(continued_text) => cut_at_tag(text, continued_text).map(Some),
+            None => Ok(Some(text)),
         }
     }
+}
+
+fn is_out_of_fuel(error: &minijinja::Error) -> bool {
+    anyhow::Chain::new(error)
+        .filter_map(|cause| cause.downcast_ref::<minijinja::Error>())
+        .any(|cause| cause.kind() == ErrorKind::OutOfFuel)
 }
 
 /// Returns the texts that are not empty, one on each line. `content` may be a string already.
@@ -207,7 +287,7 @@ fn tag_final_message(messages: &mut [Message]) -> Result<String, ApiError> {
 
 fn cut_at_tag(mut text: String, continued_text: &str) -> Result<String, ApiError> {
     let tag_index = (text.rfind(CONTINUATION_TAG.trim_end()))
-        .filter(|_| text.contains(continued_text.trim()))
+        .filter(|_| text.contains(continued_text.trim_matches(is_whitespace)))
         .ok_or_else(|| {
             ApiError::reject_value(
                 "`continue_final_message` is true, but the chat template omits text of the final message",
@@ -215,7 +295,7 @@ fn cut_at_tag(mut text: String, continued_text: &str) -> Result<String, ApiError
         })?;
     let length = match text[tag_index..].starts_with(CONTINUATION_TAG) {
         true => tag_index,
-        false => text[..tag_index].trim_end().len(),
+        false => text[..tag_index].trim_end_matches(is_whitespace).len(),
     };
     text.truncate(length);
     Ok(text)

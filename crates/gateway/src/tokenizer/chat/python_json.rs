@@ -6,8 +6,9 @@ use minijinja::value::{Kwargs, ValueKind};
 use minijinja::{Error, Value};
 
 use super::environment::create_error;
-use super::values::is_scientific_float;
-use crate::tokenizer::control_tokens::MARKERS;
+use super::python_repr::format_value;
+use super::values::is_large_integer;
+use crate::tokenizer::control_tokens::is_marker;
 
 struct JsonWriter {
     output: String,
@@ -61,8 +62,12 @@ impl JsonWriter {
         match value.kind() {
             ValueKind::None => self.output += "null",
             ValueKind::Bool => self.output += if value.is_true() { "true" } else { "false" },
-            ValueKind::Number => self.output += &value.to_string(),
-            ValueKind::Plain if is_scientific_float(value) => self.output += &value.to_string(),
+            ValueKind::Number => {
+                self.output += &format_value(value)
+                    .replace("inf", "Infinity")
+                    .replace("nan", "NaN")
+            }
+            ValueKind::Plain if is_large_integer(value) => self.output += &value.to_string(),
             ValueKind::String => self.write_string(value.as_str().unwrap_or_default()),
             ValueKind::Seq | ValueKind::Iterable | ValueKind::Map => {
                 self.write_container(value, depth)?
@@ -116,7 +121,7 @@ impl JsonWriter {
             return self.output.push_str(&literal);
         }
         for character in literal.chars() {
-            if character <= '~' || MARKERS.contains(&character) {
+            if character <= '~' || is_marker(character) {
                 self.output.push(character);
             } else {
                 for unit in character.encode_utf16(&mut [0; 2]) {

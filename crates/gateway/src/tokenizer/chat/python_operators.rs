@@ -2,10 +2,14 @@
 //! them, so a compiled template's instructions are replaced with calls of filters.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use minijinja::machinery::{self, CodeGenerator, Instruction, Instructions};
 use minijinja::value::{Object, ObjectRepr};
 use minijinja::{AutoEscape, Environment, Error, State, Value};
+
+use super::python_repr::format_value;
+use super::token_boundaries::TokenBoundaries;
 
 /// As an attribute of a dictionary, each of these hides the key of the same name.
 const DICTIONARY_METHODS: [&str; 6] = ["copy", "fromkeys", "get", "items", "keys", "values"];
@@ -32,6 +36,7 @@ impl CompiledTemplate {
         environment: &Environment,
         name: &'static str,
         source: String,
+        boundaries: &mut TokenBoundaries,
     ) -> Result<Self, Error> {
         let source = &*source.leak();
         let mut generator = CodeGenerator::new(name, source);
@@ -41,21 +46,22 @@ impl CompiledTemplate {
             environment.syntax().clone(),
         )?);
         let (mut instructions, _) = generator.finish();
-        let has_markup = (0..)
-            .map_while(|index| instructions.get(index))
-            .any(|instruction| {
-                matches!(
-                    instruction,
-                    Instruction::ApplyFilter("safe" | "escape" | "e", ..)
-                )
-            });
         let mut is_after_method_name = false;
         for index in 0.. {
             let Some(instruction) = instructions.get_mut(index) else {
                 break;
             };
+            match instruction {
+                Instruction::EmitRaw(text) => {
+                    boundaries.add_literal(text);
+                    *text = boundaries.mark_end((*text).into()).into_owned().leak();
+                }
+                Instruction::LoadConst(constant) => add_constant(boundaries, constant),
+                _ => {}
+            }
             let filter = match *instruction {
-                Instruction::Add if has_markup => Some(("+", 2)),
+                Instruction::Add => Some(("+", 2)),
+                Instruction::StringConcat => Some(("~", 2)),
                 Instruction::GetItem if is_after_method_name => Some(("[]", 2)),
                 Instruction::GetAttr(name) if list_methods().any(|method| method == name) => {
                     Some((&*format!(".{name}").leak(), 1))
@@ -87,8 +93,31 @@ impl CompiledTemplate {
     }
 }
 
-pub(super) fn add_filters(environment: &mut Environment) {
-    environment.add_filter("+", add_values);
+/// The compiler folds a list or a dictionary of constants into one constant.
+fn add_constant(boundaries: &mut TokenBoundaries, constant: &Value) {
+    boundaries.add_literal(constant.as_str().unwrap_or_default());
+    let entries = constant
+        .as_object()
+        .and_then(|object| object.try_iter_pairs());
+    for (key, item) in entries.into_iter().flatten() {
+        add_constant(boundaries, &key);
+        add_constant(boundaries, &item);
+    }
+}
+
+pub(super) fn add_filters(environment: &mut Environment, boundaries: &Arc<TokenBoundaries>) {
+    for name in ["+", "~"] {
+        let boundaries = boundaries.clone();
+        environment.add_filter(name, move |state: &State, left: &Value, right: &Value| {
+            let join_texts = |left: &str, right: &str| {
+                boundaries.join_pieces(left, right, &|variable| state.lookup(variable))
+            };
+            match name {
+                "+" => add_values(state, left, right, join_texts),
+                _ => Ok(join_texts(&format_value(left), &format_value(right)).into()),
+            }
+        });
+    }
     environment.add_filter("[]", |value: &Value, key: &Value| {
         (value.get_item(key)).map(|item| match item.is_undefined() && is_dictionary(value) {
             true => Value::from_object(Method),
@@ -117,22 +146,33 @@ fn list_methods() -> impl Iterator<Item = &'static str> {
 }
 
 /// A namespace and a loop are maps too, but have no such methods.
-fn is_dictionary(value: &Value) -> bool {
+pub(super) fn is_dictionary(value: &Value) -> bool {
     let get_type_name = |value: &Value| Some(value.as_object()?.type_name());
     get_type_name(value) == get_type_name(&Value::from_pairs([("", ()); 0]))
 }
 
 /// A string that is joined to a `safe` one is escaped, even without automatic escaping.
-fn add_values(state: &State, left: &Value, right: &Value) -> Result<Value, Error> {
+fn add_values(
+    state: &State,
+    left: &Value,
+    right: &Value,
+    join_texts: impl Fn(&str, &str) -> String,
+) -> Result<Value, Error> {
+    let get_integer = |value: &Value| value.as_i64().filter(|_| value.is_integer());
+    if let Some(sum) = get_integer(left).and_then(|left| left.checked_add(get_integer(right)?)) {
+        return Ok(sum.into());
+    }
     match (left.as_str(), right.as_str()) {
         (Some(_), Some(_)) if left.is_safe() || right.is_safe() => Ok(Value::from_safe_string(
-            escape_html(left) + &escape_html(right),
+            join_texts(&escape_html(left), &escape_html(right)),
         )),
-        (Some(left), Some(right)) => Ok([left, right].concat().into()),
-        _ => (state.env().compile_expression("left + right")?).eval(Value::from_pairs([
-            ("left", left.clone()),
-            ("right", right.clone()),
-        ])),
+        (Some(left), Some(right)) => Ok(join_texts(left, right).into()),
+        _ => {
+            // The expression has a state of its own, whose fuel does not count.
+            state.consume_fuel((left.len().unwrap_or(0) + right.len().unwrap_or(0)) as u64)?;
+            let operands = Value::from_pairs([("left", left.clone()), ("right", right.clone())]);
+            (state.env().compile_expression("left + right")?).eval(operands)
+        }
     }
 }
 
@@ -145,8 +185,8 @@ fn escape_html(value: &Value) -> String {
         ('\'', "&#39;"),
         ('"', "&#34;"),
     ];
-    (entities.into_iter().filter(|_| !value.is_safe()))
-        .fold(value.to_string(), |text, (character, entity)| {
-            text.replace(character, entity)
-        })
+    (entities.into_iter().filter(|_| !value.is_safe())).fold(
+        format_value(value).into_owned(),
+        |text, (character, entity)| text.replace(character, entity),
+    )
 }

@@ -1,4 +1,4 @@
-//! Converts JSON into template values that print as Python's do.
+//! Converts JSON into the template values that Python's `json` gives.
 
 use std::fmt;
 use std::sync::Arc;
@@ -7,12 +7,13 @@ use minijinja::Value;
 use minijinja::value::{Object, ObjectRepr};
 use serde_json::Value as Json;
 
-/// A number that Python prints in scientific notation, as in `1e-05`, where MiniJinja does not.
-/// Templates only print the numbers of a client, so it has no arithmetic.
-#[derive(Debug)]
-pub(super) struct ScientificFloat(String);
+use crate::parsing::get_number_literal;
 
-impl Object for ScientificFloat {
+/// The digits of an integer beyond 128 bits. A template can print it; arithmetic is an error.
+#[derive(Debug)]
+struct LargeInteger(String);
+
+impl Object for LargeInteger {
     fn repr(self: &Arc<Self>) -> ObjectRepr {
         ObjectRepr::Plain
     }
@@ -22,11 +23,14 @@ impl Object for ScientificFloat {
     }
 }
 
-pub(super) fn is_scientific_float(value: &Value) -> bool {
-    value.downcast_object_ref::<ScientificFloat>().is_some()
+pub(super) fn is_large_integer(value: &Value) -> bool {
+    value.downcast_object_ref::<LargeInteger>().is_some()
 }
 
 pub(super) fn convert_json(json: Json) -> Value {
+    if let Some(literal) = get_number_literal(&json) {
+        return convert_number_literal(literal);
+    }
     match json {
         Json::Null => Value::from(()),
         Json::Bool(value) => value.into(),
@@ -42,21 +46,16 @@ pub(super) fn convert_json(json: Json) -> Value {
         ),
         Json::Number(number) => match number.as_i128() {
             Some(integer) => integer.into(),
-            None => convert_float(number.as_f64().unwrap_or_default()),
+            None => number.as_f64().unwrap_or_default().into(),
         },
     }
 }
 
-/// Rust's `Debug` changes to scientific notation where Python does, but writes `1e-5` for `1e-05`.
-fn convert_float(number: f64) -> Value {
-    let text = format!("{number:?}");
-    match text
-        .split_once('e')
-        .map(|(mantissa, exponent)| (mantissa, exponent.parse::<i32>()))
-    {
-        Some((mantissa, Ok(exponent))) => {
-            Value::from_object(ScientificFloat(format!("{mantissa}e{exponent:+03}")))
-        }
-        _ => number.into(),
+fn convert_number_literal(literal: &str) -> Value {
+    let is_integer = (literal.bytes()).all(|byte| byte == b'-' || byte.is_ascii_digit());
+    match literal.parse::<i128>() {
+        Ok(integer) => integer.into(),
+        Err(_) if is_integer => Value::from_object(LargeInteger(literal.into())),
+        Err(_) => literal.parse().unwrap_or(f64::NAN).into(),
     }
 }

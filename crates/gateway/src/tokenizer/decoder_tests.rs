@@ -1,0 +1,189 @@
+//! The text of arbitrary ids against the `tokenizers` library, for each kind of decoder.
+
+use std::sync::Arc;
+
+use kvfleet_config::Config;
+use kvfleet_model::EngineKind;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde_json::{Value, json};
+use tokenizers::DecodeOptions;
+
+use super::{Tokenizer, TokenizerFiles};
+use crate::answer_text::AnswerText;
+use crate::parsing::{Api, BodyScanner, parse_request};
+
+const CHARACTERS: [&str; 7] = ["A", "\n", "é", "日", "\u{FFFD}", "😨", "🦀"];
+const CASE_COUNT: u64 = 300;
+
+struct Fixture {
+    tokenizer: Arc<Tokenizer>,
+    reference: tokenizers::Tokenizer,
+    /// The id of `a`, which starts every prompt.
+    first_id: u32,
+    /// Each is whole characters.
+    pieces: Vec<Vec<u32>>,
+}
+
+impl Fixture {
+    fn new(files: &TokenizerFiles, list_pieces: impl Fn(&Tokenizer) -> Vec<Vec<u32>>) -> Self {
+        let tokenizer = Tokenizer::from_files(files, &Config::default()).unwrap();
+        let reference = tokenizers::from_str(&files.tokenizer).unwrap();
+        Self {
+            pieces: list_pieces(&tokenizer),
+            first_id: reference.token_to_id("a").unwrap(),
+            tokenizer: tokenizer.into(),
+            reference,
+        }
+    }
+
+    fn generate_ids(&self, random: &mut impl Rng) -> Vec<u32> {
+        let pieces = (0..8).flat_map(|_| self.pieces.choose(random).unwrap());
+        [self.first_id].into_iter().chain(pieces.copied()).collect()
+    }
+
+    /// Returns the text of the answer `ids[split..]` to the prompt `ids[..split]`.
+    fn decode_answer(&self, engine: EngineKind, ids: &[u32], split: usize) -> String {
+        let mut config = Config::default();
+        config.model.engine = engine;
+        let mut scanner = BodyScanner::new(&config.model, 0);
+        let body = json!({"prompt": ids[..split]}).to_string();
+        scanner.scan_frame(body.as_bytes()).unwrap();
+        let request = parse_request(scanner.finish(), Api::Completions, &config, 1000).unwrap();
+        let mut answer = AnswerText::new(self.tokenizer.clone(), request.options.text.clone());
+        let mut text = String::new();
+        for index in split..ids.len() {
+            answer.append_tokens(&ids[index..=index]);
+            answer.take_text(index + 1 == ids.len(), |new_text| text += new_text);
+        }
+        text
+    }
+
+    fn decode_reference(&self, ids: &[u32]) -> String {
+        (self.reference.decode(ids, &DecodeOptions::default())).unwrap()
+    }
+}
+
+fn create_byte_level_fixture() -> Fixture {
+    Fixture::new(
+        &TokenizerFiles::load(None, &Default::default()).unwrap(),
+        |tokenizer| {
+            let texts = CHARACTERS
+                .into_iter()
+                .chain([" 🦀", " word", "日本語", "<|endoftext|>"]);
+            (texts.map(|text| super::tests::encode_text(tokenizer, text, 0))).collect()
+        },
+    )
+}
+
+/// As in Llama 2, the byte tokens follow one special token, and precede the words.
+fn create_fixture(decoder: Value, words: &[&str]) -> Fixture {
+    let has_byte_fallback = decoder.to_string().contains("ByteFallback");
+    let byte_tokens = (0..256)
+        .filter(|_| has_byte_fallback)
+        .map(|byte| format!("<0x{byte:02X}>"));
+    let mut tokens = Vec::from_iter(["<s>".to_owned()].into_iter().chain(byte_tokens));
+    let first_word_id = tokens.len() as u32;
+    tokens.extend(["a"].iter().chain(words).map(|&word| word.to_owned()));
+    let mut files = TokenizerFiles::load(None, &Default::default()).unwrap();
+    files.tokenizer = json!({
+        "version": "1.0",
+        "added_tokens": [{"id": 0, "content": "<s>", "special": true, "single_word": false,
+                          "lstrip": false, "rstrip": false, "normalized": false}],
+        "decoder": decoder,
+        "model": {"type": "BPE", "byte_fallback": has_byte_fallback, "merges": [],
+                  "vocab": Value::from_iter(tokens.iter().zip(0..))},
+    })
+    .to_string();
+    Fixture::new(&files, |_| {
+        let characters = (CHARACTERS.iter().filter(|_| has_byte_fallback))
+            .map(|text| text.bytes().map(|byte| u32::from(byte) + 1).collect());
+        let ids = (first_word_id..tokens.len() as u32).chain([0]);
+        ids.map(|id| vec![id]).chain(characters).collect()
+    })
+}
+
+fn create_byte_fallback_fixture() -> Fixture {
+    let decoder = json!({"type": "Sequence", "decoders": [
+        {"type": "Replace", "pattern": {"String": "▁"}, "content": " "},
+        {"type": "ByteFallback"},
+        {"type": "Fuse"},
+        {"type": "Strip", "content": " ", "start": 1, "stop": 0}]});
+    create_fixture(decoder, &["▁", "▁b", "本", "\u{FFFD}"])
+}
+
+fn create_fixtures() -> [Fixture; 6] {
+    [
+        create_byte_fallback_fixture(),
+        create_byte_level_fixture(),
+        create_fixture(
+            json!({"type": "Metaspace", "replacement": "▁", "prepend_scheme": "first"}),
+            &["▁", "▁b", "本"],
+        ),
+        create_fixture(
+            json!({"type": "WordPiece", "prefix": "##", "cleanup": true}),
+            &["##b", ".", "n't", "本"],
+        ),
+        create_fixture(
+            json!({"type": "BPEDecoder", "suffix": "</w>"}),
+            &["b</w>", "本"],
+        ),
+        create_fixture(Value::Null, &["b", "本"]),
+    ]
+}
+
+#[test]
+fn an_answer_has_the_rest_of_the_text_wherever_its_prompt_ends() {
+    for fixture in create_fixtures() {
+        for seed in 0..CASE_COUNT {
+            let ids = fixture.generate_ids(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
+            let text = fixture.decode_reference(&ids);
+            let mut prompt_bytes = 0;
+            for split in 1..ids.len() {
+                let prompt_text = fixture.decode_reference(&ids[..split]);
+                let is_whole = (split == 1
+                    || fixture
+                        .pieces
+                        .iter()
+                        .any(|piece| ids[..split].ends_with(piece)))
+                    && text.starts_with(&prompt_text);
+                prompt_bytes = prompt_bytes.max(match is_whole {
+                    true => prompt_text.len(),
+                    false => prompt_text.trim_end_matches('\u{FFFD}').len(),
+                });
+                let actual = fixture.decode_answer(EngineKind::Simulated, &ids, split);
+                assert_eq!(actual, text[prompt_bytes..], "{ids:?} at {split}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_real_engines_answer_has_the_text_of_a_decode_stream_wherever_it_ends() {
+    for fixture in create_fixtures().into_iter().rev() {
+        for seed in 0..CASE_COUNT {
+            let ids = fixture.generate_ids(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
+            let mut stream =
+                (fixture.reference).decode_stream(ids[..1].into(), DecodeOptions::default());
+            let mut expected = String::new();
+            for index in 1..ids.len() {
+                expected.extend(stream.step(&ids[index..=index]).unwrap());
+                let actual = fixture.decode_answer(EngineKind::Vllm, &ids[..=index], 1);
+                assert_eq!(actual, expected, "{:?}", &ids[..=index]);
+            }
+        }
+    }
+}
+
+#[test]
+fn each_byte_of_an_invalid_fallback_run_is_one_replacement_character() {
+    let fixture = create_byte_fallback_fixture();
+    for bytes in [&b"\x80"[..], b"\xF0\x9F\x98", b"\xF0\x9FA", b"\xFF\xC3\xA9"] {
+        let mut ids = vec![fixture.first_id];
+        ids.extend(bytes.iter().map(|&byte| u32::from(byte) + 1));
+        ids.extend_from_within(..);
+        let actual = fixture.decode_answer(EngineKind::Simulated, &ids, 1);
+        assert_eq!(actual, fixture.decode_reference(&ids)[1..]);
+    }
+}
