@@ -201,3 +201,11 @@ fn bad_flags_name_their_cause() {
         );
     }
 }
+
+#[test]
+fn the_cleanup_check_waits_for_a_slow_ssd_job_that_pins_deleted_blocks() {
+    read_report(
+        "--prefill 1 --decode 1 --duration 20s --warm-up 0s --load 0.2 --fault 15s:delete:gateway-0 \
+         --set model.block_tokens=8192 --set hardware.ssd_write_rate=10MB",
+    );
+}

@@ -37,6 +37,10 @@ impl FifoDevice {
         (self.queue_transfer(now - sender_duration.max(LINK_BURST), duration)).max(now)
     }
 
+    pub fn get_busy_until(&self) -> Timestamp {
+        self.busy_until
+    }
+
     /// Returns how long a further transfer may take to end by `deadline`.
     pub fn get_spare_time(&self, now: Timestamp, deadline: Timestamp) -> Duration {
         deadline - self.busy_until.max(now)

@@ -24,6 +24,13 @@ pub(crate) struct Devices {
     ssd_writes: FifoDevice,
 }
 
+impl Devices {
+    /// Returns when the queued SSD jobs end.
+    pub fn get_ssd_idle_time(&self) -> Timestamp {
+        (self.ssd_reads.get_busy_until()).max(self.ssd_writes.get_busy_until())
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) enum SsdAccess {
     Read,

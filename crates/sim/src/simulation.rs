@@ -177,7 +177,10 @@ impl<E: PayloadMode> Simulation<E> {
                         || !self.events.is_empty()
                         || !self.get_clients().is_finished()
                     {
-                        last_busy_at = self.now;
+                        // An SSD job pins its blocks, and on a slow disk it outlasts the timeout.
+                        last_busy_at = (self.setup.scenario.topology.get_workers())
+                            .map(|node| self.get_node(node).devices.get_ssd_idle_time())
+                            .fold(self.now, Timestamp::max);
                     } else if self.now - last_busy_at > SETTLE_TIMEOUT || self.is_settled() {
                         if let Some(&(count, _)) = self.frame_triggers.first() {
                             let frame_count = self.get_gateway_shard().frame_count;
