@@ -54,7 +54,7 @@ enum Command {
     DeleteCache(commands::delete_cache::Args),
     /// Hand a worker's blocks to the others, erase its disk and remove it from the fleet
     Decommission(commands::decommission::Args),
-    /// After a loss of schedulers' disks, declare that no other node has cached blocks or a log
+    /// In a new cluster or after a loss of schedulers' disks, declare that no other node has cached blocks or a log
     ConfirmRoster(commands::confirm_roster::Args),
     /// Measure a vLLM server, and print the config file for a cluster of such engines
     DescribeEngine(commands::describe_engine::Args),

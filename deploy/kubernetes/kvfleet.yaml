@@ -1,5 +1,6 @@
 # A 2+3 fleet. docs/operations.md creates the two secrets that it mounts. They use no
 # subPath, which would keep a changed secret from reaching a running node.
+# After the first start, run `kvfleet confirm-roster` once, as that page shows.
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: kvfleet}

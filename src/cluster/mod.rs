@@ -17,7 +17,8 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use http::Method;
 use kvfleet_admin::AdminClient;
 use kvfleet_config::Config;
 use kvfleet_protocol::{GatewayState, Role, SchedulerState};
@@ -117,7 +118,10 @@ impl LocalCluster {
             self.spawn_node(index)?;
         }
         let deadline = Instant::now() + START_TIMEOUT;
-        while let Err(error) = self.check_readiness().await {
+        while let Err(error) = (self.check_readiness())
+            .and_then(|()| self.confirm_new_roster())
+            .await
+        {
             self.require_all_running()?;
             if Instant::now() > deadline {
                 return Err(error.context(format!("not ready after {START_TIMEOUT:?}")));
@@ -125,6 +129,34 @@ impl LocalCluster {
             sleep(POLL_INTERVAL).await;
         }
         self.layout.manifest.write(&self.state_directory.path)
+    }
+
+    /// Confirms the roster of a new deletion log if it has every worker of the state directory.
+    /// Fails if it has sent a confirmation, because workers may have waited for that.
+    async fn confirm_new_roster(&self) -> anyhow::Result<()> {
+        let (client, names) = (
+            &self.admin_client,
+            self.state_directory.list_worker_names()?,
+        );
+        for ProcessEntry {
+            name, admin_url, ..
+        } in self.get_manifest().get_processes(Role::Scheduler)
+        {
+            let status: DeletionStatus = client.get_json(admin_url, "/deletions").await?;
+            if names
+                .iter()
+                .all(|name| status.roster.binary_search(name).is_ok())
+            {
+                let is_saved: bool = client
+                    .request_json(Method::POST, admin_url, "/new-roster")
+                    .await?;
+                ensure!(
+                    is_saved && !status.is_roster_new,
+                    "{name} has not saved the confirmed roster"
+                );
+            }
+        }
+        Ok(())
     }
 
     pub fn get_manifest(&self) -> &ClusterManifest {
@@ -163,7 +195,10 @@ impl LocalCluster {
                     status.obstacle.unwrap_or_default()
                 );
                 let count = status.totals.unverified_worker_count;
-                ensure!(count == 0, "{name} has {count} unverified workers");
+                ensure!(
+                    count == 0 || status.is_awaiting_conversion,
+                    "{name} has {count} unverified workers"
+                );
             }
             let count = match role {
                 Role::Scheduler => client

@@ -58,6 +58,27 @@ impl StateDirectory {
         Ok(merge_log_directories(kept, removed, kept_names.collect())?)
     }
 
+    /// Returns the workers of this and earlier runs whose directories have SSD files.
+    pub fn list_worker_names(&self) -> std::io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in std::fs::read_dir(&self.path)? {
+            let entry = entry?;
+            // Files are skipped, and so are directories that no worker could read, such as lost+found.
+            let mut files = std::fs::read_dir(entry.path())
+                .into_iter()
+                .flatten()
+                .flatten();
+            if files.any(|file| {
+                file.path()
+                    .extension()
+                    .is_some_and(|extension| extension == "blocks")
+            }) {
+                names.push(entry.file_name().to_string_lossy().into_owned());
+            }
+        }
+        Ok(names)
+    }
+
     pub fn get_log_path(&self, name: &str) -> PathBuf {
         self.path.join("logs").join(format!("{name}.log"))
     }

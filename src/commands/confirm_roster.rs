@@ -31,9 +31,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .await?
     {
         if Instant::now() > deadline {
+            let status: DeletionStatus = client.get_json(url, "/deletions").await?;
             bail!(
-                "the roster is not confirmed: every scheduler in the configured list must run, \
-                 with --data-dir and with that same list"
+                "the roster is not confirmed ({}): every scheduler in the configured list must run, \
+                 with --data-dir and with that same list, and a worker or gateway must have joined",
+                status
+                    .obstacle
+                    .as_deref()
+                    .unwrap_or("no majority has saved it")
             );
         }
         sleep(POLL_INTERVAL).await;

@@ -39,8 +39,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let path = format!("/roster/{}", utf8_percent_encode(name, NON_ALPHANUMERIC));
     let (mut method, mut saving_since) = (Method::GET, None);
-    if args.absent && has_absent_directory(&schedulers, name, &path).await? {
-        method = Method::DELETE;
+    let states = schedulers.query::<RosterState>(Method::GET, &path).await?;
+    let states = Vec::from_iter(states.into_iter().flatten());
+    if has_absent_directory(&schedulers, name, &states).await? {
+        if args.absent {
+            method = Method::DELETE;
+        } else if states.contains(&RosterState::Connected) {
+            bail!(
+                "the name {name:?} belongs to a connected worker and to an absent disk. Start that \
+                 disk's worker with another --name, or erase the disk and pass --absent first"
+            );
+        }
     }
     loop {
         let results = schedulers
@@ -48,6 +57,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             .await?;
         let states: Vec<_> = results.into_iter().flatten().collect();
         let has_state = |state| states.contains(&state);
+        ensure!(
+            !has_state(RosterState::Ambiguous),
+            "several connected workers are named {name:?}; restart all but one with another --name"
+        );
         if method == Method::DELETE {
             let is_saved = |state| !matches!(state, &RosterState::Absent | &RosterState::Saving);
             if !has_state(RosterState::Absent) && states.iter().any(is_saved) {
@@ -65,13 +78,19 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 "worker {name:?} is connected; omit --absent to hand over its blocks"
             );
             (method, saving_since) = (Method::PUT, None);
-        } else if has_state(RosterState::Decommissioned) {
+        } else if has_state(RosterState::Decommissioned) && !has_state(RosterState::Absent) {
             println!("Worker {name} is decommissioned. If its process still runs, stop it.");
             return Ok(());
         } else if !has_state(RosterState::Saving) {
             ensure!(
                 has_state(RosterState::Absent),
                 "no worker named {name:?} has ever joined; `kvfleet status --all` lists the names"
+            );
+            ensure!(
+                method != Method::PUT,
+                "worker {name:?} was sent the command, but was disconnected before it had finished. \
+                 If it is paused or cut off, it may still hand over its blocks and erase its disk. \
+                 Repeat this command once it is connected, or erase its disk and pass --absent"
             );
             bail!(
                 "worker {name:?} is not connected. Start it and try again, or erase its disk and \
@@ -90,10 +109,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 async fn has_absent_directory(
     schedulers: &Schedulers,
     name: &str,
-    path: &str,
+    states: &[RosterState],
 ) -> anyhow::Result<bool> {
-    let states = schedulers.query::<RosterState>(Method::GET, path).await?;
-    let is_connected = (states.iter().flatten())
+    let is_connected = (states.iter())
         .any(|state| matches!(state, RosterState::Connected | RosterState::Unusable));
     let statuses = schedulers
         .query::<DeletionStatus>(Method::GET, "/deletions")

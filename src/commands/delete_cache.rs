@@ -65,7 +65,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     );
     ensure!(
         !deletion.is_roster_unconfirmed,
-        "a deletion log was lost, so other workers may hold the blocks; see `kvfleet confirm-roster`"
+        "the deletion log is new or was lost, so other workers may hold the blocks; see `kvfleet confirm-roster`"
     );
     Ok(())
 }

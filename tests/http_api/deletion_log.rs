@@ -1,5 +1,7 @@
 //! A deletion stays in force through restarts, and through old, empty and lost disks.
 
+mod roster;
+
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -7,7 +9,7 @@ use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use crate::client::*;
-use crate::common::{TestCluster, wait_until};
+use crate::common::{BINARY, TestCluster, wait_until};
 use crate::documents::*;
 
 const SALT: Option<&str> = Some("doc");
@@ -385,6 +387,19 @@ fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
 
     drop(scheduler);
     let _scheduler = restart_node(&cluster, "scheduler-0");
+    // The directory of decode-7 may have a deletion that no other has.
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        status["deletions"]["is_awaiting_conversion"] == true
+    });
+    let url = cluster.get_process("scheduler-0")["admin_url"].as_str();
+    let arguments = ["confirm-roster", "--url", url.unwrap()];
+    assert!(
+        Command::new(BINARY)
+            .args(arguments)
+            .status()
+            .unwrap()
+            .success()
+    );
     wait_for_verification(&cluster, "scheduler-0");
     wait_for_answer(&client, "GET", |answer| {
         answer["confirmed_worker_count"] == 2

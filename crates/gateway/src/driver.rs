@@ -367,6 +367,8 @@ impl Driver {
         report_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut commands = Vec::with_capacity(BATCH_SIZE);
         loop {
+            self.manager
+                .set_scheduler_count(self.endpoint.count_schedulers());
             tokio::select! {
                 count = self.commands.recv_many(&mut commands, BATCH_SIZE) => if count == 0 {
                     break;

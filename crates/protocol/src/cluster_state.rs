@@ -71,9 +71,13 @@ pub struct ClusterState {
     pub origins: BTreeSet<u64>,
     /// More than one during a change. Those before the first are retired.
     pub memberships: BTreeSet<LogMembership>,
-    /// For each sign of a lost log, whether an operator has confirmed the roster since.
+    /// For each sign of a lost log, whether an operator has confirmed the roster since. The
+    /// creation of a log is such a sign, because it looks the same after the loss of every disk.
     pub losses: BTreeMap<u64, bool>,
     pub roster: BTreeMap<WorkerId, RosterEntry>,
+    /// Counts the workers that each scheduler process has added to `roster`. Followers remember
+    /// it, which reveals a roster that has gone back in time.
+    pub roster_version: LogVersion,
 }
 
 impl ClusterState {
@@ -85,6 +89,24 @@ impl ClusterState {
 
     pub fn is_roster_unconfirmed(&self) -> bool {
         self.losses.values().any(|is_confirmed| !is_confirmed)
+    }
+
+    /// Returns the key in `losses` for the creation of the log `origin`. It differs from that log's
+    /// cluster id, which is the key for its loss.
+    pub fn get_creation_key(origin: u64) -> u64 {
+        !origin
+    }
+
+    /// Returns the keys in `losses` of the creations that no operator has confirmed.
+    pub fn list_unconfirmed_creations(&self) -> Vec<u64> {
+        let keys = self.origins.iter().copied().map(Self::get_creation_key);
+        Vec::from_iter(keys.filter(|key| self.losses.get(key) == Some(&false)))
+    }
+
+    /// Returns whether an unconfirmed sign of a loss is more than the log's creation.
+    pub fn has_unconfirmed_loss(&self) -> bool {
+        let unconfirmed = self.losses.values().filter(|&is_confirmed| !is_confirmed);
+        unconfirmed.count() > self.list_unconfirmed_creations().len()
     }
 
     /// Returns a membership of `names` that follows every known one.
@@ -105,6 +127,7 @@ impl ClusterState {
         for (&loss, &is_confirmed) in &other.losses {
             *self.losses.entry(loss).or_default() |= is_confirmed;
         }
+        self.roster_version.merge(&other.roster_version);
         let mut changed_ids = Vec::new();
         for (&id, entry) in &other.roster {
             if self.roster.get(&id) < Some(entry) {
@@ -121,6 +144,7 @@ impl ClusterState {
             memberships: self.memberships.clone(),
             losses: self.losses.clone(),
             roster: BTreeMap::new(),
+            roster_version: self.roster_version.clone(),
         }
     }
 }
@@ -147,6 +171,13 @@ pub struct ReplicaProgress {
     pub is_vouched: bool,
     /// The records that a majority has saved.
     pub accepted_version: LogVersion,
+    /// The records that every member has saved.
+    pub replicated_version: LogVersion,
+    /// The [`ClusterState::roster_version`] that a majority has saved. `None` from release 0.3.0,
+    /// which does not save that field.
+    pub accepted_roster_version: Option<LogVersion>,
+    /// The sender started without the log that it should have had, and is not vouched yet.
+    pub has_lost_disk: bool,
     /// The schedulers in the sender's configuration, if it reaches them all.
     pub listed_names: Option<SchedulerNames>,
 }

@@ -32,8 +32,10 @@ pub enum DeletionMessage {
     Sync(ReplicaSync),
 }
 
+/// The tag has another type than release 0.2.0's field of that name, so a scheduler of that release
+/// closes the connection. Otherwise it would accept deletions whose records no follower can read.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(default, tag = "confirmed_version")]
 pub struct FollowerState {
     /// `None` until the follower has met a durable log.
     pub cluster: Option<ClusterId>,
@@ -42,6 +44,16 @@ pub struct FollowerState {
     /// Lets the scheduler send one batch. The first state and the one after each batch do.
     pub requests_batch: bool,
     pub worker: Option<WorkerLogState>,
+    /// The union of the [`LogBatch::roster_version`]s of `cluster`.
+    pub roster_version: LogVersion,
+    /// The length of the follower's list of schedulers, or 0 if it is unknown.
+    pub scheduler_count: usize,
+    /// From release 0.2.0: the records in its log.
+    #[serde(rename = "version", skip_serializing)]
+    pub released_version: LogVersion,
+    /// From release 0.2.0: [`WorkerLogState::is_decommissioned`].
+    #[serde(rename = "is_decommissioned", skip_serializing)]
+    pub is_released_worker_decommissioned: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -85,6 +97,8 @@ pub struct LogBatch {
     /// Present if `version` has every deletion that was accepted before the receiver connected.
     /// For a worker, it is the generation under which a majority has it on the roster.
     pub verified_generation: Option<u32>,
+    /// The [`crate::ClusterState::roster_version`] that a majority has saved.
+    pub roster_version: LogVersion,
 }
 
 /// What a follower does with a batch.
@@ -145,7 +159,7 @@ pub struct Confirmations {
     /// These may still hold covered blocks, and remove them before they rejoin.
     pub unconfirmed_workers: Vec<String>,
     pub unconfirmed_schedulers: Vec<String>,
-    /// An earlier log was lost, so workers that are not listed may hold covered blocks.
+    /// The log is new or has lost entries, so workers that are not listed may hold covered blocks.
     pub is_roster_unconfirmed: bool,
     /// A block counts once for each worker that held it.
     pub erased_block_count: u64,

@@ -65,7 +65,7 @@ pub struct BlockOwner {
 }
 
 /// An index into the records of each issuer. An absent issuer has 0.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogVersion(BTreeMap<u64, u64>);
 
 impl LogVersion {
@@ -93,7 +93,7 @@ impl LogVersion {
         self.0.iter().map(|(&issuer, &index)| (issuer, index))
     }
 
-    fn raise_index(&mut self, issuer: u64, index: u64) {
+    pub fn raise_index(&mut self, issuer: u64, index: u64) {
         if index > self.get_index(issuer) {
             self.0.insert(issuer, index);
         }

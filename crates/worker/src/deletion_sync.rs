@@ -25,6 +25,7 @@ struct SchedulerLink {
 #[derive(Default)]
 pub(crate) struct DeletionSync {
     links: Vec<SchedulerLink>,
+    scheduler_count: usize,
     verified_generation: Option<u32>,
     announced_version: LogVersion,
     is_decommissioned: bool,
@@ -57,6 +58,14 @@ impl DeletionSync {
             ..self.get_worker_state(store)
         };
         self.send_state(scheduler, store, worker, true);
+    }
+
+    pub fn set_scheduler_count<P: Payload>(&mut self, scheduler_count: usize, store: &Store<P>) {
+        if std::mem::replace(&mut self.scheduler_count, scheduler_count) != scheduler_count {
+            for scheduler in Vec::from_iter(self.list_schedulers()) {
+                self.send_state(scheduler, store, self.get_worker_state(store), false);
+            }
+        }
     }
 
     pub fn remove_scheduler(&mut self, scheduler: NodeId) {
@@ -176,6 +185,9 @@ impl DeletionSync {
             bounds: Some(store.get_deletion_log().get_bounds().clone()),
             requests_batch,
             worker: Some(worker),
+            roster_version: store.get_identity().roster_version.clone(),
+            scheduler_count: self.scheduler_count,
+            ..FollowerState::default()
         };
         (self.commands).push_back(DeletionMessage::State(state).into_command(scheduler));
     }

@@ -135,6 +135,11 @@ impl<E: Engine> Worker<E> {
         });
     }
 
+    /// Sets the length of the configured list of schedulers.
+    pub fn set_scheduler_count(&mut self, scheduler_count: usize) {
+        (self.deletion_sync).set_scheduler_count(scheduler_count, self.blocks.get_store());
+    }
+
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.apply_input(now, |worker| {
             worker.blocks.handle_timeout(now);

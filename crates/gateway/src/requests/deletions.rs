@@ -12,7 +12,7 @@ use std::time::Duration;
 use kvfleet_protocol::{
     BatchAction, BlockOwner, CONFIRMATION_TIMEOUT, CacheScope, ClusterId, Confirmations,
     DeletionLog, DeletionMessage, DeletionReply, DeletionRequest, FollowerState, LogBatch,
-    LogSegment, LogView, NetworkCommand, NodeId, TenantId, Timestamp,
+    LogSegment, LogVersion, LogView, NetworkCommand, NodeId, TenantId, Timestamp,
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -59,7 +59,9 @@ struct OpenRequest {
 pub(super) struct Deletions {
     cluster: Option<ClusterId>,
     log: DeletionLog,
+    roster_version: LogVersion,
     schedulers: BTreeSet<NodeId>,
+    scheduler_count: usize,
     /// By the id in messages, which is never reused.
     requests: BTreeMap<u64, OpenRequest>,
     next_message_id: u64,
@@ -123,6 +125,14 @@ impl Deletions {
     pub fn add_scheduler(&mut self, scheduler: NodeId) {
         self.schedulers.insert(scheduler);
         self.send_state(scheduler, true);
+    }
+
+    pub fn set_scheduler_count(&mut self, scheduler_count: usize) {
+        if std::mem::replace(&mut self.scheduler_count, scheduler_count) != scheduler_count {
+            for scheduler in self.schedulers.clone() {
+                self.send_state(scheduler, false);
+            }
+        }
     }
 
     pub fn remove_scheduler(&mut self, now: Timestamp, scheduler: NodeId) {
@@ -220,9 +230,13 @@ impl Deletions {
         if action == BatchAction::Replace {
             self.log = DeletionLog::default();
             self.deleted_scopes.has_unknown_scopes = true;
+            self.roster_version = LogVersion::default();
         }
         if action != BatchAction::Ignore {
             self.cluster = batch.cluster;
+            if batch.cluster.is_some() {
+                self.roster_version.merge(&batch.roster_version);
+            }
             for segment in &batch.segments {
                 let has_gap = self.log.ends_before(segment);
                 let scopes = self.log.merge(segment);
@@ -274,7 +288,9 @@ impl Deletions {
             cluster: self.cluster,
             bounds: Some(self.log.get_bounds().clone()),
             requests_batch,
-            worker: None,
+            roster_version: self.roster_version.clone(),
+            scheduler_count: self.scheduler_count,
+            ..FollowerState::default()
         };
         (self.commands).push_back(DeletionMessage::State(state).into_command(scheduler));
     }

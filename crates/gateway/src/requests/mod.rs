@@ -185,6 +185,11 @@ impl<C> RequestManager<C> {
         }
     }
 
+    /// Sets the length of the configured list of schedulers.
+    pub fn set_scheduler_count(&mut self, scheduler_count: usize) {
+        self.deletions.set_scheduler_count(scheduler_count);
+    }
+
     /// Sends `request` to a scheduler. [`Self::poll_deletion_outcome`] returns the outcome with `id`.
     pub fn request_deletion(
         &mut self,

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use kvfleet_protocol::SchedulerNames;
 use kvfleet_store::{DiskError, LogFile, LogWrite, SavedLog, lock_directory};
 
-use super::SchedulerMetadata;
+use super::storage::{SchedulerMetadata, compute_loss_key};
 
 const FILE_NAME: &str = "kvfleet-v3.log";
 
@@ -30,23 +30,35 @@ impl LogDirectory {
     }
 }
 
-/// Makes `names` the members of the log of a stopped cluster, if a `removed` directory has a log.
-/// Every `kept` directory gets the union of all logs, and only then are the `removed` logs deleted.
+/// Makes `names` the members of the log of a stopped cluster, if it has other members or a `removed`
+/// directory has a log. Each directory has its scheduler's name. Every `kept` one gets the union of
+/// all logs, and only then are the `removed` logs deleted.
 pub fn merge_log_directories(
     kept: &[PathBuf],
     removed: &[PathBuf],
     names: SchedulerNames,
 ) -> Result<(), DiskError> {
-    let removed = Vec::from_iter(removed.iter().filter(|path| path.join(FILE_NAME).exists()));
-    if removed.is_empty() {
+    let has_file = |path: &&PathBuf| path.join(FILE_NAME).exists();
+    let removed = Vec::from_iter(removed.iter().filter(has_file));
+    let mut merged = SavedLog::<SchedulerMetadata>::default();
+    let mut log_paths = Vec::new();
+    for path in removed.iter().copied().chain(kept.iter().filter(has_file)) {
+        let (_, saved) = LogDirectory::open(path)?;
+        log_paths.extend(saved.metadata.has_cluster().then_some(path));
+        merged.apply_write(&saved.into_write());
+    }
+    let state = &mut merged.metadata.state;
+    if removed.is_empty() && (state.memberships.iter()).all(|entry| entry.names.is_subset(&names)) {
         return Ok(());
     }
-    let mut merged = SavedLog::<SchedulerMetadata>::default();
-    for path in removed.iter().copied().chain(kept) {
-        merged.apply_write(&LogDirectory::open(path)?.1.into_write());
-    }
-    if merged.metadata.has_cluster() {
-        let state = &mut merged.metadata.state;
+    if let Some(first) = state.memberships.first() {
+        let lost_names = (first.names.iter())
+            .filter(|&name| !log_paths.iter().any(|path| path.ends_with(&**name)));
+        if 2 * lost_names.count() > first.names.len() {
+            state
+                .losses
+                .insert(compute_loss_key((&state.origins, first.generation)), false);
+        }
         state.memberships = [state.create_membership(names)].into();
     }
     let write = merged.into_write();

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use kvfleet_protocol::{
-    ClusterId, DataDirectory, FollowerState, LogBatch, LogBounds, LogVersion, NodeInfo,
-    RosterEntry, WorkerId, WorkerLogState,
+    ClusterId, ClusterState, DataDirectory, FollowerState, LogBatch, LogBounds, LogVersion,
+    NodeInfo, RosterEntry, WorkerId, WorkerLogState,
 };
 
 use super::replica::Replica;
-use super::storage::LogStorage;
+use super::storage::{LogStorage, compute_loss_key};
 
 /// A join raises a roster entry's generation to a multiple of this. The generations up to the next
 /// multiple are for restoring the entry while the same process is connected.
@@ -27,6 +27,8 @@ pub(super) enum Verification {
         round: u64,
         generation: u32,
     },
+    /// Waits for matching lists of schedulers, or for the directories of release 0.2.0.
+    Deferred,
     Finished {
         generation: u32,
     },
@@ -36,7 +38,7 @@ impl Verification {
     pub fn get_round(self) -> Option<u64> {
         match self {
             Self::Reading { round } | Self::Writing { round, .. } => Some(round),
-            Self::Pulling | Self::Finished { .. } => None,
+            Self::Pulling | Self::Deferred | Self::Finished { .. } => None,
         }
     }
 }
@@ -48,13 +50,20 @@ pub(super) struct Follower {
     /// `None` before its first message.
     pub state: Option<FollowerState>,
     pub verification: Option<Verification>,
-    /// Its cluster and version when the verification began. Later it may be ahead of the read.
-    pub position_before_read: (Option<ClusterId>, LogVersion),
+    /// Its cluster, version and roster version when the verification began. Later it may be ahead
+    /// of the read.
+    pub position_before_read: (Option<ClusterId>, LogVersion, LogVersion),
+    /// [`WorkerLogState::is_converted`] of its first state.
+    pub is_converted: bool,
+    /// That state had a [`WorkerLogState::released_roster`].
+    pub has_released_roster: bool,
     /// It has been sent the last batch of its verification.
     pub is_verified: bool,
     /// Its last batch was not complete.
     pub is_behind: bool,
     has_first_batch: bool,
+    /// The joins in the roster version of its last batch.
+    sent_join_count: u64,
 }
 
 impl Follower {
@@ -81,7 +90,40 @@ impl Follower {
     }
 
     pub fn is_decommissioned(&self) -> bool {
-        (self.get_worker_state()).is_some_and(|state| state.is_decommissioned)
+        self.state
+            .as_ref()
+            .is_some_and(|state| match &state.worker {
+                Some(worker) => worker.is_decommissioned,
+                None => state.is_released_worker_decommissioned,
+            })
+    }
+
+    /// Returns whether the worker has left the roster since it joined. Its connection may be a
+    /// silent one of a process that has exited, so it says nothing about a later join.
+    pub fn has_left_roster(&self, cluster_state: &ClusterState) -> bool {
+        let is_removed = || {
+            let cluster = cluster_state.get_cluster_id();
+            let state = (self.state.as_ref()).filter(|state| state.cluster == cluster)?;
+            let generation = state.worker.as_ref()?.verified_generation?;
+            let entry = cluster_state.roster.get(&self.get_worker_id()?)?;
+            Some(!entry.is_member() && entry.generation > generation)
+        };
+        self.is_decommissioned() || is_removed() == Some(true)
+    }
+
+    /// Returns whether the follower is outside this log's cluster, and lists so many schedulers that
+    /// the others could keep a second log. It would then alternate between the two.
+    pub fn has_conflicting_list(&self, replica: &Replica) -> bool {
+        self.state.as_ref().is_some_and(|state| {
+            replica.is_listed_minority(state.scheduler_count)
+                && (state.cluster.is_none()
+                    || state.cluster != replica.storage.get_state().get_cluster_id())
+        })
+    }
+
+    /// Makes the next batch due even if it is empty, because the follower answers with its state.
+    pub fn request_state(&mut self) {
+        self.has_first_batch = false;
     }
 
     pub fn has_unusable_directory(&self) -> bool {
@@ -102,7 +144,8 @@ impl Follower {
     }
 
     /// Returns the next batch, if the follower may be sent one and lacks anything.
-    pub fn take_batch(&mut self, storage: &LogStorage) -> Option<LogBatch> {
+    pub fn take_batch(&mut self, replica: &Replica) -> Option<LogBatch> {
+        let storage = &replica.storage;
         let state = self.state.as_mut().filter(|state| state.requests_batch)?;
         let mut cluster = storage.get_state().get_cluster_id();
         let verified_generation = match self.verification {
@@ -126,7 +169,10 @@ impl Follower {
             (Some(_), None) => return None,
         };
         let segments = (storage.get_log()).list_segments(known, version, LogBatch::MAX_RECORDS);
+        let join_count = replica.get_accepted_roster_version().count_records();
+        let has_new_join = std::mem::replace(&mut self.sent_join_count, join_count) != join_count;
         let is_due = !std::mem::replace(&mut self.has_first_batch, true)
+            || has_new_join
             || (verified_generation.is_some() && !self.is_verified);
         if segments.is_empty() && !is_due {
             return None;
@@ -142,6 +188,7 @@ impl Follower {
             version: version.clone(),
             is_complete,
             verified_generation,
+            roster_version: replica.get_accepted_roster_version().clone(),
         })
     }
 
@@ -171,6 +218,7 @@ impl Follower {
             Some(state) if state.is_decommissioned => state.verified_generation.map(|verified| {
                 current_generation.clamp(verified, verified | (GENERATIONS_PER_JOIN - 1)) | 1
             }),
+            None if self.is_decommissioned() => Some(current_generation | 1),
             _ if entry.is_some_and(RosterEntry::is_member) => None,
             Some(state) if state.verified_generation.is_some() => {
                 Some((current_generation | 1).saturating_add(1))
@@ -186,16 +234,31 @@ impl Follower {
     pub fn continue_verification(&self, replica: &mut Replica) -> Verification {
         let storage = &mut replica.storage;
         let cluster = storage.get_state().get_cluster_id();
-        let (own_cluster, own_version) = &self.position_before_read;
+        let (own_cluster, own_version, own_roster_version) = &self.position_before_read;
+        if *own_cluster == cluster
+            && !storage
+                .get_state()
+                .roster_version
+                .includes(own_roster_version)
+        {
+            tracing::warn!(node = ?self.name, "the deletion log has lost roster entries");
+            storage.merge_state(&ClusterState {
+                losses: [(compute_loss_key(own_roster_version), false)].into(),
+                roster_version: own_roster_version.clone(),
+                ..ClusterState::default()
+            });
+        }
         if let Some(ClusterId(loss)) = own_cluster.filter(|&id| Some(id) != cluster) {
             tracing::warn!(node = ?self.name, "a node has followed another deletion log");
             storage.record_loss(loss, false);
-        } else if self.is_worker && !storage.get_log().get_version().includes(own_version) {
+        } else if !storage.get_log().get_version().includes(own_version) {
             if own_cluster.is_some() {
                 tracing::warn!(node = ?self.name, "the deletion log has lost accepted records");
                 storage.record_loss(own_version.count_records(), false);
             }
-            return Verification::Pulling;
+            if self.is_worker {
+                return Verification::Pulling;
+            }
         }
         let mut generation = 0;
         if let (Some(id), Some(state)) = (self.get_worker_id(), self.get_worker_state()) {

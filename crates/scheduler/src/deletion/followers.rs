@@ -2,15 +2,15 @@
 //! workers on the roster.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    ClusterId, ClusterState, DataDirectory, DeletionMessage, FollowerState, LogBatch, LogBounds,
-    NetworkCommand, NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId, WorkerLogState,
+    ClusterId, ClusterState, DeletionMessage, FollowerState, LogBatch, LogBounds, NetworkCommand,
+    NodeId, NodeInfo, RosterEntry, Timestamp, WorkerId,
 };
 
 use super::follower::{Follower, Verification};
+use super::released::{ReleasedWorkers, adopt_released_roster, replace_released_entry};
 use super::replica::Replica;
 use super::storage::LogStorage;
 
@@ -23,8 +23,6 @@ const MIN_PUSH_INTERVAL: Duration = Duration::from_millis(100);
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
 /// The records that all followers together get in one tick, give or take a batch.
 const MAX_RECORDS_PER_TICK: usize = 1 << 17;
-/// Removes a roster entry of release 0.2.0. No directory that joins later has a higher generation.
-const REPLACED_GENERATION: u32 = u32::MAX / 2;
 
 #[derive(Default)]
 pub(super) struct Followers {
@@ -33,6 +31,8 @@ pub(super) struct Followers {
     round_waits: BTreeSet<(u64, NodeId)>,
     pulled_ids: VecDeque<NodeId>,
     next_pull_at: Timestamp,
+    deferred_ids: BTreeSet<NodeId>,
+    released: ReleasedWorkers,
     /// The followers whose next batch does not wait for the next push to all.
     due_ids: VecDeque<NodeId>,
     sent_record_count: usize,
@@ -40,6 +40,7 @@ pub(super) struct Followers {
     /// A follower has asked for a batch since the last push to all.
     has_new_request: bool,
     pushed_bounds: LogBounds,
+    pushed_join_count: u64,
     checked_revision: u64,
     checked_cluster: Option<ClusterId>,
 }
@@ -53,30 +54,53 @@ impl Followers {
         self.followers.get(&id)?.state.as_ref()
     }
 
+    /// Yields the connected workers that have not left the roster.
+    pub fn iter_members<'a>(
+        &'a self,
+        state: &'a ClusterState,
+    ) -> impl Iterator<Item = (NodeId, &'a Follower)> {
+        self.iter().filter(|(_, follower)| {
+            follower.get_worker_id().is_some() && !follower.has_left_roster(state)
+        })
+    }
+
+    /// Returns the roster's members other than those of [`Self::iter_members`].
+    pub fn list_absent_members(&self, state: &ClusterState) -> BTreeSet<WorkerId> {
+        let entries = state.roster.iter();
+        let members = entries.filter_map(|(&id, entry)| entry.is_member().then_some(id));
+        let mut ids = BTreeSet::from_iter(members);
+        for id in (self.iter_members(state)).filter_map(|(_, follower)| follower.get_worker_id()) {
+            ids.remove(&id);
+        }
+        ids
+    }
+
+    /// Returns whether converted directories wait for the deletions on other directories.
+    pub fn is_awaiting_conversion(&self) -> bool {
+        self.released.is_awaiting_conversion
+    }
+
     pub fn add_follower(&mut self, info: &NodeInfo) {
         self.followers.insert(info.id, Follower::new(info));
     }
 
     pub fn remove_follower(&mut self, id: NodeId, storage: &mut LogStorage) {
         self.set_verification(id, None);
+        self.released.remove_worker(id);
         if let Some(follower) = self.followers.remove(&id) {
             follower.save_confirmed_count(storage);
         }
     }
 
-    pub fn handle_state(
-        &mut self,
-        sender: NodeId,
-        state: &FollowerState,
-        replica: &mut Replica,
-        outputs: &mut VecDeque<NetworkCommand>,
-    ) {
+    pub fn handle_state(&mut self, sender: NodeId, state: &FollowerState, replica: &mut Replica) {
         let Some(follower) = self.followers.get_mut(&sender) else {
             return;
         };
         let mut state = state.clone();
         if let Some(worker) = &mut state.worker {
+            follower.has_released_roster |= !worker.released_roster.is_empty();
             adopt_released_roster(&follower.name, worker, &mut replica.storage);
+            follower.is_converted |= worker.is_converted;
         }
         let previous = follower.state.take();
         state.requests_batch |= previous.as_ref().is_some_and(|state| state.requests_batch);
@@ -88,12 +112,9 @@ impl Followers {
         follower.state = Some(state);
         follower.update_roster(&mut replica.storage);
         if follower.is_previous_release() {
-            // Such a worker reports only after a complete batch.
-            let batch = LogBatch {
-                is_complete: true,
-                ..LogBatch::default()
-            };
-            outputs.push_back(DeletionMessage::Records(batch).into_command(sender));
+            if let (Some(_), Some(state)) = (follower.get_worker_id(), &follower.state) {
+                self.released.set_version(sender, &state.released_version);
+            }
         } else if !can_verify {
             self.set_verification(sender, None);
         } else if previous.is_none() || has_left_cluster {
@@ -117,11 +138,20 @@ impl Followers {
         }
     }
 
-    pub fn handle_tick(&mut self, replica: &mut Replica) {
+    pub fn handle_tick(&mut self, replica: &mut Replica, outputs: &mut VecDeque<NetworkCommand>) {
         self.sent_record_count = 0;
         if self.checked_revision != replica.storage.get_revision() {
             self.update_roster(&mut replica.storage);
             self.checked_revision = replica.storage.get_revision();
+        }
+        self.released
+            .admit_current_workers(&replica.storage, outputs);
+        if self.released.is_awaiting_conversion {
+            self.released.check_conversion(replica);
+        }
+        let deferred_ids = self.deferred_ids.iter().copied();
+        for id in Vec::from_iter(deferred_ids.filter(|id| !self.is_deferred(id, replica))) {
+            self.start_verification(id, replica);
         }
     }
 
@@ -144,8 +174,9 @@ impl Followers {
         {
             let follower = &self.followers[&id];
             let verification = match follower.verification {
+                _ if follower.has_conflicting_list(replica) => Verification::Deferred,
                 Some(Verification::Writing { generation, .. }) => {
-                    Verification::Finished { generation }
+                    self.finish_verification(id, generation, replica)
                 }
                 _ => follower.continue_verification(replica),
             };
@@ -173,15 +204,22 @@ impl Followers {
     pub fn send_batches(
         &mut self,
         now: Timestamp,
-        storage: &LogStorage,
+        replica: &Replica,
         outputs: &mut VecDeque<NetworkCommand>,
     ) {
+        let storage = &replica.storage;
         if now >= self.next_push_at && self.due_ids.is_empty() {
             let bounds = LogBounds {
                 start: storage.get_log().get_bounds().start.clone(),
                 end: storage.get_accepted_version().clone(),
             };
-            if std::mem::take(&mut self.has_new_request) || bounds != self.pushed_bounds {
+            let join_count = replica.get_accepted_roster_version().count_records();
+            let has_new_join =
+                std::mem::replace(&mut self.pushed_join_count, join_count) != join_count;
+            if std::mem::take(&mut self.has_new_request)
+                || has_new_join
+                || bounds != self.pushed_bounds
+            {
                 let interval = PUSH_INTERVAL_PER_FOLLOWER * self.followers.len() as u32;
                 self.next_push_at = now + interval.max(MIN_PUSH_INTERVAL);
                 self.pushed_bounds = bounds;
@@ -192,7 +230,7 @@ impl Followers {
             && let Some(id) = self.due_ids.pop_front()
         {
             let follower = self.followers.get_mut(&id);
-            if let Some(batch) = follower.and_then(|follower| follower.take_batch(storage)) {
+            if let Some(batch) = follower.and_then(|follower| follower.take_batch(replica)) {
                 self.sent_record_count += batch.count_records();
                 outputs.push_back(DeletionMessage::Records(batch).into_command(id));
             }
@@ -210,15 +248,51 @@ impl Followers {
         }
     }
 
+    /// Returns whether the follower's verification cannot finish yet.
+    fn is_deferred(&self, id: &NodeId, replica: &Replica) -> bool {
+        let follower = &self.followers[id];
+        follower.has_conflicting_list(replica)
+            || (follower.is_converted && self.released.is_awaiting_conversion)
+    }
+
+    /// Returns the stage that follows a completed write.
+    fn finish_verification(
+        &mut self,
+        id: NodeId,
+        generation: u32,
+        replica: &mut Replica,
+    ) -> Verification {
+        let follower = &self.followers[&id];
+        if follower.is_converted {
+            // Only now does a majority have the deletions that the directory has brought.
+            if replace_released_entry(&follower.name, &mut replica.storage) {
+                let round = replica.request_round();
+                return Verification::Writing { round, generation };
+            }
+            self.released.check_conversion(replica);
+            // A log that has adopted a roster and all of its directories continues that cluster.
+            if follower.has_released_roster && !self.released.is_awaiting_conversion {
+                for creation in replica.storage.get_state().list_unconfirmed_creations() {
+                    replica.storage.record_loss(creation, true);
+                }
+            }
+        }
+        match self.is_deferred(&id, replica) {
+            true => Verification::Deferred,
+            false => Verification::Finished { generation },
+        }
+    }
+
     fn start_verification(&mut self, id: NodeId, replica: &mut Replica) {
         if let Some(follower) = self.followers.get_mut(&id)
             && let Some(FollowerState {
                 cluster,
                 bounds: Some(bounds),
+                roster_version,
                 ..
             }) = &follower.state
         {
-            follower.position_before_read = (*cluster, bounds.end.clone());
+            follower.position_before_read = (*cluster, bounds.end.clone(), roster_version.clone());
         }
         let round = replica.request_round();
         self.set_verification(id, Some(Verification::Reading { round }));
@@ -233,22 +307,34 @@ impl Followers {
         }
         (follower.verification, follower.is_verified) = (verification, false);
         self.due_ids.push_back(id);
+        self.deferred_ids.remove(&id);
         if let Some(round) = verification.and_then(Verification::get_round) {
             self.round_waits.insert((round, id));
         } else if verification == Some(Verification::Pulling) {
             self.pulled_ids.push_back(id);
+        } else if verification == Some(Verification::Deferred) {
+            self.deferred_ids.insert(id);
         }
     }
 
     /// Restores the entries of connected workers that were declared absent. Removes the entry of
     /// a worker without a directory once one with a directory has joined under its name.
-    fn update_roster(&self, storage: &mut LogStorage) {
+    fn update_roster(&mut self, storage: &mut LogStorage) {
+        for (&id, follower) in &mut self.followers {
+            if !follower.is_decommissioned() && follower.has_left_roster(storage.get_state()) {
+                // The worker may have announced its exit to the other schedulers only, so only a
+                // new state restores its entry.
+                follower.request_state();
+                self.due_ids.push_back(id);
+            } else {
+                follower.update_roster(storage);
+            }
+        }
         let mut replaced_ids = BTreeSet::new();
-        for follower in self.followers.values() {
-            follower.update_roster(storage);
+        for (_, follower) in self.iter_members(storage.get_state()) {
             let name_id = WorkerId::from_name(&follower.name);
             let entry = storage.get_state().roster.get(&name_id);
-            if follower.get_worker_id().is_some() && entry.is_some_and(RosterEntry::is_member) {
+            if entry.is_some_and(RosterEntry::is_member) {
                 replaced_ids.insert(name_id);
             }
         }
@@ -258,30 +344,5 @@ impl Followers {
         replaced_ids
             .into_iter()
             .for_each(|id| storage.remove_from_roster(id));
-    }
-}
-
-/// Adds the roster of release 0.2.0 that the worker `name` brings, and removes the entry that it
-/// replaces. An empty directory replaces none, because the old one may still hold blocks. That
-/// roster does not say which workers had a directory, so a worker without one replaces its namesake.
-fn adopt_released_roster(name: &Arc<str>, worker: &mut WorkerLogState, storage: &mut LogStorage) {
-    let generations = std::mem::take(&mut worker.released_roster);
-    if !generations.is_empty() {
-        let entries = (generations.into_iter()).map(|(name, generation)| {
-            (
-                WorkerId::from_released_name(&name),
-                RosterEntry::new(name, generation),
-            )
-        });
-        storage.merge_state(&ClusterState {
-            roster: entries.collect(),
-            ..ClusterState::default()
-        });
-    }
-    if worker.is_converted || worker.directory == DataDirectory::Absent {
-        let id = WorkerId::from_released_name(name);
-        storage.merge_roster_entry(id, RosterEntry::new(name.clone(), REPLACED_GENERATION));
-        // After a downgrade, the entry has a higher generation.
-        storage.remove_from_roster(id);
     }
 }

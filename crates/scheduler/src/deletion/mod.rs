@@ -7,6 +7,7 @@ mod fence;
 mod follower;
 mod followers;
 mod operator;
+mod released;
 mod replica;
 mod requests;
 mod storage;
@@ -45,7 +46,6 @@ pub struct DurableLog {
 }
 
 pub struct DeletionService {
-    issuer: u64,
     replica: Replica,
     followers: Followers,
     requests: Requests,
@@ -59,7 +59,7 @@ impl DeletionService {
     /// `issuer` must differ from that of every other process, past or present. Without `durable`,
     /// the service accepts no deletion, and only relays those that workers bring.
     pub fn new(config: &Config, issuer: u64, now: Timestamp, durable: Option<DurableLog>) -> Self {
-        let create_storage = |saved| LogStorage::new(now, config.pool.max_idle_age, saved);
+        let create_storage = |saved| LogStorage::new(issuer, now, config.pool.max_idle_age, saved);
         let replica = match durable {
             Some(log) => Replica::new(
                 create_storage(log.saved),
@@ -70,7 +70,6 @@ impl DeletionService {
             None => Replica::new(create_storage(SavedLog::default()), "".into(), 0, false),
         };
         Self {
-            issuer,
             recent_versions: [(); 2].map(|()| replica.storage.get_accepted_version().clone()),
             replica,
             followers: Followers::default(),
@@ -133,7 +132,8 @@ impl DeletionService {
         }
         self.replica.storage.truncate_log(now);
         self.replica.handle_tick();
-        self.followers.handle_tick(&mut self.replica);
+        self.followers
+            .handle_tick(&mut self.replica, &mut self.outputs);
         self.advance(now);
         (self.requests).answer_deletions(now, &self.replica, &self.followers, &mut self.outputs);
     }
@@ -147,7 +147,7 @@ impl DeletionService {
                 {
                     self.requests.count_erased_blocks(scope, block_count);
                 }
-                (self.followers).handle_state(sender, state, replica, &mut self.outputs);
+                self.followers.handle_state(sender, state, replica);
                 // After a full stop, the status knows only the saved counts. During a stream of
                 // deletions they would rewrite the roster with every batch.
                 let accepted_count = replica.storage.get_accepted_version().count_records();
@@ -177,33 +177,49 @@ impl DeletionService {
             return self.outputs.push_back(reply.into_command(gateway));
         }
         if let DeletionRequest::Delete(scope) = request {
-            self.replica.storage.append_record(self.issuer, scope);
+            self.replica.storage.append_record(scope);
         }
         (self.requests).open_request(now, (gateway, id), request, &mut self.replica);
     }
 
     /// Returns why this scheduler accepts no deletion, if it accepts none.
     fn describe_obstacle(&self) -> Option<String> {
-        self.replica.describe_obstacle().or_else(|| {
-            let mut followers = self.followers.iter();
-            let (_, follower) = followers.find(|(_, follower)| follower.is_previous_release())?;
-            Some(format!("{} still runs the previous release", follower.name))
+        (self.describe_follower_obstacle()).or_else(|| self.replica.describe_obstacle())
+    }
+
+    fn describe_follower_obstacle(&self) -> Option<String> {
+        self.followers.iter().find_map(|(_, follower)| {
+            let cause = if follower.is_previous_release() {
+                "still runs release 0.2.0"
+            } else if follower.has_conflicting_list(&self.replica) {
+                "lists more schedulers than a scheduler does; all nodes need the same list of schedulers"
+            } else {
+                return None;
+            };
+            Some(format!("{} {cause}", follower.name))
         })
     }
 
     fn advance(&mut self, now: Timestamp) {
         let (replica, outputs) = (&mut self.replica, &mut self.outputs);
         // A scheduler that is started alone, to be added to a cluster, must not bring a log.
-        if self.followers.iter().next().is_some() {
-            replica.create_cluster(self.issuer);
+        if replica.storage.get_state().origins.is_empty()
+            && self.followers.iter().any(|(_, follower)| {
+                follower.state.is_some()
+                    && !follower.is_previous_release()
+                    && !follower.has_conflicting_list(replica)
+            })
+        {
+            replica.create_cluster();
         }
         // A verification has two rounds, and either can be complete as soon as it starts.
         for _ in 0..2 {
             replica.advance_rounds();
             self.followers.advance_verifications(now, replica, outputs);
         }
+        replica.advance_replication();
         replica.send_syncs(outputs);
-        self.followers.send_batches(now, &replica.storage, outputs);
+        self.followers.send_batches(now, replica, outputs);
         self.requests.answer_probes(now, replica, outputs);
     }
 }

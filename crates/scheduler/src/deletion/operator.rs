@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kvfleet_protocol::{NodeId, WorkerId};
+use kvfleet_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::DeletionService;
@@ -17,6 +17,8 @@ pub enum RosterState {
     Connected,
     /// It is connected, but cannot open its data directory.
     Unusable,
+    /// Several connected workers have the name.
+    Ambiguous,
     Absent,
     /// It has joined or is decommissioned, but no majority of the schedulers has saved that yet.
     Saving,
@@ -39,6 +41,10 @@ pub struct DeletionStatus {
     /// Those of them that have not confirmed every accepted deletion.
     pub unconfirmed_workers: Vec<String>,
     pub is_roster_unconfirmed: bool,
+    /// The roster is unconfirmed only because the log is new.
+    pub is_roster_new: bool,
+    /// Converted directories stay unverified, because others of release 0.2.0 have not joined.
+    pub is_awaiting_conversion: bool,
     #[serde(flatten)]
     pub totals: DeletionTotals,
 }
@@ -64,9 +70,10 @@ impl DeletionService {
         let confirmations = check_roster(older_version, accepted_count, storage, &self.followers);
         let followers = || self.followers.iter().map(|(_, follower)| follower);
         let workers = || followers().filter_map(Follower::get_worker_state);
-        let absent_counts =
-            (self.list_absent_members().into_iter()).map(|id| state.roster[&id].confirmed_count);
-        let confirmed_counts = (workers().filter(|worker| !worker.is_decommissioned))
+        let absent_counts = (self.followers.list_absent_members(state).into_iter())
+            .map(|id| state.roster[&id].confirmed_count);
+        let confirmed_counts = (self.followers.iter_members(state))
+            .filter_map(|(_, follower)| follower.get_worker_state())
             .filter(|worker| !worker.confirmed_version.includes(older_version))
             .map(|worker| worker.confirmed_version.count_records())
             .chain(absent_counts);
@@ -82,6 +89,8 @@ impl DeletionService {
             roster,
             unconfirmed_workers: confirmations.unconfirmed_workers,
             is_roster_unconfirmed: confirmations.is_roster_unconfirmed,
+            is_roster_new: state.is_roster_unconfirmed() && !state.has_unconfirmed_loss(),
+            is_awaiting_conversion: self.followers.is_awaiting_conversion(),
             totals: DeletionTotals {
                 accepted_count,
                 pending_count: accepted_count
@@ -113,9 +122,10 @@ impl DeletionService {
             .filter(|entry| &*entry.name == worker_name)
             .map(|entry| entry.is_member())
             .max();
-        match self.find_worker(worker_name) {
-            Some((_, worker)) if worker.has_unusable_directory() => return RosterState::Unusable,
-            Some((_, worker)) if !worker.is_decommissioned() => {
+        match self.list_connected_workers(worker_name)[..] {
+            [] => {}
+            [(_, worker)] if worker.has_unusable_directory() => return RosterState::Unusable,
+            [(_, worker)] => {
                 return match worker
                     .get_worker_state()
                     .and_then(|state| state.verified_generation)
@@ -124,16 +134,20 @@ impl DeletionService {
                     None => RosterState::Saving,
                 };
             }
-            Some((id, worker)) => {
-                let entry = worker.get_worker_id().and_then(|id| roster.get(&id));
-                if entry.is_some_and(|entry| entry.is_member()) {
-                    self.followers.repeat_verification(id, &mut self.replica);
-                    return RosterState::Saving;
-                }
+            _ => return RosterState::Ambiguous,
+        }
+        let leaving_id = self.followers.iter().find_map(|(id, follower)| {
+            let entry = roster.get(&follower.get_worker_id()?)?;
+            (&*follower.name == worker_name && entry.is_member()).then_some(id)
+        });
+        match (leaving_id, is_member) {
+            (Some(id), _) => {
+                self.followers.repeat_verification(id, &mut self.replica);
+                return RosterState::Saving;
             }
-            None if is_member == Some(true) => return RosterState::Absent,
-            None if is_member.is_none() => return RosterState::Unknown,
-            None => {}
+            (None, Some(true)) => return RosterState::Absent,
+            (None, Some(false)) => {}
+            (None, None) => return RosterState::Unknown,
         }
         match self.replica.poll_state_saved() {
             true => RosterState::Decommissioned,
@@ -142,16 +156,18 @@ impl DeletionService {
     }
 
     pub fn find_connected_worker(&self, worker_name: &str) -> Option<NodeId> {
-        let (id, worker) = self.find_worker(worker_name)?;
-        (!worker.has_unusable_directory()).then_some(id)
+        match self.list_connected_workers(worker_name)[..] {
+            [(id, worker)] if !worker.has_unusable_directory() => Some(id),
+            _ => None,
+        }
     }
 
     /// Stops deletions from waiting for the absent directories of this name. If one returns, it
     /// joins the roster again. Returns `Absent` if there were any, and a caller repeats this while
     /// it returns `Saving`.
     pub fn forget_worker(&mut self, worker_name: &str) -> RosterState {
-        let mut ids = self.list_absent_members();
         let storage = &mut self.replica.storage;
+        let mut ids = self.followers.list_absent_members(storage.get_state());
         ids.retain(|id| &*storage.get_state().roster[id].name == worker_name);
         ids.iter().for_each(|&id| storage.remove_from_roster(id));
         if !ids.is_empty() {
@@ -170,25 +186,34 @@ impl DeletionService {
             self.replica.force_membership();
             return false;
         }
-        let storage = &mut self.replica.storage;
-        for loss in Vec::from_iter(storage.get_state().losses.keys().copied()) {
-            storage.record_loss(loss, true);
+        let losses = &self.replica.storage.get_state().losses;
+        self.confirm_losses(losses.keys().copied().collect())
+    }
+
+    /// Like [`Self::confirm_roster`], but covers only the log's creation, and no sign of a loss.
+    pub fn confirm_new_roster(&mut self) -> bool {
+        self.confirm_losses(
+            self.replica
+                .storage
+                .get_state()
+                .list_unconfirmed_creations(),
+        )
+    }
+
+    fn confirm_losses(&mut self, losses: Vec<u64>) -> bool {
+        if self.describe_obstacle().is_some() {
+            return false;
+        }
+        for loss in losses {
+            self.replica.storage.record_loss(loss, true);
         }
         self.replica.poll_state_saved()
     }
 
-    fn find_worker(&self, name: &str) -> Option<(NodeId, &Follower)> {
-        (self.followers.iter())
-            .find(|(_, follower)| follower.get_worker_id().is_some() && &*follower.name == name)
-    }
-
-    fn list_absent_members(&self) -> BTreeSet<WorkerId> {
-        let entries = self.replica.storage.get_state().roster.iter();
-        let members = entries.filter_map(|(&id, entry)| entry.is_member().then_some(id));
-        let mut ids = BTreeSet::from_iter(members);
-        for id in (self.followers.iter()).filter_map(|(_, follower)| follower.get_worker_id()) {
-            ids.remove(&id);
-        }
-        ids
+    fn list_connected_workers(&self, name: &str) -> Vec<(NodeId, &Follower)> {
+        let members = self
+            .followers
+            .iter_members(self.replica.storage.get_state());
+        Vec::from_iter(members.filter(|(_, follower)| &*follower.name == name))
     }
 }

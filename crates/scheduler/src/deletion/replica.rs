@@ -13,7 +13,7 @@ use kvfleet_protocol::{
 };
 use kvfleet_store::LogWrite;
 
-use super::storage::{LogStorage, SchedulerMetadata};
+use super::storage::{LogStorage, SchedulerMetadata, compute_loss_key};
 
 /// The rounds of one scheduler, on their way through this one's disk.
 #[derive(Clone, Copy, Default)]
@@ -48,12 +48,21 @@ pub(super) struct Replica {
     listed_peers: BTreeMap<NodeId, Arc<str>>,
     listed_count: usize,
     is_vouched: bool,
+    /// [`ReplicaProgress::has_lost_disk`].
+    has_lost_disk: bool,
     is_writing: bool,
     is_round_requested: bool,
     rounds: RoundProgress,
     /// The log at the start of the latest round.
     round_version: LogVersion,
+    /// The roster at the start of the latest round.
+    round_roster_version: LogVersion,
+    accepted_roster_version: LogVersion,
     completed_round: u64,
+    /// A round that waits for the answers of all members, and the log at its start.
+    replication_round: (u64, LogVersion),
+    /// The records that every member has saved.
+    replicated_version: LogVersion,
     /// The rounds that have started and completed under the present memberships.
     stable_round_count: u32,
     /// A revision of the state, and a round that writes it.
@@ -63,6 +72,7 @@ pub(super) struct Replica {
 impl Replica {
     pub fn new(storage: LogStorage, name: Arc<str>, incarnation: u64, has_disk: bool) -> Self {
         Self {
+            has_lost_disk: storage.get_state().origins.is_empty(),
             storage,
             name,
             incarnation,
@@ -75,7 +85,11 @@ impl Replica {
             is_round_requested: true,
             rounds: RoundProgress::default(),
             round_version: LogVersion::default(),
+            round_roster_version: LogVersion::default(),
+            accepted_roster_version: LogVersion::default(),
             completed_round: 0,
+            replication_round: (0, LogVersion::default()),
+            replicated_version: LogVersion::default(),
             stable_round_count: 0,
             state_round: (0, 0),
         }
@@ -83,6 +97,19 @@ impl Replica {
 
     pub fn has_disk(&self) -> bool {
         self.has_disk
+    }
+
+    pub fn get_accepted_roster_version(&self) -> &LogVersion {
+        &self.accepted_roster_version
+    }
+
+    pub fn get_replicated_version(&self) -> &LogVersion {
+        &self.replicated_version
+    }
+
+    /// Returns whether this scheduler's list is too short to be a majority of `scheduler_count`.
+    pub fn is_listed_minority(&self, scheduler_count: usize) -> bool {
+        self.has_disk && (1..=scheduler_count / 2).contains(&self.listed_count)
     }
 
     pub fn set_listed_count(&mut self, listed_count: usize) {
@@ -124,6 +151,10 @@ impl Replica {
         if let Some(progress) = &sync.progress {
             (peer.progress, peer.rounds.requested) = (progress.clone(), progress.round);
             self.storage.accept_records(&progress.accepted_version);
+            self.replicated_version.merge(&progress.replicated_version);
+            if let Some(version) = &progress.accepted_roster_version {
+                self.accepted_roster_version.merge(version);
+            }
         }
         self.merge_state(&sync.state);
     }
@@ -190,7 +221,8 @@ impl Replica {
 
     /// Creates the log if no listed scheduler has one. Only the first by name does, so that they
     /// do not create several.
-    pub fn create_cluster(&mut self, origin: u64) {
+    pub fn create_cluster(&mut self) {
+        let origin = self.storage.get_issuer();
         if self.storage.get_state().origins.is_empty()
             && let Some(names) = self.find_agreed_names()
             && names.first() == Some(&self.name)
@@ -198,6 +230,7 @@ impl Replica {
             tracing::info!(?names, "creating the deletion log");
             self.merge_state(&ClusterState {
                 origins: [origin].into(),
+                losses: [(ClusterState::get_creation_key(origin), false)].into(),
                 memberships: [self.storage.get_state().create_membership(names)].into(),
                 ..ClusterState::default()
             });
@@ -221,6 +254,12 @@ impl Replica {
     pub fn handle_tick(&mut self) {
         (self.peers.values_mut()).for_each(|peer| peer.is_throttled = false);
         self.change_membership();
+        // Release 0.3.0 saved no version of its roster, and neither did its backups.
+        let state = self.storage.get_state();
+        if state.roster_version.count_records() == 0 && !state.roster.is_empty() {
+            self.storage.raise_roster_version();
+            self.request_round();
+        }
         // The issuer of a record may have failed before it could accept it.
         if self.storage.get_accepted_version() != self.storage.get_log().get_version() {
             self.request_round();
@@ -242,6 +281,20 @@ impl Replica {
         }
     }
 
+    /// Rounds can follow each other faster than the slowest member answers, so this waits for one
+    /// round at a time.
+    pub fn advance_replication(&mut self) {
+        while self.is_vouched && !self.replicated_version.includes(&self.round_version) {
+            let (round, version) = &self.replication_round;
+            let mut memberships = self.storage.get_state().memberships.iter();
+            if !memberships.all(|entry| self.have_all_answered(&entry.names, *round)) {
+                return;
+            }
+            self.replicated_version.merge(version);
+            self.replication_round = (self.rounds.requested, self.round_version.clone());
+        }
+    }
+
     fn update_rounds(&mut self, update: impl Fn(&mut RoundProgress)) {
         let peer_rounds = self.peers.values_mut().map(|peer| &mut peer.rounds);
         peer_rounds.chain([&mut self.rounds]).for_each(update);
@@ -251,6 +304,7 @@ impl Replica {
         self.is_round_requested = false;
         self.rounds.requested += 1;
         self.round_version = self.storage.get_log().get_version().clone();
+        self.round_roster_version = self.storage.get_state().roster_version.clone();
     }
 
     /// Discards the answers to the open round, if there is one.
@@ -265,14 +319,43 @@ impl Replica {
         if self.is_complete(round) {
             return false;
         }
-        self.is_vouched = self.is_vouched || self.can_vouch(round);
+        if !self.is_vouched && self.can_vouch(round) {
+            self.record_majority_loss(round);
+            (self.is_vouched, self.has_lost_disk) = (true, false);
+        }
         if self.has_disk && !(self.is_vouched && self.has_majorities(round)) {
             return false;
         }
         self.completed_round = round;
         self.stable_round_count = self.stable_round_count.saturating_add(1);
         self.storage.accept_records(&self.round_version);
+        if self.peers.values().all(|Peer { progress, .. }| {
+            progress.answered_round < round || progress.accepted_roster_version.is_some()
+        }) {
+            (self.accepted_roster_version).merge(&self.round_roster_version);
+        }
         true
+    }
+
+    /// Records a loss if a majority of the members has lost its disks, because a write may have
+    /// reached only those.
+    fn record_majority_loss(&mut self, round: u64) {
+        let Some(LogMembership { names, .. }) = self.storage.get_state().memberships.first() else {
+            return;
+        };
+        // A peer's other connection may still have its progress from before it received the log.
+        let answering_peers =
+            (self.peers.values()).filter(|peer| peer.progress.answered_round >= round);
+        let lost_names: SchedulerNames = answering_peers
+            .filter_map(|peer| peer.progress.has_lost_disk.then_some(&peer.name))
+            .chain(self.has_lost_disk.then_some(&self.name))
+            .filter_map(|name| names.get(name).cloned())
+            .collect();
+        if 2 * lost_names.len() > names.len() {
+            tracing::warn!(?lost_names, "most schedulers have lost their deletion logs");
+            let loss = compute_loss_key(self.storage.get_issuer());
+            self.storage.record_loss(loss, false);
+        }
     }
 
     /// Returns whether the scheduler is vouched, if it has answered `round`.
@@ -343,7 +426,7 @@ impl Replica {
         };
         if let Some(names) = self
             .find_agreed_names()
-            .filter(|names| *names != last.names)
+            .filter(|names| *names != last.names && self.is_listed_by_majorities(names))
         {
             tracing::info!(?names, "changing the members of the deletion log");
             let mut memberships = state.memberships.clone();
@@ -357,6 +440,18 @@ impl Replica {
         }
     }
 
+    /// Without this condition, one scheduler that lists only itself would remove all others.
+    fn is_listed_by_majorities(&self, names: &SchedulerNames) -> bool {
+        let has_list = |name: &&Arc<str>| {
+            names.contains(*name)
+                || self.peers.values().any(|peer| {
+                    peer.name == **name && peer.progress.listed_names.as_ref() == Some(names)
+                })
+        };
+        let mut memberships = self.storage.get_state().memberships.iter();
+        memberships.all(|entry| 2 * entry.names.iter().filter(has_list).count() > entry.names.len())
+    }
+
     fn merge_memberships(&mut self, memberships: impl IntoIterator<Item = LogMembership>) {
         self.merge_state(&ClusterState {
             memberships: memberships.into_iter().collect(),
@@ -368,6 +463,11 @@ impl Replica {
         let previous = self.storage.get_state().memberships.clone();
         self.storage.merge_state(change);
         if previous != self.storage.get_state().memberships {
+            // The first members of a log, and those that are added later, start with empty disks.
+            let state = self.storage.get_state();
+            self.has_lost_disk &= state.list_unconfirmed_creations().is_empty()
+                && (state.memberships.first())
+                    .is_some_and(|first| first.names.contains(&self.name));
             self.stable_round_count = 0;
             self.start_round();
         }
@@ -388,6 +488,9 @@ impl Replica {
                     answered_round: peer.rounds.saved,
                     is_vouched: self.is_vouched,
                     accepted_version: storage.get_accepted_version().clone(),
+                    replicated_version: self.replicated_version.clone(),
+                    accepted_roster_version: Some(self.accepted_roster_version.clone()),
+                    has_lost_disk: self.has_lost_disk,
                     listed_names: listed_names.clone(),
                 });
             }

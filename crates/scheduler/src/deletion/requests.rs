@@ -1,6 +1,6 @@
 //! The gateways' deletions, from their arrival to their confirmations.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kvfleet_protocol::{
@@ -8,6 +8,7 @@ use kvfleet_protocol::{
     DeletionRequest, LogVersion, NetworkCommand, NodeId, Timestamp,
 };
 
+use super::follower::Verification;
 use super::followers::Followers;
 use super::replica::Replica;
 use super::storage::LogStorage;
@@ -100,7 +101,7 @@ impl Requests {
             };
             outputs.push_back(open.create_reply(replica, || {
                 DeletionReply::Accepted(Confirmations {
-                    unconfirmed_schedulers: replica.list_missing_members(open.round),
+                    unconfirmed_schedulers: open.list_unconfirmed_schedulers(replica),
                     erased_block_count: open.erased_block_count,
                     ..check_roster(&open.version, required_count, &replica.storage, followers)
                 })
@@ -110,10 +111,19 @@ impl Requests {
 }
 
 impl OpenRequest {
+    fn list_unconfirmed_schedulers(&self, replica: &Replica) -> Vec<String> {
+        let is_replicated = replica.get_replicated_version().includes(&self.version);
+        match self.request {
+            DeletionRequest::GetStatus if is_replicated => Vec::new(),
+            _ => replica.list_missing_members(self.round),
+        }
+    }
+
     /// Returns whether no connected node is still expected to confirm.
     fn is_decided(&self, now: Timestamp, replica: &Replica, followers: &Followers) -> bool {
         let wait = now - self.received_at;
-        let cluster = replica.storage.get_state().get_cluster_id();
+        let state = replica.storage.get_state();
+        let cluster = state.get_cluster_id();
         let has_peer_answers =
             || replica.list_missing_members(self.round) == replica.list_missing_members(0);
         wait >= CONFIRMATION_TIMEOUT
@@ -122,11 +132,16 @@ impl OpenRequest {
                 && followers.iter().all(|(id, follower)| {
                     let is_awaited = match follower.get_worker_id() {
                         Some(_) => {
-                            !follower.is_decommissioned() && !follower.has_unusable_directory()
+                            !follower.has_left_roster(state) && !follower.has_unusable_directory()
                         }
                         None => id == self.gateway || wait < PEER_TIMEOUT,
                     };
-                    let confirmed = follower.get_confirmed_version(cluster);
+                    // Its read may still reveal that the log has lost entries.
+                    let is_reading =
+                        matches!(follower.verification, Some(Verification::Reading { .. }));
+                    let confirmed = follower
+                        .get_confirmed_version(cluster)
+                        .filter(|_| !is_reading);
                     !is_awaited || confirmed.is_some_and(|version| version.includes(&self.version))
                 })
     }
@@ -162,19 +177,13 @@ pub(super) fn check_roster(
         true => confirmations.confirmed_worker_count += 1,
         false => confirmations.unconfirmed_workers.push(name.to_owned()),
     };
-    let members = state.roster.iter().filter(|(_, entry)| entry.is_member());
-    let (mut absent_members, cluster) = (BTreeMap::from_iter(members), state.get_cluster_id());
-    for (_, follower) in followers.iter() {
-        if let Some(id) = follower.get_worker_id() {
-            absent_members.remove(&id);
-            if !follower.is_decommissioned() {
-                let confirmed = follower.get_confirmed_version(cluster);
-                let is_confirmed = confirmed.map_or(record_count == 0, |own| own.includes(version));
-                add_worker(&follower.name, is_confirmed);
-            }
-        }
+    for (_, follower) in followers.iter_members(state) {
+        let confirmed = follower.get_confirmed_version(state.get_cluster_id());
+        let is_confirmed = confirmed.map_or(record_count == 0, |own| own.includes(version));
+        add_worker(&follower.name, is_confirmed);
     }
-    for entry in absent_members.values() {
+    for id in followers.list_absent_members(state) {
+        let entry = &state.roster[&id];
         add_worker(&entry.name, entry.confirmed_count >= required_count);
     }
     confirmations.unconfirmed_workers.sort_unstable();

@@ -1,6 +1,7 @@
 //! A scheduler's copy of the log, and what of it is on its disk.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use kvfleet_protocol::{
@@ -8,6 +9,7 @@ use kvfleet_protocol::{
     Timestamp, WorkerId,
 };
 use kvfleet_store::{LogMetadata, LogWrite, SavedLog};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 /// A record outlives the retention time by at most one in this many parts of it.
@@ -27,6 +29,15 @@ impl SchedulerMetadata {
     pub fn has_cluster(&self) -> bool {
         !self.state.origins.is_empty()
     }
+
+    pub fn has_unconfirmed_loss(&self) -> bool {
+        self.state.has_unconfirmed_loss()
+    }
+}
+
+/// Returns a key for [`ClusterState::losses`]. Equal evidence needs only one confirmation.
+pub(super) fn compute_loss_key(evidence: impl Hash) -> u64 {
+    FxBuildHasher.hash_one(evidence)
 }
 
 impl LogMetadata for SchedulerMetadata {
@@ -41,6 +52,8 @@ impl LogMetadata for SchedulerMetadata {
 }
 
 pub(super) struct LogStorage {
+    /// Names this process in versions.
+    issuer: u64,
     log: DeletionLog,
     state: ClusterState,
     /// The records that a majority has saved. Followers receive no others.
@@ -62,10 +75,16 @@ pub(super) struct LogStorage {
 }
 
 impl LogStorage {
-    pub fn new(now: Timestamp, retention: Duration, saved: SavedLog<SchedulerMetadata>) -> Self {
+    pub fn new(
+        issuer: u64,
+        now: Timestamp,
+        retention: Duration,
+        saved: SavedLog<SchedulerMetadata>,
+    ) -> Self {
         let SavedLog { log, metadata } = saved;
         let checkpoint_interval = retention / CHECKPOINT_COUNT;
         Self {
+            issuer,
             written_bounds: log.get_bounds().clone(),
             log,
             accepted_version: metadata.accepted_version,
@@ -80,6 +99,10 @@ impl LogStorage {
             has_new_checkpoint: false,
             is_dirty: false,
         }
+    }
+
+    pub fn get_issuer(&self) -> u64 {
+        self.issuer
     }
 
     pub fn get_log(&self) -> &DeletionLog {
@@ -103,8 +126,8 @@ impl LogStorage {
         self.is_dirty
     }
 
-    pub fn append_record(&mut self, issuer: u64, scope: CacheScope) {
-        self.log.append(issuer, scope);
+    pub fn append_record(&mut self, scope: CacheScope) {
+        self.log.append(self.issuer, scope);
         self.is_dirty = true;
     }
 
@@ -137,12 +160,23 @@ impl LogStorage {
     }
 
     pub fn merge_roster_entry(&mut self, id: WorkerId, entry: RosterEntry) {
-        if self.state.roster.get(&id) < Some(&entry) {
+        let previous = self.state.roster.get(&id);
+        if previous < Some(&entry) {
+            if entry.is_member() && !previous.is_some_and(RosterEntry::is_member) {
+                self.raise_roster_version();
+            }
             self.merge_state(&ClusterState {
                 roster: [(id, entry)].into(),
                 ..ClusterState::default()
             });
         }
+    }
+
+    pub fn raise_roster_version(&mut self) {
+        let mut change = ClusterState::default();
+        let index = self.state.roster_version.get_index(self.issuer) + 1;
+        change.roster_version.raise_index(self.issuer, index);
+        self.merge_state(&change);
     }
 
     pub fn remove_from_roster(&mut self, id: WorkerId) {

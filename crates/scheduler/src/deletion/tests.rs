@@ -1,5 +1,8 @@
 //! Orders of messages that are too rare for the simulator's seeds.
 
+mod released;
+mod roster;
+
 use std::collections::BTreeMap;
 
 use kvfleet_protocol::{
@@ -20,6 +23,8 @@ struct Schedulers {
     services: Vec<DeletionService>,
     /// By sender and receiver.
     messages: BTreeMap<(usize, usize), Vec<Message>>,
+    /// The peers whose connections a scheduler has closed.
+    reset_ids: Vec<NodeId>,
     next_issuer: u64,
 }
 
@@ -29,6 +34,7 @@ impl Schedulers {
         let mut schedulers = Self {
             services: (0..count).map(create_service).collect(),
             messages: BTreeMap::new(),
+            reset_ids: Vec::new(),
             next_issuer: 0,
         };
         for node in 0..count {
@@ -56,9 +62,18 @@ impl Schedulers {
         self.services[node] = service;
         self.connect_peer(node, node, Role::Scheduler);
         self.connect_peer(node, GATEWAY, Role::Gateway);
+        let state = FollowerState {
+            bounds: Some(Default::default()),
+            ..Default::default()
+        };
+        self.send_message(GATEWAY, node, DeletionMessage::State(state));
     }
 
     fn connect_peer(&mut self, node: usize, peer: usize, role: Role) {
+        self.connect_ranked_peer(node, peer, role, Some(0));
+    }
+
+    fn connect_ranked_peer(&mut self, node: usize, peer: usize, role: Role, rank: Option<u32>) {
         let info = NodeInfo {
             id: to_node_id(peer),
             role,
@@ -67,7 +82,7 @@ impl Schedulers {
         };
         self.apply_event(node, NetworkEvent::Disconnected(info.id));
         self.messages.remove(&(node, peer));
-        let (peer, scheduler_rank) = (Box::new(info), Some(0));
+        let (peer, scheduler_rank) = (Box::new(info), rank);
         self.apply_event(
             node,
             NetworkEvent::Connected {
@@ -83,14 +98,24 @@ impl Schedulers {
     }
 
     fn apply_event(&mut self, node: usize, event: NetworkEvent) {
+        self.services[node].handle_event(Timestamp::ZERO, &event);
+        self.flush_outputs(node);
+    }
+
+    fn flush_outputs(&mut self, node: usize) {
         let service = &mut self.services[node];
-        service.handle_event(Timestamp::ZERO, &event);
         while service.poll_write().is_some() {
             service.finish_write(Timestamp::ZERO);
         }
-        while let Some(NetworkCommand::Send(receiver, message)) = service.poll_command() {
-            let link = (node, receiver.to_address().port().into());
-            self.messages.entry(link).or_default().push(message);
+        while let Some(command) = service.poll_command() {
+            match command {
+                NetworkCommand::Send(receiver, message) => {
+                    let link = (node, receiver.to_address().port().into());
+                    self.messages.entry(link).or_default().push(message);
+                }
+                NetworkCommand::Reset(peer) => self.reset_ids.push(peer),
+                command => panic!("{command:?}"),
+            }
         }
     }
 

@@ -38,6 +38,7 @@ pub(super) fn create_router(inspector: Inspector) -> Router {
         .route("/lookup/{id}", get(look_up_request))
         .route("/deletions", get(get_deletion_status))
         .route("/roster", post(confirm_roster))
+        .route("/new-roster", post(confirm_new_roster))
         .route(
             "/roster/{name}",
             get(update_roster).put(update_roster).delete(update_roster),
@@ -88,6 +89,12 @@ async fn update_roster(
 async fn confirm_roster(State(inspector): State<Inspector>) -> impl IntoResponse {
     let is_saved =
         inspector.access_scheduler(|scheduler, _| scheduler.get_deletions_mut().confirm_roster());
+    is_saved.await.map(Json)
+}
+
+async fn confirm_new_roster(State(inspector): State<Inspector>) -> impl IntoResponse {
+    let is_saved = inspector
+        .access_scheduler(|scheduler, _| scheduler.get_deletions_mut().confirm_new_roster());
     is_saved.await.map(Json)
 }
 

@@ -89,7 +89,14 @@ fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
             text + " Start each on its disk or, if that is destroyed, run `kvfleet decommission NAME --absent`."
         }),
         status.is_roster_unconfirmed.then(|| {
-            "A deletion log was lost, so deletions stay pending until `kvfleet confirm-roster`."
+            let cause = match status.is_roster_new {
+                true => "The deletion log is new",
+                false => "A deletion log was lost",
+            };
+            format!("{cause}, so deletions stay pending until `kvfleet confirm-roster`.")
+        }),
+        status.is_awaiting_conversion.then(|| {
+            "Until then, or until every worker of release 0.2.0 is upgraded, its stored blocks are misses."
                 .to_owned()
         }),
     ];

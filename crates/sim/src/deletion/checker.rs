@@ -146,6 +146,15 @@ impl Checker {
 
     pub fn check_promises(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         self.check_stores(cluster)?;
+        let mut schedulers = cluster.setup.scenario.topology.get_nodes(Role::Scheduler);
+        self.has_lost_record |= !self.is_log_lost
+            && schedulers.any(|node| {
+                cluster
+                    .get_node(node)
+                    .saved_log
+                    .metadata
+                    .has_unconfirmed_loss()
+            });
         (self.permanent_schedulers).retain(|node| !cluster.unlisted_schedulers.contains(node));
         for deletion in self.open_deletions.values_mut() {
             (deletion.unchanged_logs).retain(|&node, version| {
@@ -159,7 +168,6 @@ impl Checker {
             let Some(DeletionOutcome::Accepted(confirmations)) = &cluster.deletions[id].1 else {
                 continue;
             };
-            self.has_lost_record |= confirmations.is_roster_unconfirmed && !self.is_log_lost;
             if confirmations.is_complete() {
                 self.counts.complete_count += 1;
                 self.last_complete_sent_at = self.last_complete_sent_at.max(Some(deletion.sent_at));

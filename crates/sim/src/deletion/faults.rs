@@ -189,6 +189,17 @@ impl Faults {
         });
     }
 
+    /// An operator confirms the roster of a new cluster as soon as it runs.
+    pub fn confirm_new_roster(&self, cluster: &mut Cluster) {
+        for node in self.topology.get_nodes(Role::Scheduler) {
+            if let Some(service) = get_service(cluster, node)
+                && service.get_status().is_roster_new
+            {
+                service.confirm_new_roster();
+            }
+        }
+    }
+
     /// Destroys the detached disks, and tells the schedulers so.
     pub fn declare_losses(&self, cluster: &mut Cluster, checker: &mut Checker) {
         checker.detached_disks.clear();

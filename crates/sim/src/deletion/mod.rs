@@ -148,6 +148,9 @@ impl DeletionRun {
 
     fn run_step(&mut self) -> anyhow::Result<()> {
         self.faults.end_due_faults(&mut self.cluster);
+        if !self.checker.is_log_lost {
+            self.faults.confirm_new_roster(&mut self.cluster);
+        }
         self.cluster.dispatch_ready_inputs();
         let step = MAX_STEP.mul_f64(self.random.random_range(0.1..1.0_f64).powi(2));
         let end = self.cluster.now + step;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use kvfleet_protocol::{ClusterId, LogBounds, WorkerId};
+use kvfleet_protocol::{ClusterId, LogBounds, LogVersion, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::log_file::{LogFile, LogMetadata, LogWrite, SavedLog, read_regular_file};
@@ -22,6 +22,9 @@ pub struct LogIdentity {
     /// The directory is from that release, and no cluster has adopted it.
     #[serde(default)]
     pub is_converted: bool,
+    /// [`kvfleet_protocol::FollowerState::roster_version`].
+    #[serde(default)]
+    pub roster_version: LogVersion,
 }
 
 impl LogMetadata for LogIdentity {
@@ -40,9 +43,9 @@ pub(super) fn open_worker_log(
     if released_path.try_exists()? {
         let released = ReleasedLog::decode(&read_regular_file(&released_path)?);
         let identity = LogIdentity {
-            cluster: None,
             released_roster: released.generations_by_name.into_iter().collect(),
             is_converted: true,
+            ..LogIdentity::default()
         };
         let write = LogWrite::new(&released.log, &LogBounds::default(), identity);
         file.append(&write)?;

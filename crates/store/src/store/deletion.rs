@@ -69,6 +69,11 @@ impl<P: Payload> Store<P> {
             self.coverage.set_cluster(cluster);
             self.purge.request_round();
         }
+        let roster_version = &mut self.coverage.identity.roster_version;
+        if batch.cluster.is_some() && !roster_version.includes(&batch.roster_version) {
+            roster_version.merge(&batch.roster_version);
+            self.purge.request_round();
+        }
         (batch.segments.iter()).for_each(|segment| self.coverage.merge_segment(segment));
         // The next batch may already truncate these records.
         self.apply_deletions();

@@ -36,6 +36,7 @@ fn send_log(tiers: &mut Tiers, log: &DeletionLog, cluster: u64) {
         version: log.get_version().clone(),
         is_complete: true,
         verified_generation: Some(0),
+        ..LogBatch::default()
     }));
     tiers.purge();
 }

@@ -261,6 +261,9 @@ impl<E: ProcessEngine> Node<E> {
     /// has fired, or `None` if the node is closed.
     fn poll_events(self: &Arc<Self>, context: &mut Context<'_>) -> Poll<Option<Duration>> {
         let core = &mut *self.core.lock();
+        if let Some(endpoint) = &core.endpoint {
+            core.worker.set_scheduler_count(endpoint.count_schedulers());
+        }
         loop {
             let Some(endpoint) = &mut core.endpoint else {
                 return Poll::Ready(None);

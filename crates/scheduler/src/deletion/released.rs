@@ -1,0 +1,112 @@
+//! Workers and directories of release 0.2.0, which kept deletions and the roster only on workers.
+//!
+//! Any one of those directories may have the only copy of an accepted deletion.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use kvfleet_protocol::{
+    DataDirectory, DeletionMessage, LogBatch, LogVersion, NetworkCommand, NodeId, RosterEntry,
+    WorkerId, WorkerLogState,
+};
+
+use super::replica::Replica;
+use super::storage::LogStorage;
+
+/// Removes a roster entry of release 0.2.0. No directory that joins later has a higher generation.
+const REPLACED_GENERATION: u32 = u32::MAX / 2;
+
+#[derive(Default)]
+struct ReleasedWorker {
+    version: LogVersion,
+    /// It has been sent a complete batch, after which it reports its blocks and gets work.
+    is_admitted: bool,
+}
+
+/// The connected workers that still run that release. They cannot apply this log.
+#[derive(Default)]
+pub(super) struct ReleasedWorkers {
+    workers: BTreeMap<NodeId, ReleasedWorker>,
+    /// The records that any such worker has had.
+    known_version: LogVersion,
+    /// The result of the last [`Self::check_conversion`].
+    pub is_awaiting_conversion: bool,
+}
+
+impl ReleasedWorkers {
+    pub fn set_version(&mut self, id: NodeId, version: &LogVersion) {
+        self.workers.entry(id).or_default().version.merge(version);
+        self.known_version.merge(version);
+    }
+
+    pub fn remove_worker(&mut self, id: NodeId) {
+        self.workers.remove(&id);
+    }
+
+    /// Admits the workers that have every known deletion, and disconnects those that no longer do.
+    pub fn admit_current_workers(
+        &mut self,
+        storage: &LogStorage,
+        outputs: &mut VecDeque<NetworkCommand>,
+    ) {
+        for (&id, worker) in &mut self.workers {
+            let is_current = worker.version.includes(&self.known_version)
+                && worker.version.includes(storage.get_log().get_version());
+            match (
+                std::mem::replace(&mut worker.is_admitted, is_current),
+                is_current,
+            ) {
+                (false, true) => {
+                    let batch = LogBatch {
+                        is_complete: true,
+                        ..LogBatch::default()
+                    };
+                    outputs.push_back(DeletionMessage::Records(batch).into_command(id));
+                }
+                (true, false) => outputs.push_back(NetworkCommand::Reset(id)),
+                _ => {}
+            }
+        }
+    }
+
+    /// Finds out whether an unconverted directory may still bring deletions. An operator who
+    /// confirms the roster gives up on those of the absent ones.
+    pub fn check_conversion(&mut self, replica: &Replica) {
+        let state = replica.storage.get_state();
+        self.is_awaiting_conversion = match replica.has_disk() {
+            true => {
+                state.is_roster_unconfirmed()
+                    && state.roster.iter().any(|(&id, entry)| {
+                        entry.is_member() && id == WorkerId::from_released_name(&entry.name)
+                    })
+            }
+            false => !self.workers.is_empty(),
+        };
+    }
+}
+
+/// Adds the roster that the worker `name` brings. That roster does not say which workers had a
+/// directory, so a worker without one replaces its namesake. An empty directory replaces none,
+/// because the old one may still hold blocks.
+pub(super) fn adopt_released_roster(
+    name: &Arc<str>,
+    worker: &mut WorkerLogState,
+    storage: &mut LogStorage,
+) {
+    for (name, generation) in std::mem::take(&mut worker.released_roster) {
+        let id = WorkerId::from_released_name(&name);
+        storage.merge_roster_entry(id, RosterEntry::new(name, generation));
+    }
+    if worker.directory == DataDirectory::Absent {
+        replace_released_entry(name, storage);
+    }
+}
+
+/// Removes the entry of release 0.2.0 for `name`, and returns whether that has changed the roster.
+pub(super) fn replace_released_entry(name: &Arc<str>, storage: &mut LogStorage) -> bool {
+    let (id, revision) = (WorkerId::from_released_name(name), storage.get_revision());
+    storage.merge_roster_entry(id, RosterEntry::new(name.clone(), REPLACED_GENERATION));
+    // After a downgrade, the entry has a higher generation.
+    storage.remove_from_roster(id);
+    storage.get_revision() != revision
+}

@@ -1,0 +1,137 @@
+//! Nodes and directories of release 0.2.0 lose no deletion, and serve no deleted block.
+
+use kvfleet_protocol::{DeletionLog, LogBatch, MAX_FRAME_BYTES, decode_frame, encode_frame};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::*;
+
+/// What that release has in place of [`FollowerState`].
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct ReleasedState {
+    version: BTreeMap<u64, u32>,
+    confirmed_version: BTreeMap<u64, u32>,
+    is_decommissioned: bool,
+}
+
+fn convert_frame<T: DeserializeOwned>(value: &impl Serialize) -> Option<T> {
+    let mut frame = Vec::new();
+    encode_frame(value, &mut frame).unwrap();
+    Some(decode_frame(&frame, MAX_FRAME_BYTES).ok()??.0)
+}
+
+impl Schedulers {
+    /// Returns whether the worker gets the batch after which it reports its blocks.
+    fn join_released_worker(&mut self, worker: usize, state: &ReleasedState) -> bool {
+        self.connect_peer(0, worker, Role::Decode);
+        self.send_message(
+            worker,
+            0,
+            DeletionMessage::State(convert_frame(state).unwrap()),
+        );
+        self.run_ticks();
+        !self.take_messages(0, worker).is_empty()
+    }
+
+    /// Connects a worker whose directory has `log`, and a roster of workers 101 and 102.
+    fn join_converted_worker(&mut self, worker: usize, log: &DeletionLog) {
+        let state = FollowerState {
+            bounds: Some(log.get_bounds().clone()),
+            worker: Some(WorkerLogState {
+                directory: DataDirectory::Open(WorkerId(worker as u64)),
+                released_roster: vec![("101".into(), 0), ("102".into(), 0)],
+                is_converted: true,
+                ..Default::default()
+            }),
+            ..Default::default()
+        };
+        self.connect_peer(0, worker, Role::Decode);
+        self.send_message(worker, 0, DeletionMessage::State(state));
+        self.run_ticks();
+    }
+
+    fn count_verified_workers(&self) -> usize {
+        let followers = self.services[0].followers.iter();
+        let verified = followers.filter(|(_, follower)| {
+            follower.get_worker_id().is_some()
+                && matches!(
+                    follower.verification,
+                    Some(follower::Verification::Finished { .. })
+                )
+        });
+        verified.count()
+    }
+}
+
+#[test]
+fn a_released_scheduler_cannot_read_the_state_of_a_follower() {
+    let state = FollowerState {
+        bounds: Some(Default::default()),
+        ..Default::default()
+    };
+    assert!(convert_frame::<ReleasedState>(&state).is_none());
+    assert_eq!(convert_frame(&state), Some(state));
+}
+
+#[test]
+fn a_released_worker_that_lacks_a_deletion_of_the_log_is_not_admitted() {
+    let mut schedulers = Schedulers::start(1);
+    let request = DeletionRequest::Delete(CacheScope::default());
+    schedulers.send_message(GATEWAY, 0, DeletionMessage::Request(1, request));
+    assert!(!schedulers.join_released_worker(WORKER, &ReleasedState::default()));
+}
+
+#[test]
+fn a_released_worker_that_lacks_a_deletion_of_another_is_disconnected() {
+    let mut schedulers = Schedulers::start(1);
+    assert!(schedulers.join_released_worker(101, &ReleasedState::default()));
+    let current_state = ReleasedState {
+        version: [(7, 1)].into(),
+        ..Default::default()
+    };
+    assert!(schedulers.join_released_worker(102, &current_state));
+    assert_eq!(schedulers.reset_ids, [to_node_id(101)]);
+    assert!(!schedulers.join_released_worker(101, &ReleasedState::default()));
+}
+
+#[test]
+fn a_decommissioned_released_worker_stays_off_the_roster() {
+    let mut schedulers = Schedulers::start(1);
+    let state = ReleasedState {
+        is_decommissioned: true,
+        ..Default::default()
+    };
+    schedulers.join_released_worker(WORKER, &state);
+    assert_eq!(schedulers.services[0].get_status().roster, [""; 0]);
+}
+
+#[test]
+fn a_converted_directory_waits_for_the_deletions_of_the_others() {
+    let mut schedulers = Schedulers::start(1);
+    let mut log = DeletionLog::default();
+    schedulers.join_converted_worker(101, &log);
+    let batch = LogBatch {
+        segments: vec![log.append(7, CacheScope::default())],
+        ..Default::default()
+    };
+    schedulers.join_converted_worker(102, &log);
+    assert_eq!(schedulers.count_verified_workers(), 0);
+    assert!(schedulers.services[0].get_status().is_roster_unconfirmed);
+
+    schedulers.send_message(102, 0, DeletionMessage::Records(batch));
+    schedulers.run_ticks();
+    assert_eq!(schedulers.count_verified_workers(), 2);
+    assert!(!schedulers.services[0].get_status().is_roster_unconfirmed);
+}
+
+#[test]
+fn a_confirmed_roster_ends_the_wait_for_an_absent_directory() {
+    let mut schedulers = Schedulers::start(1);
+    schedulers.join_converted_worker(101, &DeletionLog::default());
+    assert_eq!(schedulers.count_verified_workers(), 0);
+    schedulers.services[0].confirm_roster();
+    schedulers.run_ticks();
+    assert_eq!(schedulers.count_verified_workers(), 1);
+    assert_eq!(schedulers.services[0].get_status().roster, ["101", "102"]);
+}

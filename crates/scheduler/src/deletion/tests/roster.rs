@@ -1,0 +1,265 @@
+//! An incomplete roster never passes for a complete one, and a complete one blocks no deletion.
+
+use kvfleet_protocol::{Confirmations, ReplicaSync};
+
+use super::*;
+
+impl Schedulers {
+    pub(super) fn start_confirmed(count: usize) -> Self {
+        let mut schedulers = Self::start(count);
+        schedulers.services[0].confirm_roster();
+        schedulers.run_ticks();
+        assert!(!schedulers.services[0].get_status().is_roster_unconfirmed);
+        schedulers
+    }
+
+    fn run_tick(&mut self, node: usize) {
+        self.services[node].handle_tick(Timestamp::ZERO);
+        self.flush_outputs(node);
+    }
+
+    pub(super) fn run_ticks(&mut self) {
+        for node in 0..self.services.len() {
+            self.run_tick(node);
+            self.deliver_messages(|_, _| true);
+        }
+    }
+
+    /// Removes and returns the deletion messages of a scheduler to a follower.
+    pub(super) fn take_messages(&mut self, node: usize, follower: usize) -> Vec<DeletionMessage> {
+        let messages = self.messages.remove(&(node, follower)).unwrap_or_default();
+        Vec::from_iter(messages.into_iter().map(|message| match message {
+            Message::Deletion(message) => *message,
+            message => panic!("{message:?}"),
+        }))
+    }
+
+    /// Connects a new process of `WORKER` to `nodes`, and returns its state after the verifications.
+    fn join_worker(&mut self, nodes: &[usize], directory: DataDirectory) -> FollowerState {
+        let mut state = FollowerState {
+            bounds: Some(Default::default()),
+            requests_batch: true,
+            ..Default::default()
+        };
+        state.worker.get_or_insert_default().directory = directory;
+        for &node in nodes {
+            self.connect_peer(node, WORKER, Role::Decode);
+            loop {
+                self.send_message(WORKER, node, DeletionMessage::State(state.clone()));
+                self.deliver_messages(|left, right| {
+                    nodes.contains(&left) && nodes.contains(&right)
+                });
+                let Some(DeletionMessage::Records(batch)) = self.take_messages(node, WORKER).pop()
+                else {
+                    break;
+                };
+                state.cluster = state.cluster.or(batch.cluster);
+                state.roster_version.merge(&batch.roster_version);
+                let generation = &mut state.worker.as_mut().unwrap().verified_generation;
+                *generation = batch.verified_generation.max(*generation);
+            }
+        }
+        assert!(state.worker.as_ref().unwrap().verified_generation.is_some());
+        state
+    }
+
+    fn announce_decommission(&mut self, nodes: &[usize], mut state: FollowerState) {
+        state.worker.as_mut().unwrap().is_decommissioned = true;
+        for &node in nodes {
+            self.send_message(WORKER, node, DeletionMessage::State(state.clone()));
+        }
+        self.run_ticks();
+    }
+
+    /// Returns the answer of scheduler 0 to a gateway that has every record.
+    fn request_confirmations(&mut self, request: DeletionRequest) -> Confirmations {
+        self.send_message(GATEWAY, 0, DeletionMessage::Request(1, request));
+        self.deliver_messages(|_, _| true);
+        let storage = &self.services[0].replica.storage;
+        let state = FollowerState {
+            cluster: storage.get_state().get_cluster_id(),
+            bounds: Some(storage.get_log().get_bounds().clone()),
+            ..Default::default()
+        };
+        self.send_message(GATEWAY, 0, DeletionMessage::State(state));
+        self.run_tick(0);
+        match self.take_messages(0, GATEWAY).pop() {
+            Some(DeletionMessage::Reply(_, DeletionReply::Accepted(confirmations))) => {
+                confirmations
+            }
+            message => panic!("no confirmations: {message:?}"),
+        }
+    }
+
+    fn request_deletion(&mut self) -> Confirmations {
+        self.request_confirmations(DeletionRequest::Delete(CacheScope::default()))
+    }
+
+    fn disconnect_scheduler(&mut self, node: usize) {
+        for peer in (0..self.services.len()).filter(|&peer| peer != node) {
+            self.apply_event(peer, NetworkEvent::Disconnected(to_node_id(node)));
+        }
+    }
+}
+
+const DIRECTORY: DataDirectory = DataDirectory::Open(WorkerId(1));
+
+#[test]
+fn a_new_log_completes_no_deletion_before_its_roster_is_confirmed() {
+    assert!(
+        Schedulers::start(3)
+            .request_deletion()
+            .is_roster_unconfirmed
+    );
+    assert!(
+        Schedulers::start_confirmed(3)
+            .request_deletion()
+            .is_complete()
+    );
+}
+
+#[test]
+fn the_silent_connection_of_a_decommissioned_process_does_not_hide_a_later_join() {
+    let mut schedulers = Schedulers::start_confirmed(3);
+    let state = schedulers.join_worker(&[0, 1, 2], DIRECTORY);
+    schedulers.announce_decommission(&[0, 1, 2], state);
+    assert!(schedulers.request_deletion().is_complete());
+
+    schedulers.join_worker(&[1, 2], DIRECTORY);
+    schedulers.run_ticks();
+    assert_eq!(
+        schedulers.request_deletion().unconfirmed_workers,
+        [WORKER.to_string()]
+    );
+}
+
+#[test]
+fn only_a_new_state_restores_the_entry_of_a_worker_that_has_left() {
+    let mut schedulers = Schedulers::start_confirmed(3);
+    let state = schedulers.join_worker(&[0, 1, 2], DataDirectory::Absent);
+    schedulers.announce_decommission(&[1, 2], state.clone());
+    schedulers.run_ticks();
+    assert_eq!(schedulers.services[1].get_status().roster, [""; 0]);
+    assert_eq!(schedulers.take_messages(0, WORKER).len(), 1);
+    assert!(schedulers.request_deletion().is_complete());
+
+    for node in 1..3 {
+        schedulers.apply_event(node, NetworkEvent::Disconnected(to_node_id(WORKER)));
+    }
+    schedulers.send_message(WORKER, 0, DeletionMessage::State(state));
+    schedulers.run_ticks();
+    assert_eq!(
+        schedulers.services[1].get_status().roster,
+        [WORKER.to_string()]
+    );
+}
+
+#[test]
+fn empty_disks_on_a_majority_are_a_loss_although_no_follower_knew_the_log() {
+    for (count, lost_count, is_loss) in [
+        (2, 1, false),
+        (3, 1, false),
+        (3, 2, true),
+        (5, 2, false),
+        (5, 3, true),
+    ] {
+        let mut schedulers = Schedulers::start_confirmed(count);
+        (0..lost_count).for_each(|node| schedulers.restart_scheduler(node, SavedLog::default()));
+        for node in 0..lost_count {
+            (node + 1..count).for_each(|peer| schedulers.connect_pair(node, peer));
+        }
+        schedulers.run_ticks();
+        schedulers.services[0].confirm_new_roster();
+        assert_eq!(
+            schedulers.request_deletion().is_roster_unconfirmed,
+            is_loss,
+            "{lost_count} of {count}"
+        );
+    }
+}
+
+#[test]
+fn a_delayed_second_connection_does_not_count_as_an_empty_disk() {
+    let mut schedulers = Schedulers::start_confirmed(3);
+    schedulers.restart_scheduler(0, SavedLog::default());
+    let info = NodeInfo {
+        id: to_node_id(200),
+        role: Role::Scheduler,
+        name: "1".to_owned(),
+        incarnation: 0,
+    };
+    schedulers.services[0].replica.add_peer(&info, false);
+    let mut sync = ReplicaSync::default();
+    sync.progress.get_or_insert_default().has_lost_disk = true;
+    schedulers.send_message(200, 0, DeletionMessage::Sync(sync));
+    (1..3).for_each(|peer| schedulers.connect_pair(0, peer));
+    schedulers.run_ticks();
+    assert!(schedulers.request_deletion().is_complete());
+}
+
+#[test]
+fn followers_get_no_roster_version_that_a_majority_with_release_0_3_0_has_answered() {
+    let mut schedulers = Schedulers::start_confirmed(2);
+    schedulers.connect_peer(0, WORKER, Role::Decode);
+    schedulers.services[0]
+        .replica
+        .storage
+        .raise_roster_version();
+    let round = schedulers.services[0].replica.request_round();
+    schedulers.run_tick(0);
+    for message in schedulers.take_messages(0, 1) {
+        schedulers.send_message(0, 1, message);
+    }
+    for mut message in schedulers.take_messages(1, 0) {
+        if let DeletionMessage::Sync(sync) = &mut message {
+            sync.progress.as_mut().unwrap().accepted_roster_version = None;
+        }
+        schedulers.send_message(1, 0, message);
+    }
+    let replica = &schedulers.services[0].replica;
+    assert!(replica.is_complete(round));
+    assert_eq!(replica.get_accepted_roster_version().count_records(), 0);
+    assert!(
+        schedulers
+            .join_worker(&[0, 1], DIRECTORY)
+            .roster_version
+            .count_records()
+            > 0
+    );
+}
+
+#[test]
+fn the_status_lists_a_stopped_scheduler_only_if_it_lacks_a_deletion() {
+    let mut schedulers = Schedulers::start_confirmed(3);
+    let request = DeletionRequest::Delete(CacheScope::default());
+    schedulers.send_message(GATEWAY, 2, DeletionMessage::Request(1, request));
+    schedulers.run_ticks();
+    schedulers.disconnect_scheduler(2);
+    assert!(
+        schedulers
+            .request_confirmations(DeletionRequest::GetStatus)
+            .is_complete()
+    );
+
+    for request in [request, DeletionRequest::GetStatus] {
+        assert_eq!(
+            schedulers
+                .request_confirmations(request)
+                .unconfirmed_schedulers,
+            ["2"]
+        );
+    }
+}
+
+#[test]
+fn a_scheduler_that_lists_only_itself_does_not_remove_the_other_members() {
+    let mut schedulers = Schedulers::start_confirmed(3);
+    schedulers.services[0].set_scheduler_count(1);
+    for peer in 1..3 {
+        schedulers.connect_ranked_peer(0, peer, Role::Scheduler, None);
+        schedulers.connect_peer(peer, 0, Role::Scheduler);
+    }
+    (0..5).for_each(|_| schedulers.run_ticks());
+    assert_eq!(schedulers.services[1].get_status().members, ["0", "1", "2"]);
+    assert!(schedulers.request_deletion().is_complete());
+}
