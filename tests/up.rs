@@ -165,3 +165,35 @@ fn commands_refuse_the_manifest_of_a_cluster_that_was_killed() {
         assert!(error.contains("no running cluster"), "{error}");
     }
 }
+
+#[test]
+fn an_edited_api_key_lasts_until_the_given_keys_change() {
+    let settings = ["first", "second", "third"]
+        .map(|key| format!("--set=security.api_keys=[{{ key = '{key}-key', tenant = 'a' }}]"));
+    let build_flags = |index: usize| [&SMALL_CLUSTER[..], &[&settings[index]]].concat();
+    let is_accepted = |cluster: &TestCluster, key: &str| {
+        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+        let request = agent.get(format!("{}/v1/models", cluster.get_gateway_url(0)));
+        (request
+            .header("authorization", format!("Bearer {key}"))
+            .call())
+        .is_ok()
+    };
+    let mut cluster = TestCluster::start(&build_flags(0));
+    let path = cluster.state_directory.path().join("generated-config.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace("first-key", "second-key")).unwrap();
+    cluster.restart(&build_flags(0));
+    assert!(is_accepted(&cluster, "second-key") && !is_accepted(&cluster, "first-key"));
+
+    cluster.stop();
+    let mut command = Command::new(BINARY);
+    command
+        .args(["up", "--state-dir"])
+        .arg(cluster.state_directory.path());
+    let output = command.args(build_flags(2)).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("[security] has changed both"));
+    cluster.restart(&build_flags(1));
+    cluster.restart(&build_flags(2));
+    assert!(is_accepted(&cluster, "third-key") && !is_accepted(&cluster, "second-key"));
+}

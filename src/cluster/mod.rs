@@ -8,6 +8,7 @@ mod engines;
 mod large_fleet;
 mod layout;
 mod manifest;
+mod security_edits;
 mod state_directory;
 
 use std::fs::File;
@@ -38,7 +39,9 @@ use state_directory::StateDirectory;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long the nodes of one role may drain before they are killed.
+/// A gateway without workers fails its requests after 10 s, and then exits.
+const GATEWAY_EXIT_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long the nodes of one role may drain, beyond `worker.drain_timeout` for workers.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The automatic value assumes that a gateway has the machine to itself.
 const LARGE_FLEET_HTTP_THREADS: usize = 4;
@@ -49,6 +52,7 @@ pub struct LocalCluster {
     children: Vec<Option<Child>>,
     layout: Layout,
     args: ClusterArgs,
+    worker_drain_timeout: Duration,
     state_directory: StateDirectory,
     pub admin_client: AdminClient,
 }
@@ -93,14 +97,16 @@ impl LocalCluster {
             config.gateway.http_threads = LARGE_FLEET_HTTP_THREADS;
         }
         share_memory(&mut config, read_memory_limit()?, args.get_worker_count());
+        let state_directory = StateDirectory::open(args.state_dir.as_deref(), &config)?;
+        config.security = state_directory.security.clone();
         let config = &config;
-        let state_directory = StateDirectory::open(args.state_dir.as_deref(), config)?;
         state_directory.merge_scheduler_logs(args.get_count(Role::Scheduler))?;
         let layout = build_layout(args, config, options, &state_directory.path)?;
         Ok(Self {
             children: layout.manifest.processes.iter().map(|_| None).collect(),
             layout,
             args: args.clone(),
+            worker_drain_timeout: config.worker.drain_timeout,
             state_directory,
             admin_client: AdminClient::new(config.security.admin_token.clone()),
         })
@@ -320,28 +326,49 @@ impl LocalCluster {
         )
     }
 
-    /// Drains gateways, then workers, then schedulers, and kills what does not exit in time.
+    /// Drains gateways, then workers, then schedulers, and kills what does not exit in time. A gateway
+    /// with long answers outlives the workers, so that each of its requests gets an outcome.
     pub async fn stop(mut self) {
-        for roles in [
-            &[Role::Gateway][..],
-            &[Role::Prefill, Role::Decode, Role::Auto],
-            &[Role::Scheduler],
-        ] {
-            let indices: Vec<_> = (0..self.children.len())
-                .filter(|&index| roles.contains(&self.get_manifest().processes[index].role))
-                .collect();
-            for &index in &indices {
-                self.send_signal(index, Signal::SIGTERM);
-                self.send_signal(index, Signal::SIGCONT);
+        let gateways = self.terminate_nodes(|role| role == Role::Gateway);
+        self.wait_for_exits(&gateways, STOP_TIMEOUT).await;
+        let workers = self.terminate_nodes(|role| role.is_worker());
+        self.kill_after(&workers, self.worker_drain_timeout + STOP_TIMEOUT)
+            .await;
+        self.kill_after(&gateways, GATEWAY_EXIT_TIMEOUT).await;
+        let schedulers = self.terminate_nodes(|role| role == Role::Scheduler);
+        self.kill_after(&schedulers, STOP_TIMEOUT).await;
+    }
+
+    /// Returns the indices of the nodes that got SIGTERM.
+    fn terminate_nodes(&self, has_role: impl Fn(Role) -> bool) -> Vec<usize> {
+        let indices: Vec<_> = (0..self.children.len())
+            .filter(|&index| has_role(self.get_manifest().processes[index].role))
+            .collect();
+        for &index in &indices {
+            self.send_signal(index, Signal::SIGTERM);
+            self.send_signal(index, Signal::SIGCONT);
+        }
+        indices
+    }
+
+    async fn wait_for_exits(&mut self, indices: &[usize], timeout: Duration) {
+        let deadline = Instant::now() + timeout;
+        for &index in indices {
+            if let Some(child) = &mut self.children[index]
+                && timeout_at(deadline, child.wait()).await.is_ok()
+            {
+                self.children[index] = None;
             }
-            let deadline = Instant::now() + STOP_TIMEOUT;
-            for index in indices {
-                if let Some(mut child) = self.children[index].take()
-                    && timeout_at(deadline, child.wait()).await.is_err()
-                    && let Err(error) = child.kill().await
-                {
-                    tracing::warn!(%error, "cannot kill a node");
-                }
+        }
+    }
+
+    async fn kill_after(&mut self, indices: &[usize], timeout: Duration) {
+        self.wait_for_exits(indices, timeout).await;
+        for &index in indices {
+            if let Some(mut child) = self.children[index].take()
+                && let Err(error) = child.kill().await
+            {
+                tracing::warn!(%error, "cannot kill a node");
             }
         }
     }

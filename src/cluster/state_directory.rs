@@ -6,17 +6,20 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use kvfleet_config::Config;
+use kvfleet_config::{Config, SecurityConfig};
 use kvfleet_scheduler::deletion::merge_log_directories;
 use tempfile::TempDir;
 
 use super::ClusterManifest;
 use super::directory_lock::lock_directory;
 use super::layout::{CONFIG_FILE_NAME, MAX_SCHEDULERS};
+use super::security_edits::{merge_security_edits, record_requested_security};
 
 /// Locked against a second cluster. `cluster.json` is removed on drop.
 pub struct StateDirectory {
     pub path: PathBuf,
+    /// What the nodes get, which may be an edit from an earlier run.
+    pub security: SecurityConfig,
     _lock: File,
     _temporary_directory: Option<TempDir>,
 }
@@ -36,16 +39,23 @@ impl StateDirectory {
             .with_context(|| format!("cannot create the state directory {}", path.display()))?;
         let lock = lock_directory(&path)?;
         ClusterManifest::remove(&path)?;
-        write_config(config.clone(), &path.join(CONFIG_FILE_NAME))?;
-        Ok(Self {
+        let directory = Self {
+            security: merge_security_edits(&path, &config.security)?,
             path,
             _lock: lock,
             _temporary_directory: temporary_directory,
-        })
+        };
+        directory.write_config(config)?;
+        record_requested_security(&directory.path, &config.security)?;
+        Ok(directory)
     }
 
     pub fn write_config(&self, config: &Config) -> anyhow::Result<()> {
-        write_config(config.clone(), &self.path.join(CONFIG_FILE_NAME))
+        let config = Config {
+            security: self.security.clone(),
+            ..config.clone()
+        };
+        write_config(config, &self.path.join(CONFIG_FILE_NAME))
     }
 
     /// Moves the deletion logs of the schedulers that an earlier run had beyond `scheduler_count`

@@ -141,3 +141,13 @@ fn draining_gateway_finishes_its_requests_and_closes_its_connections() {
         std::net::TcpStream::connect(admin_address).err()
     });
 }
+
+#[test]
+fn a_stream_gets_an_outcome_when_up_stops() {
+    let (mut cluster, client) = start_cluster(&["worker.drain_timeout=100ms"]);
+    let stream = client.post(COMPLETIONS, &build_request(100_000, true));
+    let events = std::thread::spawn(|| stream.read_events());
+    assert!(cluster.stop().success());
+    let last_event = events.join().unwrap().pop().unwrap();
+    assert!(last_event.starts_with("event: error"), "{last_event}");
+}
