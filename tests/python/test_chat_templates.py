@@ -16,7 +16,14 @@ import openai
 import pytest
 from chat_reference import Json, build_arguments, reads_content_parts
 from test_openai import MODEL, REPOSITORY, START_TIMEOUT_SECONDS, start_cluster
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers, trainers
+from tokenizers import (
+    Tokenizer,
+    decoders,
+    models,
+    normalizers,
+    pre_tokenizers,
+    trainers,
+)
 from transformers import PreTrainedTokenizerFast
 
 # Importing `trl` would need PyTorch.
@@ -508,3 +515,23 @@ def test_arbitrary_json_values_print_as_in_python(
             assert isinstance(actual, list), (actual, request)
             expected = compute_ids(reference, request)
             assert reference.decode(actual) == reference.decode(expected)
+
+
+@pytest.mark.parametrize("form", ["NFC", "NFD", "NFKC", "NFKD"])
+@pytest.mark.parametrize("is_sequence", [False, True])
+def test_normal_forms_use_the_unicode_version_of_python(
+    gateway: Gateway, tmp_path: Path, form: str, is_sequence: bool
+) -> None:
+    tokenizer = Tokenizer.from_str(BYTE_LEVEL_TOKENIZER)
+    tokenizer.normalizer = getattr(normalizers, form)()
+    if is_sequence:
+        tokenizer.normalizer = normalizers.Sequence(
+            [tokenizer.normalizer, normalizers.Lowercase()]
+        )
+    reference = build_reference("<|user|>{{ messages[0].content }}", tokenizer.to_str())
+    reference.save_pretrained(tmp_path)
+    # U+0338 would combine with the token's `>`. U+0898 and U+32FF are later than Unicode 9.
+    text = "\u0338 É e\u0301 e\u0898\u0323 \u32ff \ufb01"
+    request = {"messages": [build_message("user", text)]}
+    with gateway.run(tmp_path):
+        assert gateway.get_prompt_ids(request) == compute_ids(reference, request)

@@ -4,6 +4,7 @@ use tokenizers::pipeline::PreTokenize;
 use tokenizers::{DecodeOptions, EncodeOptions, Token};
 
 use super::control_tokens::{ControlTokens, TextSegment};
+use super::normal_form::NormalForm;
 use crate::error::ApiError;
 
 pub(super) const SEGMENT_BYTES: usize = 8 << 10;
@@ -29,15 +30,22 @@ pub(crate) enum TextKind {
 pub(super) struct Encoder {
     control_tokens: ControlTokens,
     tokenizer: tokenizers::Tokenizer,
+    /// Taken out of `tokenizer`.
+    normal_form: Option<NormalForm>,
     /// Those of `SEPARATORS` that are safe for this tokenizer.
     separators: Vec<char>,
 }
 
 impl Encoder {
-    pub fn new(tokenizer: tokenizers::Tokenizer, control_tokens: ControlTokens) -> Self {
+    pub fn new(
+        tokenizer: tokenizers::Tokenizer,
+        normal_form: Option<NormalForm>,
+        control_tokens: ControlTokens,
+    ) -> Self {
         let mut encoder = Self {
             control_tokens,
             tokenizer,
+            normal_form,
             separators: Vec::new(),
         };
         let is_safe = |&separator: &char| {
@@ -158,8 +166,10 @@ impl Encoder {
             .with_encode_special_tokens(is_plain)
             .without_truncation()
             .without_padding();
+        let text =
+            (self.normal_form.as_ref()).map_or(text.into(), |form| form.normalize_text(text));
         let mut tokens = Vec::with_capacity(text.len() / 3);
-        (self.tokenizer.encode_into(text, &options, &mut tokens)).map_err(|error| {
+        (self.tokenizer.encode_into(&text, &options, &mut tokens)).map_err(|error| {
             ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
         })?;
         // A copy without spare capacity, since the ids are cached.

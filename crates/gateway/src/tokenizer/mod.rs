@@ -9,6 +9,7 @@ mod deletion_history;
 mod encoder;
 mod files;
 mod length_bound;
+mod normal_form;
 #[cfg(test)]
 pub(crate) mod tests;
 mod text_prompt;
@@ -25,6 +26,7 @@ use self::encoder::Encoder;
 pub(crate) use self::encoder::TextKind;
 use self::files::TokenizerFiles;
 use self::length_bound::LengthBound;
+use self::normal_form::NormalForm;
 pub(crate) use self::text_prompt::TextPrompt;
 use self::text_prompt::TextPromptBuilder;
 use crate::error::ApiError;
@@ -72,11 +74,13 @@ impl Tokenizer {
             }
         }
         let control_tokens = ControlTokens::new(&special_tokens, &template_tokens)?;
-        let encoding_tokenizer = match template_tokens.is_empty() {
+        let mut definition: Value = serde_json::from_str(&files.tokenizer)?;
+        let normal_form = NormalForm::extract_from(&mut definition)?;
+        let encoding_tokenizer = match template_tokens.is_empty() && normal_form.is_none() {
             true => tokenizer.clone(),
-            false => parse_tokenizer(&declare_special_tokens(&files.tokenizer, &template_tokens)?)?,
+            false => parse_tokenizer(&declare_special_tokens(definition, &template_tokens))?,
         };
-        let encoder = Encoder::new(encoding_tokenizer, control_tokens.clone());
+        let encoder = Encoder::new(encoding_tokenizer, normal_form, control_tokens.clone());
         let decoder = Decoder::new(tokenizer)?;
         Ok(Self {
             chat_template: ChatTemplate::new(files, &config.api, &control_tokens)?,
@@ -112,8 +116,7 @@ fn parse_tokenizer(json: &str) -> anyhow::Result<tokenizers::Tokenizer> {
 }
 
 /// The library can encode only special tokens as text. Being special changes no other encoding.
-fn declare_special_tokens(tokenizer_json: &str, tokens: &[String]) -> anyhow::Result<String> {
-    let mut tokenizer: Value = serde_json::from_str(tokenizer_json)?;
+fn declare_special_tokens(mut tokenizer: Value, tokens: &[String]) -> String {
     for token in tokenizer["added_tokens"]
         .as_array_mut()
         .into_iter()
@@ -123,5 +126,5 @@ fn declare_special_tokens(tokenizer_json: &str, tokens: &[String]) -> anyhow::Re
             token["special"] = true.into();
         }
     }
-    Ok(tokenizer.to_string())
+    tokenizer.to_string()
 }
