@@ -1,5 +1,6 @@
 from collections.abc import Iterable, Sequence
 from os import PathLike
+from threading import Event
 from typing import Any, Protocol, TypeAlias, final
 
 from typing_extensions import Buffer
@@ -74,9 +75,17 @@ class PoolClient:
         """
 
     def put(
-        self, keys: Sequence[bytes | str], first_index: int, values: Iterable[_Value]
+        self,
+        keys: Sequence[bytes | str],
+        first_index: int,
+        values: Iterable[_Value],
+        *,
+        cancellation: Event | None = None,
     ) -> None:
-        """Store `values` for the keys from `first_index`."""
+        """Store `values` for the keys from `first_index`.
+
+        Setting `cancellation` ends a blocked call with NotStoredError.
+        """
 
     def lookup(self, keys: Sequence[bytes | str]) -> int:
         """Return the number of leading `keys` that are cached now."""

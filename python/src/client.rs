@@ -1,5 +1,6 @@
 //! `kvfleet.PoolClient` and its exceptions.
 
+use std::cell::RefCell;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -30,10 +31,28 @@ fn convert_error(error: kvfleet_client::PoolError) -> PyErr {
     }
 }
 
-/// Returns whether a handler raised an exception, which stays set for [`convert_error`].
+thread_local! {
+    /// The `threading.Event` that cancels this thread's put.
+    static CANCELLATION: RefCell<Option<Py<PyAny>>> = const { RefCell::new(None) };
+}
+
+fn check_cancellation(python: Python<'_>) -> PyResult<()> {
+    let event = CANCELLATION.with_borrow(|event| Some(event.as_ref()?.bind(python).clone()));
+    match event {
+        Some(event) if event.call_method0("is_set")?.is_truthy()? => {
+            Err(NotStoredError::new_err("the put was cancelled"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns whether a handler or a cancellation raised an exception, which stays set for
+/// [`convert_error`].
 fn run_signal_handlers() -> bool {
-    let run_handlers =
-        |python: Python<'_>| (python.check_signals()).map_err(|error| error.restore(python));
+    let run_handlers = |python: Python<'_>| {
+        let result = (python.check_signals()).and_then(|()| check_cancellation(python));
+        result.map_err(|error| error.restore(python))
+    };
     Python::try_attach(run_handlers) == Some(Err(()))
 }
 
@@ -143,14 +162,23 @@ impl PoolClient {
         })
     }
 
-    fn put(&self, keys: Vec<Key>, first_index: usize, values: &Bound<'_, PyAny>) -> PyResult<()> {
+    #[pyo3(signature = (keys, first_index, values, *, cancellation=None))]
+    fn put(
+        &self,
+        keys: Vec<Key>,
+        first_index: usize,
+        values: &Bound<'_, PyAny>,
+        cancellation: Option<Py<PyAny>>,
+    ) -> PyResult<()> {
         let client = self.get_client()?;
         let borrowed = BorrowedValues::borrow("values", values)?;
         let segments = borrowed.get_segments();
-        (values
-            .py()
-            .detach(|| client.put_vectored(&keys, first_index, &segments)))
-        .map_err(convert_error)
+        // A signal handler may put values during this call.
+        let outer_cancellation = CANCELLATION.replace(cancellation);
+        let result = (values.py()).detach(|| client.put_vectored(&keys, first_index, &segments));
+        let result = result.map_err(convert_error);
+        CANCELLATION.replace(outer_cancellation);
+        result
     }
 
     fn lookup(&self, python: Python<'_>, keys: Vec<Key>) -> PyResult<usize> {

@@ -112,12 +112,9 @@ fn export_buffer(object: &Bound<'_, PyAny>) -> PyResult<PyUntypedBuffer> {
         false => PyUntypedBuffer::get(&view)?,
     };
     // In a struct format, field names stand between colons.
-    let mut type_codes = export
-        .format()
-        .to_bytes()
-        .split(|&byte| byte == b':')
-        .step_by(2);
-    if type_codes.any(|codes| codes.contains(&b'O')) || export.suboffsets().is_some() {
+    let format: String = view.getattr(intern!(object.py(), "format"))?.extract()?;
+    let mut type_codes = format.split(':').step_by(2);
+    if type_codes.any(|codes| codes.contains('O')) || export.suboffsets().is_some() {
         return Err(PyTypeError::new_err("the buffer holds pointers, not data"));
     }
     Ok(export)

@@ -6,15 +6,19 @@ import mmap
 import os
 import signal
 import socket
+import subprocess
+import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 import kvfleet
 import numpy as np
 import pytest
 import torch
-from harness import Cluster, find_free_port, pause_processes
+from harness import Cluster, find_free_port, pause_processes, read_metric, start_pool
 
 
 @pytest.fixture(scope="module")
@@ -94,6 +98,8 @@ def test_invalid_arguments_name_the_cause(client: kvfleet.PoolClient) -> None:
         (TypeError, r"buffers\[0\] is read-only", [b"12345678"]),
         (TypeError, r"buffers\[1\].*'str'", [memory, "text"]),
         (TypeError, "pointers", [np.array([None])]),
+        (TypeError, "pointers", [bytearray(8), np.array(None)]),
+        (TypeError, "pointers", [bytearray(8), ctypes.py_object(None)]),
         (TypeError, "meta", [torch.empty(8, device="meta")]),
         (ValueError, r"buffers\[0\] overlaps buffers\[1\]", [memory[:9], memory[8:]]),
         (ValueError, "has 8 bytes, but its buffer has 7", [memory[:7]]),
@@ -133,6 +139,84 @@ def test_a_forked_child_gets_an_error(client: kvfleet.PoolClient) -> None:
             os._exit(1)
     assert os.waitpid(child_id, 0)[1] == 0
     assert client.lookup(["fork"]) == 0
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_puts_values_beside_its_parent(pool: Cluster) -> None:
+    def put_values(count: int) -> None:
+        client = kvfleet.PoolClient(pool.get_schedulers(), thread_count=1, timeout=30)
+        value = os.urandom(8 << 20)
+        for _ in range(count):
+            client.put([f"process-{os.getpid()}"], 0, [value])
+
+    put_values(1)
+    child_id = os.fork()
+    if child_id == 0:
+        try:
+            put_values(50)
+            os._exit(0)
+        finally:
+            os._exit(1)
+    put_values(50)
+    assert os.waitpid(child_id, 0)[1] == 0
+
+
+def test_a_blocked_name_resolution_times_out(pool: Cluster, tmp_path: Path) -> None:
+    """glibc's resolver opens HOSTALIASES before any query, and blocks if that is a FIFO."""
+    os.mkfifo(tmp_path / "aliases")
+    program = "import kvfleet, sys; kvfleet.PoolClient(sys.argv[1:], timeout=2)"
+    subprocess.run(
+        [sys.executable, "-c", program, "blocked:1", *pool.get_schedulers()],
+        env={**os.environ, "HOSTALIASES": str(tmp_path / "aliases")},
+        timeout=30,
+        check=True,
+    )
+
+
+def test_parallel_batches_succeed_on_a_slow_link(tmp_path: Path) -> None:
+    """A batch has a timeout of 1.8 s. It takes 0.2 s alone, and all 16 take 3.4 s."""
+    flags = ["--set=hardware.rate_limiters=true", "--set=hardware.link_rate=40000000"]
+    keys, values = ["key"] * 16, [os.urandom(8 << 20) for _ in range(16)]
+    with start_pool(tmp_path, "1GiB", *flags) as pool:
+        client = kvfleet.PoolClient(pool.get_schedulers(), thread_count=16)
+        client.put(keys, 0, values)
+        buffers = [bytearray(len(value)) for value in values]
+        assert None not in client.get(keys, 0, buffers)
+        assert buffers == values
+
+
+def test_a_call_does_not_wait_for_the_call_of_another_thread(tmp_path: Path) -> None:
+    def put_value(keys: list[str], worker_index: int) -> bool:
+        url = workers[worker_index]["admin_url"]
+        used_bytes = read_metric(url, "kvfleet_dram_used_bytes")
+        client.put(keys, len(keys) - 1, [bytes(2 << 20)])
+        return read_metric(url, "kvfleet_dram_used_bytes") > used_bytes
+
+    def extend_chain(keys: list[str], worker_index: int) -> list[str]:
+        chains = ([*keys, os.urandom(8).hex()] for _ in range(200))
+        return next(chain for chain in chains if put_value(chain, worker_index))
+
+    def start_get(keys: list[str]):
+        call = executor.submit(client.get, keys, 0, [bytearray(2 << 20) for _ in keys])
+        time.sleep(0.1)
+        return call
+
+    flags = ["--set=pool.stripe_blocks=1", "--set=scheduler.worker_timeout=5s"]
+    with (
+        start_pool(tmp_path, "1GiB", *flags) as pool,
+        ThreadPoolExecutor(8) as executor,
+    ):
+        workers = pool.get_nodes("prefill", "decode")
+        client = kvfleet.PoolClient(pool.get_schedulers(), thread_count=2, timeout=60)
+        chain = extend_chain(extend_chain([], 0), 1)
+        with ExitStack() as scheduler_pause:
+            with pause_processes([workers[1]["pid"]]):
+                first_call = start_get(chain)
+                scheduler_pause.enter_context(
+                    pause_processes([pool.get_nodes("scheduler")[0]["pid"]])
+                )
+                start_get(chain[:1])
+            assert first_call.result(timeout=20) == [2 << 20] * 2
 
 
 @pytest.mark.parametrize(

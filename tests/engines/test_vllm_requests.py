@@ -1,7 +1,9 @@
 """What the pool connector loads and saves for vLLM's own request objects, without a server."""
 
 import shutil
+import threading
 import time
+from concurrent import futures
 from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -11,8 +13,8 @@ import torch
 from answers import delete_salt
 from harness import Cluster, pause_processes, wait_until
 from kvfleet._paged_cache import HostCache
-from kvfleet.vllm import KvfleetPoolConnector, fingerprint
-from kvfleet.vllm.connector import RankLayout
+from kvfleet.vllm import KvfleetPoolConnector, connector, fingerprint
+from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
 from vllm import PoolingParams, SamplingParams
 from vllm.config import MultiModalConfig, VllmConfig
@@ -246,10 +248,50 @@ def test_a_failed_load_leaves_no_unverified_byte(has_error: bool) -> None:
     assert memory.amax((1, 2)).tolist() == [0, 0, 0 if has_error else 255, 1]
 
 
+def test_loads_do_not_queue_behind_failed_ones(
+    pool_config: VllmConfig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def load_blocks(transfer: Transfer, _) -> int:
+        is_queued.wait()
+        attempted_ids.append(transfer.request_id)
+        return 0
+
+    def have_loads_ended() -> bool:
+        ended_ids.update(rank.get_finished(set())[1])
+        return len(ended_ids) == len(step.loads)
+
+    monkeypatch.setattr(connector, "_LOAD_QUEUE_TIMEOUT_SECONDS", 0, raising=False)
+    is_queued, attempted_ids, ended_ids = threading.Event(), [], set()
+    engine = MockEngine(pool_config)
+    step = engine.scheduler.build_connector_meta(SchedulerOutput.make_empty())
+    step.loads = [Transfer(str(index), None, 0, [0]) for index in range(50)]
+    rank = engine.rank
+    rank.load_blocks = load_blocks
+    rank.bind_connector_metadata(step)
+    rank.start_load_kv(None)
+    is_queued.set()
+    wait_until("the loads end", have_loads_ended)
+    assert len(attempted_ids) <= 4
+
+
+def test_a_preemption_does_not_wait_for_a_stalled_save(
+    pool: Cluster, pool_config: VllmConfig
+) -> None:
+    engine, request = MockEngine(pool_config), build_request(cache_salt="preempted")
+    engine.start_request(request)
+    with (
+        futures.ThreadPoolExecutor() as executor,
+        pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]),
+    ):
+        engine.start_saves(request)
+        wait_until("the save runs", engine.rank._saves[request.request_id][0].running)
+        step = StepTransfers(preempted_request_ids={request.request_id})
+        executor.submit(engine.rank.handle_preemptions, step).result(timeout=20)
+
+
 def test_every_lookup_ends_after_one_timeout_while_the_schedulers_are_silent(
     pool: Cluster, pool_config: VllmConfig
 ) -> None:
-    """This test comes last, because the scheduler is not ready right after its pause."""
     scheduler = MockEngine(pool_config).scheduler
     requests = [build_request() for _ in range(60)]
     with pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]):

@@ -8,7 +8,7 @@
 use std::io::{self, IoSlice, PipeReader, PipeWriter};
 
 use nix::fcntl::{FcntlArg, SpliceFFlags, fcntl, splice, vmsplice};
-use parking_lot::Mutex;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
@@ -17,11 +17,25 @@ use crate::priority::yield_cpu_if_due;
 const PIPE_BYTES: i32 = 1 << 20;
 const MAX_IDLE_PIPES: usize = 32;
 
-/// Empty pipes. One that a failed or cancelled send leaves filled is closed instead.
-static IDLE_PIPES: Mutex<Vec<(PipeReader, PipeWriter)>> = Mutex::new(Vec::new());
+type Pipes = Vec<(PipeReader, PipeWriter)>;
+
+/// A process id, and that process's empty pipes. One that a failed or cancelled send leaves filled is
+/// closed instead.
+static IDLE_PIPES: Mutex<(u32, Pipes)> = Mutex::new((0, Vec::new()));
+
+/// A forked child shares the inherited pipes with its parent, and may inherit a held lock.
+fn try_lock_idle_pipes() -> Option<MappedMutexGuard<'static, Pipes>> {
+    let process_id = std::process::id();
+    let mut guard = IDLE_PIPES.try_lock()?;
+    if guard.0 != process_id {
+        // The child may have closed the descriptors and reused their numbers.
+        std::mem::forget(std::mem::replace(&mut *guard, (process_id, Vec::new())));
+    }
+    Some(MutexGuard::map(guard, |(_, pipes)| pipes))
+}
 
 fn take_pipe() -> io::Result<(PipeReader, PipeWriter)> {
-    if let Some(pipe) = IDLE_PIPES.lock().pop() {
+    if let Some(pipe) = try_lock_idle_pipes().and_then(|mut pipes| pipes.pop()) {
         return Ok(pipe);
     }
     let pipe = io::pipe()?;
@@ -52,8 +66,9 @@ pub(crate) async fn splice_slices(
             piped_bytes -= socket.async_io(Interest::WRITABLE, send).await?;
         }
     }
-    let mut idle_pipes = IDLE_PIPES.lock();
-    if idle_pipes.len() < MAX_IDLE_PIPES {
+    if let Some(mut idle_pipes) = try_lock_idle_pipes()
+        && idle_pipes.len() < MAX_IDLE_PIPES
+    {
         idle_pipes.push((reader, writer));
     }
     Ok(())

@@ -5,6 +5,7 @@ Every load is therefore asynchronous: vLLM neither runs the request nor shares i
 has the load's result, and then recomputes from the first block that failed.
 """
 
+import threading
 import time
 from abc import abstractmethod
 from collections.abc import Callable
@@ -39,6 +40,8 @@ _CONCURRENT_TRANSFERS = 4
 # A queued save keeps its blocks allocated. While saves fail, one that has waited this long fails too,
 # so that a stalled store does not stall the engine.
 _SAVE_QUEUE_TIMEOUT_SECONDS = 2.0
+# The same for a queued load, which delays its request.
+_LOAD_QUEUE_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass
@@ -48,6 +51,8 @@ class Transfer:
     locator: Any
     first_index: int
     block_ids: list[int]
+    # A rank sets this when a step needs the blocks of a running save.
+    cancellation: threading.Event | None = None
 
     def bind_call(
         self, call: "Callable[[Transfer, list[BlockView]], int]"
@@ -124,6 +129,8 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         self._saves: dict[str, list[futures.Future[None]]] = {}
         self._finished_saver_ids: set[str] = set()
         self._has_last_save_failed = False
+        self._has_last_load_failed = False
+        self._save_cancellations: dict[str, threading.Event] = {}
 
     @abstractmethod
     def count_stored_blocks(self, request: Request) -> int | None:
@@ -259,6 +266,9 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
     def handle_preemptions(self, kv_connector_metadata: StepTransfers) -> None:
         """End the saves that read blocks which this step may overwrite."""
         for request_id in kv_connector_metadata.preempted_request_ids:
+            if cancellation := self._save_cancellations.pop(request_id, None):
+                cancellation.set()
+        for request_id in kv_connector_metadata.preempted_request_ids:
             futures.wait(
                 [save for save in self._saves.pop(request_id, ()) if not save.cancel()]
             )
@@ -267,8 +277,11 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         transfers = self._get_connector_metadata().loads
         # Kernels that are already launched may still use the blocks for their previous owners.
         event = self.cache.record_event() if transfers else None
+        deadline = time.monotonic() + _LOAD_QUEUE_TIMEOUT_SECONDS
         for transfer in transfers:
-            loaded_count = self._load_executor.submit(self._run_load, transfer, event)
+            loaded_count = self._load_executor.submit(
+                self._run_load, transfer, event, deadline
+            )
             self._loads[transfer.request_id] = _Load(transfer.block_ids, loaded_count)
 
     def wait_for_layer_load(self, layer_name: str) -> None:
@@ -282,6 +295,9 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         event = self.cache.record_event() if transfers else None
         deadline = time.monotonic() + _SAVE_QUEUE_TIMEOUT_SECONDS
         for transfer in transfers:
+            transfer.cancellation = self._save_cancellations.setdefault(
+                transfer.request_id, threading.Event()
+            )
             save = self._save_executor.submit(self._run_save, transfer, event, deadline)
             self._saves.setdefault(transfer.request_id, []).append(save)
 
@@ -294,7 +310,7 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         }
         self._finished_saver_ids -= saved_ids
         for request_id in saved_ids:
-            del self._saves[request_id]
+            del self._saves[request_id], self._save_cancellations[request_id]
         loaded_ids = {
             key for key, load in self._loads.items() if load.loaded_count.done()
         }
@@ -307,15 +323,19 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
         """vLLM calls this after each `get_finished`."""
         return self._invalid_block_ids
 
-    def _run_load(self, transfer: Transfer, event: Any) -> int:
+    def _run_load(self, transfer: Transfer, event: Any, deadline: float) -> int:
         start_time = time.perf_counter()
         try:
+            if self._has_last_load_failed and time.monotonic() > deadline:
+                raise TimeoutError("the load was queued behind loads that failed")
             count = self.cache.load_blocks(
                 transfer.block_ids, event, transfer.bind_call(self.load_blocks)
             )
         except (PoolError, OSError, ValueError) as error:
             logger.warning("Cannot load blocks for %s: %r", transfer.request_id, error)
+            self._has_last_load_failed = True
             return 0
+        self._has_last_load_failed = count < len(transfer.block_ids)
         milliseconds = (time.perf_counter() - start_time) * 1e3
         logger.info(
             "Loaded %d of %d blocks in %.1f ms",

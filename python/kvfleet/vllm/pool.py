@@ -210,7 +210,9 @@ class KvfleetPoolConnector(BlockConnector):
         if not (client := self._select_client(transfer.locator)):
             return 0
         chain = _build_chain(transfer.locator.keys, self.rank)
-        client.put(chain, transfer.first_index, views)
+        client.put(
+            chain, transfer.first_index, views, cancellation=transfer.cancellation
+        )
         return len(views)
 
     def _select_client(self, locator: _Locator) -> PoolClient | None:

@@ -5,19 +5,23 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use kvfleet_protocol::{BlockRange, Chain, FetchStep, NodeId, PoolKey, PoolQuery, PoolScope};
 use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
-use tokio::net::lookup_host;
 use tokio::time::timeout;
 
+use super::resolver::Resolver;
 use super::{HashedKeys, PoolError};
 
 /// A put reaches the schedulers with the worker's next report. Until then the client remembers it,
 /// so that it reads its own writes.
 const RECENT_PUT_AGE: Duration = Duration::from_secs(1);
+
+/// The system's resolver waits 5 s for a name server before it asks the next one.
+const FIRST_RESOLUTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The workers that hold one value, best first.
 pub(super) type Holders = SmallVec<[NodeId; 2]>;
@@ -29,7 +33,7 @@ struct RecentPut {
 }
 
 pub(super) struct Directory {
-    schedulers: Vec<String>,
+    schedulers: Vec<Resolver>,
     timeout: Duration,
     /// The rank and address of the scheduler that answered last.
     current: Mutex<Option<(usize, SocketAddr)>>,
@@ -39,7 +43,7 @@ pub(super) struct Directory {
 impl Directory {
     pub fn new(schedulers: Vec<String>, timeout: Duration) -> Self {
         Self {
-            schedulers,
+            schedulers: schedulers.into_iter().map(Resolver::new).collect(),
             timeout,
             current: Mutex::default(),
             recent_puts: Mutex::default(),
@@ -52,7 +56,7 @@ impl Directory {
         connector: &Connector,
         handshake: &HandshakeRequest,
     ) -> Result<String, PoolError> {
-        self.call_scheduler(async |address| {
+        let call = async |address| {
             let response = connector
                 .connect(address, handshake)
                 .await?
@@ -61,8 +65,16 @@ impl Directory {
             response
                 .tenant
                 .ok_or_else(|| io::Error::other("the response names no tenant"))
-        })
-        .await
+        };
+        let result = self.call_scheduler(&call).await;
+        // A new client has no earlier addresses, so with a slow name server it could never connect.
+        let resolutions = (self.schedulers.iter()).filter(|resolver| resolver.has_timed_out());
+        let resolutions =
+            resolutions.map(|resolver| resolver.wait_for_addresses(FIRST_RESOLUTION_TIMEOUT));
+        if result.is_err() && join_all(resolutions).await.iter().any(Result::is_ok) {
+            return self.call_scheduler(&call).await;
+        }
+        result
     }
 
     /// Returns the holders of each key. Without a scheduler, only recent puts have any.
@@ -185,8 +197,9 @@ impl Directory {
         let mut failures = Vec::new();
         let mut rejection = None;
         for rank in (first_rank..self.schedulers.len()).chain(0..first_rank) {
-            let name = &self.schedulers[rank];
-            let addresses = lookup_host(name)
+            let name = &self.schedulers[rank].name;
+            let addresses = self.schedulers[rank]
+                .resolve_name(self.timeout)
                 .await
                 .map_err(|error| failures.push(format!("{name}: {error}")));
             for address in addresses.into_iter().flatten() {

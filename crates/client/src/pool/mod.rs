@@ -1,6 +1,8 @@
 //! A client for programs that keep their own KV bytes in the pool. See `docs/pool-client.md`.
 
+mod congestion;
 mod directory;
+mod resolver;
 mod scope;
 mod threads;
 mod transfer;
@@ -18,6 +20,7 @@ use kvfleet_transport::{
     Connector, HandshakeRequest, MAX_INTERACTIVE_BYTES, deprioritize_current_thread,
 };
 
+use congestion::CongestionControl;
 use directory::Directory;
 pub use kvfleet_protocol::PoolScope;
 pub use scope::PoolSalt;
@@ -103,6 +106,7 @@ pub struct PoolClient {
     interactive_threads: Arc<TransferThreads>,
     bulk_threads: Arc<TransferThreads>,
     directory: Arc<Directory>,
+    congestion: Arc<CongestionControl>,
     tenant: String,
     scope: Option<PoolScope>,
     is_interrupted: Option<fn() -> bool>,
@@ -152,6 +156,7 @@ impl PoolClient {
             interactive_threads: interactive_threads.into(),
             bulk_threads: bulk_threads.into(),
             directory: directory.into(),
+            congestion: Arc::default(),
             tenant,
             scope: None,
             is_interrupted: options.is_interrupted,
@@ -190,7 +195,7 @@ impl PoolClient {
             )));
         }
         let threads = self.select_threads(values.iter().map(|value| count_bytes(value)).sum());
-        threads.run_call(self.is_interrupted, |threads| {
+        threads.run_transfer(self.is_interrupted, values.len(), |threads| {
             self.put_values(threads, &hashed, first_index, &values)
         })
     }
@@ -235,7 +240,7 @@ impl PoolClient {
         let hashed = self.hash_keys(keys, first_index, buffers.len())?;
         let buffers: Vec<_> = buffers.iter_mut().map(AsMut::as_mut).collect();
         let threads = self.select_threads(buffers.iter().map(|buffer| count_bytes(buffer)).sum());
-        threads.run_call(self.is_interrupted, |threads| {
+        threads.run_transfer(self.is_interrupted, buffers.len(), |threads| {
             self.get_values(threads, &hashed, first_index, buffers)
         })
     }

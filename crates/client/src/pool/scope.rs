@@ -32,6 +32,7 @@ impl PoolClient {
             interactive_threads: self.interactive_threads.clone(),
             bulk_threads: self.bulk_threads.clone(),
             directory: self.directory.clone(),
+            congestion: self.congestion.clone(),
             tenant: self.tenant.clone(),
             scope: Some(scope),
             ..*self

@@ -4,12 +4,12 @@
 //! that reads it directly.
 
 use std::io;
+use std::sync::OnceLock;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
 use rayon::ThreadPool;
-use rayon::iter::{IndexedParallelIterator, IntoParallelIterator, ParallelIterator};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
@@ -55,41 +55,44 @@ impl TransferThreads {
         Ok(Self { pool, contexts })
     }
 
-    /// Runs `steps` on a thread of the pool, so that they need no further thread switch. It returns
-    /// only after every operation has ended, since operations borrow the caller's memory.
+    /// Runs `steps` on a thread of the pool, so that they need no further thread switch. Their
+    /// operations run one after another.
     pub fn run_call<T: Send>(
         &self,
         is_interrupted: Option<fn() -> bool>,
         steps: impl FnOnce(&CallThreads) -> Result<T, PoolError> + Send,
     ) -> Result<T, PoolError> {
-        let call = &CallThreads {
+        let call = &self.start_call(is_interrupted);
+        call.run_job(|| steps(call))
+    }
+
+    /// Like [`Self::run_call`], for `value_count` values that may travel in parallel. The caller's
+    /// thread then waits for them, because a thread of the pool would run other calls while it waits.
+    pub fn run_transfer<T: Send>(
+        &self,
+        is_interrupted: Option<fn() -> bool>,
+        value_count: usize,
+        steps: impl FnOnce(&CallThreads) -> Result<T, PoolError> + Send,
+    ) -> Result<T, PoolError> {
+        match value_count {
+            ..=1 => self.run_call(is_interrupted, steps),
+            _ => steps(&self.start_call(is_interrupted)),
+        }
+    }
+
+    fn start_call(&self, is_interrupted: Option<fn() -> bool>) -> CallThreads<'_> {
+        CallThreads {
             threads: self,
+            is_interrupted,
             cancellation: CancellationToken::new(),
-        };
-        let Some(is_interrupted) = is_interrupted else {
-            return self.pool.install(|| steps(call));
-        };
-        let (sender, receiver) = mpsc::sync_channel(1);
-        self.pool.in_place_scope(|scope| {
-            scope.spawn(move |_| drop(sender.send(steps(call))));
-            loop {
-                match receiver.recv_timeout(INTERRUPT_POLL_INTERVAL) {
-                    Ok(result) => return result,
-                    Err(RecvTimeoutError::Timeout) if !is_interrupted() => {}
-                    // If `steps` panicked, the scope resumes the panic.
-                    Err(_) => {
-                        call.cancellation.cancel();
-                        return Err(PoolError::Interrupted);
-                    }
-                }
-            }
-        })
+        }
     }
 }
 
 /// The threads as one call uses them. Its operations are cancelled together.
 pub(super) struct CallThreads<'a> {
     threads: &'a TransferThreads,
+    is_interrupted: Option<fn() -> bool>,
     cancellation: CancellationToken,
 }
 
@@ -103,23 +106,79 @@ impl CallThreads<'_> {
         &self,
         operation: impl AsyncFnOnce(&DataClient) -> Result<T, PoolError> + Send,
     ) -> Result<T, PoolError> {
-        let TransferThreads { pool, contexts } = self.threads;
-        pool.install(|| {
-            let index = (pool.current_thread_index()).expect("this is a thread of the pool");
-            let (client, runtime) = &contexts[index];
-            let result = runtime.block_on(self.cancellation.run_until_cancelled(operation(client)));
-            result.unwrap_or(Err(PoolError::Interrupted))
-        })
+        self.run_job(|| self.block_on(operation))
     }
 
-    /// Runs `operation` for all `items` in parallel, and returns the first error.
+    /// Runs `operation` for all `items` in parallel. None starts after the first error.
     pub fn run_for_each<I: Send>(
         &self,
         items: Vec<I>,
         operation: impl AsyncFn(&DataClient, I) -> Result<(), PoolError> + Sync,
     ) -> Result<(), PoolError> {
-        let run_item = |item| self.run_operation(async |client| operation(client, item).await);
-        (self.threads.pool).install(|| items.into_par_iter().with_max_len(1).try_for_each(run_item))
+        let first_error = OnceLock::new();
+        self.run_jobs(items, |item| {
+            if first_error.get().is_none()
+                && let Err(error) = self.block_on(async |client| operation(client, item).await)
+            {
+                let _ = first_error.set(error);
+            }
+        })?;
+        first_error.into_inner().map_or(Ok(()), Err)
+    }
+
+    fn block_on<T>(
+        &self,
+        operation: impl AsyncFnOnce(&DataClient) -> Result<T, PoolError>,
+    ) -> Result<T, PoolError> {
+        let TransferThreads { pool, contexts } = self.threads;
+        let index = (pool.current_thread_index()).expect("this is a thread of the pool");
+        let (client, runtime) = &contexts[index];
+        let result = runtime.block_on(self.cancellation.run_until_cancelled(operation(client)));
+        result.unwrap_or(Err(PoolError::Interrupted))
+    }
+
+    fn run_job<T: Send>(
+        &self,
+        job: impl FnOnce() -> Result<T, PoolError> + Send,
+    ) -> Result<T, PoolError> {
+        let mut result = Err(PoolError::Interrupted);
+        self.run_jobs([(job, &mut result)], |(job, result)| *result = job())?;
+        result
+    }
+
+    /// Runs `job` for each of `items` on threads of the pool. It returns only after every job has
+    /// ended, since jobs borrow the caller's memory.
+    fn run_jobs<I: Send>(
+        &self,
+        items: impl IntoIterator<Item = I>,
+        job: impl Fn(I) + Sync,
+    ) -> Result<(), PoolError> {
+        let (pool, job) = (&self.threads.pool, &job);
+        if pool.current_thread_index().is_some() {
+            items.into_iter().for_each(job);
+            return Ok(());
+        }
+        pool.in_place_scope(|scope| {
+            // The channel closes when the last job ends.
+            let (sender, receiver) = mpsc::sync_channel::<()>(0);
+            for item in items {
+                let sender = sender.clone();
+                scope.spawn(move |_| {
+                    job(item);
+                    drop(sender);
+                });
+            }
+            drop(sender);
+            while let Some(is_interrupted) = self.is_interrupted
+                && receiver.recv_timeout(INTERRUPT_POLL_INTERVAL) == Err(RecvTimeoutError::Timeout)
+            {
+                if is_interrupted() {
+                    self.cancellation.cancel();
+                    return Err(PoolError::Interrupted);
+                }
+            }
+            Ok(())
+        })
     }
 }
 

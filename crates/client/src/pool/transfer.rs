@@ -7,10 +7,9 @@ use kvfleet_protocol::{
     BlockRange, FetchStep, MAX_POOL_VALUE_BYTES, NodeId, PoolRequest, PutOwner, PutReply,
     ReplyFrame,
 };
-use kvfleet_transport::{DataClient, FetchStream, count_leading};
+use kvfleet_transport::{DataClient, FetchStream, MAX_INTERACTIVE_BYTES, count_leading};
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
-use tokio::time::timeout;
 
 use super::threads::CallThreads;
 use super::{HashedKeys, PoolClient, PoolError, count_bytes};
@@ -27,6 +26,7 @@ struct Batch<'a, T> {
     blocks: BlockRange,
     items: &'a mut [T],
     timeout: Duration,
+    is_bulk: bool,
 }
 
 /// The caller's buffer for one value, and the value's length once it has been verified.
@@ -86,12 +86,12 @@ impl PoolClient {
         let steps = steps.collect();
         let owner = (self.scope.clone()).map_or(PutOwner::Unsalted, PutOwner::Scoped);
         threads.run_for_each(batches, async |client, batch| {
-            let reason = match timeout(batch.timeout, put_batch(client, keys, &owner, &batch)).await
-            {
-                Ok(Ok(Ok(()))) => return Ok(()),
-                Ok(Ok(Err(reason))) => reason,
-                Ok(Err(error)) => error.to_string(),
-                Err(_) => format!("no answer within {:?}", batch.timeout),
+            let attempt = async || put_batch(client, keys, &owner, &batch).await;
+            let result = (self.congestion).run_batch(batch.timeout, batch.is_bulk, attempt);
+            let reason = match result.await {
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(reason)) => reason,
+                Err(error) => error.to_string(),
             };
             Err(PoolError::NotStored {
                 worker: batch.worker,
@@ -146,14 +146,14 @@ impl PoolClient {
                 if failed_workers.lock().contains(&batch.worker) {
                     return Ok(());
                 }
-                let result = timeout(batch.timeout, get_batch(client, keys, &mut batch)).await;
-                result
-                    .unwrap_or_else(|elapsed| Err(elapsed.into()))
-                    .unwrap_or_else(|error| {
-                        tracing::debug!(worker = %batch.worker, %error, "a get failed");
-                        failed_workers.lock().push(batch.worker);
-                        Ok(())
-                    })
+                let (timeout, is_bulk) = (batch.timeout, batch.is_bulk);
+                let attempt = async || get_batch(client, keys, &mut batch).await;
+                let result = self.congestion.run_batch(timeout, is_bulk, attempt).await;
+                result.unwrap_or_else(|error| {
+                    tracing::debug!(worker = %batch.worker, %error, "a get failed");
+                    failed_workers.lock().push(batch.worker);
+                    Ok(())
+                })
             })?;
         }
         Ok(destinations
@@ -189,6 +189,7 @@ impl PoolClient {
                     worker,
                     blocks: start..start + count as u32,
                     items: batch_items,
+                    is_bulk: total_bytes > MAX_INTERACTIVE_BYTES,
                     timeout: self.timeout
                         + Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND),
                 }));
@@ -255,6 +256,8 @@ async fn get_batch(
         let mut slices: Vec<_> = (destinations.iter_mut().zip(&mut overflow_buffers))
             .zip(&lengths)
             .map(|((destination, overflow), &length)| {
+                // A retry overwrites the values that the first attempt verified.
+                destination.length = None;
                 destination.get_prefix(length as usize).unwrap_or_else(|| {
                     *overflow = vec![0; length as usize];
                     smallvec![&mut overflow[..]]
@@ -338,6 +341,7 @@ mod tests {
                 length: None,
             }],
             timeout: Duration::MAX,
+            is_bulk: false,
         };
         let result = get_batch(&client, &keys, &mut batch).await;
         result.unwrap().unwrap();
