@@ -15,6 +15,7 @@ from harness import Cluster, pause_processes, wait_until
 from kvfleet._paged_cache import HostCache
 from kvfleet.vllm import KvfleetPoolConnector, connector, fingerprint
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
+from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
 from vllm import PoolingParams, SamplingParams
 from vllm.config import MultiModalConfig, VllmConfig
@@ -215,6 +216,24 @@ def test_weights_that_change_during_the_start_are_not_shared(
     pool_config.instance_id = str(time.time_ns())
     is_shared = MockEngine(pool_config).scheduler.fingerprint == first_fingerprint
     assert is_shared == (change == "sibling")
+
+
+def test_lmcache_keys_cover_the_weights(
+    pool_config: VllmConfig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def initialize_without_server(self, *_) -> None:
+        self.scheduler_adapter = SimpleNamespace(model_name="model")
+
+    monkeypatch.setattr(LMCacheMPConnector, "__init__", initialize_without_server)
+    names = []
+    for weights in ["old", "old", "new"]:
+        (tmp_path / "model.safetensors").write_text(weights)
+        pool_config.instance_id = str(time.time_ns())
+        scheduler = KvfleetLMCacheConnector(
+            pool_config, KVConnectorRole.SCHEDULER, None
+        )
+        names.append(scheduler.scheduler_adapter.model_name)
+    assert names[0] == names[1] != names[2]
 
 
 def test_the_layout_covers_the_variants_of_rocm(

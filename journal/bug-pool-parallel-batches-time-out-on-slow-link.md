@@ -1,0 +1,18 @@
+# Parallel batches timed out on a slow link
+
+Found by an independent tester (a model) of the pool clients. Script:
+`other-promises/pool-parallel-batches-time-out-on-slow-link.py`.
+
+At 50 MB/s, 17 of 24 cached values missed after 3 s.
+
+**Cause.** Client and worker time each batch as if it had the link to itself, while 16 share it.
+
+**Fix.** A bulk batch that fails while old batches are still moving bytes is repeated with the link to itself. A silent
+worker moves none, and is detected as fast as before. A failed retry turns retries off for 10 s.
+
+**Rejected.** Longer timeouts in the client would still meet the worker's limit for each connection, and would delay the
+detection of a paused worker.
+
+**Test.** `tests/engines/test_pool_client.py`: `test_parallel_batches_succeed_on_a_slow_link`.
+
+**Cost.** On a slow link the first attempt's time is lost, and other bulk calls wait for the retries.
