@@ -32,6 +32,7 @@ a bare list.
 `values_without_a_recorded_salt_are_covered_by_any_salt` in the store's tests, and the `test_a_deletion_*` tests in
 `tests/engines`. `test_a_deletion_covers_a_running_request_beside_a_later_one` is expected to fail.
 
-**Cost.** One more round trip to a scheduler for each request. A new query, and new fields in `Locate` and `Put`. The
-adapters need schedulers of 0.4.0, and start with an empty cache. Any salt's deletion erases all of a tenant's SGLang
+**Cost.** One more round trip to a scheduler for each request. A new query, a `ScopedPut` that old workers refuse, and new
+fields in `Locate` and `Put`. The
+adapters need nodes of 0.4.0, and start with an empty cache. Any salt's deletion erases all of a tenant's SGLang
 pages.

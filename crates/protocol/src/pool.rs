@@ -107,6 +107,12 @@ pub enum PoolRequest {
         #[serde(default)]
         owner: PutOwner,
     },
+    /// A `Put` that a worker of release 0.3.0 refuses, because it would not record the salt.
+    ScopedPut {
+        keys: Vec<PoolKey>,
+        lengths: Vec<u32>,
+        owner: PutOwner,
+    },
 }
 
 /// Decides which deletions cover the values of a put. The tenant is always the authenticated one.

@@ -207,16 +207,25 @@ async fn put_batch(
     owner: &PutOwner,
     batch: &Batch<'_, &[&[u8]]>,
 ) -> io::Result<PutReply> {
-    let request = PoolRequest::Put {
-        keys: keys.wire[..batch.blocks.end as usize].to_vec(),
-        lengths: batch
-            .items
-            .iter()
-            .map(|value| count_bytes(value) as u32)
-            .collect(),
-        owner: owner.clone(),
-    };
     let storage_keys = &keys.chain[batch.blocks.start as usize..];
+    let keys = keys.wire[..batch.blocks.end as usize].to_vec();
+    let lengths = batch
+        .items
+        .iter()
+        .map(|value| count_bytes(value) as u32)
+        .collect();
+    let request = match owner.clone() {
+        owner @ PutOwner::Scoped(_) => PoolRequest::ScopedPut {
+            keys,
+            lengths,
+            owner,
+        },
+        owner => PoolRequest::Put {
+            keys,
+            lengths,
+            owner,
+        },
+    };
     let (connection, reply) = client
         .exchange_with(batch.worker, &request, storage_keys, batch.items)
         .await?;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use kvfleet_protocol::{
-    BlockKey, CacheScope, ClusterId, DeletionLog, LogBatch, LogBounds, Retention,
+    BlockKey, CacheScope, ClusterId, DeletionLog, LogBatch, LogBounds, NO_POOL_SALT, Retention,
 };
 use kvfleet_store::{
     Insertion, LogFile, LogIdentity, LogWrite, Pin, RecoveredDisk, ReservedBytes, Store,
@@ -51,6 +51,35 @@ pub fn write_scope(
     tiers.owner = log.get_owner(scope);
     tiers.write_chain(&chain);
     chain
+}
+
+#[test]
+fn values_without_a_recorded_salt_are_covered_by_any_salt() {
+    let (directory, options) = (tempdir().unwrap(), create_options(1000, 1000));
+    let mut tiers = Tiers::open(directory.path(), options);
+    let mut log = DeletionLog::default();
+    delete_scope(&mut tiers, &mut log, CacheScope::new("a", Some("earlier")));
+    let request_chain = write_scope(&mut tiers, &log, CacheScope::new("a", None), 1);
+    let [unrecorded_chain, unsalted_chain] = [0, NO_POOL_SALT].map(|salt| {
+        let chain = extend_chain(&[], 2 + salt, 1);
+        tiers.owner.scope.salt = salt;
+        tiers.write_values(&chain, &[create_block(chain[0], 5000)]);
+        chain
+    });
+    let chains = [request_chain, unrecorded_chain, unsalted_chain];
+    let list_stored = || {
+        chains
+            .each_ref()
+            .map(|chain| is_on_disk(directory.path(), chain))
+    };
+    drop(tiers);
+
+    let mut tiers = Tiers::open(directory.path(), options);
+    tiers.store.mark_verified();
+    delete_scope(&mut tiers, &mut log, CacheScope::new("b", Some("x")));
+    assert_eq!(list_stored(), [true; 3]);
+    delete_scope(&mut tiers, &mut log, CacheScope::new("a", Some("x")));
+    assert_eq!(list_stored(), [true, false, true]);
 }
 
 #[test]

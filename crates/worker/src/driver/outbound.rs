@@ -142,6 +142,11 @@ async fn serve_requests(
                     keys,
                     lengths,
                     owner,
+                }
+                | PoolRequest::ScopedPut {
+                    keys,
+                    lengths,
+                    owner,
                 } => {
                     let chain = derive_requested_chain(tenant, &keys, lengths.len())?;
                     let byte_count = lengths.iter().map(|&length| length as usize).sum();
