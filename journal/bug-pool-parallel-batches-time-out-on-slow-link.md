@@ -10,6 +10,9 @@ At 50 MB/s, 17 of 24 cached values missed after 3 s.
 **Fix.** A bulk batch that fails while old batches are still moving bytes is repeated with the link to itself. A silent
 worker moves none, and is detected as fast as before. A failed retry turns retries off for 10 s.
 
+**Failed.** With the first attempt's timeout for the retry, the script still missed 17 values: the abandoned replies still
+occupied the worker's link. The first retry now also gets their time, as long as its worker is not silent.
+
 **Rejected.** Longer timeouts in the client would still meet the worker's limit for each connection, and would delay the
 detection of a paused worker.
 

@@ -174,9 +174,9 @@ def test_a_blocked_name_resolution_times_out(pool: Cluster, tmp_path: Path) -> N
 
 
 def test_parallel_batches_succeed_on_a_slow_link(tmp_path: Path) -> None:
-    """A batch has a timeout of 1.8 s. It takes 0.2 s alone, and all 16 take 3.4 s."""
+    """A batch has a timeout of 1.8 s. It takes 0.2 s alone, and 16 at once take 3.4 s."""
     flags = ["--set=hardware.rate_limiters=true", "--set=hardware.link_rate=40000000"]
-    keys, values = ["key"] * 16, [os.urandom(8 << 20) for _ in range(16)]
+    keys, values = ["key"] * 24, [os.urandom(8 << 20) for _ in range(24)]
     with start_pool(tmp_path, "1GiB", *flags) as pool:
         client = kvfleet.PoolClient(pool.get_schedulers(), thread_count=16)
         client.put(keys, 0, values)

@@ -6,6 +6,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ pub(super) struct CongestionControl {
     link: RwLock<()>,
     last_slow_progress: Mutex<Option<Instant>>,
     last_failed_retry: Mutex<Option<Instant>>,
+    /// The sum of the timeouts of the abandoned attempts, whose bytes may still occupy the link.
+    drain_time: Mutex<Duration>,
 }
 
 fn is_recent(time: &Mutex<Option<Instant>>, max_age: Duration) -> bool {
@@ -64,13 +67,31 @@ impl CongestionControl {
         {
             return result;
         }
+        *self.drain_time.lock() += timeout;
         let _exclusive_link = self.link.write().await;
+        let drain_time = std::mem::take(&mut *self.drain_time.lock());
         if is_backing_off() {
             return result;
         }
-        (run_with_timeout(timeout, attempt()).await)
+        (run_with_timeout(timeout + drain_time, run_until_idle(timeout, attempt())).await)
             .inspect_err(|_| *self.last_failed_retry.lock() = Some(Instant::now()))
     }
+}
+
+/// Fails once nothing has woken `future` for `idle_timeout`.
+async fn run_until_idle<T>(
+    idle_timeout: Duration,
+    future: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let (mut future, mut timer) = (pin!(future), pin!(tokio::time::sleep(idle_timeout)));
+    poll_fn(|context| {
+        if timer.as_mut().poll(context).is_ready() {
+            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+        }
+        timer.as_mut().reset(Instant::now() + idle_timeout);
+        future.as_mut().poll(context)
+    })
+    .await
 }
 
 async fn run_with_timeout<T>(
