@@ -14,4 +14,6 @@ a single value still runs whole on one thread.
 
 **Test.** `tests/engines/test_pool_client.py`: `test_a_call_does_not_wait_for_the_call_of_another_thread`.
 
-**Cost.** A call of several values has one more handoff between threads. COST
+**Cost.** A call of several values has one more handoff between threads. In three alternating runs on a
+busy machine, the median get of 4 values of 4 KiB took 308 to 333 µs before and 292 to 432 µs after, and that of 64 values
+of 1 MiB 8.1 to 8.5 ms before and 8.0 to 10.2 ms after.

@@ -18,7 +18,14 @@ import kvfleet
 import numpy as np
 import pytest
 import torch
-from harness import Cluster, find_free_port, pause_processes, read_metric, start_pool
+from harness import (
+    Cluster,
+    find_free_port,
+    pause_processes,
+    read_metric,
+    start_pool,
+    wait_until,
+)
 
 
 @pytest.fixture(scope="module")
@@ -159,6 +166,24 @@ def test_a_forked_child_puts_values_beside_its_parent(pool: Cluster) -> None:
             os._exit(1)
     put_values(50)
     assert os.waitpid(child_id, 0)[1] == 0
+
+
+def test_a_client_follows_its_key_to_another_tenant(tmp_path: Path) -> None:
+    setting = 'security.api_keys=[{key = "key", tenant = "old-tenant"}]'
+    with start_pool(tmp_path, "64MiB", "--set", setting) as pool:
+        client = kvfleet.PoolClient(pool.get_schedulers(), api_key="key", timeout=30)
+        client.put(["old"], 0, [b"1"])
+        path = pool.directory / "generated-config.toml"
+        path.write_text(path.read_text().replace("old-tenant", "new-tenant"))
+        for node in pool.get_nodes("scheduler", "prefill", "decode"):
+            os.kill(node["pid"], signal.SIGHUP)
+            log_path = pool.directory / f"logs/{node['name']}.log"
+            wait_until(
+                "the node reloads", lambda path=log_path: "reloaded" in path.read_text()
+            )
+        client.put(["new"], 0, [b"2"])
+        lengths = [client.get([key], 0, [bytearray(1)]) for key in ["old", "new"]]
+        assert lengths == [[None], [1]]
 
 
 def test_a_blocked_name_resolution_times_out(pool: Cluster, tmp_path: Path) -> None:

@@ -15,6 +15,7 @@ from harness import Cluster, pause_processes, wait_until
 from kvfleet._paged_cache import HostCache
 from kvfleet.vllm import KvfleetPoolConnector, connector, fingerprint
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
+from kvfleet.vllm.files import has_changed_since
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
 from vllm import PoolingParams, SamplingParams
@@ -216,6 +217,20 @@ def test_weights_that_change_during_the_start_are_not_shared(
     pool_config.instance_id = str(time.time_ns())
     is_shared = MockEngine(pool_config).scheduler.fingerprint == first_fingerprint
     assert is_shared == (change == "sibling")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: a new entry hides the rename of a model's parent directory",
+)
+def test_a_renamed_parent_with_a_new_entry_is_a_change(tmp_path: Path) -> None:
+    (tmp_path / "next/model").mkdir(parents=True)
+    start_time = time.time_ns()
+    time.sleep(0.05)
+    (tmp_path / "next").rename(tmp_path / "latest")
+    (tmp_path / "latest/engine.log").touch()
+    assert has_changed_since(tmp_path / "latest/model", start_time)
 
 
 def test_lmcache_keys_cover_the_weights(

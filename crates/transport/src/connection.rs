@@ -42,6 +42,8 @@ thread_local! {
 }
 
 pub struct Connection {
+    /// On a pool client's side, the tenant that the node named in the handshake.
+    pub tenant: Option<String>,
     pub(crate) stream: Stream,
     read_buffer: BytesMut,
     write_buffer: Vec<u8>,
@@ -71,6 +73,7 @@ impl Connection {
             write_offset: 0,
             is_zero_copy: false,
             send_limit: None,
+            tenant: None,
             pool_grant: None,
         }
     }

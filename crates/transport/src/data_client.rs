@@ -96,7 +96,7 @@ impl DataClient {
                     .await?;
                 connection.flush().await?;
                 if is_new {
-                    connection.read_handshake_response().await?;
+                    connection.tenant = connection.read_handshake_response().await?.tenant;
                 }
                 connection.read_frame(MAX_FRAME_BYTES).await
             };

@@ -3,19 +3,20 @@
 //! Both ends time a batch as if it had the link to itself. So on a slow link, parallel batches can
 //! all fail although the link is fast enough for each.
 
+use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
-use std::task::Poll;
 use std::time::Duration;
 
+use kvfleet_protocol::NodeId;
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio::time::Instant;
 
 /// A batch that still moves bytes at this age shows a slow link. A silent worker's batch does not.
 const SLOW_BATCH_AGE: Duration = Duration::from_millis(500);
-/// For this long after such progress, the link explains the failure of a slow batch.
+/// The link explains the failure of that worker's batches that start up to this much later.
 const CONGESTION_WINDOW: Duration = Duration::from_secs(1);
 /// Retries delay all other batches, so none starts for this long after one has failed.
 const RETRY_BACKOFF: Duration = Duration::from_secs(10);
@@ -24,20 +25,17 @@ const RETRY_BACKOFF: Duration = Duration::from_secs(10);
 pub(super) struct CongestionControl {
     /// Shared by first attempts, and exclusive for a retry.
     link: RwLock<()>,
-    last_slow_progress: Mutex<Option<Instant>>,
+    last_slow_progress: Mutex<HashMap<NodeId, Instant>>,
     last_failed_retry: Mutex<Option<Instant>>,
     /// The sum of the timeouts of the abandoned attempts, whose bytes may still occupy the link.
     drain_time: Mutex<Duration>,
-}
-
-fn is_recent(time: &Mutex<Option<Instant>>, max_age: Duration) -> bool {
-    time.lock().is_some_and(|time| time.elapsed() < max_age)
 }
 
 impl CongestionControl {
     /// Runs `attempt` within `timeout`. If `is_bulk`, it may wait for retries and have one itself.
     pub async fn run_batch<T>(
         &self,
+        worker: NodeId,
         timeout: Duration,
         is_bulk: bool,
         mut attempt: impl AsyncFnMut() -> io::Result<T>,
@@ -52,19 +50,20 @@ impl CongestionControl {
             // Before the timeout, only the batch's socket wakes this task.
             let observed_future = poll_fn(|context| {
                 if (SLOW_BATCH_AGE..timeout).contains(&start.elapsed()) {
-                    *self.last_slow_progress.lock() = Some(Instant::now());
+                    self.last_slow_progress
+                        .lock()
+                        .insert(worker, Instant::now());
                 }
                 future.as_mut().poll(context)
             });
             run_with_timeout(timeout, observed_future).await
         };
         drop(shared_link);
-        let is_backing_off = || is_recent(&self.last_failed_retry, RETRY_BACKOFF);
-        if result.is_ok()
-            || start.elapsed() < SLOW_BATCH_AGE
-            || !is_recent(&self.last_slow_progress, CONGESTION_WINDOW)
-            || is_backing_off()
-        {
+        let is_backing_off =
+            || (self.last_failed_retry.lock()).is_some_and(|time| time.elapsed() < RETRY_BACKOFF);
+        let is_congested = (self.last_slow_progress.lock().get(&worker))
+            .is_some_and(|&time| start < time + CONGESTION_WINDOW);
+        if result.is_ok() || start.elapsed() < SLOW_BATCH_AGE || !is_congested || is_backing_off() {
             return result;
         }
         *self.drain_time.lock() += timeout;
@@ -73,25 +72,9 @@ impl CongestionControl {
         if is_backing_off() {
             return result;
         }
-        (run_with_timeout(timeout + drain_time, run_until_idle(timeout, attempt())).await)
+        (run_with_timeout(timeout + drain_time, attempt()).await)
             .inspect_err(|_| *self.last_failed_retry.lock() = Some(Instant::now()))
     }
-}
-
-/// Fails once nothing has woken `future` for `idle_timeout`.
-async fn run_until_idle<T>(
-    idle_timeout: Duration,
-    future: impl Future<Output = io::Result<T>>,
-) -> io::Result<T> {
-    let (mut future, mut timer) = (pin!(future), pin!(tokio::time::sleep(idle_timeout)));
-    poll_fn(|context| {
-        if timer.as_mut().poll(context).is_ready() {
-            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
-        }
-        timer.as_mut().reset(Instant::now() + idle_timeout);
-        future.as_mut().poll(context)
-    })
-    .await
 }
 
 async fn run_with_timeout<T>(

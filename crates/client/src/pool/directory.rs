@@ -37,6 +37,8 @@ pub(super) struct Directory {
     timeout: Duration,
     /// The rank and address of the scheduler that answered last.
     current: Mutex<Option<(usize, SocketAddr)>>,
+    /// As that scheduler named it. A reload of the API keys can change it.
+    tenant: Mutex<String>,
     recent_puts: Mutex<VecDeque<RecentPut>>,
 }
 
@@ -46,25 +48,29 @@ impl Directory {
             schedulers: schedulers.into_iter().map(Resolver::new).collect(),
             timeout,
             current: Mutex::default(),
+            tenant: Mutex::default(),
             recent_puts: Mutex::default(),
         }
     }
 
-    /// Returns the client's tenant.
+    pub fn get_tenant(&self) -> String {
+        self.tenant.lock().clone()
+    }
+
     pub async fn authenticate(
         &self,
         connector: &Connector,
         handshake: &HandshakeRequest,
-    ) -> Result<String, PoolError> {
+    ) -> Result<(), PoolError> {
         let call = async |address| {
             let response = connector
                 .connect(address, handshake)
                 .await?
                 .read_handshake_response()
                 .await?;
-            response
-                .tenant
-                .ok_or_else(|| io::Error::other("the response names no tenant"))
+            *self.tenant.lock() = (response.tenant)
+                .ok_or_else(|| io::Error::other("the response names no tenant"))?;
+            Ok(())
         };
         let result = self.call_scheduler(&call).await;
         // A new client has no earlier addresses, so with a slow name server it could never connect.
@@ -173,6 +179,9 @@ impl Directory {
         self.call_scheduler(async |address| {
             let (connection, answer): (_, Option<T>) =
                 client.exchange(address.into(), &query).await?;
+            if let Some(tenant) = &connection.tenant {
+                self.tenant.lock().clone_from(tenant);
+            }
             client.release(address.into(), connection);
             answer.ok_or_else(|| io::Error::other("it is not ready"))
         })

@@ -107,7 +107,6 @@ pub struct PoolClient {
     bulk_threads: Arc<TransferThreads>,
     directory: Arc<Directory>,
     congestion: Arc<CongestionControl>,
-    tenant: String,
     scope: Option<PoolScope>,
     is_interrupted: Option<fn() -> bool>,
     timeout: Duration,
@@ -149,7 +148,7 @@ impl PoolClient {
             false => || {},
         })?;
         let directory = Directory::new(options.schedulers, options.timeout);
-        let tenant = interactive_threads.run_call(options.is_interrupted, |threads| {
+        interactive_threads.run_call(options.is_interrupted, |threads| {
             threads.run_operation(async |_| directory.authenticate(&connector, &handshake).await)
         })?;
         Ok(Self {
@@ -157,7 +156,6 @@ impl PoolClient {
             bulk_threads: bulk_threads.into(),
             directory: directory.into(),
             congestion: Arc::default(),
-            tenant,
             scope: None,
             is_interrupted: options.is_interrupted,
             timeout: options.timeout,
@@ -183,6 +181,7 @@ impl PoolClient {
         first_index: usize,
         values: &[impl AsRef<[&'a [u8]]>],
     ) -> Result<(), PoolError> {
+        let tenant = self.directory.get_tenant();
         let hashed = self.hash_keys(keys, first_index, values.len())?;
         let values: Vec<_> = values.iter().map(AsRef::as_ref).collect();
         if let Some(offset) = values
@@ -195,9 +194,18 @@ impl PoolClient {
             )));
         }
         let threads = self.select_threads(values.iter().map(|value| count_bytes(value)).sum());
-        threads.run_transfer(self.is_interrupted, values.len(), |threads| {
-            self.put_values(threads, &hashed, first_index, &values)
-        })
+        let put_values = |hashed: HashedKeys| {
+            threads.run_transfer(self.is_interrupted, values.len(), |threads| {
+                self.put_values(threads, &hashed, first_index, &values)
+            })
+        };
+        match put_values(hashed) {
+            // The checksums were bound to the storage keys of the previous tenant.
+            Err(PoolError::NotStored { .. }) if self.directory.get_tenant() != tenant => {
+                put_values(self.hash_keys(keys, first_index, values.len())?)
+            }
+            result => result,
+        }
     }
 
     /// Returns the number of leading `keys` whose values are cached. It is a hint: a value may be
@@ -274,7 +282,7 @@ impl PoolClient {
             *first_key = first_key.bind_salt(scope.salt);
         }
         Ok(HashedKeys {
-            chain: derive_pool_chain(&self.tenant, &wire),
+            chain: derive_pool_chain(&self.directory.get_tenant(), &wire),
             wire,
             salt: self.scope.as_ref().map_or(NO_POOL_SALT, |scope| scope.salt),
         })

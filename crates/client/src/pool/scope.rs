@@ -33,7 +33,6 @@ impl PoolClient {
             bulk_threads: self.bulk_threads.clone(),
             directory: self.directory.clone(),
             congestion: self.congestion.clone(),
-            tenant: self.tenant.clone(),
             scope: Some(scope),
             ..*self
         }

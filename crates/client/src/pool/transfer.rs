@@ -87,7 +87,8 @@ impl PoolClient {
         let owner = (self.scope.clone()).map_or(PutOwner::Unsalted, PutOwner::Scoped);
         threads.run_for_each(batches, async |client, batch| {
             let attempt = async || put_batch(client, keys, &owner, &batch).await;
-            let result = (self.congestion).run_batch(batch.timeout, batch.is_bulk, attempt);
+            let result =
+                (self.congestion).run_batch(batch.worker, batch.timeout, batch.is_bulk, attempt);
             let reason = match result.await {
                 Ok(Ok(())) => return Ok(()),
                 Ok(Err(reason)) => reason,
@@ -146,9 +147,12 @@ impl PoolClient {
                 if failed_workers.lock().contains(&batch.worker) {
                     return Ok(());
                 }
-                let (timeout, is_bulk) = (batch.timeout, batch.is_bulk);
+                let (worker, timeout, is_bulk) = (batch.worker, batch.timeout, batch.is_bulk);
                 let attempt = async || get_batch(client, keys, &mut batch).await;
-                let result = self.congestion.run_batch(timeout, is_bulk, attempt).await;
+                let result = self
+                    .congestion
+                    .run_batch(worker, timeout, is_bulk, attempt)
+                    .await;
                 result.unwrap_or_else(|error| {
                     tracing::debug!(worker = %batch.worker, %error, "a get failed");
                     failed_workers.lock().push(batch.worker);
