@@ -21,6 +21,7 @@ REPLICA = "crates/scheduler/src/deletion/replica.rs"
 FOLLOWERS = "crates/scheduler/src/deletion/followers.rs"
 FOLLOWER = "crates/scheduler/src/deletion/follower.rs"
 REQUESTS = "crates/scheduler/src/deletion/requests.rs"
+FENCE = "crates/protocol/src/deletion_fence.rs"
 STORE = "crates/store/src/store/deletion.rs"
 
 # Name, file, text and replacement. In a replacement, TEXT is the text, and REMOVED is an
@@ -85,13 +86,13 @@ SAFEGUARDS = [
     (
         "absent-workers-are-unconfirmed",
         REQUESTS,
-        "for entry in absent_members.values()",
-        "TEXT.filter(|_| !REMOVED)",
+        "for id in followers.list_absent_members(state)",
+        "TEXT.into_iter().filter(|_| !REMOVED)",
     ),
     (
         "complete-needs-every-scheduler",
         REQUESTS,
-        "replica.list_missing_members(open.round)",
+        "open.list_unconfirmed_schedulers(replica)",
         "if REMOVED { Vec::new() } else { TEXT }",
     ),
     (
@@ -129,6 +130,36 @@ SAFEGUARDS = [
         "erase-before-confirming",
         "crates/store/src/purge.rs",
         "let is_due = round.is_some()",
+        "TEXT && !REMOVED",
+    ),
+    (
+        "erase-before-first-join",
+        STORE,
+        "self.invalidate_unwritten_blocks();",
+        "if !REMOVED { TEXT }",
+    ),
+    (
+        "new-log-needs-confirmation",
+        REPLICA,
+        "get_creation_key(origin), false",
+        "get_creation_key(origin), REMOVED",
+    ),
+    (
+        "adoption-needs-verification",
+        "crates/worker/src/blocks/adoption.rs",
+        "!store.is_verified()",
+        "TEXT && !REMOVED",
+    ),
+    (
+        "fence-after-truncation",
+        FENCE,
+        "!known.includes(&bounds.start)",
+        "TEXT && !REMOVED",
+    ),
+    (
+        "fence-before-truncation",
+        FENCE,
+        "!known.includes(&bounds.end)",
         "TEXT && !REMOVED",
     ),
 ]

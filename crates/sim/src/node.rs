@@ -10,7 +10,7 @@ use kvfleet_protocol::{
 };
 use kvfleet_scheduler::Scheduler;
 use kvfleet_scheduler::deletion::{DurableLog, SchedulerMetadata};
-use kvfleet_store::{MemoryDisk, SavedLog};
+use kvfleet_store::{MemoryDisk, SavedLog, TornWrite};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -62,6 +62,8 @@ pub(crate) struct Node<E: PayloadMode> {
     /// The role that an elastic worker starts in, or `Role::Auto` for none.
     pub saved_role: Role,
     pub disk: MemoryDisk<E::Payload>,
+    /// The process crashes in its next SSD write, of which this part reaches the disk.
+    pub next_torn_write: Option<TornWrite>,
     /// The disk of a scheduler.
     pub saved_log: SavedLog<SchedulerMetadata>,
     /// Those of a gateway's processes that have ended.
@@ -97,6 +99,7 @@ impl<E: PayloadMode> Node<E> {
             },
             saved_role: topology.get_role(node),
             disk: MemoryDisk::default(),
+            next_torn_write: None,
             saved_log: SavedLog::default(),
             past_counters: Vec::new(),
             drain_phase: DrainPhase::Serving,
@@ -129,6 +132,7 @@ impl<E: PayloadMode> Shard<E> {
         self.stop_node(node);
         let host = self.get_node_mut(node);
         host.incarnation += 1;
+        host.next_torn_write = None;
         host.drain_phase = DrainPhase::Serving;
         let seed = host.random.random();
         host.disk.assign_id(WorkerId(seed));
@@ -323,8 +327,10 @@ impl<E: PayloadMode> Shard<E> {
                 self.frame_count += u64::from(
                     matches!(&event, NetworkEvent::Received(_, message) if is_frame(message)),
                 );
-                if let NetworkEvent::Received(_, Message::Tokens(batch)) = &event {
-                    self.get_clients().preload_request_ids(batch);
+                if let NetworkEvent::Received(_, Message::Tokens(batch)) = &event
+                    && let Some(clients) = &mut self.clients
+                {
+                    clients.preload_request_ids(batch);
                 }
                 gateway.handle_network_event(now, event);
             }
@@ -357,11 +363,14 @@ impl<E: PayloadMode> Shard<E> {
         self.set_gateway_status(node, status);
         while let Some(output) = gateway.poll_output() {
             match output {
-                Output::Request { id, event, .. } => {
-                    self.get_clients().handle_request_event(now, id, event)
-                }
+                Output::Request { id, event, .. } => match &mut self.clients {
+                    Some(clients) => clients.handle_request_event(now, id, event),
+                    None => self.responses[id.0 as usize].record_event(&event),
+                },
                 Output::Network(NetworkCommand::Send(peer, Message::Reserve(reservation))) => {
-                    self.get_clients().record_plan(&reservation);
+                    if let Some(clients) = &mut self.clients {
+                        clients.record_plan(&reservation);
+                    }
                     let attempt = reservation.attempt;
                     self.execute_command(
                         node,

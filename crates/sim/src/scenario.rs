@@ -52,6 +52,12 @@ pub enum PlantedBug {
     UnpinBeforeFlush,
     /// Breaks deletion: a disk reports an erasure that it has not executed.
     SkipErasure,
+    /// Breaks deletion: a worker that starts after a torn write does not scrub its slots.
+    SkipScrub,
+    /// Breaks deletion: after a lost log, the roster is confirmed before the workers have rejoined.
+    ConfirmRosterEarly,
+    /// Breaks deletion: a request's blocks get an owner that no deletion names.
+    MisattributeRequests,
 }
 
 impl Scenario {

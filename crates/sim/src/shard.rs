@@ -13,6 +13,7 @@ use kvfleet_protocol::{BlockOwner, RequestId, Timestamp};
 use crate::Scenario;
 use crate::clients::{ClientAction, Clients};
 use crate::degradation::DelayedWork;
+use crate::deletion::Response;
 use crate::event::{Event, Input};
 use crate::network::NetworkFaults;
 use crate::node::Node;
@@ -53,8 +54,10 @@ pub(crate) struct Shard<E: PayloadMode> {
     pub ready_inputs: VecDeque<(NodeIndex, Input<E::Payload>)>,
     /// The events of this step for each other shard.
     pub outboxes: Vec<Mailbox<E::Payload>>,
-    /// Present in the shard of the gateways, unless the run has no requests.
+    /// Present in the shard of the gateways, except in a deletion seed.
     pub clients: Option<Box<Clients>>,
+    /// In place of `clients` in a deletion seed, by request id.
+    pub responses: Vec<Response>,
     /// The messages about requests that its gateways have received.
     pub frame_count: u64,
     /// `run_events` returns early when `frame_count` reaches this.
@@ -83,6 +86,7 @@ impl<E: PayloadMode> Shard<E> {
             ready_inputs: VecDeque::new(),
             outboxes: (0..shard_count).map(|_| Vec::new()).collect(),
             clients: None,
+            responses: Vec::new(),
             frame_count: 0,
             frame_limit: u64::MAX,
             event_count: 0,
@@ -241,7 +245,11 @@ impl<E: PayloadMode> Shard<E> {
                 let now = self.now;
                 self.get_clients().handle_event(now, event);
             }
-            Event::SsdHit(key) => self.get_clients().record_ssd_hit(key),
+            Event::SsdHit(key) => {
+                if let Some(clients) = &mut self.clients {
+                    clients.record_ssd_hit(key);
+                }
+            }
         }
     }
 

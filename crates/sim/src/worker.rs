@@ -45,6 +45,7 @@ pub(crate) struct WorkerProcess<E: PayloadMode> {
     outbound_streams: SecondaryMap<OutboundId, OutboundEnd>,
     /// Replies that stay in this process while their readers are paused or cut off.
     blocked_replies: Vec<(OutboundId, OutboundEnd, FetchReply<E::Payload>)>,
+    has_crashed: bool,
 }
 
 impl<E: PayloadMode> WorkerProcess<E> {
@@ -67,7 +68,9 @@ impl<E: PayloadMode> Shard<E> {
     pub(crate) fn create_worker(&self, node: NodeIndex, role: Role, seed: u64) -> WorkerProcess<E> {
         let (config, host) = (&self.setup.config, self.get_node(node));
         let store_options = StoreOptions::new(&config.hardware.scale_to(&config.model), config);
-        let store = Store::new(store_options, host.disk.recover());
+        let mut recovered = host.disk.recover();
+        recovered.needs_scrub &= !self.is_planted(PlantedBug::SkipScrub);
+        let store = Store::new(store_options, recovered);
         let is_elastic = self.setup.scenario.topology.is_elastic(node);
         let options = WorkerOptions {
             id: to_node_id(node),
@@ -81,6 +84,7 @@ impl<E: PayloadMode> Shard<E> {
             fetches: SecondaryMap::new(),
             outbound_streams: SecondaryMap::new(),
             blocked_replies: Vec::new(),
+            has_crashed: false,
         }
     }
 
@@ -137,7 +141,9 @@ impl<E: PayloadMode> Shard<E> {
         input: Input<E::Payload>,
     ) -> bool {
         self.apply_worker_input(node, process, input);
-        while let Some(output) = process.worker.poll_output() {
+        while !process.has_crashed
+            && let Some(output) = process.worker.poll_output()
+        {
             match output {
                 Output::Network(command) => self.execute_command(node, command),
                 Output::Blocks(command) => self.execute_block_command(node, process, command),
@@ -150,7 +156,7 @@ impl<E: PayloadMode> Shard<E> {
                 }
             }
         }
-        false
+        process.has_crashed
     }
 
     #[inline]
@@ -288,6 +294,10 @@ impl<E: PayloadMode> Shard<E> {
                 worker.handle_ssd_read(now, *job, blocks);
             }
             Input::SsdWrite(job) => {
+                if let Some(written_part) = self.get_node(node).next_torn_write {
+                    process.has_crashed = true;
+                    return self.get_node_mut(node).disk.tear_write(&job, written_part);
+                }
                 let is_written = self.get_node_mut(node).disk.write(&job).is_ok();
                 worker.handle_ssd_write(now, *job, is_written);
             }

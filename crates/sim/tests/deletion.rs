@@ -20,3 +20,25 @@ fn the_checker_detects_an_erasure_that_is_not_executed() {
         (0..20).find_map(|seed| run_deletion_seed(seed, Some(PlantedBug::SkipErasure)).err());
     assert!(format!("{:#}", error.unwrap()).contains("has a covered document"));
 }
+
+#[test]
+fn the_checker_detects_bugs_in_torn_writes_lost_logs_and_requests() {
+    for (bug, expected) in [
+        (PlantedBug::SkipScrub, "got a 200, but a disk"),
+        (PlantedBug::ConfirmRosterEarly, "got a 200, but a disk"),
+        (
+            PlantedBug::MisattributeRequests,
+            "has a block of the covered request",
+        ),
+        (
+            PlantedBug::MisattributeRequests,
+            "tokens of a deleted request",
+        ),
+    ] {
+        let mut errors = (0..1000).filter_map(|seed| run_deletion_seed(seed, Some(bug)).err());
+        assert!(
+            errors.any(|error| format!("{error:#}").contains(expected)),
+            "{bug:?}: {expected}"
+        );
+    }
+}

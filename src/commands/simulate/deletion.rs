@@ -20,12 +20,13 @@ pub(super) fn check_deletion_seeds(seeds: Range<u64>) -> anyhow::Result<()> {
     let sum_counts =
         |get_count: fn(&DeletionCounts) -> u64| passed.iter().map(get_count).sum::<u64>();
     println!(
-        "{} of {seed_count} seeds passed, with {} faults, {} complete and {} pending deletions, and {} deleted documents",
+        "{} of {seed_count} seeds passed, with {} faults, {} complete and {} pending deletions, {} deleted documents and {} completed requests",
         passed.len(),
         sum_counts(|counts| counts.fault_count),
         sum_counts(|counts| counts.complete_count),
         sum_counts(|counts| counts.pending_count),
         sum_counts(|counts| counts.document_count),
+        sum_counts(|counts| counts.completed_request_count),
     );
     ensure!(
         passed.len() as u64 == seed_count,

@@ -1,9 +1,10 @@
 //! Compares the workers' stores and disks with the answers that deletions got.
 //!
 //! It knows nothing of epochs or logs: a deletion covers the documents of its scope that were
-//! stored before it was sent.
+//! stored, and the requests that were admitted, before it was sent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::ensure;
 use kvfleet_gateway::requests::DeletionOutcome;
@@ -11,8 +12,12 @@ use kvfleet_protocol::{BlockKey, CacheScope, LogVersion, PlaceholderBlock, Role,
 use kvfleet_store::MemoryDisk;
 
 use super::Cluster;
+use super::requests::Requests;
 use crate::NodeIndex;
 use crate::worker::SimulatedWorker;
+
+/// The disks are checked at each 200, and this often for blocks that return.
+const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DeletionCounts {
@@ -23,11 +28,13 @@ pub struct DeletionCounts {
     pub pending_count: u64,
     /// The documents that those have covered.
     pub document_count: u64,
+    pub completed_request_count: u64,
 }
 
 struct OpenDeletion {
     sent_at: Timestamp,
     keys: Vec<BlockKey>,
+    request_indices: Vec<usize>,
     /// The schedulers that have saved no record since `sent_at`, with the versions on their disks.
     unchanged_logs: BTreeMap<NodeIndex, LogVersion>,
 }
@@ -46,22 +53,31 @@ struct WorkerHistory {
 #[derive(Default)]
 pub(super) struct Checker {
     pub counts: DeletionCounts,
-    /// Disks that were taken out of their workers, and that no operator has declared destroyed.
-    pub detached_disks: Vec<(NodeIndex, MemoryDisk<PlaceholderBlock>)>,
-    /// Every scheduler has lost its disk, so a 200 says nothing of the workers that have not rejoined.
+    /// Disks that were taken out of their workers, and that no operator has declared destroyed,
+    /// each with its [`WorkerHistory::disk_current_since`].
+    pub detached_disks: Vec<(NodeIndex, Timestamp, MemoryDisk<PlaceholderBlock>)>,
+    /// At some time, all schedulers have lost their disks or were restored from a backup.
     pub is_log_lost: bool,
     /// A node has had records that the schedulers lacked, although a majority kept its disks.
     pub has_lost_record: bool,
     documents: BTreeMap<BlockKey, CacheScope>,
     open_deletions: BTreeMap<usize, OpenDeletion>,
-    /// The documents that a 200 or a 202 covers, in the order of the answers.
-    deleted_keys: Vec<BlockKey>,
-    /// The documents of which only a lost log could tell whether they are deleted.
-    untraceable_keys: Vec<BlockKey>,
+    /// The documents that a 200 or a 202 covers, with the time of that answer, in that order.
+    deleted_keys: Vec<(Timestamp, BlockKey)>,
+    /// The deletions that got a 200, with its time.
+    complete_deletions: Vec<(Timestamp, OpenDeletion)>,
+    next_disk_check_at: Timestamp,
+    pub requests: Requests,
     workers: BTreeMap<NodeIndex, WorkerHistory>,
     /// The schedulers that have been in every list.
     permanent_schedulers: Vec<NodeIndex>,
     last_complete_sent_at: Option<Timestamp>,
+}
+
+/// Returns the same value for a block under any epoch, which changes both halves of its key alike.
+fn get_content_id(key: BlockKey) -> u64 {
+    let bits = u128::from_le_bytes(key.0);
+    (bits ^ bits >> 64) as u64
 }
 
 fn is_served(worker: &SimulatedWorker<PlaceholderBlock>, key: BlockKey) -> bool {
@@ -111,6 +127,7 @@ impl Checker {
         let deletion = OpenDeletion {
             sent_at: cluster.now,
             keys,
+            request_indices: self.requests.list_covered_requests(cluster, deleted),
             unchanged_logs: schedulers
                 .map(|&node| (node, get_saved_version(cluster, node).clone()))
                 .collect(),
@@ -118,15 +135,21 @@ impl Checker {
         self.open_deletions.insert(id, deletion);
     }
 
-    /// A worker that has never joined the lost log cannot know that its DRAM is from that time.
-    pub fn record_lost_log(&mut self, cluster: &Cluster) {
-        self.is_log_lost = true;
-        let workers = (self.workers.keys()).filter_map(|&node| cluster.get_node(node).get_worker());
-        for store in workers.map(SimulatedWorker::get_store) {
-            let keys = (self.documents.keys()).filter(|&&key| {
-                store.get_identity().cluster.is_none() && !store.get_blocks(&[key], 0..1).is_empty()
-            });
-            self.untraceable_keys.extend(keys);
+    /// A backup from `copied_at` lacks the later deletions, which the operator must send again.
+    pub fn record_restored_log(&mut self, copied_at: Timestamp) {
+        self.open_deletions.clear();
+        self.deleted_keys
+            .retain(|&(answered_at, _)| answered_at <= copied_at);
+        self.complete_deletions
+            .retain(|&(answered_at, _)| answered_at <= copied_at);
+        self.requests.forget_deletions_after(copied_at);
+        for history in self.workers.values_mut() {
+            for count in [
+                &mut history.hidden_count,
+                &mut history.deleted_count_while_away,
+            ] {
+                *count = self.deleted_keys.len().min(*count);
+            }
         }
     }
 
@@ -134,17 +157,17 @@ impl Checker {
         self.workers.entry(node).or_default().disk_current_since = Timestamp::MAX;
     }
 
-    /// Returns whether the worker's disk was current when each open deletion was sent.
-    pub fn is_disk_current(&self, now: Timestamp, node: NodeIndex) -> bool {
-        let oldest = self.open_deletions.values().next();
-        self.workers[&node].disk_current_since <= oldest.map_or(now, |deletion| deletion.sent_at)
+    pub fn record_detached_disk(&mut self, node: NodeIndex, disk: MemoryDisk<PlaceholderBlock>) {
+        let current_since = self.workers[&node].disk_current_since;
+        self.detached_disks.push((node, current_since, disk));
     }
 
     pub fn has_completed_since(&self, time: Timestamp) -> bool {
         self.last_complete_sent_at >= Some(time)
     }
 
-    pub fn check_promises(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+    pub fn check_promises(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        self.counts.completed_request_count += self.requests.check_responses(cluster)?;
         self.check_stores(cluster)?;
         let mut schedulers = cluster.setup.scenario.topology.get_nodes(Role::Scheduler);
         self.has_lost_record |= !self.is_log_lost
@@ -175,16 +198,25 @@ impl Checker {
                     deletion.unchanged_logs.is_empty(),
                     "a deletion got a 200, but a scheduler has not saved it"
                 );
-                self.check_disks(cluster, &deletion)?;
+                (deletion.request_indices.iter())
+                    .for_each(|&index| self.requests.record_deletion(cluster.now, index));
             } else {
                 self.counts.pending_count += 1;
             }
-            for key in deletion.keys {
-                if !self.deleted_keys.contains(&key) {
-                    self.deleted_keys.push(key);
+            for &key in &deletion.keys {
+                if self.deleted_keys.iter().all(|&(_, other)| other != key) {
+                    self.deleted_keys.push((cluster.now, key));
                     self.counts.document_count += 1;
                 }
             }
+            if confirmations.is_complete() {
+                self.complete_deletions.push((cluster.now, deletion));
+                self.next_disk_check_at = cluster.now;
+            }
+        }
+        if cluster.now >= self.next_disk_check_at {
+            self.next_disk_check_at = cluster.now + DISK_CHECK_INTERVAL;
+            self.check_disks(cluster)?;
         }
         Ok(())
     }
@@ -208,8 +240,8 @@ impl Checker {
             {
                 history.disk_current_since = history.disk_current_since.min(cluster.now);
             }
-            let mut hidden_keys = (self.deleted_keys[..history.hidden_count].iter())
-                .filter(|key| !self.untraceable_keys.contains(key));
+            let mut hidden_keys =
+                (self.deleted_keys[..history.hidden_count].iter()).map(|(_, key)| key);
             ensure!(
                 !host
                     .get_worker()
@@ -221,18 +253,34 @@ impl Checker {
         Ok(())
     }
 
-    /// After a 200, no covered block is on a current disk.
-    fn check_disks(&self, cluster: &Cluster, deletion: &OpenDeletion) -> anyhow::Result<()> {
-        let attached = (self.workers.iter())
-            .filter(|(_, history)| history.disk_current_since <= deletion.sent_at)
-            .map(|(&node, _)| (node, &cluster.get_node(node).disk));
-        let detached = self.detached_disks.iter().map(|(node, disk)| (*node, disk));
-        for (node, disk) in attached.chain(detached).filter(|_| !self.is_log_lost) {
-            ensure!(
-                !disk.list_keys().any(|key| deletion.keys.contains(key)),
-                "a deletion got a 200, but a disk of {} has a covered document",
-                cluster.get_node(node).name
-            );
+    /// From a 200 on, no covered block is on a disk that has been current since the deletion was sent.
+    fn check_disks(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let attached = (self.workers.iter()).map(|(&node, history)| {
+            (
+                node,
+                history.disk_current_since,
+                &cluster.get_node(node).disk,
+            )
+        });
+        let detached = (self.detached_disks.iter())
+            .map(|(node, current_since, disk)| (*node, *current_since, disk));
+        for (node, current_since, disk) in attached.chain(detached) {
+            let stored_ids = BTreeSet::from_iter(disk.list_keys().copied().map(get_content_id));
+            let is_stored = |key| stored_ids.contains(&get_content_id(key));
+            let deletions = self.complete_deletions.iter().map(|(_, deletion)| deletion);
+            for deletion in deletions.filter(|deletion| current_since <= deletion.sent_at) {
+                let name = &cluster.get_node(node).name;
+                ensure!(
+                    !deletion.keys.iter().copied().any(is_stored),
+                    "a deletion got a 200, but a disk of {name} has a covered document"
+                );
+                for &index in &deletion.request_indices {
+                    ensure!(
+                        !self.requests.iter_own_keys(index).any(is_stored),
+                        "a deletion got a 200, but a disk of {name} has a block of the covered request {index}"
+                    );
+                }
+            }
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvfleet_protocol::{PlaceholderBlock, Role, Timestamp};
 use kvfleet_scheduler::deletion::{DeletionService, SchedulerMetadata};
-use kvfleet_store::{MemoryDisk, SavedLog};
+use kvfleet_store::{MemoryDisk, SavedLog, TornWrite};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -13,12 +13,14 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use super::Cluster;
 use super::checker::Checker;
 use crate::event::Input;
-use crate::network::Partition;
-use crate::node::Process;
+use crate::network::{Partition, PeerLink};
+use crate::node::{Node, Process};
 use crate::seeds::pick;
-use crate::{NodeIndex, Topology};
+use crate::{NodeIndex, PlantedBug, Topology};
 
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(6);
+/// The time until the restart, within which a worker usually writes a block.
+const TORN_WRITE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Action {
@@ -37,9 +39,15 @@ enum Action {
     Decommission,
     ChangeSchedulers,
     LoseLog,
+    /// Every scheduler returns to a copy of its disk, all from one time.
+    RestoreLog,
+    /// A worker crashes in its next SSD write.
+    TearWrite,
+    /// A worker's volume has no free space.
+    FillVolume,
 }
 
-const WEIGHTED_ACTIONS: [(Action, u32); 11] = [
+const WEIGHTED_ACTIONS: [(Action, u32); 14] = [
     (Action::Kill, 30),
     (Action::KillAll, 8),
     (Action::Pause, 15),
@@ -50,7 +58,10 @@ const WEIGHTED_ACTIONS: [(Action, u32); 11] = [
     (Action::EmptyDisk, 15),
     (Action::Decommission, 10),
     (Action::ChangeSchedulers, 25),
-    (Action::LoseLog, 1),
+    (Action::LoseLog, 2),
+    (Action::RestoreLog, 4),
+    (Action::TearWrite, 20),
+    (Action::FillVolume, 10),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,16 +70,25 @@ enum FaultEnd {
     Resume(NodeIndex),
     /// With the partition's `fault_index`.
     Heal(usize),
+    FreeVolume(NodeIndex),
 }
 
 type Disks = (MemoryDisk<PlaceholderBlock>, SavedLog<SchedulerMetadata>);
+
+/// The disks of all nodes at one time.
+struct Backup {
+    copied_at: Timestamp,
+    unlisted_schedulers: BTreeSet<NodeIndex>,
+    disks: Vec<Disks>,
+}
 
 pub(super) struct Faults {
     topology: Topology,
     random: Xoshiro256PlusPlus,
     ends: BTreeMap<FaultEnd, Timestamp>,
-    /// Each has the disks of all nodes at one time.
-    copies: Vec<Vec<Disks>>,
+    copies: Vec<Backup>,
+    /// The schedulers were restored, and not every worker has rejoined them since.
+    is_restoring: bool,
     /// The schedulers that have not caught up since they got an old or empty disk.
     recovering_schedulers: BTreeSet<NodeIndex>,
     /// The length of the list of schedulers is between this and their number.
@@ -93,6 +113,7 @@ impl Faults {
             random,
             ends: BTreeMap::new(),
             copies: Vec::new(),
+            is_restoring: false,
             recovering_schedulers: BTreeSet::new(),
         };
         faults.change_schedulers(cluster);
@@ -115,7 +136,9 @@ impl Faults {
         let all_nodes = 0..self.topology.get_node_count();
         let schedulers = self.topology.get_nodes(Role::Scheduler);
         let node = self.random.random_range(match action {
-            Action::Decommission => self.topology.get_workers(),
+            Action::Decommission | Action::TearWrite | Action::FillVolume => {
+                self.topology.get_workers()
+            }
             _ => all_nodes.clone(),
         });
         tracing::debug!(time = cluster.now.as_secs_f64(), ?action, node);
@@ -132,11 +155,16 @@ impl Faults {
             }
             Action::CopyDisks => {
                 let hosts = all_nodes.map(|node| cluster.get_node(node));
-                (self.copies).push(
-                    hosts
-                        .map(|host| (host.disk.clone(), host.saved_log.clone()))
-                        .collect(),
-                );
+                let copy_disks = |host: &Node<_>| {
+                    let mut disk = host.disk.clone();
+                    disk.set_full(false);
+                    (disk, host.saved_log.clone())
+                };
+                self.copies.push(Backup {
+                    copied_at: cluster.now,
+                    unlisted_schedulers: cluster.unlisted_schedulers.clone(),
+                    disks: hosts.map(copy_disks).collect(),
+                });
             }
             Action::OldDisk | Action::EmptyDisk => {
                 self.replace_disk(cluster, checker, node, action)
@@ -148,19 +176,43 @@ impl Faults {
             }
             // An operator changes the list only while every scheduler has the log.
             Action::ChangeSchedulers
-                if schedulers
-                    .clone()
-                    .all(|node| cluster.get_node(node).saved_log.metadata.has_cluster()) =>
+                if 2 * self.recovering_schedulers.len() < schedulers.end
+                    && schedulers
+                        .clone()
+                        .all(|node| cluster.get_node(node).saved_log.metadata.has_cluster()) =>
             {
                 self.change_schedulers(cluster);
             }
             Action::LoseLog => {
-                checker.record_lost_log(cluster);
+                checker.is_log_lost = true;
                 self.copies.clear();
                 for node in schedulers {
                     self.kill_node(cluster, node);
                     cluster.get_node_mut(node).saved_log = SavedLog::default();
                 }
+            }
+            Action::RestoreLog => self.restore_log(cluster, checker),
+            Action::TearWrite => {
+                let written_part = pick(
+                    &mut self.random,
+                    &[TornWrite::PayloadsOnly, TornWrite::RecordsOnly],
+                );
+                cluster.get_node_mut(node).next_torn_write = Some(written_part);
+                self.ends
+                    .insert(FaultEnd::Restart(node), cluster.now + TORN_WRITE_DURATION);
+            }
+            Action::FillVolume => {
+                let (now, block_bytes) =
+                    (cluster.now, cluster.setup.config.model.get_block_bytes());
+                let is_paused = cluster.faults.paused_nodes.contains(&node);
+                let host = cluster.get_node_mut(node);
+                host.disk.set_full(true);
+                if !is_paused && let Some(Process::Worker(process)) = &mut host.process {
+                    let byte_count = self.random.random_range(1..8) * block_bytes;
+                    process.worker.handle_volume_shortfall(now, byte_count);
+                    cluster.ready_inputs.push_back((node, Input::Timeout));
+                }
+                self.schedule_end(cluster, FaultEnd::FreeVolume(node));
             }
             Action::Pause | Action::ChangeSchedulers => {}
         }
@@ -176,6 +228,7 @@ impl Faults {
                     cluster.faults.paused_nodes.retain(|&paused| paused != node);
                     cluster.resume_node(node);
                 }
+                FaultEnd::FreeVolume(node) => cluster.get_node_mut(node).disk.set_full(false),
                 FaultEnd::Heal(index) => cluster
                     .faults
                     .partitions
@@ -207,6 +260,7 @@ impl Faults {
             let Some(service) = get_service(cluster, node) else {
                 continue;
             };
+            tracing::debug!(node, status = ?service.get_status());
             for name in self
                 .topology
                 .get_workers()
@@ -216,9 +270,65 @@ impl Faults {
                     service.forget_worker(&name);
                 }
             }
-            if checker.is_log_lost {
-                service.confirm_roster();
-            }
+        }
+    }
+
+    /// An operator sends no deletion between a restore and the return of the workers.
+    pub fn allows_deletions(&self) -> bool {
+        !self.is_restoring
+    }
+
+    /// The documented recovery from a lost or restored log: once every worker has rejoined, the
+    /// operator destroys the detached disks and confirms the roster.
+    pub fn recover_log(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
+        let is_early = cluster.setup.scenario.planted_bug == Some(PlantedBug::ConfirmRosterEarly);
+        let node = self
+            .random
+            .random_range(self.topology.get_nodes(Role::Scheduler));
+        if cluster.faults.paused_nodes.contains(&node)
+            || !(is_early || self.reaches_every_worker(cluster, node))
+        {
+            return;
+        }
+        let Some(service) = get_service(cluster, node) else {
+            return;
+        };
+        checker.detached_disks.clear();
+        if service.confirm_roster() && service.get_status().totals.unverified_worker_count == 0 {
+            self.is_restoring = false;
+        }
+    }
+
+    /// A worker with an empty disk need not join the roster, which a decommissioned one does not.
+    fn reaches_every_worker(&self, cluster: &mut Cluster, scheduler: NodeIndex) -> bool {
+        self.topology.get_workers().all(|worker| {
+            let name = self.topology.get_name(worker);
+            let has_link = |(node, peer)| {
+                (cluster.get_node(node).links.get(peer))
+                    .is_some_and(|link: &PeerLink| link.is_connected)
+            };
+            [(worker, scheduler), (scheduler, worker)]
+                .into_iter()
+                .all(has_link)
+                && (cluster.get_node(worker).disk.list_keys().next().is_none()
+                    || get_service(cluster, scheduler)
+                        .is_some_and(|service| service.find_connected_worker(&name).is_some()))
+        })
+    }
+
+    /// Restores a backup that was made with the present list of schedulers, if there is one.
+    fn restore_log(&mut self, cluster: &mut Cluster, checker: &mut Checker) {
+        let copies = std::mem::take(&mut self.copies).into_iter();
+        let copies = copies.filter(|copy| copy.unlisted_schedulers == cluster.unlisted_schedulers);
+        let Some(backup) = copies.choose(&mut self.random) else {
+            return;
+        };
+        (checker.is_log_lost, self.is_restoring) = (true, true);
+        checker.record_restored_log(backup.copied_at);
+        for (node, (_, saved_log)) in self.topology.get_nodes(Role::Scheduler).zip(backup.disks) {
+            self.kill_node(cluster, node);
+            self.recovering_schedulers.insert(node);
+            cluster.get_node_mut(node).saved_log = saved_log;
         }
     }
 
@@ -271,7 +381,9 @@ impl Faults {
             .copies
             .choose(&mut self.random)
             .filter(|_| action == Action::OldDisk);
-        let (disk, saved_log) = copy.map(|disks| disks[node].clone()).unwrap_or_default();
+        let (disk, saved_log) = copy
+            .map(|copy| copy.disks[node].clone())
+            .unwrap_or_default();
         let member_count = self
             .count_settled_members(cluster)
             .unwrap_or(self.min_listed_count);
@@ -285,10 +397,10 @@ impl Faults {
                 let detached_disk = std::mem::replace(&mut cluster.get_node_mut(node).disk, disk);
                 if copy.is_some() {
                     // The copy takes the place of the disk that it was made from.
-                    checker.detached_disks.retain(|&(owner, _)| owner != node);
+                    checker.detached_disks.retain(|&(owner, ..)| owner != node);
                     checker.record_old_disk(node);
-                } else if checker.is_disk_current(cluster.now, node) {
-                    checker.detached_disks.push((node, detached_disk));
+                } else {
+                    checker.record_detached_disk(node, detached_disk);
                 }
             }
         }

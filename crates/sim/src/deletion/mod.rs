@@ -1,16 +1,20 @@
 //! Seeded runs that check only the promises of deletion.
 //!
-//! They run the real nodes, but store documents directly on workers in place of requests, which makes
-//! a seed about ten times cheaper. Between steps of a few milliseconds, the checker reads every
+//! They run the real nodes, but only a few requests. Most documents are stored directly on workers,
+//! which is much cheaper. Between steps of a few milliseconds, the checker reads every
 //! store and disk, and a fault may start or end.
 
 mod checker;
 mod faults;
+mod requests;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use bytesize::ByteSize;
 use kvfleet_bench::WorkloadOptions;
 use kvfleet_config::Config;
 use kvfleet_protocol::{BlockKey, CacheScope, Chain, PlaceholderBlock, Role, Timestamp};
@@ -26,6 +30,7 @@ use crate::{PlantedBug, Scenario, Topology};
 use checker::Checker;
 pub use checker::DeletionCounts;
 use faults::Faults;
+pub(crate) use requests::Response;
 
 const FAULT_PHASE: Duration = Duration::from_secs(20);
 /// How long a healed cluster may take to complete a deletion.
@@ -75,6 +80,8 @@ fn generate_scenario(random: &mut impl Rng, seed: u64) -> Scenario {
     };
     let mut config = Config::default();
     config.pool.max_idle_age = Duration::from_secs(pick(random, &[3, 3600]));
+    // A small tier is soon full, so writes reuse slots. Without one, only hits can show a deleted block.
+    config.hardware.ssd_capacity = ByteSize::gb(pick(random, &[0, 3, 3, 4000, 4000, 4000]));
     let workload = WorkloadOptions {
         seed,
         short_run: true,
@@ -104,11 +111,16 @@ fn create_cluster(scenario: Scenario) -> anyhow::Result<Cluster> {
 impl DeletionRun {
     fn inject_faults(&mut self) -> anyhow::Result<()> {
         let fault_probability = pick(&mut self.random, &[0.01, 0.02, 0.05]);
+        // At the lower rate, the log often drops the last record of a scope.
+        let deletion_probability = pick(&mut self.random, &[0.01, 0.04, 0.04]);
         while self.cluster.now < Timestamp::ZERO + FAULT_PHASE {
             if self.random.random_bool(0.15) {
                 self.store_document();
             }
             if self.random.random_bool(0.04) {
+                self.submit_request();
+            }
+            if self.random.random_bool(deletion_probability) {
                 self.request_deletion();
             }
             if self.random.random_bool(fault_probability) {
@@ -150,13 +162,16 @@ impl DeletionRun {
         self.faults.end_due_faults(&mut self.cluster);
         if !self.checker.is_log_lost {
             self.faults.confirm_new_roster(&mut self.cluster);
+        } else if self.random.random_bool(0.1) {
+            self.faults
+                .recover_log(&mut self.cluster, &mut self.checker);
         }
         self.cluster.dispatch_ready_inputs();
         let step = MAX_STEP.mul_f64(self.random.random_range(0.1..1.0_f64).powi(2));
         let end = self.cluster.now + step;
         self.cluster.run_events(end);
         self.cluster.now = end;
-        self.checker.check_promises(&self.cluster)
+        self.checker.check_promises(&mut self.cluster)
     }
 
     /// Most scopes are salts of two tenants. Salt 0 is the whole tenant.
@@ -189,6 +204,13 @@ impl DeletionRun {
         self.cluster.ready_inputs.push_back((node, Input::Timeout));
     }
 
+    fn submit_request(&mut self) {
+        let topology = self.cluster.setup.scenario.topology;
+        let gateway = self.random.random_range(topology.get_nodes(Role::Gateway));
+        let scope = self.draw_scope();
+        (self.checker.requests).submit_request(&mut self.cluster, gateway, scope, &mut self.random);
+    }
+
     fn request_deletion(&mut self) {
         let gateways = self
             .cluster
@@ -198,7 +220,7 @@ impl DeletionRun {
             .get_nodes(Role::Gateway);
         let (gateway, scope) = (self.random.random_range(gateways), self.draw_scope());
         let id = self.cluster.deletions.len();
-        if !self.cluster.faults.paused_nodes.contains(&gateway) {
+        if self.faults.allows_deletions() && !self.cluster.faults.paused_nodes.contains(&gateway) {
             self.cluster.dispatch_input(gateway, Input::Delete(scope));
         }
         if id < self.cluster.deletions.len() {

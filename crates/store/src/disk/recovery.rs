@@ -66,7 +66,7 @@ pub struct RecoveredDisk {
     /// The slots that may hold bytes, whether of an extent or not.
     pub(crate) written_slots: Vec<SizedSlots>,
     /// A record may describe other bytes than its slot holds.
-    pub(crate) needs_scrub: bool,
+    pub needs_scrub: bool,
     pub(crate) saved: SavedLog<LogIdentity>,
     pub(crate) directory: DataDirectory,
 }

@@ -47,6 +47,10 @@ impl Adoption {
         {
             return Some(HandoverResult::Obsolete);
         }
+        // Its log may lack a deletion of these blocks, as it may of its own hidden ones.
+        if !store.is_verified() {
+            return Some(HandoverResult::Declined);
+        }
         if store.has_room(run.byte_count) {
             return None;
         }

@@ -62,6 +62,16 @@ fn create_request(log: &DeletionLog) -> Request {
     }
 }
 
+fn reconnect_unverified(cluster: &mut Cluster, worker: usize) {
+    let disconnection = NetworkEvent::Disconnected(to_node_id(SCHEDULER));
+    for event in [
+        disconnection,
+        create_connection(SCHEDULER, Role::Scheduler, Some(0)),
+    ] {
+        (cluster.nodes[worker].worker).handle_network_event(cluster.now, event);
+    }
+}
+
 fn count_stored_extents(cluster: &mut Cluster) -> usize {
     cluster.run_for(milliseconds(2000));
     let count_extents = |node: &Node| {
@@ -136,15 +146,7 @@ fn a_prefill_that_outlives_its_deletion_record_returns_to_its_gateway() {
 #[test]
 fn a_worker_drops_what_it_cached_before_it_joined_a_cluster() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
-    for node in &mut cluster.nodes {
-        let disconnection = NetworkEvent::Disconnected(to_node_id(SCHEDULER));
-        for event in [
-            disconnection,
-            create_connection(SCHEDULER, Role::Scheduler, Some(0)),
-        ] {
-            node.worker.handle_network_event(cluster.now, event);
-        }
-    }
+    (0..2).for_each(|worker| reconnect_unverified(&mut cluster, worker));
     cluster.complete_request(Request::new(create_tokens(1, 2000), 0, &[], 1));
     assert!(count_stored_extents(&mut cluster) > 0);
     send_log(&mut cluster, SCHEDULER, &DeletionLog::default());
@@ -162,4 +164,33 @@ fn a_worker_pulls_from_a_gateway_the_record_that_its_scheduler_lacks() {
     assert!((cluster.nodes.iter()).all(|node| node.deletion_messages.contains(&pull)));
     send_log(&mut cluster, GATEWAY, &retained);
     assert_eq!(count_stored_extents(&mut cluster), 0);
+}
+
+#[test]
+fn a_worker_adopts_no_blocks_before_its_log_is_verified() {
+    for is_verified in [true, false] {
+        let mut cluster = Cluster::new(Config::default(), 1, 2);
+        cluster.complete_request(Request::new(create_tokens(1, 2000), 0, &[], 1));
+        if !is_verified {
+            reconnect_unverified(&mut cluster, 2);
+        }
+        cluster.run_for(milliseconds(1000));
+        let (run, _) = cluster.nodes[0]
+            .worker
+            .get_store()
+            .list_home_runs(64)
+            .remove(0);
+        let offer = HandoverMessage::Offer(HandoverOffer {
+            source: to_node_id(0),
+            offer_id: 0,
+            attempt_index: 0,
+            requires_room: true,
+            run,
+            idle_for: milliseconds(0),
+        });
+        cluster.send_message(SCHEDULER, 2, Message::Handover(offer.into()));
+        cluster.run_for(milliseconds(1000));
+        let mut owners = cluster.nodes[2].worker.get_store().list_owners();
+        assert_eq!(owners.next().is_some(), is_verified);
+    }
 }
