@@ -2,6 +2,7 @@
 
 import logging
 import math
+import os
 import threading
 import time
 from collections.abc import Mapping
@@ -17,13 +18,17 @@ class LazyClient:
 
     def __init__(self, options: Mapping[str, Any], logger: logging.Logger) -> None:
         """Invalid `options` and a rejection raise, because a retry does not correct them."""
-        self._options = options
+        # vLLM and LMCache log their adapters' options, so the key may come from the environment.
+        self._options: dict[str, Any] = {
+            "api_key": os.environ.get("KVFLEET_API_KEY"),
+            **options,
+        }
         self._client: PoolClient | None = None
         self._lock = threading.Lock()
         self._failure_message = ""
         self._retry_time = -math.inf
         try:
-            self._client = PoolClient(**options)
+            self._client = PoolClient(**self._options)
         except UnavailableError as error:
             logger.warning("Serving without the pool until it is available: %s", error)
 

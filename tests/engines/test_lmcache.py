@@ -5,11 +5,12 @@ import select
 import subprocess
 import sys
 import time
+from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
 from answers import delete_salt
-from harness import Cluster, pause_processes, wait_until
+from harness import Cluster, pause_processes, start_pool, wait_until
 from kvfleet.lmcache import MODEL_NAME_PREFIX, Completion, KvfleetL2Adapter
 
 
@@ -216,3 +217,14 @@ def test_the_adapter_starts_while_the_pool_is_down(pool: Cluster) -> None:
         assert not store_value()
     wait_until("the adapter connects", store_value)
     adapter.close()
+
+
+def test_the_api_key_may_come_from_the_environment(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("KVFLEET_API_KEY", "key")
+    setting = 'security.api_keys=[{key = "key", tenant = "a"}]'
+    with start_pool(tmp_path, "64MiB", "--set", setting) as pool:
+        adapter = KvfleetL2Adapter("key", schedulers=pool.get_schedulers(), timeout=60)
+        assert store_values(adapter, build_keys("a")) == [True]
+        adapter.close()

@@ -18,6 +18,7 @@ from kvfleet.vllm.adapters import read_source
 from kvfleet.vllm.connector import StepTransfers, Transfer, view_cache
 from kvfleet.vllm.fingerprint import compute_fingerprint
 from kvfleet.vllm.namespace import KeyNamespaces
+from transformers import Llama4TextConfig
 from vllm.config import KVTransferConfig, ModelConfig, VllmConfig, WeightTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.lora.request import LoRARequest
@@ -166,6 +167,23 @@ def test_the_fingerprint_covers_the_settings_that_shape_blocks(
     original = get_fingerprint(config)
     change_setting(config, path, value)
     assert (get_fingerprint(config) != original) == is_covered
+
+
+def test_the_fingerprint_covers_the_attention_temperature_of_llama_4(
+    config: VllmConfig,
+) -> None:
+    model, fingerprints = config.model_config, []
+    model.hf_config = Llama4TextConfig()
+    model.hf_config.save_pretrained(model.model)
+    for limit, overrides in [
+        (32768, {}),
+        (40000, {}),
+        (50000, {}),
+        (32768, {"attn_temperature_tuning": True}),
+    ]:
+        model.max_model_len, model.override_generation_config = limit, overrides
+        fingerprints.append(get_fingerprint(config))
+    assert fingerprints[0] != fingerprints[1] == fingerprints[2] == fingerprints[3]
 
 
 def test_the_fingerprint_covers_the_context_limit_with_longrope(

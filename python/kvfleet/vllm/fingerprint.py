@@ -40,6 +40,10 @@ _IGNORED_SETTINGS = {
     *("enable_sleep_mode", "enable_cumem_allocator", "safetensors_load_strategy"),
     *("mm_processor_cache_gb", "mm_processor_cache_type", "skip_mm_profiling"),
 }
+# These pass the context limit to RoPE, whose dynamic variant derives its frequencies from it.
+_MODELS_WITH_RESIZED_ROPE = re.compile(
+    "'model_type': '(cohere_compass|minimax_m2|muse_spark|plamo3|step5)"
+)
 
 
 def describe_layout(config: VllmConfig, layers: dict[str, torch.Tensor]) -> str:
@@ -96,8 +100,23 @@ def _describe_architecture(model: ModelConfig) -> object:
         for key, value in model.hf_config.to_dict().items()
         if key not in _INSTALLATION_KEYS
     }
-    # LongRoPE selects its rotation frequencies by the engine's context limit.
-    return architecture, "longrope" in str(architecture) and model.max_model_len
+    return architecture, describe_derived_settings(model)
+
+
+def describe_derived_settings(model: ModelConfig) -> object:
+    """Return what vLLM's code for this model derives from `_IGNORED_SETTINGS`, or False."""
+    configuration = str(model.hf_config.to_dict())
+    if re.search("'model_type': 'llama4", configuration):
+        generation = (
+            model.try_get_generation_config() | model.override_generation_config
+        )
+        return [generation.get("attn_temperature_tuning", model.max_model_len > 32768)]
+    # The context limit selects LongRoPE's frequencies, and the video frames of dots3.
+    uses_context_limit = re.search("longrope|'model_type': 'dots3", configuration) or (
+        "'rope_type': 'dynamic'" in configuration
+        and _MODELS_WITH_RESIZED_ROPE.search(configuration)
+    )
+    return model.max_model_len if uses_context_limit else False
 
 
 def identify_weights(config: VllmConfig) -> object:

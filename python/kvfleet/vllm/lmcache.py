@@ -19,7 +19,11 @@ from vllm.v1.request import Request
 from kvfleet import hash_salt
 from kvfleet.lmcache import DERIVED_SALT_PREFIX, MODEL_NAME_PREFIX
 from kvfleet.vllm.adapters import AdapterGuard, AdapterUse, read_source
-from kvfleet.vllm.fingerprint import hash_factors, identify_weights
+from kvfleet.vllm.fingerprint import (
+    describe_derived_settings,
+    hash_factors,
+    identify_weights,
+)
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
 
@@ -122,4 +126,6 @@ def _hash_model(config: VllmConfig) -> str:
     # Only the L2 adapter's `namespace` identifies weights from elsewhere, such as an object store.
     with suppress(ValueError):
         weights = identify_weights(config)
-    return hash_factors([weights, model.dtype, model.quantization])[:32]
+    return hash_factors(
+        [weights, model.dtype, model.quantization, describe_derived_settings(model)]
+    )[:32]
