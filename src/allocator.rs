@@ -4,10 +4,67 @@
 //! locks (journal/scheduler-driver.md). Its heap uses small pages, so that an idle
 //! worker takes a few megabytes.
 
+use std::alloc::{GlobalAlloc, Layout};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use mimalloc::MiMalloc;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator {
+    wipes_freed_memory: AtomicBool::new(false),
+};
+
+struct Allocator {
+    wipes_freed_memory: AtomicBool,
+}
+
+// SAFETY: each call passes its caller's guarantees on to mimalloc, and writes only to an allocation
+// that the caller has given up or not yet received.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: see above.
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: see above.
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: see above.
+        unsafe {
+            if self.wipes_freed_memory.load(Ordering::Relaxed) {
+                pointer.write_bytes(0, layout.size());
+                // The compiler could otherwise remove a write to memory that is about to be freed.
+                std::hint::black_box(pointer);
+            }
+            MiMalloc.dealloc(pointer, layout);
+        }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: see above.
+        unsafe {
+            if !self.wipes_freed_memory.load(Ordering::Relaxed) {
+                return MiMalloc.realloc(pointer, layout, new_size);
+            }
+            let new_pointer =
+                self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            if !new_pointer.is_null() {
+                new_pointer.copy_from_nonoverlapping(pointer, layout.size().min(new_size));
+                self.dealloc(pointer, layout);
+            }
+            new_pointer
+        }
+    }
+}
+
+/// Zeroes each allocation when it is freed, so that the heap keeps no bytes of a deleted block.
+pub fn wipe_freed_memory() {
+    ALLOCATOR.wipes_freed_memory.store(true, Ordering::Relaxed);
+}
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -5,7 +5,7 @@ use kvfleet_model::EngineKind;
 use kvfleet_worker::driver::vllm::{VllmServer, run_vllm_worker};
 use kvfleet_worker::driver::{DriverOptions, run_worker};
 
-use crate::allocator::collect_heap_periodically;
+use crate::allocator::{collect_heap_periodically, wipe_freed_memory};
 use crate::process::watch_shutdown_signals;
 use crate::reload::reload_on_hangup;
 
@@ -30,6 +30,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load_config()?;
+    wipe_freed_memory();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_name("disk")

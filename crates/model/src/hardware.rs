@@ -32,7 +32,7 @@ pub struct HardwareProfile {
     pub role_switch_time: Duration,
     /// The KV size of a token at which the capacities and rates below apply unscaled.
     pub full_bytes_per_token: u32,
-    /// Spare DRAM of one worker. A worker uses at most 80% of its cgroup's or machine's memory.
+    /// Spare DRAM of one worker. It is lowered to at most 80% of the cgroup's or machine's memory.
     #[serde(serialize_with = "serialize_exact_size")]
     pub dram_capacity: ByteSize,
     /// SSD space of one worker; 0 disables the tier.

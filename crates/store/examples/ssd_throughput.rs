@@ -47,6 +47,7 @@ fn main() -> anyhow::Result<()> {
     let options = StoreOptions {
         block_bytes: args.block_bytes,
         dram_bytes: args.total_size.as_u64(),
+        charges_bookkeeping: true,
         ssd_bytes: args.total_size.as_u64(),
         max_idle_age: std::time::Duration::MAX,
         share_protection: std::time::Duration::ZERO,

@@ -2,6 +2,7 @@
 
 use kvfleet_protocol::{BlockKey, StoreDigest, TierDigest};
 
+use crate::bookkeeping::Bookkeeping;
 use crate::extent::{DramState, Span, SsdState};
 
 /// Totals since the store was created.
@@ -19,6 +20,9 @@ pub struct StoreCounters {
 #[derive(Default)]
 pub(crate) struct Accounting {
     pub dram_bytes: u64,
+    pub bookkeeping: Bookkeeping,
+    /// Free memory between small values, which only values of the same size can use.
+    pub fragmented_bytes: u64,
     pub home_bytes: u64,
     /// Home bytes in DRAM without an SSD copy.
     pub dirty_bytes: u64,
@@ -60,6 +64,15 @@ impl Accounting {
         if has_left_tier && after.pin_count > 0 {
             self.counters.pin_violation_count += block_count;
         }
+    }
+
+    /// Returns the DRAM that the stored blocks take, with their overhead.
+    pub fn get_charged_bytes(&self) -> u64 {
+        self.dram_bytes + self.get_overhead_bytes()
+    }
+
+    pub fn get_overhead_bytes(&self) -> u64 {
+        self.bookkeeping.total_bytes + self.fragmented_bytes
     }
 
     pub fn get_surplus_bytes(&self) -> u64 {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, CacheScope, Retention, Tier, Timestamp};
 use smallvec::SmallVec;
 
+use crate::bookkeeping::Bookkeeping;
 use crate::events::ReportedRun;
 use crate::queues::QueuePositions;
 use crate::ssd_space::SlotClassIndex;
@@ -28,7 +29,7 @@ pub(crate) enum SsdState {
     Absent,
     Writing,
     Stored,
-    /// A read failed. The slots are freed with the last pin.
+    /// A read failed, or a value of another size has replaced the block. The slots are freed with the last pin.
     Damaged,
 }
 
@@ -139,6 +140,8 @@ pub(crate) struct Extent<P> {
     pub payloads: Vec<Option<P>>,
     pub spans: SmallVec<[Span; 2]>,
     pub queue_positions: QueuePositions,
+    /// What the store has charged for the extent.
+    pub bookkeeping: Bookkeeping,
     /// The runs in the last report to the schedulers.
     pub reported_runs: SmallVec<[ReportedRun; 1]>,
     /// Keys from this index on may differ from the reported ones.
@@ -158,6 +161,7 @@ impl<P> Extent<P> {
             payloads: Vec::new(),
             spans: SmallVec::new(),
             queue_positions: QueuePositions::default(),
+            bookkeeping: Bookkeeping::default(),
             reported_runs: SmallVec::new(),
             reported_keys_end: start,
             has_unreported_changes: false,

@@ -8,7 +8,11 @@ use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Timestamp};
 use crate::disk::{LogIdentity, LogWrite};
 use crate::pin::Pin;
 use crate::ssd_space::SizedSlots;
+use crate::store::ReservedBytes;
 use crate::table::ExtentRange;
+
+/// The most bytes of one SSD job, unless one block is larger.
+pub const MAX_JOB_BYTES: u64 = 16 << 20;
 
 #[derive(Debug)]
 pub struct SsdRead {
@@ -17,6 +21,8 @@ pub struct SsdRead {
     pub(crate) first_slot: u32,
     /// `None` for a probe, which is no use of the blocks and must not delay their expiry.
     pub(crate) used_at: Option<Timestamp>,
+    /// DRAM for a buffer that no reader has reserved.
+    pub(crate) reserved: ReservedBytes,
     pub(crate) extent_range: ExtentRange,
     pub(crate) byte_count: u64,
     pub(crate) pin: Pin,
@@ -60,6 +66,11 @@ impl<P> SsdWrite<P> {
         &mut self.payloads
     }
 
+    /// Frees the converted payloads of an executed job.
+    pub fn drop_payloads(&mut self) {
+        self.payloads.clear();
+    }
+
     pub fn get_blocks(&self) -> BlockRange {
         self.extent_range.blocks.clone()
     }
@@ -79,4 +90,10 @@ pub struct SsdErasure {
     /// a power loss.
     pub(crate) log_write: Option<LogWrite<LogIdentity>>,
     pub(crate) started_at: Timestamp,
+}
+
+impl SsdErasure {
+    pub fn confirms_deletions(&self) -> bool {
+        self.log_write.is_some()
+    }
 }

@@ -5,6 +5,7 @@
 //! [`MemoryDisk`].
 
 mod accounting;
+mod bookkeeping;
 mod coverage;
 mod disk;
 mod events;
@@ -22,10 +23,10 @@ mod table;
 pub use accounting::StoreCounters;
 pub use disk::{
     DiskError, FileDisk, LogFile, LogIdentity, LogMetadata, LogWrite, MemoryDisk, RecoveredDisk,
-    SavedLog, TornWrite, lock_directory,
+    SavedLog, TornWrite, lock_directory, open_regular_file,
 };
 pub use events::SnapshotCursor;
-pub use jobs::{SsdErasure, SsdRead, SsdWrite};
+pub use jobs::{MAX_JOB_BYTES, SsdErasure, SsdRead, SsdWrite};
 pub use options::StoreOptions;
 pub use pin::Pin;
 pub use store::{Insertion, Location, Locations, ReservedBytes, Store, StoreFull};

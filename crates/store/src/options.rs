@@ -5,12 +5,16 @@ use std::time::Duration;
 use kvfleet_config::Config;
 use kvfleet_protocol::WorkerProfile;
 
+use crate::disk::RECORD_BYTES;
+
 /// Capacities count payload bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoreOptions {
     /// The size of a model block, whose SSD slots have no padding.
     pub block_bytes: u64,
     pub dram_bytes: u64,
+    /// Whether the capacities also cover the bookkeeping of a pool client's values, as in a worker.
+    pub charges_bookkeeping: bool,
     pub ssd_bytes: u64,
     pub max_idle_age: Duration,
     /// How much longer than plain LRU the blocks of a tenant within its share are kept.
@@ -24,7 +28,15 @@ impl StoreOptions {
             max_idle_age: config.pool.max_idle_age,
             share_protection: config.pool.share_protection,
             dram_bytes: profile.dram_bytes,
+            charges_bookkeeping: true,
             ssd_bytes: profile.ssd_bytes,
         }
+    }
+
+    /// Returns what one slot takes of `ssd_bytes`: with its record, unless it is a model block's.
+    pub(crate) fn get_charged_slot_bytes(&self, slot_bytes: u32) -> u64 {
+        let is_record_charged =
+            self.charges_bookkeeping && u64::from(slot_bytes) != self.block_bytes;
+        u64::from(slot_bytes) + u64::from(is_record_charged) * RECORD_BYTES as u64
     }
 }

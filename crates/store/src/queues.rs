@@ -52,8 +52,10 @@ impl Queue {
                 is_home
                     && span.ssd == SsdState::Absent
                     && !is_covered
-                    && u64::from(compute_slot_bytes(span.block_bytes, options.block_bytes))
-                        <= options.ssd_bytes
+                    && options.get_charged_slot_bytes(compute_slot_bytes(
+                        span.block_bytes,
+                        options.block_bytes,
+                    )) <= options.ssd_bytes
             }
             Self::Ssd => is_unpinned && span.is_on_ssd(),
         };

@@ -1,5 +1,6 @@
 //! Allocation of the SSD tier. Each slot size has its own slots, and all share one capacity.
 
+use crate::StoreOptions;
 use crate::extent::count_blocks;
 use crate::slots::{SlotRange, SlotSet};
 
@@ -57,16 +58,16 @@ impl SlotClass {
 
 pub(crate) struct SsdSpace {
     classes: Vec<SlotClass>,
-    capacity_bytes: u64,
+    options: StoreOptions,
     used_bytes: u64,
     quarantined_bytes: u64,
 }
 
 impl SsdSpace {
-    pub fn new(capacity_bytes: u64) -> Self {
+    pub fn new(options: StoreOptions) -> Self {
         Self {
             classes: Vec::new(),
-            capacity_bytes,
+            options,
             used_bytes: 0,
             quarantined_bytes: 0,
         }
@@ -81,7 +82,7 @@ impl SsdSpace {
     }
 
     pub fn get_usable_bytes(&self) -> u64 {
-        self.capacity_bytes - self.quarantined_bytes
+        self.options.ssd_bytes - self.quarantined_bytes
     }
 
     pub fn get_free_bytes(&self) -> u64 {
@@ -90,7 +91,9 @@ impl SsdSpace {
 
     /// Returns up to `slot_count` consecutive free slots that fit in the capacity, if any do.
     pub fn find_free_slots(&mut self, slot_bytes: u32, slot_count: u32) -> Option<SlotRange> {
-        let fitting_count = (self.get_free_bytes() / u64::from(slot_bytes)).min(slot_count.into());
+        let fitting_count = (self.get_free_bytes()
+            / self.options.get_charged_slot_bytes(slot_bytes))
+        .min(slot_count.into());
         if fitting_count == 0 {
             return None;
         }
@@ -100,7 +103,8 @@ impl SsdSpace {
 
     /// Takes `slots`, which no block occupies. Returns their class, and how many hold no bytes.
     pub fn occupy(&mut self, slot_bytes: u32, slots: &SlotRange) -> (SlotClassIndex, u32) {
-        self.used_bytes += u64::from(count_blocks(slots)) * u64::from(slot_bytes);
+        self.used_bytes +=
+            u64::from(count_blocks(slots)) * self.options.get_charged_slot_bytes(slot_bytes);
         let class = self.get_or_create_class(slot_bytes);
         let unerased_count = class.unerased_slots.get_slot_count();
         class.free_slots.remove(slots);
@@ -116,8 +120,9 @@ impl SsdSpace {
     /// Slots beyond a capacity that was lowered are not used again.
     pub fn free(&mut self, class_index: SlotClassIndex, slots: SlotRange) {
         let class = &mut self.classes[usize::from(class_index)];
-        self.used_bytes -= u64::from(count_blocks(&slots)) * u64::from(class.slot_bytes);
-        let end = (slots.end).min(count_slots(self.capacity_bytes, class.slot_bytes));
+        self.used_bytes -=
+            u64::from(count_blocks(&slots)) * self.options.get_charged_slot_bytes(class.slot_bytes);
+        let end = (slots.end).min(count_slots(self.options.ssd_bytes, class.slot_bytes));
         if slots.start < end {
             class.free_slots.insert(slots.start..end);
         }
@@ -151,9 +156,10 @@ impl SsdSpace {
     /// allocated in its file until they are erased, while another size grows.
     pub fn is_overcommitted(&self) -> bool {
         let count_bytes = |class: &SlotClass| {
-            u64::from(class.unerased_slots.get_slot_count()) * u64::from(class.slot_bytes)
+            u64::from(class.unerased_slots.get_slot_count())
+                * self.options.get_charged_slot_bytes(class.slot_bytes)
         };
-        self.used_bytes + self.classes.iter().map(count_bytes).sum::<u64>() > self.capacity_bytes
+        self.used_bytes + self.classes.iter().map(count_bytes).sum::<u64>() > self.options.ssd_bytes
     }
 
     pub fn has_unerased_slots(&self) -> bool {
@@ -179,7 +185,7 @@ impl SsdSpace {
     fn get_or_create_class(&mut self, slot_bytes: u32) -> &mut SlotClass {
         let class_index = self.find_class_index(slot_bytes).unwrap_or_else(|| {
             let mut free_slots = SlotSet::default();
-            free_slots.insert(0..count_slots(self.capacity_bytes, slot_bytes));
+            free_slots.insert(0..count_slots(self.options.ssd_bytes, slot_bytes));
             self.classes.push(SlotClass {
                 slot_bytes,
                 free_slots,

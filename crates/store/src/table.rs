@@ -25,7 +25,8 @@ struct StartCount {
 
 /// Invariant: a key is in at most one extent.
 pub(crate) struct ExtentTable<P> {
-    pub extents: Slab<Extent<P>>,
+    /// Boxed, because a slab keeps its largest size.
+    pub extents: Slab<Box<Extent<P>>>,
     /// By the head fingerprint of an extent's first key.
     heads: FxHashMap<u64, ExtentId>,
     /// For each root, the sorted block indices at which its extents start. A lookup probes `heads`
@@ -98,14 +99,18 @@ impl<P> ExtentTable<P> {
     pub fn create_extent(&mut self, root: u32, start: u32, keys: &[BlockKey]) -> ExtentId {
         let mut extent = Extent::new(root, start);
         extent.append_keys(keys);
-        let id = self.extents.insert(extent) as ExtentId;
+        let id = self.extents.insert(Box::new(extent)) as ExtentId;
         self.register_head(id);
         id
     }
 
     pub fn remove_extent(&mut self, id: ExtentId) -> Extent<P> {
         self.unregister_head(id);
-        self.extents.remove(id as usize)
+        if self.heads.len() < self.heads.capacity() / 8 {
+            self.heads.shrink_to(2 * self.heads.len());
+            self.starts.shrink_to(2 * self.starts.len());
+        }
+        *self.extents.remove(id as usize)
     }
 
     pub fn trim_extent(&mut self, id: ExtentId, blocks: BlockRange) {

@@ -44,6 +44,31 @@ impl BlockMemory {
         self.list_pools().map(BufferPool::get_faulted_bytes).sum()
     }
 
+    /// Releases as much free memory as `heap_bytes` of bookkeeping take beside the pools. Returns the
+    /// free bytes that cannot be released.
+    pub fn balance_pools(&self, heap_bytes: usize) -> usize {
+        match &self.ciphertext {
+            // Small values are stored as plaintext.
+            Some(pool) => pool.set_external_bytes(heap_bytes + self.plaintext.get_excess_bytes()),
+            None => self.plaintext.set_external_bytes(heap_bytes),
+        }
+        self.plaintext.get_fragmented_bytes()
+    }
+
+    /// Keeps released memory from becoming resident, if it is called about once a second.
+    pub fn repeat_trimming(&self) {
+        self.list_pools().for_each(BufferPool::repeat_trimming);
+    }
+
+    /// Zeroes the plaintext of every dropped block. Ciphertext loses its key with its block.
+    pub fn wipe_free_memory(&self) {
+        self.plaintext.wipe_free_memory();
+    }
+
+    pub fn encrypts_blocks(&self) -> bool {
+        self.ciphertext.is_some()
+    }
+
     fn select_ciphertext_pool(&self, length: usize) -> Option<&BufferPool> {
         (self.ciphertext.as_ref()).filter(|_| length >= MIN_ENCRYPTED_BYTES)
     }

@@ -3,21 +3,27 @@
 //! A fresh page costs a fault and zeroing, which together exceed the cost of receiving into it.
 //! Large buffers therefore are slots of huge-page slabs that return to the pool when dropped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, mpsc};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::{Mutex, MutexGuard};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
-use crate::region::{Arena, HUGE_PAGE_BYTES, Region, discard_pages, get_bytes};
+use crate::region::{
+    Arena, HUGE_PAGE_BYTES, Region, discard_pages, get_bytes, get_page_bytes, intersect_ranges,
+};
+use crate::trimmed_slots::TrimmedSlots;
 
-/// Smaller buffers come from the heap.
+/// Smaller buffers come from the heap, except those of a run in a storage pool.
 pub const MIN_SLOT_BYTES: usize = 64 << 10;
 /// Slot sizes and slab sizes each waste at most one part in this many.
 const WASTE_DIVISOR: usize = 32;
+const SMALL_SLOT_GRANULARITY: usize = 32;
+/// The slabs that one call of `repeat_trimming` visits. `khugepaged` visits one a second by default.
+const RETRIMMED_SLAB_COUNT: usize = 64;
 
 /// Clones share the pool.
 #[derive(Clone, Default)]
@@ -29,14 +35,25 @@ struct PoolState {
     /// By slot size, the slabs with a free slot. The lowest index is used first, so that the
     /// others drain.
     available: FxHashMap<usize, BTreeSet<usize>>,
+    /// The slabs with a free slot that is not trimmed.
+    trimmable: BTreeSet<usize>,
+    slab_by_start: BTreeMap<usize, usize>,
     arena: Arena,
     faulted_bytes: u64,
+    is_storage: bool,
+    /// The resident bytes of trimmed slots.
+    fragmented_bytes: usize,
+    /// The starts of the huge pages in which a buffer was dropped since the last wipe.
+    unwiped_pages: FxHashSet<usize>,
+    next_retrimmed_address: usize,
 }
 
 struct MappedSlab {
     region: Region,
     slot_bytes: usize,
     free_addresses: Vec<usize>,
+    /// Further free slots.
+    trimmed: TrimmedSlots,
     /// Slots in use whose pages must not be written again.
     retired_addresses: BTreeSet<usize>,
 }
@@ -80,6 +97,53 @@ impl BufferPool {
         })))
     }
 
+    /// Returns a pool for stored values of any size. To stay within `retained_bytes`, it also
+    /// releases the free slots of slabs that are in use. Its free memory can be wiped.
+    pub fn for_storage(retained_bytes: usize) -> Self {
+        let pool = Self::new(retained_bytes);
+        pool.0.lock().is_storage = true;
+        pool
+    }
+
+    /// Counts `byte_count` bytes of other memory toward `retained_bytes`.
+    pub(crate) fn set_external_bytes(&self, byte_count: usize) {
+        let mut state = self.0.lock();
+        state.arena.external_bytes = byte_count;
+        Self::release_excess(state);
+    }
+
+    pub(crate) fn get_excess_bytes(&self) -> usize {
+        self.0.lock().arena.get_excess_bytes()
+    }
+
+    /// Returns the free bytes that the pool has failed to release, as they share pages with buffers.
+    pub(crate) fn get_fragmented_bytes(&self) -> usize {
+        self.0.lock().fragmented_bytes
+    }
+
+    /// Zeroes what is left of every buffer that was dropped before the call.
+    pub(crate) fn wipe_free_memory(&self) {
+        let pages = std::mem::take(&mut self.0.lock().unwiped_pages);
+        for start in pages {
+            let mut state = self.0.lock();
+            state.wipe_page(start);
+            MutexGuard::unlock_fair(state);
+        }
+    }
+
+    /// Keeps trimmed slots from becoming resident, if it is called about once a second.
+    pub(crate) fn repeat_trimming(&self) {
+        for _ in 0..RETRIMMED_SLAB_COUNT {
+            let state = &mut *self.0.lock();
+            let address = std::mem::take(&mut state.next_retrimmed_address);
+            let Some((&start, &slab_index)) = state.slab_by_start.range(address..).next() else {
+                return;
+            };
+            state.slabs[slab_index].trimmed.repeat_discards();
+            state.next_retrimmed_address = start + 1;
+        }
+    }
+
     /// Returns the bytes that the pool holds, in use or not.
     pub fn get_mapped_bytes(&self) -> usize {
         self.0.lock().arena.committed_bytes
@@ -103,16 +167,36 @@ impl BufferPool {
         if length < MIN_SLOT_BYTES {
             return Buffer(Storage::Heap(BytesMut::zeroed(length)));
         }
-        let granularity = ((1 << length.ilog2()) / WASTE_DIVISOR).max(get_page_bytes());
+        self.allocate_slot(length)
+    }
+
+    fn allocate_slot(&self, length: usize) -> Buffer {
+        let min_granularity = match length < MIN_SLOT_BYTES {
+            true => SMALL_SLOT_GRANULARITY,
+            false => get_page_bytes(),
+        };
+        let granularity = ((1 << length.ilog2()) / WASTE_DIVISOR).max(min_granularity);
         let slot_bytes = length.next_multiple_of(granularity);
         let mut state = self.0.lock();
         let (slab_index, address) = state.take_slot(slot_bytes);
-        Self::release_excess(state);
-        Buffer(Storage::Slot(Slot {
+        let (is_storage, has_excess) = (state.is_storage, state.arena.get_excess_bytes() > 0);
+        drop(state);
+        let mut buffer = Buffer(Storage::Slot(Slot {
             pool: self.clone(),
             slab_index,
             addresses: address..address + length,
-        }))
+        }));
+        if is_storage {
+            // The end of a longer value would otherwise outlast every wipe.
+            // SAFETY: these bytes are in the slot that was just taken, and outside `buffer`.
+            unsafe { (*get_bytes(&(address + length..address + slot_bytes))).fill(0) };
+        }
+        if has_excess {
+            // A huge page that is first touched after its trimming would be resident as a whole.
+            touch_pages(buffer.as_mut(), length);
+            Self::release_excess(self.0.lock());
+        }
+        buffer
     }
 
     /// Like [`Self::allocate`], with the page faults taken by the caller's thread.
@@ -122,13 +206,14 @@ impl BufferPool {
         buffer
     }
 
-    /// Returns a buffer for each length. Small ones share allocations of at most 64 KiB.
+    /// Returns a buffer for each length. Small ones share allocations of at most 64 KiB, except in
+    /// a storage pool, where one value must not keep the others in memory.
     pub fn allocate_run(&self, lengths: &[u32]) -> Vec<Buffer> {
-        let mut shared = BytesMut::new();
+        let (mut shared, is_storage) = (BytesMut::new(), self.0.lock().is_storage);
         let allocate_next = |index: usize| {
             let length = lengths[index] as usize;
-            if length >= MIN_SLOT_BYTES {
-                return self.allocate(length);
+            if length >= MIN_SLOT_BYTES || (is_storage && length > 0) {
+                return self.allocate_slot(length);
             }
             if shared.len() < length {
                 let totals = lengths[index..].iter().scan(0, |total, &length| {
@@ -164,6 +249,13 @@ impl BufferPool {
             let _ = MutexGuard::unlocked(&mut state, || discard_pages(bytes));
             state.arena.return_vacant_region(region);
         }
+        while state.is_storage
+            && state.arena.get_excess_bytes() > 0
+            && let Some(&slab_index) = state.trimmable.last()
+        {
+            state.change_slab(slab_index, MappedSlab::trim_free_slots);
+            MutexGuard::bump(&mut state);
+        }
     }
 }
 
@@ -185,31 +277,91 @@ fn touch_pages(bytes: &mut [u8], page_bytes: usize) {
     }
 }
 
-fn get_page_bytes() -> usize {
-    // SAFETY: `sysconf` has no preconditions.
-    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
-}
-
 impl PoolState {
     /// Returns a slab's index and the address of a slot in it.
     fn take_slot(&mut self, slot_bytes: usize) -> (usize, usize) {
-        let available = self.available.entry(slot_bytes).or_default();
-        let slab_index = available.first().copied().unwrap_or_else(|| {
+        let available_index = (self.available.get(&slot_bytes))
+            .and_then(BTreeSet::first)
+            .copied();
+        let slab_index = available_index.unwrap_or_else(|| {
             let length = select_slab_length(slot_bytes);
             let region = self.arena.take_resident_region(length).unwrap_or_else(|| {
                 self.faulted_bytes += length as u64;
                 self.arena.take_vacant_region(length)
             });
-            let slab_index = self.slabs.insert(MappedSlab::new(region, slot_bytes));
-            available.insert(slab_index);
-            slab_index
+            self.slab_by_start
+                .insert(region.start, self.slabs.vacant_key());
+            self.slabs.insert(MappedSlab::new(region, slot_bytes))
         });
-        let free_addresses = &mut self.slabs[slab_index].free_addresses;
-        let address = (free_addresses.pop()).expect("an available slab has a free slot");
-        if free_addresses.is_empty() {
-            available.remove(&slab_index);
+        let address = self.change_slab(slab_index, |slab| {
+            (slab.free_addresses.pop()).or_else(|| slab.trimmed.take_slot(slot_bytes))
+        });
+        (
+            slab_index,
+            address.expect("an available slab has a free slot"),
+        )
+    }
+
+    /// Applies `change` to the free slots of a slab, and updates the totals and the sets of slabs.
+    fn change_slab<T>(
+        &mut self,
+        slab_index: usize,
+        change: impl FnOnce(&mut MappedSlab) -> T,
+    ) -> T {
+        let slab = &mut self.slabs[slab_index];
+        self.arena.committed_bytes += slab.trimmed.discarded_bytes;
+        self.fragmented_bytes -= slab.trimmed.total_bytes - slab.trimmed.discarded_bytes;
+        let result = change(slab);
+        self.arena.committed_bytes -= slab.trimmed.discarded_bytes;
+        self.fragmented_bytes += slab.trimmed.total_bytes - slab.trimmed.discarded_bytes;
+        let is_trimmable = !slab.free_addresses.is_empty();
+        let is_available = is_trimmable || slab.trimmed.total_bytes > 0;
+        let available = self.available.entry(slab.slot_bytes).or_default();
+        for (indexes, is_member) in [
+            (available, is_available),
+            (&mut self.trimmable, is_trimmable),
+        ] {
+            match is_member {
+                true => indexes.insert(slab_index),
+                false => indexes.remove(&slab_index),
+            };
         }
-        (slab_index, address)
+        result
+    }
+
+    /// Returns the region of a slab without a slot in use to the arena.
+    fn remove_slab(&mut self, slab_index: usize) {
+        let was_trimmed = self.slabs[slab_index].trimmed.discarded_bytes > 0;
+        self.change_slab(slab_index, |slab| {
+            (slab.free_addresses, slab.trimmed) = Default::default();
+        });
+        let region = self.slabs.remove(slab_index).region;
+        self.slab_by_start.remove(&region.start);
+        // SAFETY: the region is mapped, and nothing refers to it.
+        if was_trimmed && discard_pages(unsafe { &mut *get_bytes(&region) }).is_ok() {
+            self.arena.committed_bytes -= region.len();
+            self.arena.return_vacant_region(region);
+        } else {
+            self.arena.return_resident_region(region);
+        }
+    }
+
+    /// Zeroes the bytes of the huge page at `start` that are in no buffer.
+    fn wipe_page(&mut self, start: usize) {
+        let page = start..start + HUGE_PAGE_BYTES;
+        // SAFETY: the callers pass mapped addresses that nothing refers to, and `self` is locked.
+        let wipe =
+            |addresses| unsafe { (*get_bytes(&intersect_ranges(&addresses, &page))).fill(0) };
+        let preceding = self.slab_by_start.range(..=start).next_back();
+        if let Some(slab) = preceding.map(|(_, &slab_index)| &self.slabs[slab_index])
+            && slab.region.contains(&start)
+        {
+            (slab.free_addresses.iter())
+                .for_each(|&address| wipe(address..address + slab.slot_bytes));
+            wipe(slab.region.end - slab.region.len() % slab.slot_bytes..slab.region.end);
+        } else if self.arena.is_free_and_resident(start) {
+            wipe(page.clone());
+        }
     }
 }
 
@@ -227,7 +379,20 @@ impl MappedSlab {
             free_addresses: (indexes.map(|index| region.start + index * slot_bytes)).collect(),
             region,
             slot_bytes,
+            trimmed: TrimmedSlots::default(),
             retired_addresses: BTreeSet::new(),
+        }
+    }
+
+    fn trim_free_slots(&mut self) {
+        let mut addresses = std::mem::take(&mut self.free_addresses);
+        addresses.sort_unstable();
+        for run in addresses.chunk_by(|left, right| left + self.slot_bytes == *right) {
+            // SAFETY: the slots are free, and only `trimmed` can hand them out again.
+            unsafe {
+                self.trimmed
+                    .add_slots(run[0]..run[0] + run.len() * self.slot_bytes)
+            };
         }
     }
 }
@@ -248,15 +413,18 @@ impl Drop for Slot {
             (PAGE_REPLACER.send(Buffer(Storage::Slot(whole_slot)))).expect("the thread never ends");
             return;
         }
-        slab.free_addresses.push(address);
-        let available = state.available.entry(slab.slot_bytes).or_default();
-        if slab.free_addresses.len() < slab.region.len() / slab.slot_bytes {
-            available.insert(self.slab_index);
-        } else {
-            available.remove(&self.slab_index);
-            let region = state.slabs.remove(self.slab_index).region;
-            state.arena.return_resident_region(region);
+        let free_count = slab.free_addresses.len() + slab.trimmed.total_bytes / slab.slot_bytes + 1;
+        let is_slab_unused = free_count == slab.region.len() / slab.slot_bytes;
+        if state.is_storage {
+            let pages =
+                address - (address - slab.region.start) % HUGE_PAGE_BYTES..self.addresses.end;
+            state.unwiped_pages.extend(pages.step_by(HUGE_PAGE_BYTES));
+        }
+        if is_slab_unused {
+            state.remove_slab(self.slab_index);
             BufferPool::release_excess(guard);
+        } else {
+            state.change_slab(self.slab_index, |slab| slab.free_addresses.push(address));
         }
     }
 }
@@ -326,6 +494,46 @@ mod tests {
         drop((fill_pool(1 << 20), pool.allocate(4 << 20)));
         assert_eq!(pool.get_faulted_bytes(), 4 << 20);
         assert_eq!(pool.get_mapped_bytes(), POOL_BYTES);
+    }
+
+    #[test]
+    fn a_storage_pool_trims_and_wipes_only_its_free_memory() {
+        const POOL_BYTES: usize = 16 << 20;
+        let (mut random, pool) = (
+            StdRng::seed_from_u64(1),
+            BufferPool::for_storage(POOL_BYTES),
+        );
+        let (mut live, mut addresses) = (Vec::<Bytes>::new(), BTreeSet::new());
+        for length in [66_000, 100, 3000, 700_000, 65_537, 5000, 3 << 20, 2990] {
+            // A few old values stay, scattered over the slabs.
+            live.retain(|_| random.random_ratio(1, 8));
+            let lengths = vec![length; (POOL_BYTES * 3 / 4) / length as usize];
+            for mut buffer in pool.allocate_run(&lengths) {
+                buffer.as_mut().fill(1);
+                let range = buffer.as_ref().as_ptr_range();
+                addresses.extend([range.start.addr(), range.end.addr()]);
+                live.push(buffer.freeze());
+            }
+            let live_bytes: usize = live.iter().map(Bytes::len).sum();
+            let max_bytes = POOL_BYTES.max(live_bytes * 4 / 3 + pool.get_fragmented_bytes());
+            assert!(pool.get_mapped_bytes() <= max_bytes, "{length}");
+            pool.wipe_free_memory();
+            pool.repeat_trimming();
+            assert!(live.iter().all(|bytes| !bytes.contains(&0)));
+            let all_addresses = *addresses.first().unwrap()..*addresses.last().unwrap();
+            // SAFETY: the pool has one mapping, and nothing writes to it now.
+            let all_bytes = unsafe { &*get_bytes(&all_addresses) };
+            assert_eq!(
+                all_bytes.iter().filter(|&&byte| byte != 0).count(),
+                live_bytes
+            );
+        }
+        drop(live);
+        pool.set_external_bytes(POOL_BYTES);
+        assert_eq!(
+            (pool.get_mapped_bytes(), pool.get_fragmented_bytes()),
+            (0, 0)
+        );
     }
 
     #[test]

@@ -153,6 +153,14 @@ impl Connection {
         Ok(byte_count)
     }
 
+    /// Waits until the peer has sent a byte, which stays unread. Cancel safe.
+    pub async fn wait_for_input(&mut self) -> io::Result<()> {
+        match self.read_buffer.is_empty() {
+            true => poll_fn(|context| self.poll_fill(context)).await,
+            false => Ok(()),
+        }
+    }
+
     /// Reads and drops `byte_count` bytes.
     pub(crate) async fn discard(&mut self, mut byte_count: usize) -> io::Result<()> {
         while byte_count > self.read_buffer.len() {

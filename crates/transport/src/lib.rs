@@ -33,6 +33,7 @@ mod splice;
 mod stream;
 mod timestamp;
 mod tls;
+mod trimmed_slots;
 
 pub use block_memory::BlockMemory;
 pub use buffer::{Buffer, BufferPool, MIN_SLOT_BYTES};

@@ -17,13 +17,14 @@ pub(crate) type Region = Range<usize>;
 
 /// Unused regions. Adjacent ones are merged, so that memory can pass between slab sizes.
 #[derive(Default)]
-struct FreeRegions {
+pub(crate) struct FreeRegions {
     ends_by_start: BTreeMap<usize, usize>,
     lengths_and_starts: BTreeSet<(usize, usize)>,
 }
 
 impl FreeRegions {
-    fn insert_region(&mut self, mut region: Region) {
+    /// Returns `region` with the neighbors that it was merged with.
+    pub fn insert_region(&mut self, mut region: Region) -> Region {
         if let Some((&start, &end)) = self.ends_by_start.range(..region.start).next_back()
             && end == region.start
         {
@@ -34,6 +35,11 @@ impl FreeRegions {
         }
         self.ends_by_start.insert(region.start, region.end);
         self.lengths_and_starts.insert((region.len(), region.start));
+        region
+    }
+
+    pub fn list_regions(&self) -> impl Iterator<Item = Region> {
+        self.ends_by_start.iter().map(|(&start, &end)| start..end)
     }
 
     fn remove_region(&mut self, start: usize) -> Region {
@@ -43,7 +49,7 @@ impl FreeRegions {
     }
 
     /// Takes at most `max_length` bytes from the smallest region that has `min_length`.
-    fn take_region(&mut self, min_length: usize, max_length: usize) -> Option<Region> {
+    pub fn take_region(&mut self, min_length: usize, max_length: usize) -> Option<Region> {
         let &(length, start) = self.lengths_and_starts.range((min_length, 0)..).next()?;
         let end = self.remove_region(start).end;
         if length > max_length {
@@ -61,6 +67,8 @@ pub(crate) struct Arena {
     vacant: FreeRegions,
     /// The bytes of the regions that are in use or in `resident`.
     pub committed_bytes: usize,
+    /// Memory outside the arena that counts toward `retained_bytes`.
+    pub external_bytes: usize,
     /// Free regions stay resident while `committed_bytes` is within this.
     retained_bytes: usize,
 }
@@ -109,10 +117,19 @@ impl Arena {
         self.resident.insert_region(region);
     }
 
+    pub fn get_excess_bytes(&self) -> usize {
+        (self.committed_bytes + self.external_bytes).saturating_sub(self.retained_bytes)
+    }
+
+    pub fn is_free_and_resident(&self, address: usize) -> bool {
+        (self.resident.ends_by_start.range(..=address).next_back())
+            .is_some_and(|(_, &end)| address < end)
+    }
+
     /// Takes free memory beyond the retained amount, smallest fragment first. The caller discards
     /// its pages and passes it to [`Self::return_vacant_region`].
     pub fn take_excess_region(&mut self) -> Option<Region> {
-        let excess_bytes = self.committed_bytes.saturating_sub(self.retained_bytes);
+        let excess_bytes = self.get_excess_bytes().next_multiple_of(HUGE_PAGE_BYTES);
         if excess_bytes == 0 {
             return None;
         }
@@ -124,6 +141,15 @@ impl Arena {
     pub fn return_vacant_region(&mut self, region: Region) {
         self.vacant.insert_region(region);
     }
+}
+
+pub(crate) fn intersect_ranges(left: &Range<usize>, right: &Range<usize>) -> Range<usize> {
+    left.start.max(right.start)..left.end.min(right.end)
+}
+
+pub(crate) fn get_page_bytes() -> usize {
+    // SAFETY: `sysconf` has no preconditions.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as usize }
 }
 
 /// Returns the bytes at `addresses`, which lie in a region.

@@ -12,9 +12,16 @@ use kvfleet_store::Store;
 
 /// Offers without a reply. Each is at most one stripe.
 const MAX_OPEN_OFFERS: usize = 16;
+/// Receivers reserve DRAM for them, so several take at most one part in this many of a worker's.
+const OPEN_BYTES_DIVISOR: u64 = 4;
+/// A run is offered again until this time has passed, so that it survives an outage of the receivers.
+const RUN_TIMEOUT: Duration = Duration::from_secs(20);
+/// If no run is taken for this long, no worker can take the remaining ones. It exceeds `RUN_TIMEOUT`
+/// by more than one series of attempts, so that later runs are tried first.
+const RECEIVER_TIMEOUT: Duration = Duration::from_secs(25);
 /// A run goes to this many receivers in turn that take it only if they have room.
 const ROOM_ATTEMPTS: u32 = 8;
-/// A run is dropped after this many offers.
+/// The offers of a run in one series.
 const MAX_ATTEMPTS: u32 = 12;
 /// Longer than a receiver's own timeout for a copy. It ends only offers whose messages were lost,
 /// because a relay replies for a receiver that fails, and a silent relay is replaced.
@@ -37,6 +44,7 @@ struct OpenOffer {
     run: HomeRun,
     last_use: Timestamp,
     attempt_count: u32,
+    opened_at: Timestamp,
     /// The scheduler of an offer that has no reply yet.
     relay: Option<NodeId>,
     next_attempt_at: Timestamp,
@@ -51,6 +59,9 @@ pub(crate) struct Decommission {
     next_offer_id: u64,
     /// The scheduler that relays new offers. It changes when it is unreachable or loses one.
     relay: Option<NodeId>,
+    max_open_bytes: u64,
+    /// When a receiver last took a run, or offers last were impossible.
+    last_progress_at: Timestamp,
     stored_bytes: u64,
     dropped_bytes: u64,
     commands: VecDeque<NetworkCommand>,
@@ -66,6 +77,8 @@ impl Decommission {
             offers: BTreeMap::new(),
             next_offer_id: 0,
             relay: None,
+            max_open_bytes: 0,
+            last_progress_at: Timestamp::ZERO,
             stored_bytes: 0,
             dropped_bytes: 0,
             commands: VecDeque::new(),
@@ -99,6 +112,7 @@ impl Decommission {
         };
         match reply.result {
             HandoverResult::Stored | HandoverResult::Obsolete => {
+                self.last_progress_at = now;
                 self.close_offer(reply.offer_id, reply.result == HandoverResult::Stored);
             }
             HandoverResult::Declined => {
@@ -123,10 +137,17 @@ impl Decommission {
         match self.phase {
             Phase::EndingRequests if !is_busy => {
                 self.waiting_runs = store.list_home_runs(self.stripe_blocks).into();
+                self.max_open_bytes = store.get_options().dram_bytes / OPEN_BYTES_DIVISOR;
+                self.last_progress_at = now;
                 self.phase = Phase::Offering;
             }
             Phase::Offering => {
                 self.replace_failed_relay(now, &Vec::from_iter(schedulers));
+                // An unverified store hides its blocks, so no receiver can fetch them.
+                if self.relay.is_none() || !store.is_verified() {
+                    self.last_progress_at = now;
+                    (self.offers.values_mut()).for_each(|offer| offer.opened_at = now);
+                }
                 self.send_offers(now);
                 if self.offers.is_empty() && self.waiting_runs.is_empty() {
                     let starts_at = now + ERASURE_DELAY;
@@ -170,12 +191,20 @@ impl Decommission {
     fn send_offers(&mut self, now: Timestamp) {
         let Some(relay) = self.relay else { return };
         while self.offers.len() < MAX_OPEN_OFFERS
-            && let Some((run, last_use)) = self.waiting_runs.pop_front()
+            && let open_bytes = self
+                .offers
+                .values()
+                .map(|offer| offer.run.byte_count)
+                .sum::<u64>()
+            && let Some((run, last_use)) = self.waiting_runs.pop_front_if(|(run, _)| {
+                open_bytes == 0 || open_bytes + run.byte_count <= self.max_open_bytes
+            })
         {
             let offer = OpenOffer {
                 run,
                 last_use,
                 attempt_count: 0,
+                opened_at: now,
                 relay: None,
                 next_attempt_at: now,
             };
@@ -188,8 +217,11 @@ impl Decommission {
                 continue;
             }
             if offer.attempt_count == MAX_ATTEMPTS {
-                exhausted_ids.push(offer_id);
-                continue;
+                if now >= offer.opened_at.min(self.last_progress_at) + RUN_TIMEOUT {
+                    exhausted_ids.push(offer_id);
+                    continue;
+                }
+                offer.attempt_count = 0;
             }
             let message = HandoverMessage::Offer(HandoverOffer {
                 source: self.id,
@@ -204,7 +236,23 @@ impl Decommission {
             let message = Message::Handover(Box::new(message));
             (self.commands).push_back(NetworkCommand::Send(relay, message));
         }
-        (exhausted_ids.into_iter()).for_each(|offer_id| self.close_offer(offer_id, false));
+        for offer_id in exhausted_ids {
+            self.drop_offer(now, offer_id);
+        }
+    }
+
+    fn drop_offer(&mut self, now: Timestamp, offer_id: u64) {
+        self.close_offer(offer_id, false);
+        // An offer without a prompt reply may be with a slow receiver.
+        let is_being_copied = |offer: &OpenOffer| {
+            offer.relay.is_some() && offer.next_attempt_at + RETRY_DELAY < now + REPLY_TIMEOUT
+        };
+        if now >= self.last_progress_at + RECEIVER_TIMEOUT
+            && !self.offers.values().any(is_being_copied)
+        {
+            let runs = self.waiting_runs.drain(..);
+            self.dropped_bytes += runs.map(|(run, _)| run.byte_count).sum::<u64>();
+        }
     }
 }
 

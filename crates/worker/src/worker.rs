@@ -250,6 +250,11 @@ impl<E: Engine> Worker<E> {
         });
     }
 
+    /// See [`Store::set_fragmented_bytes`].
+    pub fn set_fragmented_bytes(&mut self, byte_count: u64) {
+        self.blocks.get_store_mut().set_fragmented_bytes(byte_count);
+    }
+
     /// The volume of the SSD tier lacks `byte_count` bytes of its reserve.
     pub fn handle_volume_shortfall(&mut self, now: Timestamp, byte_count: u64) {
         self.apply_input(now, |worker| {

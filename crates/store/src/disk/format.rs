@@ -28,7 +28,7 @@ use twox_hash::XxHash3_64;
 
 use super::recovery::SlotRecord;
 
-pub(super) const RECORD_BYTES: usize = 96;
+pub(crate) const RECORD_BYTES: usize = 96;
 pub(super) const VERSION_1_RECORD_BYTES: usize = 56;
 const FORMAT_VERSION: u64 = 2;
 const FILE_NAME_PREFIX: &str = "kvfleet-v2-";

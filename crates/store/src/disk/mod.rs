@@ -14,8 +14,10 @@ mod slot_files;
 mod worker_log;
 
 pub use file::{DiskError, FileDisk, lock_directory};
+pub(crate) use format::RECORD_BYTES;
 pub use log_file::{LogFile, LogMetadata, LogWrite, SavedLog};
 pub use memory::{MemoryDisk, TornWrite};
+pub use open::open_regular_file;
 pub use recovery::RecoveredDisk;
 pub(crate) use recovery::RecoveredExtent;
 pub use worker_log::LogIdentity;

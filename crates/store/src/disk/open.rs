@@ -18,8 +18,8 @@ pub(super) fn build_open_options(extra_flags: i32) -> OpenOptions {
     options
 }
 
-/// Opens or creates a regular file. An error names it.
-pub(super) fn open_regular_file(path: &Path) -> io::Result<File> {
+/// Opens or creates a regular file, and follows no symbolic link. An error names it.
+pub fn open_regular_file(path: &Path) -> io::Result<File> {
     let result = build_open_options(0).create(true).open(path);
     let result = result.and_then(|file| match file.metadata()?.is_file() {
         true => Ok(file),

@@ -2,7 +2,7 @@
 
 use kvfleet_protocol::{
     BatchAction, BlockKey, BlockOwner, CacheScope, DataDirectory, DeletionLog, LogBatch,
-    LogVersion, LogView, Payload, Timestamp,
+    LogVersion, LogView, Payload,
 };
 
 use super::Store;
@@ -133,7 +133,7 @@ impl<P: Payload> Store<P> {
         if self.is_verified {
             // The disk may exceed a capacity that was lowered. A worker that the cluster refuses
             // for a wrong configuration is never verified, and so loses nothing.
-            self.evict_ssd(Timestamp::MAX, 0, 0);
+            self.enforce_ssd_limits();
             self.purge.start_round(&self.coverage);
         }
     }

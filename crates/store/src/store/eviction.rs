@@ -9,6 +9,8 @@ use crate::table::ExtentRange;
 
 /// Unexpired surplus copies beyond this share of DRAM are evicted before any home copy.
 const SURPLUS_PERCENT: u64 = 15;
+/// The share of DRAM that the bookkeeping of values which are only on SSD may take.
+const SSD_BOOKKEEPING_PERCENT: u64 = 50;
 
 impl<P: Payload> Store<P> {
     pub(super) fn peek_queue(&mut self, queue: Queue) -> Option<Candidate> {
@@ -56,7 +58,13 @@ impl<P: Payload> Store<P> {
     }
 
     /// Evicts until `byte_count` more bytes fit in DRAM. Evicts nothing if they cannot fit.
-    pub(super) fn evict_dram(&mut self, now: Timestamp, byte_count: u64) -> Result<(), StoreFull> {
+    /// The present overhead and `new_overhead_bytes` displace blocks too, but cause no error.
+    pub(super) fn evict_dram(
+        &mut self,
+        now: Timestamp,
+        byte_count: u64,
+        new_overhead_bytes: u64,
+    ) -> Result<(), StoreFull> {
         let limit = self.options.dram_bytes - self.accounting.reserved_bytes;
         let error = StoreFull {
             requested_bytes: byte_count,
@@ -65,9 +73,11 @@ impl<P: Payload> Store<P> {
         if byte_count > error.available_bytes {
             return Err(error);
         }
-        while self.accounting.dram_bytes + byte_count > limit {
-            let excess_bytes = self.accounting.dram_bytes + byte_count - limit;
-            let (victim, victim_bytes) = self.select_dram_victim(now, excess_bytes).ok_or(error)?;
+        while let excess_bytes @ 1.. =
+            (self.accounting.get_charged_bytes() + byte_count + new_overhead_bytes)
+                .saturating_sub(limit)
+            && let Some((victim, victim_bytes)) = self.select_dram_victim(now, excess_bytes)
+        {
             let span = victim.span;
             let extent_range = victim.take_tail(victim_bytes.div_ceil(span.block_bytes.into()));
             let block_count = u64::from(count_blocks(&extent_range.blocks));
@@ -84,7 +94,26 @@ impl<P: Payload> Store<P> {
             }
             self.update_spans(&extent_range, |span| span.dram = DramState::Absent);
         }
-        Ok(())
+        match self.accounting.dram_bytes + byte_count <= limit {
+            true => Ok(()),
+            false => Err(error),
+        }
+    }
+
+    /// Evicts until the SSD tier is within its capacity, and its bookkeeping within its share of DRAM.
+    pub(super) fn enforce_ssd_limits(&mut self) {
+        self.evict_ssd(Timestamp::MAX, 0, 0);
+        self.limit_ssd_bookkeeping(0);
+    }
+
+    /// Evicts until the bookkeeping of SSD-only values is within its share of DRAM, or `min_bytes`.
+    pub(super) fn limit_ssd_bookkeeping(&mut self, min_bytes: u64) {
+        let max_bytes = min_bytes.max(self.options.dram_bytes * SSD_BOOKKEEPING_PERCENT / 100);
+        while self.accounting.bookkeeping.ssd_only_bytes > max_bytes
+            && self.peek_queue(Queue::Ssd).is_some()
+        {
+            self.evict_ssd(Timestamp::MAX, self.ssd_space.get_free_bytes() + 1, 0);
+        }
     }
 
     /// Evicts copies that rank before `ranked_before` until `byte_count` bytes are free, if it can.
@@ -98,7 +127,7 @@ impl<P: Payload> Store<P> {
         while let required_bytes = self.ssd_space.get_used_bytes() + byte_count
             && required_bytes > self.ssd_space.get_usable_bytes()
             && let Some(victim) = self.peek_queue(Queue::Ssd)
-            && victim.time + victim.protection < ranked_before
+            && (ranked_before == Timestamp::MAX || victim.time + victim.protection < ranked_before)
         {
             let victim_bytes = required_bytes - self.ssd_space.get_usable_bytes() + overshoot_bytes;
             let slot_bytes = self.ssd_space.get_slot_bytes(victim.span.slot_class_index);

@@ -6,11 +6,12 @@ use kvfleet_protocol::{BlockKey, BlockRange, HomeRun, Payload, Timestamp};
 
 use super::Store;
 use crate::extent::{DramState, Span, count_blocks};
+use crate::jobs::MAX_JOB_BYTES;
 use crate::table::ExtentRange;
 
 impl<P: Payload> Store<P> {
     /// Returns the home and SSD copies in runs of up to `max_blocks`, each with its last use, the
-    /// most recently used first.
+    /// most recently used first. A run of a pool client's values ends at the bytes of one SSD job.
     pub fn list_home_runs(&self, max_blocks: u32) -> Vec<(HomeRun, Timestamp)> {
         let mut runs = Vec::new();
         for (_, extent) in (self.table.extents.iter()).filter(|(_, extent)| !extent.is_covered) {
@@ -19,18 +20,22 @@ impl<P: Payload> Store<P> {
                 if span.dram != DramState::Home && !span.is_on_ssd() {
                     continue;
                 }
+                let block_bytes = u64::from(span.block_bytes);
+                let max_run_bytes = match block_bytes == self.options.block_bytes {
+                    true => u64::from(max_blocks) * block_bytes,
+                    false => MAX_JOB_BYTES,
+                };
                 for index in blocks {
                     match groups.last_mut() {
                         Some((blocks, byte_count, last_use))
                             if (blocks.end, *last_use) == (index, span.last_use)
-                                && count_blocks(blocks) < max_blocks =>
+                                && count_blocks(blocks) < max_blocks
+                                && *byte_count + block_bytes <= max_run_bytes =>
                         {
                             blocks.end += 1;
-                            *byte_count += u64::from(span.block_bytes);
+                            *byte_count += block_bytes;
                         }
-                        _ => {
-                            groups.push((index..index + 1, span.block_bytes.into(), span.last_use))
-                        }
+                        _ => groups.push((index..index + 1, block_bytes, span.last_use)),
                     }
                 }
             }

@@ -5,9 +5,11 @@ use kvfleet_protocol::{
 };
 
 use super::{ReservedBytes, Store, StoreFull, clip_extent_ranges, push_extent_range};
+use crate::bookkeeping::Bookkeeping;
 use crate::disk::RecoveredExtent;
 use crate::extent::{MAX_EXTENDABLE_SPANS, SsdState, count_blocks};
 use crate::pin::Pin;
+use crate::ssd_space::compute_slot_bytes;
 use crate::table::{ExtentRange, ExtentRanges};
 
 /// Consecutive blocks of one chain, and how to keep them.
@@ -71,13 +73,21 @@ impl<P: Payload> Store<P> {
                 }
             }
         }
-        if new_bytes > reserved.0 {
+        let model_bytes = self.options.block_bytes;
+        let is_value = |payload: &&P| {
+            self.options.charges_bookkeeping && payload.get_byte_count(model_bytes) != model_bytes
+        };
+        let overhead_bytes =
+            Bookkeeping::estimate_bytes::<P>(payloads.iter().filter(is_value).count());
+        if new_bytes > reserved.0 || (new_bytes > 0 && overhead_bytes > 0) {
             // Evicting a block of this range would add to the shortfall.
             let mut pin = Pin::default();
             for extent_range in resident_extent_ranges {
                 self.pin_extent_range(extent_range, &mut pin);
             }
-            let result = self.reserve(now, new_bytes - reserved.0, reserved);
+            let shortfall = new_bytes.saturating_sub(reserved.0);
+            let result = (self.evict_dram(now, shortfall, overhead_bytes))
+                .and_then(|()| self.reserve(now, shortfall, reserved));
             self.unpin_without_use(pin);
             result?;
         }
@@ -202,6 +212,9 @@ impl<P: Payload> Store<P> {
     ) {
         let extent = self.table.get_mut(extent_range.id);
         let offsets = extent.to_offsets(&extent_range.blocks);
+        if extent.payloads.is_empty() {
+            extent.payloads.reserve_exact(offsets.end);
+        }
         if extent.payloads.len() < offsets.end {
             extent.payloads.resize(offsets.end, None);
         }
@@ -224,6 +237,13 @@ impl<P: Payload> Store<P> {
                 },
                 |span| {
                     if !span.is_in_dram() {
+                        // A span has one size for both tiers, and its tenant is charged for that.
+                        let get_slot_bytes = |bytes| compute_slot_bytes(bytes, model_bytes);
+                        if span.is_on_ssd()
+                            && get_slot_bytes(span.block_bytes) != get_slot_bytes(block_bytes)
+                        {
+                            span.ssd = SsdState::Damaged;
+                        }
                         span.block_bytes = block_bytes;
                     }
                     span.last_use = span.last_use.max(now);

@@ -21,6 +21,7 @@ pub use insertion::Insertion;
 use ssd_transfers::WriteBackoff;
 
 use crate::accounting::{Accounting, StoreCounters};
+use crate::bookkeeping::Bookkeeping;
 use crate::coverage::Coverage;
 use crate::disk::RecoveredDisk;
 use crate::events::{ChangeLog, SnapshotCursor};
@@ -31,6 +32,9 @@ use crate::purge::PurgeState;
 use crate::queues::{Queue, Queues};
 use crate::ssd_space::SsdSpace;
 use crate::table::{ExtentId, ExtentRange, ExtentRanges, ExtentTable};
+
+/// Recovery keeps this much whatever the DRAM capacity, which may be a mistake.
+const MIN_RECOVERED_BOOKKEEPING_BYTES: u64 = 128 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Location {
@@ -99,7 +103,7 @@ impl<P: Payload> Store<P> {
             queues: Queues::new(options),
             accounting: Accounting::default(),
             changes: ChangeLog::default(),
-            ssd_space: SsdSpace::new(options.ssd_bytes),
+            ssd_space: SsdSpace::new(options),
             purge: PurgeState::new(recovered.saved.log.get_bounds().clone(), needs_scrub),
             coverage: Coverage::new(recovered.saved),
             is_verified: true,
@@ -113,8 +117,10 @@ impl<P: Payload> Store<P> {
         };
         (recovered.written_slots.into_iter())
             .for_each(|slots| store.ssd_space.mark_unerased(slots));
-        (recovered.extents.into_iter())
-            .for_each(|extent| store.restore_extent(extent, needs_scrub));
+        for extent in recovered.extents {
+            store.restore_extent(extent, needs_scrub);
+            store.limit_ssd_bookkeeping(MIN_RECOVERED_BOOKKEEPING_BYTES);
+        }
         store.take_events();
         store
     }
@@ -190,7 +196,7 @@ impl<P: Payload> Store<P> {
         byte_count: u64,
         reserved: &mut ReservedBytes,
     ) -> Result<(), StoreFull> {
-        self.evict_dram(now, byte_count)?;
+        self.evict_dram(now, byte_count, 0)?;
         self.accounting.reserved_bytes += byte_count;
         reserved.0 += byte_count;
         Ok(())
@@ -269,7 +275,7 @@ impl<P: Payload> Store<P> {
             .peek_queue(Queue::Ssd)
             .or_else(|| self.peek_queue(Queue::DirtyHome));
         load.oldest_home_age = now - oldest_home.map_or(now, |candidate| candidate.time);
-        load.dram_used_bytes = self.accounting.dram_bytes + self.accounting.reserved_bytes;
+        load.dram_used_bytes = self.accounting.get_charged_bytes() + self.accounting.reserved_bytes;
         load.dram_home_bytes = self.accounting.home_bytes;
         load.dram_dirty_bytes = self.accounting.dirty_bytes;
         load.dram_pinned_bytes = self.accounting.pinned_bytes + self.accounting.reserved_bytes;
@@ -284,6 +290,20 @@ impl<P: Payload> Store<P> {
     /// Returns the number of non-empty pins, those of SSD jobs included.
     pub fn get_pin_count(&self) -> u64 {
         self.accounting.pin_count
+    }
+
+    /// Returns the heap memory that is charged for pool clients' values, besides their bytes.
+    pub fn get_bookkeeping_bytes(&self) -> u64 {
+        self.accounting.bookkeeping.total_bytes
+    }
+
+    /// Charges `byte_count` bytes that the allocator of the payloads can neither release nor use.
+    pub fn set_fragmented_bytes(&mut self, byte_count: u64) {
+        self.accounting.fragmented_bytes = byte_count;
+    }
+
+    pub fn get_options(&self) -> &StoreOptions {
+        &self.options
     }
 
     pub fn get_reserved_bytes(&self) -> u64 {
@@ -377,6 +397,11 @@ impl<P: Payload> Store<P> {
             .filter(|(_, span)| !span.is_vacant())
             .map(|(blocks, _)| blocks)
             .reduce(|first, last| first.start..last.end);
+        let bookkeeping = Bookkeeping::measure_extent(extent, &self.options);
+        let previous = std::mem::replace(&mut extent.bookkeeping, bookkeeping);
+        self.accounting
+            .bookkeeping
+            .record_change(previous, bookkeeping);
         let Some(occupied) = occupied else {
             let mut extent = self.table.remove_extent(id);
             self.queues.remove_extent(id, &mut extent.queue_positions);

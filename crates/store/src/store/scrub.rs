@@ -3,16 +3,18 @@
 //! An interrupted write leaves a slot with the record of one block and the bytes of another, which
 //! a deletion would not find. Such a slot fails its read and is freed, so the next round erases it.
 
-use kvfleet_protocol::Payload;
+use kvfleet_protocol::{Payload, Timestamp};
 
-use super::Store;
+use super::{ReservedBytes, Store};
+use crate::extent::SsdState;
 use crate::jobs::SsdRead;
 use crate::table::ExtentRange;
 
 impl<P: Payload> Store<P> {
     /// Starts the next read of the scrub: of one block, or of the bytes of `max_blocks` model
     /// blocks. That is no use of them. The job must not be cancelled.
-    pub fn begin_scrub_read(&mut self, max_blocks: u32) -> Option<SsdRead> {
+    /// Returns `None` also while DRAM has no room for a large value.
+    pub fn begin_scrub_read(&mut self, now: Timestamp, max_blocks: u32) -> Option<SsdRead> {
         loop {
             let ExtentRange { id, blocks } = self.unscrubbed_ranges.pop()?;
             let next_span = self.table.extents.get(id as usize).and_then(|extent| {
@@ -26,8 +28,22 @@ impl<P: Payload> Store<P> {
             let end = span_blocks.end.min(max_end);
             let [read, remainder] =
                 [span_blocks.start..end, end..blocks.end].map(|blocks| ExtentRange { id, blocks });
+            let slot_bytes = u64::from(self.ssd_space.get_slot_bytes(span.slot_class_index));
+            let mut reserved = ReservedBytes::default();
+            if !self.has_oversized_slots(&span)
+                || self.reserve(now, slot_bytes, &mut reserved).is_ok()
+            {
+                self.unscrubbed_ranges.push(remainder);
+                let job = self.create_ssd_read(None, read, span);
+                return Some(SsdRead { reserved, ..job });
+            }
+            if slot_bytes <= self.options.dram_bytes || !self.is_verified {
+                self.unscrubbed_ranges.push(ExtentRange { id, blocks });
+                return None;
+            }
+            // No reader could get the value either.
             self.unscrubbed_ranges.push(remainder);
-            return Some(self.create_ssd_read(None, read, span));
+            self.update_spans(&read, |span| span.ssd = SsdState::Damaged);
         }
     }
 

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use kvfleet_protocol::{BlockKey, BlockRange, Payload, Timestamp};
 
-use super::Store;
+use super::{ReservedBytes, Store};
 use crate::extent::{Span, SsdState, count_blocks};
-use crate::jobs::{SsdRead, SsdWrite};
+use crate::jobs::{MAX_JOB_BYTES, SsdRead, SsdWrite};
 use crate::pin::Pin;
 use crate::queues::Queue;
 use crate::ssd_space::{compute_slot_bytes, count_slots};
@@ -70,12 +70,35 @@ impl<P: Payload> Store<P> {
     pub fn begin_probe_read(&mut self, max_blocks: u32) -> Option<SsdRead> {
         let candidate = self
             .peek_queue(Queue::Ssd)
-            .filter(|candidate| candidate.span.is_on_ssd())
+            .filter(|candidate| {
+                candidate.span.is_on_ssd() && !self.has_oversized_slots(&candidate.span)
+            })
             // Successive probes would keep a deleted block pinned.
             .filter(|candidate| !self.table.get(candidate.extent_range.id).is_covered)?;
         let span = candidate.span;
         let block_count = self.count_read_slots(&span, max_blocks);
         Some(self.create_ssd_read(None, candidate.take_tail(block_count.into()), span))
+    }
+
+    /// Returns whether one slot of `span` exceeds the usual SSD job, for which a worker has spare memory.
+    pub(super) fn has_oversized_slots(&self, span: &Span) -> bool {
+        let slot_bytes = self.ssd_space.get_slot_bytes(span.slot_class_index);
+        u64::from(slot_bytes) > MAX_JOB_BYTES.max(self.options.block_bytes)
+    }
+
+    /// Returns the slot size and the number of each run of `blocks` that is on SSD.
+    pub fn list_slot_sizes(
+        &self,
+        chain: &[BlockKey],
+        blocks: BlockRange,
+    ) -> impl Iterator<Item = (u64, u32)> {
+        (self.find_extent_ranges_in(chain, &blocks).into_iter())
+            .flat_map(|ExtentRange { id, blocks }| self.table.get(id).iter_spans_in(blocks))
+            .filter(|(_, span)| span.is_on_ssd())
+            .map(|(blocks, span)| {
+                let slot_bytes = self.ssd_space.get_slot_bytes(span.slot_class_index);
+                (slot_bytes.into(), count_blocks(&blocks))
+            })
     }
 
     /// Returns how many slots of `span` take the bytes of `max_blocks` model blocks, or 1.
@@ -96,6 +119,7 @@ impl<P: Payload> Store<P> {
         let mut job = SsdRead {
             slot_bytes,
             used_at,
+            reserved: ReservedBytes::default(),
             keys: self.table.get(extent_range.id).get_keys(blocks).to_vec(),
             first_slot: first_span.get_slot(blocks.start),
             byte_count: u64::from(count_blocks(blocks)) * u64::from(slot_bytes),
@@ -119,6 +143,7 @@ impl<P: Payload> Store<P> {
         if !failed.blocks.is_empty() {
             self.update_spans(&failed, |span| span.ssd = SsdState::Damaged);
         }
+        self.release(job.reserved);
         self.unpin_without_use(job.pin);
     }
 
@@ -160,7 +185,8 @@ impl<P: Payload> Store<P> {
         }
         let candidate = self.peek_queue(Queue::Demotion)?;
         let slot_bytes = compute_slot_bytes(candidate.span.block_bytes, model_bytes);
-        let has_free_slot = free_bytes >= 2 * spare_bytes + u64::from(slot_bytes);
+        let charged_bytes = self.options.get_charged_slot_bytes(slot_bytes);
+        let has_free_slot = free_bytes >= 2 * spare_bytes + charged_bytes;
         if !is_urgent && (!has_free_slot || now < candidate.time + IDLE_DEMOTION_DELAY) {
             return None;
         }
@@ -169,7 +195,7 @@ impl<P: Payload> Store<P> {
             .clamp(1, count_blocks(&extent_range.blocks).into());
         // An evicted copy that is also in DRAM becomes due again. Displacing only copies of a lower
         // rank keeps two such blocks from replacing each other forever.
-        let required_bytes = block_count * u64::from(slot_bytes) + spare_bytes;
+        let required_bytes = block_count * charged_bytes + spare_bytes;
         self.evict_ssd(
             candidate.time + candidate.protection,
             required_bytes,
@@ -251,8 +277,10 @@ impl<P: Payload> Store<P> {
     /// Returns the DRAM that cannot be freed without loss, plus the headroom.
     pub(super) fn get_committed_bytes(&self) -> u64 {
         let accounting = &self.accounting;
-        let committed_bytes =
-            accounting.dirty_bytes + accounting.pinned_bytes + accounting.reserved_bytes;
+        let committed_bytes = accounting.dirty_bytes
+            + accounting.pinned_bytes
+            + accounting.reserved_bytes
+            + accounting.get_overhead_bytes();
         let headroom_bytes = (self.options.dram_bytes as f64 * HEADROOM_SHARE) as u64;
         let mut headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
         if accounting.counters.unwritten_evicted_bytes > 0 {

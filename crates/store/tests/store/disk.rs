@@ -84,7 +84,7 @@ impl Tiers {
 
     /// Finishes the scrub, and runs deletion, expiry and erasure a second later.
     pub fn purge(&mut self) {
-        while let Some(job) = self.store.begin_scrub_read(1) {
+        while let Some(job) = self.store.begin_scrub_read(self.now, 1) {
             let blocks = self.disk.read(&job, allocate_aligned);
             self.store.finish_ssd_read(job, blocks.len() as u32);
         }

@@ -11,3 +11,4 @@ mod shares;
 mod small_volume;
 mod support;
 mod torn_writes;
+mod value_sizes;

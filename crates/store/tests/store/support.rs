@@ -17,6 +17,8 @@ pub fn create_options(dram_blocks: u64, ssd_blocks: u64) -> StoreOptions {
     StoreOptions {
         block_bytes: BLOCK_BYTES,
         dram_bytes: dram_blocks * BLOCK_BYTES,
+        // The capacities of these tests are smaller than the bookkeeping of one value.
+        charges_bookkeeping: false,
         ssd_bytes: ssd_blocks * BLOCK_BYTES,
         max_idle_age: Duration::from_hours(24),
         share_protection: Duration::from_mins(30),

@@ -142,7 +142,7 @@ fn a_scrub_removes_the_torn_writes_of_a_memory_disk() {
         assert_eq!(disk.list_keys().count(), 8);
 
         let mut store = Store::<Block>::new(options, disk.recover());
-        while let Some(job) = store.begin_scrub_read(4) {
+        while let Some(job) = store.begin_scrub_read(convert_seconds(3), 4) {
             let verified_count = disk.read(&job).len() as u32;
             store.finish_ssd_read(job, verified_count);
         }

@@ -409,7 +409,8 @@ impl Acquisition {
             // Bytes in flight count against DRAM. If it is full, their insertion fails.
             let shortfall = (settings.get_byte_count(self.claimed.count_blocks()))
                 .saturating_sub(self.reserved_bytes.get_byte_count());
-            if shortfall > 0 {
+            // An adoption has reserved the size of its run, whose blocks may be of any size.
+            if shortfall > 0 && self.options.adoption.is_none() {
                 self.reserve_dram(now, store, shortfall);
             }
             for range in candidates.iter() {

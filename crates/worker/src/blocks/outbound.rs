@@ -10,6 +10,7 @@ use kvfleet_protocol::{
     BlockRange, Chain, FetchReply, FetchRequest, FlowGrant, FlowMessage, MAX_PROBE_BYTES, Payload,
     Tier, Timestamp,
 };
+use kvfleet_store::StoreFull;
 use slotmap::SlotMap;
 
 use super::acquirer::Acquirer;
@@ -17,6 +18,7 @@ use super::command::{BlockCommand, OutboundId, SsdReader};
 use super::outbound_stream::{MAX_WAITING_READS, OutboundStream, get_pending_interval};
 use super::root_index::{RootIndex, find_shared_blocks, is_within_chain};
 use super::settings::Settings;
+use super::ssd_reads::count_job_blocks;
 use super::storage::{MAX_OUTSTANDING_READS, Storage};
 use crate::link::{Egress, EgressAction};
 use crate::priority::Priority;
@@ -25,6 +27,8 @@ use crate::range_set::RangeSet;
 /// A copy usually waits for a decode worker, a prefill worker and a holder. Up to this hop count,
 /// a change is no sign of a cycle and waits for the next periodic `Pending`.
 const MAX_USUAL_COPY_HOP_COUNT: u32 = 3;
+/// A get that finds no DRAM for its SSD reads in this time is answered with `Missing`.
+const DRAM_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct OutboundStreams<P> {
     streams: SlotMap<OutboundId, OutboundStream<P>>,
@@ -32,6 +36,8 @@ pub(super) struct OutboundStreams<P> {
     awaiting: RootIndex<OutboundId>,
     /// Streams whose awaited blocks may no longer be expected.
     updates: Vec<OutboundId>,
+    /// Gets that wait for the SSD read buffers of other streams, oldest first.
+    waiting_for_dram: Vec<OutboundId>,
     /// The earliest `grace_until` that delays a `Missing`.
     grace_timeout_at: Timestamp,
     link: Egress<OutboundId>,
@@ -45,6 +51,7 @@ impl<P: Payload> OutboundStreams<P> {
             streams: SlotMap::default(),
             awaiting: RootIndex::default(),
             updates: Vec::new(),
+            waiting_for_dram: Vec::new(),
             grace_timeout_at: Timestamp::MAX,
             link: Egress::new(settings.link),
             commands: VecDeque::new(),
@@ -166,6 +173,9 @@ impl<P: Payload> OutboundStreams<P> {
             self.link.close_flow(flow, stream.is_finished());
         }
         storage.store.unpin(stream.get_use_time(now), stream.pin);
+        if stream.reserved_bytes.get_byte_count() > 0 {
+            self.updates.extend(self.waiting_for_dram.drain(..).rev());
+        }
         storage.store.release(stream.reserved_bytes);
         storage.cancel_reads(SsdReader::Outbound(id), &stream.ssd_reads);
         Some(stream.chain)
@@ -338,14 +348,35 @@ impl<P: Payload> OutboundStreams<P> {
         };
         if let Some(stream) = self.streams.get_mut(id) {
             if !stream.awaited.is_empty() {
-                if !stream.on_ssd.is_empty() {
-                    claim_ssd_blocks(now, settings, storage, acquirer, stream);
+                let is_waiting = !stream.on_ssd.is_empty()
+                    && claim_ssd_blocks(now, settings, storage, acquirer, stream)
+                        .is_err_and(|error| self.wait_for_dram(now, id, error));
+                if !is_waiting {
+                    self.resolve_awaited_blocks(now, settings, acquirer, id);
                 }
-                self.resolve_awaited_blocks(now, settings, acquirer, id);
             }
             self.advance_stream(now, settings, storage, id);
         }
         true
+    }
+
+    /// Returns whether the stream waits for other streams to release the DRAM that it lacks.
+    /// Another worker's stream, which has a flow, does not, because it has other sources.
+    fn wait_for_dram(&mut self, now: Timestamp, id: OutboundId, error: StoreFull) -> bool {
+        let reservations =
+            (self.streams.values()).map(|other| other.reserved_bytes.get_byte_count());
+        let stream = &self.streams[id];
+        let timeout_at = stream.opened_at + DRAM_WAIT_TIMEOUT;
+        let is_waiting = stream.flow.is_none()
+            && now < timeout_at
+            && error.available_bytes + reservations.sum::<u64>() >= error.requested_bytes;
+        if is_waiting {
+            self.grace_timeout_at = self.grace_timeout_at.min(timeout_at);
+            if !self.waiting_for_dram.contains(&id) {
+                self.waiting_for_dram.push(id);
+            }
+        }
+        is_waiting
     }
 
     /// Answers `Missing` for awaited blocks that will not come, and passes on a grown hop count.
@@ -481,7 +512,7 @@ fn claim_ssd_blocks<P: Payload>(
     storage: &mut Storage<P>,
     acquirer: &Acquirer<P>,
     stream: &mut OutboundStream<P>,
-) {
+) -> Result<(), StoreFull> {
     let mut blocks = stream.awaited.intersect(&stream.on_ssd);
     for (_, entry) in acquirer.list_related(&stream.chain) {
         if !entry.get_options().priority.is_background {
@@ -492,18 +523,30 @@ fn claim_ssd_blocks<P: Payload>(
             blocks.remove_all(&read_by_request);
         }
     }
-    let buffered_reads = MAX_OUTSTANDING_READS + MAX_WAITING_READS;
-    let buffer_blocks = (blocks.count_blocks()).min(buffered_reads * storage.get_read_blocks());
-    let shortfall = (settings.get_byte_count(buffer_blocks))
-        .saturating_sub(stream.reserved_bytes.get_byte_count());
-    if (storage
-        .store
-        .reserve(now, shortfall, &mut stream.reserved_bytes))
-    .is_ok()
+    let (mut total_bytes, mut max_slot_bytes) = (0, 1);
+    for (slot_bytes, count) in
+        (blocks.iter()).flat_map(|range| storage.store.list_slot_sizes(&stream.chain, range))
     {
-        stream.awaited.remove_all(&blocks);
-        stream.ssd_reads.pending.insert_all(&blocks);
+        total_bytes += slot_bytes * u64::from(count);
+        max_slot_bytes = slot_bytes.max(max_slot_bytes);
     }
+    let read_blocks = count_job_blocks(
+        settings.get_byte_count(storage.get_read_blocks()),
+        max_slot_bytes,
+    );
+    let buffer_blocks = (MAX_OUTSTANDING_READS + MAX_WAITING_READS) * read_blocks;
+    let shortfall = (total_bytes.min(u64::from(buffer_blocks) * max_slot_bytes))
+        .saturating_sub(stream.reserved_bytes.get_byte_count());
+    storage
+        .store
+        .reserve(now, shortfall, &mut stream.reserved_bytes)?;
+    if total_bytes > 0 && max_slot_bytes != settings.block_bytes {
+        let limit = stream.ssd_reads.max_read_blocks.get_or_insert(read_blocks);
+        *limit = read_blocks.min(*limit);
+    }
+    stream.awaited.remove_all(&blocks);
+    stream.ssd_reads.pending.insert_all(&blocks);
+    Ok(())
 }
 
 /// Returns the longest chain of fetches that the stream waits for, and the awaited blocks whose

@@ -60,7 +60,7 @@ pub(super) struct OutboundStream<P> {
     pub sent_hop_count: u32,
     pub has_unsent_hop_count: bool,
     pub is_aborted: bool,
-    opened_at: Timestamp,
+    pub opened_at: Timestamp,
     waiting: VecDeque<Run<P>>,
     /// What remains of the answer to a probe.
     padding_bytes: u32,

@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::Timestamp;
+use kvfleet_store::MAX_JOB_BYTES;
 
 use super::command::{SsdReadJob, SsdReader};
 use crate::priority::Priority;
 
-/// The most bytes of one SSD job, unless one block is larger.
-const MAX_JOB_BYTES: u64 = 16 << 20;
 /// The disk time of one read, and of all outstanding ones, in `worker.transfer_quantum`.
 const READ_QUANTA: f64 = 3.0;
 const OUTSTANDING_QUANTA: f64 = 4.0;

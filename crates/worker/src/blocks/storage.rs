@@ -22,6 +22,8 @@ pub(super) struct SsdReads {
     /// Blocks for which no read has begun.
     pub pending: RangeSet,
     pub outstanding_count: u32,
+    /// The most blocks of one read, if they are not model blocks.
+    pub max_read_blocks: Option<u32>,
 }
 
 impl SsdReads {
@@ -109,8 +111,9 @@ impl<P: Payload> Storage<P> {
         reads: &mut SsdReads,
     ) -> RangeSet {
         let mut unreadable = RangeSet::default();
+        let read_blocks = reads.max_read_blocks.unwrap_or(self.get_read_blocks());
         while reads.outstanding_count < MAX_OUTSTANDING_READS
-            && let Some(range) = reads.pending.get_front(self.reads.get_read_blocks())
+            && let Some(range) = reads.pending.get_front(read_blocks)
         {
             if let Some(read) = self.store.begin_ssd_read(used_at, chain, range.clone()) {
                 reads.pending.remove(read.get_blocks());
@@ -192,7 +195,7 @@ impl<P: Payload> Storage<P> {
         self.queue_demotions(now);
         self.queue_own_reads(now, Store::begin_scrub_read);
         if self.reads.is_probe_due(now) && !self.is_closed {
-            self.queue_own_reads(now, Store::begin_probe_read);
+            self.queue_own_reads(now, |store, _, count| store.begin_probe_read(count));
         }
     }
 
@@ -200,10 +203,10 @@ impl<P: Payload> Storage<P> {
     fn queue_own_reads(
         &mut self,
         now: Timestamp,
-        begin_read: fn(&mut Store<P>, u32) -> Option<SsdRead>,
+        begin_read: fn(&mut Store<P>, Timestamp, u32) -> Option<SsdRead>,
     ) {
         while self.outstanding_probe_count < MAX_OUTSTANDING_READS
-            && let Some(read) = begin_read(&mut self.store, self.reads.get_read_blocks())
+            && let Some(read) = begin_read(&mut self.store, now, self.reads.get_read_blocks())
         {
             self.outstanding_probe_count += 1;
             let reader = SsdReader::Probe;

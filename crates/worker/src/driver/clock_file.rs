@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use kvfleet_protocol::{Clock, Timestamp};
 use tokio_util::sync::CancellationToken;
 
-use super::role_file::replace_file;
+use super::role_file::{read_file, replace_file};
 
 const FILE_NAME: &str = "clock";
 /// The time between comparisons of the two clocks, and the least step that is saved at once.
@@ -29,7 +29,7 @@ fn get_unix_time() -> Timestamp {
 }
 
 fn load_reading(data_directory: &Path) -> Option<Reading> {
-    let text = std::fs::read_to_string(data_directory.join(FILE_NAME)).ok()?;
+    let text = read_file(data_directory, FILE_NAME)?;
     let (own_time, unix_time) = text.trim().split_once(' ')?;
     Some(Reading {
         own_time: Timestamp(own_time.parse().ok()?),

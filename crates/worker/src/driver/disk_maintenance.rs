@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kvfleet_protocol::Block;
+use kvfleet_protocol::{Block, Timestamp};
 use kvfleet_store::{FileDisk, Store};
 use kvfleet_transport::BlockMemory;
 
@@ -19,10 +19,15 @@ const RESERVE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Scrubs a small tier before the worker joins, so that no deletion waits for it.
-pub(super) fn start_scrub(store: &mut Store<Block>, disk: &FileDisk, memory: &BlockMemory) {
+pub(super) fn start_scrub(
+    now: Timestamp,
+    store: &mut Store<Block>,
+    disk: &FileDisk,
+    memory: &BlockMemory,
+) {
     let start_time = Instant::now();
     while start_time.elapsed() < STARTUP_SCRUB_TIMEOUT
-        && let Some(job) = store.begin_scrub_read(STARTUP_SCRUB_READ_BLOCKS)
+        && let Some(job) = store.begin_scrub_read(now, STARTUP_SCRUB_READ_BLOCKS)
     {
         let blocks = disk.read(&job, |length| memory.allocate_plaintext(length));
         store.finish_ssd_read(job, blocks.len() as u32);

@@ -5,14 +5,20 @@
 //! deadlines that it accepts (journal/first-touch.md).
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use kvfleet_config::Config;
+use kvfleet_protocol::MAX_POOL_VALUE_BYTES;
 use kvfleet_transport::{BlockMemory, BufferPool, MIN_SLOT_BYTES};
 use procfs::{Current, Meminfo};
 
+use super::engine::ProcessEngine;
+use super::node::Node;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Slabs round sizes up, so blocks need up to one part in this many beyond their capacity.
 const ROUNDING_DIVISOR: u64 = 16;
 /// The plaintext blocks on their way between encrypted DRAM and the engine or the SSD.
@@ -34,18 +40,36 @@ pub(super) fn is_prefaulted(config: &Config) -> bool {
         || config.model.get_block_bytes() >= MIN_SLOT_BYTES as u64
 }
 
+/// Returns the sizes of the pools of stored blocks and of blocks in transit.
+fn compute_pool_bytes(config: &Config, dram_bytes: u64) -> (u64, u64) {
+    let block_bytes = config.model.get_block_bytes();
+    let transit_bytes = TRANSIT_BLOCK_COUNT * block_bytes.max(MIN_TRANSIT_BLOCK_BYTES);
+    let stored_bytes = dram_bytes + dram_bytes / ROUNDING_DIVISOR + 2 * MIN_TRANSIT_BLOCK_BYTES;
+    (
+        stored_bytes,
+        transit_bytes.min(dram_bytes / TRANSIT_DIVISOR),
+    )
+}
+
+/// Returns the most block memory that a capacity of `dram_bytes` takes.
+pub(super) fn compute_peak_bytes(config: &Config, dram_bytes: u64) -> u64 {
+    let (stored_bytes, transit_bytes) = compute_pool_bytes(config, dram_bytes);
+    match config.encrypts_blocks() {
+        // The largest value passes to and from the SSD as a whole.
+        true => stored_bytes + transit_bytes.max(dram_bytes.min(MAX_POOL_VALUE_BYTES as u64)),
+        false => stored_bytes,
+    }
+}
+
 /// Blocks until the memory for large blocks is resident. If the machine runs short of memory first,
 /// lowers `hardware.dram_capacity` to the resident part.
 pub(super) fn create_block_memory(config: &mut Config) -> BlockMemory {
     let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes;
-    let block_bytes = config.model.get_block_bytes();
-    let transit_bytes = TRANSIT_BLOCK_COUNT * block_bytes.max(MIN_TRANSIT_BLOCK_BYTES);
-    let transit_bytes = transit_bytes.min(dram_bytes / TRANSIT_DIVISOR);
-    let stored_bytes = dram_bytes + dram_bytes / ROUNDING_DIVISOR + 2 * MIN_TRANSIT_BLOCK_BYTES;
-    let stored = BufferPool::new(stored_bytes as usize);
+    let (stored_bytes, transit_bytes) = compute_pool_bytes(config, dram_bytes);
+    let stored = BufferPool::for_storage(stored_bytes as usize);
     let transit = config
         .encrypts_blocks()
-        .then(|| BufferPool::new(transit_bytes as usize));
+        .then(|| BufferPool::for_storage(transit_bytes as usize));
     if is_prefaulted(config) {
         let start_time = Instant::now();
         if let Some(pool) = &transit {
@@ -67,6 +91,48 @@ pub(super) fn create_block_memory(config: &mut Config) -> BlockMemory {
     match transit {
         Some(transit) => BlockMemory::new(transit, Some(stored)),
         None => BlockMemory::new(stored, None),
+    }
+}
+
+/// Has the store and the pools each make room for the overhead of the other. Returns the bytes of
+/// the store's bookkeeping.
+pub(super) fn balance_memory(node: &Node<impl ProcessEngine>) -> u64 {
+    let bookkeeping_bytes =
+        node.inspect_worker(|worker, _| worker.get_store().get_bookkeeping_bytes());
+    let heap_bytes = node.fragmented_heap_bytes.load(Ordering::Relaxed);
+    let slab_bytes = node
+        .memory
+        .balance_pools((bookkeeping_bytes + heap_bytes) as usize);
+    node.inspect_worker(|worker, _| worker.set_fragmented_bytes(heap_bytes + slab_bytes as u64));
+    bookkeeping_bytes
+}
+
+/// Returns the anonymous resident memory outside the pools.
+fn measure_heap_bytes(memory: &BlockMemory) -> procfs::ProcResult<u64> {
+    let pages = procfs::process::Process::myself()?.statm()?;
+    let anonymous_bytes = pages.resident.saturating_sub(pages.shared) * procfs::page_size();
+    Ok(anonymous_bytes.saturating_sub(memory.get_mapped_bytes() as u64))
+}
+
+pub(super) async fn maintain_memory(node: Arc<Node<impl ProcessEngine>>) {
+    let mut peak_bookkeeping_bytes: u64 = 0;
+    loop {
+        if peak_bookkeeping_bytes > 0 || node.memory.get_mapped_bytes() > 0 {
+            let node = node.clone();
+            let job = tokio::task::spawn_blocking(move || {
+                node.memory.repeat_trimming();
+                let bookkeeping_bytes = balance_memory(&node);
+                // A few surviving values keep the heap pages of many evicted ones resident.
+                let heap_bytes = measure_heap_bytes(&node.memory).unwrap_or(0);
+                let fragmented_bytes =
+                    (heap_bytes.min(peak_bookkeeping_bytes)).saturating_sub(bookkeeping_bytes);
+                node.fragmented_heap_bytes
+                    .store(fragmented_bytes, Ordering::Relaxed);
+                bookkeeping_bytes
+            });
+            peak_bookkeeping_bytes = peak_bookkeeping_bytes.max(job.await.unwrap_or(0));
+        }
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
     }
 }
 

@@ -5,10 +5,12 @@ use bytesize::ByteSize;
 use kvfleet_config::Config;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
-use super::memory::is_prefaulted;
+use super::memory::{compute_peak_bytes, is_prefaulted};
 
 /// The remainder is for the index, socket buffers, freed buffers and the page cache.
 const MAX_DRAM_SHARE: f64 = 0.8;
+/// The bound on the capacity together with its rounding and the blocks in transit.
+const MAX_BLOCK_MEMORY_SHARE: f64 = 0.9;
 
 /// Returns the memory limit of this process's cgroup, or else the machine's memory.
 pub fn read_memory_limit() -> Result<ByteSize> {
@@ -24,11 +26,20 @@ pub fn read_memory_limit() -> Result<ByteSize> {
     })))
 }
 
+fn compute_max_capacity(config: &Config, limit_bytes: u64) -> f64 {
+    let get_capacity = |percent| limit_bytes as f64 * MAX_DRAM_SHARE * (f64::from(percent) / 100.0);
+    let is_within_limit = |&percent: &u32| {
+        compute_peak_bytes(config, get_capacity(percent) as u64) as f64
+            <= limit_bytes as f64 * MAX_BLOCK_MEMORY_SHARE
+    };
+    get_capacity((1..=100).rfind(is_within_limit).unwrap_or(1))
+}
+
 /// Lowers `hardware.dram_capacity` if a full tier would get the process killed. A smaller cache
 /// costs only recomputation.
 pub fn limit_dram_capacity(config: &mut Config, memory_limit: ByteSize) {
     let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes;
-    let max_bytes = memory_limit.as_u64() as f64 * MAX_DRAM_SHARE;
+    let max_bytes = compute_max_capacity(config, memory_limit.as_u64());
     if dram_bytes as f64 > max_bytes {
         tracing::warn!(
             "hardware.dram_capacity needs {}, but the memory limit is {memory_limit}; caching at most {}",
@@ -45,7 +56,7 @@ pub fn limit_dram_capacity(config: &mut Config, memory_limit: ByteSize) {
 pub fn share_memory(config: &mut Config, memory_limit: ByteSize, worker_count: u32) {
     let worker_limit = memory_limit.as_u64() / u64::from(worker_count.max(1));
     let dram_bytes = config.hardware.scale_to(&config.model).dram_bytes;
-    if dram_bytes as f64 > worker_limit as f64 * MAX_DRAM_SHARE && is_prefaulted(config) {
+    if dram_bytes as f64 > compute_max_capacity(config, worker_limit) && is_prefaulted(config) {
         limit_dram_capacity(config, ByteSize(worker_limit / 2));
     }
 }
@@ -68,6 +79,16 @@ mod tests {
                 ByteSize::gb(expected_gigabytes)
             );
         }
+    }
+
+    #[test]
+    fn encrypted_block_memory_fits_in_a_small_limit() {
+        let (mut config, memory_limit) = (Config::default(), ByteSize::mib(128));
+        config.model.bytes_per_token = 35_840;
+        config.security.certificate_directory = Some("certificates".into());
+        limit_dram_capacity(&mut config, memory_limit);
+        let memory = super::super::memory::create_block_memory(&mut config);
+        assert!(memory.get_mapped_bytes() as u64 <= memory_limit.as_u64() * 9 / 10);
     }
 
     #[test]

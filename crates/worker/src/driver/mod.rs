@@ -18,6 +18,7 @@ mod options;
 mod outbound;
 mod role_file;
 mod shared_fetches;
+mod stall;
 mod timer;
 pub mod vllm;
 
@@ -91,7 +92,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     let clock = clock_file::start_clock(options.data_dir.as_deref());
     let (mut store, disk) = open_store(&config, &options, clock.now())?;
     if let Some(disk) = &disk {
-        disk_maintenance::start_scrub(&mut store, disk, &memory);
+        disk_maintenance::start_scrub(clock.now(), &mut store, disk, &memory);
     }
     let clock_stop = CancellationToken::new();
     let clock_task = (options.data_dir.clone().filter(|_| disk.is_some())).map(|directory| {
@@ -128,6 +129,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     let reserve_task = AbortOnDropHandle::new(tokio::spawn(disk_maintenance::maintain_reserve(
         node.clone(),
     )));
+    let _memory_task = AbortOnDropHandle::new(tokio::spawn(memory::maintain_memory(node.clone())));
     metrics::register_metrics(&config, &node, &mut registry);
     let (health_node, state_node) = (node.clone(), node.clone());
     let get_state = async move || Json(state_node.inspect_worker(|worker, _| worker.get_state()));

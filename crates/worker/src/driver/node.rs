@@ -7,6 +7,7 @@ use std::fs::File;
 use std::future::poll_fn;
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -14,10 +15,11 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{
     Block, Clock, FetchReply, Message, NetworkEvent, RequestId, Role, Timestamp,
 };
-use kvfleet_store::{FileDisk, Store};
+use kvfleet_store::{FileDisk, MAX_JOB_BYTES, SsdErasure, Store};
 use kvfleet_transport::{BlockMemory, DataClient, Endpoint, FetchMesh};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinHandle, yield_now};
@@ -38,10 +40,13 @@ pub(super) struct Node<E: ProcessEngine> {
     /// Has each role that the worker takes, for the role file.
     roles: watch::Sender<Role>,
     disk: Option<FileDisk>,
+    large_copy_lock: Mutex<()>,
     has_data_directory: bool,
     audit_log: Option<File>,
     pub executors: Arc<Executors>,
     pub memory: BlockMemory,
+    /// Freed bookkeeping that the heap has not returned to the kernel.
+    pub fragmented_heap_bytes: AtomicU64,
     /// Bulk fetches have their own connections, which stay on the holders' bulk threads.
     pub bulk_fetch_client: DataClient,
     pub fetch_client: DataClient,
@@ -67,7 +72,8 @@ struct Core<E: ProcessEngine> {
     job_results: mpsc::UnboundedReceiver<E::JobResult>,
     /// The task of each fetch. An entry of a finished fetch stays until its slot is reused.
     fetches: SecondaryMap<FetchId, AbortHandle>,
-    outbound_streams: SecondaryMap<OutboundId, OutboundSender>,
+    /// A new stream can have the slot of one whose last replies are still queued.
+    outbound_streams: FxHashMap<OutboundId, OutboundSender>,
 }
 
 struct OutboundSender {
@@ -151,15 +157,17 @@ impl<E: ProcessEngine> Node<E> {
                     run_job,
                     job_results,
                     fetches: SecondaryMap::new(),
-                    outbound_streams: SecondaryMap::new(),
+                    outbound_streams: FxHashMap::default(),
                 }),
                 clock,
                 roles,
                 disk,
+                large_copy_lock: Mutex::default(),
                 has_data_directory: options.data_dir.is_some(),
                 audit_log,
                 executors,
                 memory,
+                fragmented_heap_bytes: 0.into(),
                 bulk_fetch_client,
                 fetch_client,
                 mesh,
@@ -225,6 +233,14 @@ impl<E: ProcessEngine> Node<E> {
             send_limit: limit_receiver,
             abort: abort_receiver,
         }
+    }
+
+    /// Ends an outbound stream that the state machine has not finished.
+    pub fn close_outbound(self: &Arc<Self>, id: OutboundId) {
+        self.update_core(|core, now| {
+            core.outbound_streams.remove(&id);
+            core.worker.handle_outbound_closed(now, id);
+        });
     }
 
     /// Feeds network events and timeouts to the state machine until the node is closed.
@@ -350,32 +366,34 @@ impl<E: ProcessEngine> Node<E> {
                 }
             }
             BlockCommand::SendReply(id, reply) => {
-                if let Some(sender) = core.outbound_streams.get(id) {
+                if let Some(sender) = core.outbound_streams.get(&id) {
                     let _ = sender.replies.send(reply);
                 }
             }
             BlockCommand::SetSendLimit(id, limit) => {
-                if let Some(sender) = core.outbound_streams.get(id) {
+                if let Some(sender) = core.outbound_streams.get(&id) {
                     sender.send_limit.send_replace(limit);
                 }
             }
             BlockCommand::SendFlowMessage(peer, message) => {
                 self.mesh.send_flow_message(peer, message)
             }
-            BlockCommand::FinishOutbound(id) => drop(core.outbound_streams.remove(id)),
+            BlockCommand::FinishOutbound(id) => drop(core.outbound_streams.remove(&id)),
             BlockCommand::AbortOutbound(id) => {
-                if let Some(sender) = core.outbound_streams.remove(id) {
+                if let Some(sender) = core.outbound_streams.remove(&id) {
                     let _ = sender.abort.send(());
                 }
             }
             BlockCommand::ReadSsd(job) => self.run_ssd_read(core, job),
             BlockCommand::WriteSsd(mut job) => {
                 _ = self.spawn_ssd_job(move |node, disk| {
+                    let _guard = node.lock_large_copy(job.get_byte_count());
                     // The SSD tier holds plaintext, so that no key is ever saved.
                     for block in job.get_payloads_mut() {
                         *block = node.memory.decrypt_block(block);
                     }
                     let result = disk.write(&job);
+                    job.drop_payloads();
                     if let Err(error) = &result {
                         tracing::warn!(%error, "cannot write to the SSD tier");
                     }
@@ -384,20 +402,36 @@ impl<E: ProcessEngine> Node<E> {
                     });
                 })
             }
-            // A directory that could not be opened may still hold covered blocks.
-            BlockCommand::EraseSsd(job) if self.disk.is_none() => {
-                (core.worker).handle_ssd_erasure(self.clock.now(), *job, !self.has_data_directory);
+            BlockCommand::EraseSsd(job) => {
+                let node = self.clone();
+                self.executors
+                    .control
+                    .spawn_blocking(move || node.run_erasure(*job));
             }
-            BlockCommand::EraseSsd(job) => _ = self.spawn_ssd_job(move |node, disk| {
-                let result = disk.erase(&job);
-                if let Err(error) = &result {
-                    tracing::warn!(%error, "cannot erase blocks or save deletions on the SSD tier");
-                }
-                node.complete_ssd_job(move |worker, now| {
-                    worker.handle_ssd_erasure(now, *job, result.is_ok())
-                });
-            }),
         }
+    }
+
+    fn run_erasure(self: &Arc<Self>, job: SsdErasure) {
+        let is_executed = match self.disk.as_ref().map(|disk| disk.erase(&job)) {
+            Some(Ok(())) => true,
+            Some(Err(error)) => {
+                tracing::warn!(%error, "cannot erase blocks or save deletions on the SSD tier");
+                false
+            }
+            // A directory that could not be opened may still hold covered blocks.
+            None => !self.has_data_directory,
+        };
+        if job.confirms_deletions() {
+            self.memory.wipe_free_memory();
+        }
+        self.complete_ssd_job(move |worker, now| worker.handle_ssd_erasure(now, job, is_executed));
+    }
+
+    /// Returns a guard for the uncharged plaintext copy of an encrypted value that exceeds the
+    /// usual SSD job, so that only one exists at a time.
+    fn lock_large_copy(&self, byte_count: u64) -> Option<MutexGuard<'_, ()>> {
+        (self.memory.encrypts_blocks() && byte_count > MAX_JOB_BYTES.max(self.block_bytes))
+            .then(|| self.large_copy_lock.lock())
     }
 
     /// A small read from the page cache costs less than the two thread switches of a job.
@@ -406,6 +440,7 @@ impl<E: ProcessEngine> Node<E> {
             return core.worker.handle_ssd_read(self.clock.now(), job, blocks);
         }
         self.spawn_ssd_job(move |node, disk| {
+            let _guard = node.lock_large_copy(job.read.get_byte_count());
             let blocks = disk.read(&job.read, |length| node.memory.allocate_plaintext(length));
             let blocks = (job.read.get_keys().iter().zip(blocks))
                 .map(|(&key, block)| node.memory.encrypt_block(key, block))

@@ -10,13 +10,15 @@ use kvfleet_protocol::{
     MAX_POOL_VALUE_BYTES, NO_POOL_SALT, PoolRequest, PutOwner, PutReply,
 };
 use kvfleet_transport::{
-    Connection, DataConnection, MAX_INTERACTIVE_BYTES, derive_requested_chain,
+    Connection, DataConnection, MAX_INTERACTIVE_BYTES, MIN_SLOT_BYTES, derive_requested_chain,
 };
 use tokio::sync::{mpsc, oneshot};
 
 use super::engine::ProcessEngine;
 use super::executors::TransferClass;
+use super::memory::balance_memory;
 use super::node::{Node, OutboundReceiver};
+use super::stall::fail_on_stall;
 use crate::OutboundId;
 
 /// A put's bytes must arrive within this time plus their time at the minimum rate, because they
@@ -93,7 +95,7 @@ pub(super) fn spawn_connection_task(
             for block in unconfirmed.into_iter().flatten() {
                 task_node.memory.retire_block(&block);
             }
-            task_node.apply_input(|worker, now| worker.handle_outbound_closed(now, outbound));
+            task_node.close_outbound(outbound);
         }
     };
     let task = node.stopped.clone().run_until_cancelled_owned(task);
@@ -170,9 +172,17 @@ async fn serve_requests(
             id,
             unconfirmed: VecDeque::new(),
         });
+        let transfer = write_replies(
+            node,
+            connection,
+            outbound,
+            replies,
+            migration,
+            tenant.is_some(),
+        );
         let is_aborted = tokio::select! {
             biased;
-            result = write_replies(node, connection, outbound, replies, migration) => result.map(|()| false)?,
+            result = transfer => result.map(|()| false)?,
             Ok(()) = &mut abort => true,
         };
         // An abort closes the channel of replies too.
@@ -189,8 +199,9 @@ async fn write_replies(
     outbound: &mut OpenOutbound,
     mut replies: mpsc::UnboundedReceiver<FetchReply<Block>>,
     migration: &mut BulkMigration,
+    is_pool_client: bool,
 ) -> io::Result<()> {
-    let mut byte_count = 0;
+    let (mut byte_count, mut has_next_request) = (0, false);
     loop {
         tokio::select! {
             biased;
@@ -203,22 +214,23 @@ async fn write_replies(
                     let is_referenced = connection.needs_confirmation(&reply);
                     outbound.unconfirmed.push_back(if is_referenced { blocks.clone() } else { Vec::new() });
                 }
-                connection.write_reply(&reply).await?;
-                if replies.is_empty() {
-                    connection.flush().await?;
-                }
+                let write = async {
+                    connection.write_reply(&reply).await?;
+                    if replies.is_empty() {
+                        connection.flush().await?;
+                    }
+                    Ok(())
+                };
+                wait_for_reader(is_pool_client, write).await?;
             }
             // This also notices a reader that closes while it waits.
-            result = connection.read_confirmation() => {
-                // The last reply can leave while the state machine is still ending the stream. The
-                // lock waits for that, and what arrived is then the reader's next request.
-                if result.is_err()
-                    && node.inspect_worker(|_, _| replies.is_closed() && replies.is_empty())
-                {
-                    return Ok(());
-                }
+            result = read_input(connection, outbound, is_pool_client), if !has_next_request => {
                 result?;
-                outbound.unconfirmed.front_mut().ok_or(io::ErrorKind::InvalidData)?.clear();
+                match outbound.unconfirmed.front_mut() {
+                    Some(blocks) => blocks.clear(),
+                    // The last reply can leave before the state machine has ended the stream.
+                    None => has_next_request = true,
+                }
             }
         }
         while outbound
@@ -228,6 +240,29 @@ async fn write_replies(
         {
             node.apply_input(|worker, now| worker.handle_outbound_flushed(now, outbound.id));
         }
+    }
+}
+
+/// Reads a confirmation if one is due, and otherwise leaves the input unread. Cancel safe.
+async fn read_input(
+    connection: &mut Connection,
+    outbound: &OpenOutbound,
+    is_pool_client: bool,
+) -> io::Result<()> {
+    match outbound.unconfirmed.is_empty() {
+        true => connection.wait_for_input().await,
+        false => wait_for_reader(is_pool_client, connection.read_confirmation()).await,
+    }
+}
+
+/// Another worker may pause its stream for a more urgent one, so only the state machine times it out.
+async fn wait_for_reader(
+    is_pool_client: bool,
+    transfer: impl Future<Output = io::Result<()>>,
+) -> io::Result<()> {
+    match is_pool_client {
+        true => fail_on_stall(transfer).await,
+        false => transfer.await,
     }
 }
 
@@ -261,21 +296,21 @@ async fn receive_put(
     {
         Ok(put) => put.with_request_scope(request_scope),
         Err(error) => {
-            tokio::time::timeout(timeout, connection.discard_run(&lengths)).await??;
+            tokio::time::timeout(timeout, fail_on_stall(connection.discard_run(&lengths)))
+                .await??;
             return Ok(Err(error.to_string()));
         }
     };
     let first_index = chain.len() - lengths.len();
     let run = connection.read_blocks(&chain[first_index..], &lengths, &node.memory, |_| {});
-    let mut result = tokio::time::timeout(timeout, run)
+    let result = tokio::time::timeout(timeout, fail_on_stall(run))
         .await
         .unwrap_or_else(|elapsed| Err(elapsed.into()));
-    // Small values of a run share one buffer. A client could keep a single one of them in use, and
-    // with it far more memory than the store charges for.
-    for block in result.iter_mut().flat_map(|(blocks, _)| blocks) {
-        if block.bytes.len() < kvfleet_transport::MIN_SLOT_BYTES {
-            block.bytes = block.bytes.to_vec().into();
-        }
+    if lengths
+        .iter()
+        .any(|&length| (length as usize) < MIN_SLOT_BYTES)
+    {
+        balance_memory(node);
     }
     node.apply_input(|worker, now| match result {
         Ok((blocks, None)) => {

@@ -123,7 +123,7 @@ pub(super) fn spawn_shared_outbound(
         };
         match is_finished && abort.try_recv().is_err() {
             true => fetch.finish(),
-            false => task_node.apply_input(|worker, now| worker.handle_outbound_closed(now, id)),
+            false => task_node.close_outbound(id),
         }
     };
     (node.executors.control).spawn(node.stopped.clone().run_until_cancelled_owned(task));

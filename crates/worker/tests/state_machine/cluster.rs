@@ -232,6 +232,26 @@ impl Cluster {
         self.expect_answer(attempt)
     }
 
+    /// Gets all values of `chain` as a pool client. The holder stands in for it, and ignores the replies.
+    pub fn start_get(&mut self, holder: usize, chain: Chain) {
+        let (reader, fetch) = (holder, FetchId::default());
+        self.verifies_checksums = false;
+        self.fetched_chains.insert((reader, fetch), chain.clone());
+        let request = FetchRequest {
+            blocks: 0..chain.len() as u32,
+            chain,
+            due_after: Some(Duration::ZERO),
+            ..FetchRequest::default()
+        };
+        let outbound = self.nodes[holder].worker.handle_get(self.now, request);
+        self.streams.push(Stream {
+            holder,
+            outbound,
+            reader,
+            fetch,
+        });
+    }
+
     pub fn cancel_attempt(&mut self, attempt: AttemptId) {
         for worker in self.requests[&attempt].0.list_workers() {
             self.send_message(GATEWAY, worker, Message::Release(attempt));

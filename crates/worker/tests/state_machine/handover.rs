@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::*;
+use kvfleet_worker::Output;
 
 use crate::cluster::*;
 
@@ -29,7 +30,7 @@ pub fn demote_and_restart(cluster: &mut Cluster, worker: usize) {
 }
 
 /// Offers all blocks of worker 0 to worker 1.
-fn offer_blocks(cluster: &mut Cluster) {
+pub fn offer_blocks(cluster: &mut Cluster) {
     let runs = cluster.nodes[0].worker.get_store().list_home_runs(24);
     for ((run, last_use), offer_id) in runs.into_iter().zip(0..) {
         let offer = HandoverMessage::Offer(HandoverOffer {
@@ -75,17 +76,59 @@ fn deleted_values_that_arrive_late_are_not_served() {
     cluster.send_message(SCHEDULER, 1, deletion);
     cluster.run_for(milliseconds(100));
 
-    let request = FetchRequest {
-        chain,
-        blocks: 0..2,
-        due_after: Some(Duration::ZERO),
-        ..FetchRequest::default()
-    };
-    cluster.nodes[1].worker.handle_get(cluster.now, request);
+    cluster.start_get(1, chain);
     cluster.nodes[0].is_paused = false;
     cluster.run_for(milliseconds(500));
     assert_eq!(
         [0, 1].map(|index| cluster.get_counters(index).sent_bytes),
         [2000, 0]
     );
+}
+
+/// Decommissions a worker with 250 runs, within 40 s. Returns how many receivers took, which decline
+/// every offer for the first `outage_seconds`.
+fn count_stored_runs(outage_seconds: u64) -> u32 {
+    let mut stored_count = 0;
+    let mut config = Config::default();
+    config.hardware.ssd_capacity.0 = 0;
+    let mut cluster = Cluster::new(config, 1, 0);
+    (0..250).for_each(|seed| put_values(&mut cluster, 0, &create_chain(seed, 1), vec![1]));
+    let (worker, mut now) = (&mut cluster.nodes[0].worker, cluster.now);
+    let create_event = |message| {
+        NetworkEvent::Received(to_node_id(SCHEDULER), Message::Handover(Box::new(message)))
+    };
+    for tick_index in 0..400 {
+        now += milliseconds(100);
+        worker.handle_network_event(now, create_event(HandoverMessage::Decommission));
+        worker.handle_timeout(now);
+        while let Some(output) = worker.poll_output() {
+            if let Output::Network(NetworkCommand::Send(_, Message::Handover(message))) = output
+                && let HandoverMessage::Offer(offer) = *message
+            {
+                let is_stored = tick_index >= 10 * outage_seconds;
+                stored_count += u32::from(is_stored);
+                let reply = HandoverMessage::Reply(HandoverReply {
+                    source: offer.source,
+                    offer_id: offer.offer_id,
+                    result: match is_stored {
+                        true => HandoverResult::Stored,
+                        false => HandoverResult::Declined,
+                    },
+                });
+                worker.handle_network_event(now, create_event(reply));
+            }
+        }
+    }
+    assert_eq!(worker.get_store().list_owners().count(), 0);
+    stored_count
+}
+
+#[test]
+fn a_decommission_without_a_receiver_ends_whatever_the_number_of_runs() {
+    assert_eq!(count_stored_runs(1000), 0);
+}
+
+#[test]
+fn a_decommission_loses_no_run_in_a_short_outage() {
+    assert_eq!(count_stored_runs(15), 250);
 }

@@ -1,0 +1,99 @@
+//! What a pool client's values are charged.
+
+use kvfleet_protocol::{Block, Retention, WorkerLoad};
+use kvfleet_store::{Insertion, MAX_JOB_BYTES, MemoryDisk, ReservedBytes, Store, StoreOptions};
+use tempfile::tempdir;
+
+use crate::disk::Tiers;
+use crate::support::*;
+
+#[test]
+fn the_bookkeeping_of_small_values_in_both_tiers_fits_in_dram() {
+    let (directory, mut options) = (tempdir().unwrap(), create_options(1000, 1 << 20));
+    options.charges_bookkeeping = true;
+    let mut tiers = Tiers::open(directory.path(), options);
+    let mut load = WorkerLoad::default();
+    for key in extend_chain(&[], 1, 500) {
+        tiers.write_values(&[key], &[create_block(key, 256)]);
+        tiers.purge();
+        tiers.store.fill_load(tiers.now, &mut load);
+        assert!(load.dram_used_bytes <= options.dram_bytes);
+    }
+    let chain_count = tiers.store.list_owners().count();
+    assert!((50..80).contains(&chain_count), "{chain_count}");
+    assert!(tiers.store.get_digest().dram.block_count > 20);
+}
+
+#[test]
+fn a_smaller_value_does_not_hide_the_ssd_copy_that_it_replaces() {
+    let (directory, options) = (tempdir().unwrap(), create_options(1000, 1000));
+    let key = extend_chain(&[], 1, 1)[0];
+    Tiers::open(directory.path(), options).write_values(&[key], &[create_block(key, 8192)]);
+    let mut tiers = Tiers::open(directory.path(), options);
+    tiers.write_values(&[key], &[create_block(key, 256)]);
+    let mut load = WorkerLoad::default();
+    tiers.store.fill_load(tiers.now, &mut load);
+    let charged_bytes: u64 = tiers.store.list_tenant_bytes().map(|entry| entry.1).sum();
+    assert_eq!((charged_bytes, load.ssd_used_bytes), (256, 256));
+}
+
+#[test]
+fn the_scrub_of_a_large_value_waits_for_dram_and_a_probe_skips_it() {
+    let (directory, options) = (tempdir().unwrap(), create_options(1 << 19, 1 << 19));
+    let (key, byte_count) = (extend_chain(&[], 1, 1)[0], MAX_JOB_BYTES / 8 * 9);
+    Tiers::open(directory.path(), options).write_values(&[key], &[create_block(key, byte_count)]);
+    let Tiers { mut store, now, .. } = Tiers::open(directory.path(), options);
+    assert!(store.begin_probe_read(1).is_none());
+    let mut reserved = ReservedBytes::default();
+    store.reserve(now, byte_count, &mut reserved).unwrap();
+    assert!(store.begin_scrub_read(now, 1).is_none());
+    store.release(reserved);
+    let job = store.begin_scrub_read(now, 1).unwrap();
+    assert_eq!(store.get_reserved_bytes(), byte_count);
+    store.finish_ssd_read(job, 1);
+    assert_eq!(
+        (store.get_reserved_bytes(), store.get_unscrubbed_bytes()),
+        (0, 0)
+    );
+}
+
+/// Returns a disk to which `value_count` chains of one value of 256 bytes were written.
+fn write_small_values(options: StoreOptions, value_count: usize) -> MemoryDisk<Block> {
+    let mut disk = MemoryDisk::default();
+    let mut store = Store::new(options, disk.recover());
+    for (key, seconds) in extend_chain(&[], 1, value_count).into_iter().zip(1..) {
+        let insertion = Insertion {
+            chain: &[key],
+            first_index: 0,
+            payloads: &[create_block(key, 256)],
+            owner: None,
+            retention: Retention::Home,
+        };
+        let now = convert_seconds(seconds);
+        store
+            .insert(now, insertion, &mut ReservedBytes::default())
+            .unwrap();
+        let job = store.begin_demotion(now, 1, true).unwrap();
+        disk.write(&job).unwrap();
+        store.finish_demotion(now, job, true);
+    }
+    disk
+}
+
+#[test]
+fn the_records_of_small_values_count_toward_the_ssd_capacity() {
+    let mut options = create_options(100, 1100);
+    options.charges_bookkeeping = true;
+    let key_count = write_small_values(options, 1000).list_keys().count() as u64;
+    // One slot stays spare.
+    assert_eq!(key_count, options.ssd_bytes / (256 + 96) - 1);
+}
+
+#[test]
+fn recovery_bounds_the_bookkeeping_that_an_earlier_release_left() {
+    let mut options = create_options(100, 1 << 20);
+    let disk = write_small_values(options, 200_000);
+    options.charges_bookkeeping = true;
+    let store = Store::<Block>::new(options, disk.recover());
+    assert_eq!(store.get_bookkeeping_bytes().div_ceil(1 << 20), 128);
+}
