@@ -8,6 +8,7 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{GatewayState, Role};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::pins::check_pin_violations;
 use crate::cluster::LocalCluster;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,6 +53,9 @@ pub async fn wait_for_drain(
             {
                 last_busy_at = Instant::now();
             }
+        }
+        if process.role.is_worker() {
+            check_pin_violations(&client, &process.admin_url).await?;
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use kvfleet_bench::Fault;
+use kvfleet_bench::{Downtime, Fault};
 use kvfleet_config::Config;
 use kvfleet_protocol::Role;
 use kvfleet_sim::{FaultKind, FaultLevel, FaultTarget, FaultTrigger, ScriptedFault, select_nodes};
@@ -18,8 +18,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::disk;
 use super::drain::wait_for_drain;
 use super::packet_filter::PacketFilter;
+use super::pins::check_pin_violations;
 use super::proxy::{Link, LinkEffect, Proxies};
-use super::schedule::COOLDOWN_TIME;
+use super::schedule::{COOLDOWN_TIME, SCHEDULER_DISK_FAULTS};
 use super::slow_disk::SlowDisk;
 use crate::cluster::{LocalCluster, ProcessEntry};
 use crate::log_output::write_log_line;
@@ -98,7 +99,9 @@ impl<'a> Injector<'a> {
         }
         for ProcessEntry { name, role, .. } in nodes.iter().map(|&node| &self.processes[node]) {
             ensure!(
-                role.is_worker() || !script.kind.is_for_workers_only(),
+                role.is_worker()
+                    || !script.kind.is_for_workers_only()
+                    || (*role == Role::Scheduler && SCHEDULER_DISK_FAULTS.contains(&script.kind)),
                 "--fault {script} applies only to workers, but {name} is a {}",
                 role.as_str()
             );
@@ -164,7 +167,15 @@ impl<'a> Injector<'a> {
             }
         }
         sleep_until(origin + fault.start).await;
+        for process in fault.nodes.iter().map(|&node| &self.processes[node]) {
+            if process.role.is_worker() && ends_process(kind) {
+                let client = self.cluster.borrow().admin_client.clone();
+                check_pin_violations(&client, &process.admin_url).await?;
+            }
+        }
         tracing::debug!(fault = %fault.script, "fault starts");
+        // Each pair is a stop and a continuation. A last stop lasts until the fault's end.
+        let mut signal_times = Vec::new();
         let start = origin.elapsed().as_secs_f64();
         let effects = self.list_link_effects(fault);
         let mut packet_filter = None;
@@ -187,16 +198,22 @@ impl<'a> Injector<'a> {
             let kill_time = end_time.max(origin + drain_limit);
             match timeout_at(kill_time, futures::future::try_join_all(drains)).await {
                 Ok(result) => drop(result?),
-                Err(_) => write_log_line(format_args!(
-                    "{} is cut short by SIGKILL before it is overdue",
-                    fault.script
-                )),
+                Err(_) => {
+                    signal_times.push(Instant::now());
+                    write_log_line(format_args!(
+                        "{} is cut short by SIGKILL before it is overdue",
+                        fault.script
+                    ));
+                }
             }
         }
         match (kind, level) {
             (_, FaultLevel::Stalls { length, period }) => {
-                let _ =
-                    timeout_at(end_time, self.repeat_stalls(&fault.nodes, length, period)).await;
+                let _ = timeout_at(
+                    end_time,
+                    self.repeat_stalls(&fault.nodes, length, period, &mut signal_times),
+                )
+                .await;
             }
             (FaultKind::SlowDisk, FaultLevel::Share(share)) => {
                 let slow_disks = fault.nodes.iter().map(async |&node| {
@@ -219,6 +236,13 @@ impl<'a> Injector<'a> {
             });
         futures::future::try_join_all(heal_tasks).await?;
         let end = origin.elapsed().as_secs_f64();
+        let get_seconds = |&time: &Instant| (time - origin).as_secs_f64();
+        let downtime = matches!(kind, FaultKind::Stalls | FaultKind::Drain).then(|| Downtime {
+            stops: (signal_times.chunks(2))
+                .map(|pair| get_seconds(&pair[0])..pair.get(1).map_or(end, get_seconds))
+                .collect(),
+            is_draining: kind == FaultKind::Drain,
+        });
         let create_record = |&node: &usize| {
             let ProcessEntry { name, role, .. } = &self.processes[node];
             let earlier_peers = self.processes[..node]
@@ -230,6 +254,7 @@ impl<'a> Injector<'a> {
                 start,
                 end,
                 gateway_index: is_gateway_down.then_some(earlier_peers.count() as u16),
+                downtime: downtime.clone(),
                 request_ids: None,
                 is_prefill_worker: *role == Role::Prefill,
             };
@@ -238,12 +263,19 @@ impl<'a> Injector<'a> {
         Ok(fault.nodes.iter().map(create_record).collect())
     }
 
-    async fn repeat_stalls(&self, nodes: &[usize], length: Duration, period: Duration) {
+    async fn repeat_stalls(
+        &self,
+        nodes: &[usize],
+        length: Duration,
+        period: Duration,
+        signal_times: &mut Vec<Instant>,
+    ) {
         loop {
             for (signal, delay) in [
                 (Signal::SIGSTOP, length),
                 (Signal::SIGCONT, period - length),
             ] {
+                signal_times.push(Instant::now());
                 for &node in nodes {
                     self.cluster.borrow().send_signal(node, signal);
                 }

@@ -4,6 +4,7 @@ mod disk;
 mod drain;
 mod injector;
 mod packet_filter;
+mod pins;
 mod proxy;
 mod schedule;
 mod slow_disk;

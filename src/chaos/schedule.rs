@@ -40,6 +40,11 @@ const WORKER_FAULTS: [FaultKind; 9] = [
     FaultKind::Unreachable,
     FaultKind::SlowDisk,
 ];
+pub(super) const SCHEDULER_DISK_FAULTS: [FaultKind; 3] = [
+    FaultKind::KillOldDisk,
+    FaultKind::KillEmptyDisk,
+    FaultKind::KillDamagedDisk,
+];
 
 /// Returns faults that start and end within `period`, `mean_gap` apart. Faults of different
 /// nodes overlap. Every pair of a kind and a role is drawn once before any is drawn again, and is
@@ -123,6 +128,7 @@ fn list_cases() -> Vec<(FaultKind, Vec<Role>)> {
                 .map(|&kind| (kind, vec![role])),
         );
     }
+    cases.extend(SCHEDULER_DISK_FAULTS.map(|kind| (kind, vec![Role::Scheduler])));
     // One node of each role is a side that can serve by itself, and also a typical machine.
     cases.extend([FaultKind::Partition, FaultKind::PowerLoss].map(|kind| (kind, ROLES.into())));
     cases.push((FaultKind::Pause, Vec::new()));

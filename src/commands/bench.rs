@@ -131,7 +131,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         run_until_signal(measure_running_cluster(&args))?
     };
     args.report.write_report(&report)?;
-    report.require_no_violations()
+    report.require_no_violations()?;
+    // Such a history may have faults, which only `--check --faults` knows.
+    match !args.target.urls.is_empty() && args.generator.history.is_some() {
+        true => Ok(()),
+        false => report.require_first_token_latency(),
+    }
 }
 
 /// Reads the `--json` file of one run or of several.

@@ -73,12 +73,19 @@ impl Client {
         self.send("GET", path, "").unwrap()
     }
 
-    /// Repeats a request that is refused, as it may be when other tests occupy the cores.
+    /// Repeats a request after a refusal that a lack of CPU time can cause, as when other tests occupy
+    /// the cores. Any other refusal fails the test.
     pub fn post(&self, path: &str, body: &Value) -> Reply {
         let body = body.to_string();
         wait_until("the request is not refused", || {
-            Some(self.send("POST", path, &body).unwrap())
-                .filter(|reply| !matches!(reply.status, 429 | 503))
+            let reply = self.send("POST", path, &body).unwrap();
+            let status @ (429 | 503) = reply.status else {
+                return Some(reply);
+            };
+            let error = reply.read_error(status, "request_refused");
+            let codes = ["gateway_overload", "scheduler_overload", "unavailable"];
+            assert!(codes.iter().any(|&code| error["code"] == code), "{error}");
+            None
         })
     }
 

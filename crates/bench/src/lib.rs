@@ -14,8 +14,8 @@ mod report;
 mod workload;
 
 pub use check::{
-    CheckReport, Fault, FaultReport, FleetState, RecoveryReport, ViolationKind, ViolationSummary,
-    Violations,
+    CheckReport, Downtime, Fault, FaultReport, FleetState, RecoveryReport, ViolationKind,
+    ViolationSummary, Violations,
 };
 pub use history::{HistoryWriter, check_histories, read_faults};
 pub use load::*;

@@ -1,9 +1,10 @@
 //! Injects and heals faults.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use itertools::Itertools;
-use kvfleet_bench::Fault;
+use kvfleet_bench::{Downtime, Fault};
 use kvfleet_protocol::{CacheScope, Role};
 use kvfleet_store::MemoryDisk;
 use rand::Rng;
@@ -426,11 +427,32 @@ impl<E: PayloadMode> Simulation<E> {
 
     /// Describes the fault for the report, with one entry for each node.
     fn record_fault(&mut self, index: usize) {
-        let ScriptedFault { kind, duration, .. } = self.faults[index].script;
+        let ScriptedFault {
+            kind,
+            duration,
+            level,
+            ..
+        } = self.faults[index].script;
         let (topology, start) = (
             self.setup.scenario.topology,
             (self.now - self.setup.origin).as_secs_f64(),
         );
+        // A sum of floats could differ from the time that a client records for the same instant.
+        let get_seconds = |delay: Duration| (self.now + delay - self.setup.origin).as_secs_f64();
+        let end = get_seconds(duration);
+        let stops = match level {
+            FaultLevel::Stalls { length, period } => (0..)
+                .map(|count| get_seconds(period * count))
+                .take_while(|&time| time < end)
+                .map(|time| time..time + length.as_secs_f64())
+                .collect(),
+            // A drain ends with a restart, whatever is still open.
+            _ => vec![Range { start: end, end }],
+        };
+        let downtime = matches!(kind, FaultKind::Stalls | FaultKind::Drain).then_some(Downtime {
+            stops,
+            is_draining: kind == FaultKind::Drain,
+        });
         for node in self.faults[index].nodes.clone() {
             let role = topology.get_role(node);
             let request_ids = role
@@ -439,7 +461,8 @@ impl<E: PayloadMode> Simulation<E> {
             self.fault_records.push(Fault {
                 description: format!("{kind} {}", topology.get_name(node)),
                 start,
-                end: start + duration.as_secs_f64(),
+                end,
+                downtime: downtime.clone(),
                 gateway_index: (role == Role::Gateway && kind.is_process_fault())
                     .then(|| (node - topology.get_nodes(role).start) as u16),
                 request_ids,

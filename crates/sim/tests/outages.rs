@@ -48,7 +48,14 @@ fn default_settings_hide_the_crash_of_a_decode_worker_from_its_streams() {
     scenario.has_real_payloads = false;
     let report = run_scenario(&scenario);
     report.require_no_violations().unwrap();
-    let stall = report.recovery.unwrap().stream_stall;
+    let recovery = report.recovery.unwrap();
+    // A request without a token has no stream to stall, and is held to the first-token target.
+    assert!(
+        recovery.affected.ttft.max.unwrap() < 2.0,
+        "{:?}",
+        recovery.affected
+    );
+    let stall = recovery.stream_stall;
     assert!(stall.p99.unwrap() < 0.25, "{stall:?}");
 }
 

@@ -1,11 +1,13 @@
 //! Faults, and what clients observed around each.
 
+use std::ops::Range;
+
 use kvfleet_protocol::RequestId;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::report::{GroupStatistics, LatencyHistogram};
-use crate::{GroupReport, LatencySummary, RequestRecord};
+use crate::{AttemptRecord, GroupReport, LatencySummary, RequestRecord};
 
 /// The length of the windows before and after a fault, and the time allowed for recovery.
 const RECOVERY_SECONDS: f64 = 10.0;
@@ -22,10 +24,13 @@ pub struct Fault {
     pub start: f64,
     /// When the fault was undone and the node could serve again.
     pub end: f64,
-    /// The position of the faulty gateway in the client's list. Attempts on it that overlap the
-    /// fault are judged at the client.
+    /// The position of the faulty gateway in the client's list. Attempts on it that overlap its
+    /// downtime are judged at the client.
     #[serde(default)]
     pub gateway_index: Option<u16>,
+    /// `None` if the process could not run from `start` to `end`.
+    #[serde(skip)]
+    pub downtime: Option<Downtime>,
     /// The requests that a faulty worker ever had. With it, or with `gateway_index`, only the
     /// node's own open requests count as affected; otherwise every open request does.
     #[serde(default)]
@@ -35,7 +40,31 @@ pub struct Fault {
     pub is_prefill_worker: bool,
 }
 
+/// The parts of a fault in which the process could not run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Downtime {
+    pub stops: Vec<Range<f64>>,
+    /// During the fault, the process may close connections that have no request yet.
+    pub is_draining: bool,
+}
+
 impl Fault {
+    /// Returns whether the fault can have kept the gateway from serving `attempt`.
+    pub(super) fn excuses_attempt(&self, attempt: &AttemptRecord, ended_at: f64) -> bool {
+        let has_overlap = |start, end| start <= ended_at && attempt.started_at <= end;
+        self.gateway_index == Some(attempt.gateway_index)
+            && has_overlap(self.start, self.end)
+            && self.downtime.as_ref().is_none_or(|downtime| {
+                let is_unanswered =
+                    attempt.request_id.is_none() && attempt.admitted_after.is_none();
+                (downtime.is_draining && attempt.started_at >= self.start && is_unanswered)
+                    || downtime
+                        .stops
+                        .iter()
+                        .any(|stop| has_overlap(stop.start, stop.end))
+            })
+    }
+
     /// `record` was open at `self.start`.
     fn is_affected(&self, record: &RequestRecord) -> bool {
         let mut earlier_attempts = record

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AttemptRecord, Outcome, RequestRecord, Verdict};
 pub(crate) use fault::FaultTracker;
-pub use fault::{Fault, FaultReport, RecoveryReport};
+pub use fault::{Downtime, Fault, FaultReport, RecoveryReport};
 pub use state::FleetState;
 
 const MAX_REFUSAL_SECONDS: f64 = 0.05;
@@ -33,6 +33,8 @@ pub enum ViolationKind {
     /// An answer came without `x-admitted-after-ms`.
     LateAdmission,
     LateRefusal,
+    RefusalAfterAdmission,
+    FailureWithoutAdmission,
     PrefillForRefusedRequest,
     PinViolation,
     Leak,
@@ -46,7 +48,11 @@ impl ViolationKind {
         match self {
             WrongToken | LostToken | RepeatedToken | WrongFinishReason | UncheckedAnswer => "P1",
             MissingOutcome | DuplicateOutcome | LateOutcome | InvalidRequest => "P2",
-            LateAdmission | LateRefusal | PrefillForRefusedRequest => "P3",
+            LateAdmission
+            | LateRefusal
+            | RefusalAfterAdmission
+            | FailureWithoutAdmission
+            | PrefillForRefusedRequest => "P3",
             PinViolation => "P4",
             Leak | IndexMismatch => "cleanup",
         }
@@ -157,11 +163,7 @@ impl Checker {
             ) {
                 refused.push(id);
             }
-            if self.gateway_faults.iter().any(|fault| {
-                fault.gateway_index == Some(attempt.gateway_index)
-                    && fault.start <= ended_at
-                    && attempt.started_at <= fault.end
-            }) {
+            if (self.gateway_faults.iter()).any(|fault| fault.excuses_attempt(attempt, ended_at)) {
                 is_client_judged = true;
             } else {
                 self.check_attempt(record, attempt, next_attempt.is_none(), is_client_judged);
@@ -211,14 +213,15 @@ impl Checker {
         if record.outcome == Some(Outcome::Refused)
             && (record.is_admitted() || record.output_tokens > 0)
         {
-            self.add_violation(ViolationKind::LateRefusal, record, || {
+            self.add_violation(ViolationKind::RefusalAfterAdmission, record, || {
                 "refused after admission".to_owned()
             });
         }
     }
 
     /// The checks of a gateway that had no fault during `attempt`. After a fault of an earlier
-    /// attempt's gateway (`is_client_judged`), the client's own timeout is a valid outcome.
+    /// attempt's gateway (`is_client_judged`), the client's own timeout is a valid outcome only if
+    /// it left this gateway no time to answer.
     fn check_attempt(
         &mut self,
         record: &RequestRecord,
@@ -227,7 +230,10 @@ impl Checker {
         is_client_judged: bool,
     ) {
         let outcome = record.outcome.filter(|_| is_last);
-        if attempt.is_interrupted || (outcome == Some(Outcome::Abandoned) && !is_client_judged) {
+        let is_timeout_valid = is_client_judged
+            && (attempt.sent_at)
+                .is_none_or(|sent_at| record.ended_at - sent_at <= MAX_REFUSAL_SECONDS);
+        if attempt.is_interrupted || (outcome == Some(Outcome::Abandoned) && !is_timeout_valid) {
             self.add_violation(ViolationKind::MissingOutcome, record, || {
                 let message = record.message.as_deref().unwrap_or("interrupted");
                 format!(
@@ -244,7 +250,7 @@ impl Checker {
                 });
             }
             (None, None, Some(Outcome::Failed)) => {
-                self.add_violation(ViolationKind::LateRefusal, record, || {
+                self.add_violation(ViolationKind::FailureWithoutAdmission, record, || {
                     "failed without admission".to_owned()
                 });
             }

@@ -148,6 +148,17 @@ impl Report {
         Ok(())
     }
 
+    /// Returns an error if a run without faults is within the scope of P5 and misses it.
+    pub fn require_first_token_latency(&self) -> anyhow::Result<()> {
+        let LatencySummary { count, p99, .. } = self.total.ttft;
+        let is_promised = self.plan.has_latency_promise && self.recovery.is_none() && count > 0;
+        anyhow::ensure!(
+            !is_promised || p99.is_some_and(|seconds| seconds <= 2.0),
+            "over 1% of the requests did not complete with a first token within 2 s (P5)"
+        );
+        Ok(())
+    }
+
     /// Returns the good input tokens over the offered ones, both capped at the ceiling in each window
     /// of 2 s, so it is at most 1. It is `None` if nothing was offered.
     pub fn compute_attainable_share(&self) -> Option<f64> {

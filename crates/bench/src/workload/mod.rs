@@ -181,6 +181,9 @@ pub struct RunPlan {
     pub is_short_run: bool,
     /// The initial load; a trace has none.
     pub load: Option<f64>,
+    /// The workload, its load, the fleet and the policy are within the scope of P5.
+    #[serde(default)]
+    pub has_latency_promise: bool,
     /// Arrivals in this range are scored. None comes after it.
     pub scored_time: Range<Duration>,
     /// When hot-prefix traffic arrives.
@@ -389,6 +392,14 @@ fn create_plan(
         .rate
         .map_or(options.load, |rate| rate / rate_at_full_load);
     Ok(RunPlan {
+        has_latency_promise: (options.workload, options.burst) == (WorkloadName::Rated, 0)
+            && options.trace.is_none()
+            && options.output_steps.is_empty()
+            && load <= 1.0
+            && options.load_steps.iter().all(|step| step.load <= 1.0)
+            && fleet.prefill_workers >= 8
+            && 2 * fleet.decode_workers >= 3 * fleet.prefill_workers
+            && config.policy.name == kvfleet_config::PolicyName::Kvfleet,
         workload: match &options.trace {
             Some(path) => path.file_name().unwrap_or_default().display().to_string(),
             None => get_value_name(&options.workload),

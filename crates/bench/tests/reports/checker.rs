@@ -1,5 +1,7 @@
 //! The checker on planted violations.
 
+use kvfleet_bench::Downtime;
+
 use super::*;
 
 #[test]
@@ -129,7 +131,10 @@ fn late_decisions_and_work_for_refused_requests_break_p3() {
     }
     let mut failed = start_record(&arrival);
     failed.record_outcome(arrival.at, Outcome::Failed);
-    assert_violations(failed, &[ViolationKind::LateRefusal]);
+    assert_violations(failed, &[ViolationKind::FailureWithoutAdmission]);
+    let mut refused = create_refused_record(&arrival, 1);
+    refused.attempts[0].admitted_after = Some(0.001);
+    assert_violations(refused, &[ViolationKind::RefusalAfterAdmission]);
     let observations = FleetObservations {
         prefilled_requests: [RequestId(0)].into_iter().collect(),
         ..Default::default()
@@ -221,4 +226,74 @@ fn only_an_overlapping_fault_of_the_own_gateway_excuses_an_interruption() {
         find_with_fault(&late, Some(0), 0.5),
         [ViolationKind::LateOutcome]
     );
+}
+
+fn find_with_gateway_fault(
+    record: RequestRecord,
+    downtime: Option<Downtime>,
+) -> Vec<ViolationKind> {
+    let fault = Fault {
+        end: 1000.0,
+        gateway_index: Some(0),
+        downtime,
+        ..Fault::default()
+    };
+    find_violations(record, vec![fault], FleetObservations::default())
+}
+
+#[test]
+fn a_gateway_is_excused_only_while_it_cannot_run() {
+    let refused = create_refused_record(&create_workload().next().unwrap(), 51);
+    let interrupted = modify_good_record(|record| record.record_interruption());
+    for (record, kind) in [
+        (refused, ViolationKind::LateRefusal),
+        (interrupted, ViolationKind::MissingOutcome),
+    ] {
+        for is_draining in [false, true] {
+            let find_with_stop = |delay: f64| {
+                let start = record.scheduled_at + delay;
+                let stops = Vec::from_iter(std::iter::once(start..start + 0.07));
+                find_with_gateway_fault(record.clone(), Some(Downtime { stops, is_draining }))
+            };
+            assert_eq!(find_with_stop(0.01), []);
+            assert_eq!(find_with_stop(5.0), [kind]);
+        }
+    }
+}
+
+#[test]
+fn a_healthy_gateway_owes_a_resumed_attempt_its_outcome() {
+    for (remaining_seconds, expected) in [(0.01, None), (0.2, Some(ViolationKind::MissingOutcome))]
+    {
+        let record = modify_good_record(|record| {
+            let mut attempt = record.attempts[0].clone();
+            attempt.started_at = record.ended_at - remaining_seconds;
+            (attempt.gateway_index, attempt.sent_at) = (1, Some(attempt.started_at));
+            record.record_interruption();
+            record.attempts.push(attempt);
+            record.outcome = Some(Outcome::Abandoned);
+        });
+        assert_eq!(find_with_gateway_fault(record, None), expected.as_slice());
+    }
+}
+
+#[test]
+fn over_one_percent_of_refusals_breaks_p5_only_within_its_scope() {
+    let fleet = FleetSize::from_elastic_workers(20);
+    for (load, refused_count, is_kept) in [(1.0, 1, true), (1.0, 3, false), (1.1, 3, true)] {
+        let options = WorkloadOptions {
+            load,
+            ..WorkloadOptions::default()
+        };
+        let workload = Workload::new(&options, &Config::default(), fleet).unwrap();
+        let mut recorder = Recorder::new(workload.get_plan().clone(), Vec::new(), true);
+        for arrival in workload.take(200) {
+            recorder.add_record(&match arrival.index < refused_count {
+                true => create_refused_record(&arrival, 1),
+                false => create_good_record(&arrival),
+            });
+        }
+        let report = recorder.create_report(FleetObservations::default());
+        assert_eq!(report.require_first_token_latency().is_ok(), is_kept);
+    }
 }
