@@ -12,7 +12,7 @@ from contextlib import aclosing
 from typing import Any
 
 from fastapi import HTTPException, Request
-from fastapi.responses import JSONResponse, StreamingResponse
+from fastapi.responses import JSONResponse, Response, StreamingResponse
 from starlette.datastructures import State
 from starlette.types import ASGIApp, Receive, Scope, Send
 from vllm.entrypoints.openai.completion.protocol import CompletionRequest
@@ -36,9 +36,7 @@ class Frontend:
         if scope["type"] == "lifespan":
             server = scope["app"]
             server.get("/v1/kvfleet/settings")(_get_settings)
-            server.post("/v1/kvfleet/generate/{digest}")(
-                with_cancellation(_open_stream)
-            )
+            server.post("/v1/kvfleet/generate/{digest}")(_handle_completion)
         await self._app(scope, receive, send)
 
 
@@ -77,12 +75,18 @@ async def _warm_up_sampler(state: State) -> None:
         pass
 
 
-async def _open_stream(raw_request: Request) -> StreamingResponse:
+async def _handle_completion(raw_request: Request) -> Response:
+    # `with_cancellation` would discard the parts of the body that are still unread.
+    body = await raw_request.json()
+    response: Response = await with_cancellation(_open_stream)(body, raw_request)
+    return response
+
+
+async def _open_stream(body: dict[str, Any], raw_request: Request) -> StreamingResponse:
     state = raw_request.app.state
     # Another server may have taken the address of the one that the worker has checked.
     if raw_request.path_params["digest"] != (await _get_description(state))["digest"]:
         raise HTTPException(404, "the engine has other weights or settings")
-    body = await raw_request.json()
     if answer_format := body.pop("validated_format", None):
         await _validate_format(state, answer_format)
     steps = _generate_steps(state, **body)
