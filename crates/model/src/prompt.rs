@@ -3,13 +3,17 @@
 use kvfleet_protocol::{BlockKey, BlockOwner, Namespace, Prompt};
 use sha2::{Digest, Sha256};
 
-use crate::ModelConfig;
+use crate::{EngineKind, ModelConfig};
 
 /// Returns the namespace of the serving path. Every field has a length prefix, so no two
 /// inputs serialize alike.
 pub fn derive_namespace(model: &ModelConfig, tenant: &str, cache_salt: Option<&str>) -> Namespace {
     let fields: [&[u8]; 7] = [
-        b"kvfleet-serving-v1",
+        match model.engine {
+            EngineKind::Simulated => b"kvfleet-serving-v1",
+            // Up to release 0.3.0, a worker could store the blocks of an engine with other weights.
+            EngineKind::Vllm => b"kvfleet-serving-v2",
+        },
         model.name.as_bytes(),
         &model.block_tokens.to_le_bytes(),
         &model.bytes_per_token.to_le_bytes(),

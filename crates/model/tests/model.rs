@@ -83,7 +83,13 @@ fn keys_differ_by_model_geometry_tenant_and_salt() {
         fingerprint: "0123".to_owned(),
         ..model.clone()
     };
+    // Release 0.3.0 gave it the namespace of `retrained`.
+    let served_by_vllm = ModelConfig {
+        engine: kvfleet_model::EngineKind::Vllm,
+        ..retrained.clone()
+    };
     let namespaces = [
+        derive_namespace(&served_by_vllm, "ab", None),
         derive_namespace(&retrained, "ab", None),
         derive_namespace(&model, "ab", None),
         derive_namespace(&model, "ab", Some("")),
