@@ -123,11 +123,26 @@ class AnswerFormatter(ABC):
         elif self.parameters.logprobs is not None:
             delta["logprobs"] = self._format_logprobs(token, logprobs).model_dump()
         if self._request.stream or finish_reason:
+            takes_all_text = finish_reason is not None
+            if self._request.return_token_ids and not finish_reason:
+                # A client may continue the answer after any id that it has received.
+                takes_all_text = not self._ends_with_stop_prefix()
+                if not takes_all_text:
+                    delta["is_held"] = True
             text = self._detokenizer.get_next_output_text(
-                finished=finish_reason is not None, delta=True
+                finished=takes_all_text, delta=True
             )
             delta |= self._format_text(text, finish_reason)
         return delta
+
+    def _ends_with_stop_prefix(self) -> bool:
+        for stop in self.parameters.stop:
+            tail = self._detokenizer.output_text[-len(stop) :]
+            while (start := tail.find(stop[0])) >= 0:
+                if stop.startswith(tail[start:]):
+                    return True
+                tail = tail[start + 1 :]
+        return False
 
 
 class _CompletionFormatter(AnswerFormatter):

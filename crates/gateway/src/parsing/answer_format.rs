@@ -72,6 +72,7 @@ pub(super) fn build_answer_format(
         });
     }
     format["stream"] = options.is_streaming.into();
+    format["return_token_ids"] = options.returns_token_ids.then_some(true).into();
     format["stop"] = options.text.stop_strings.clone().into();
     format["include_stop_str_in_output"] = options.text.includes_stop_text.into();
     format["skip_special_tokens"] = options.text.skips_special_tokens.into();

@@ -59,6 +59,10 @@ pub(super) struct AnswerWriter {
     deltas: Option<Arc<DeltaQueue>>,
     /// From the last delta, if the engine has a reasoning parser.
     reasoning_tokens: Option<Value>,
+    /// The last delta says that its token may be part of a stop string.
+    is_delta_held: bool,
+    /// The chunks of such tokens, after which another request could not continue the answer.
+    held_chunks: Vec<u8>,
 }
 
 impl AnswerWriter {
@@ -81,6 +85,8 @@ impl AnswerWriter {
             held_token_ids: Vec::new(),
             deltas,
             reasoning_tokens: None,
+            is_delta_held: false,
+            held_chunks: Vec::new(),
             options: request.options,
             max_tokens: request.limits.max_tokens,
             usage: Usage {
@@ -140,12 +146,19 @@ impl AnswerWriter {
             });
             return charges.fold(None, Option::or);
         }
+        let start = output.len();
         output.extend_from_slice(b"data: ");
         let charge = self.write_choices(tokens, completion, output);
         if self.options.has_continuous_usage {
             self.write_usage(completion, output);
         }
         output.extend_from_slice(b"}\n\n");
+        if self.is_delta_held {
+            // A comment takes its place, because an empty HTTP chunk would end the response.
+            self.held_chunks.extend(output.splice(start.., *b":\n\n"));
+        } else if !self.held_chunks.is_empty() {
+            output.splice(start..start, self.held_chunks.drain(..));
+        }
         charge
     }
 
@@ -207,6 +220,7 @@ impl AnswerWriter {
         output: &mut Vec<u8>,
     ) {
         self.reasoning_tokens = fields.remove("reasoning_tokens");
+        self.is_delta_held = fields.remove("is_held").is_some();
         fields.shift_insert(0, "index".into(), 0.into());
         fields.entry("finish_reason").or_insert(Value::Null);
         if let Some(Value::Object(message)) = fields.get_mut("message") {
