@@ -139,10 +139,10 @@ SAFEGUARDS = [
         "if !REMOVED { TEXT }",
     ),
     (
-        "new-log-needs-confirmation",
-        REPLICA,
-        "get_creation_key(origin), false",
-        "get_creation_key(origin), REMOVED",
+        "complete-needs-confirmed-roster",
+        REQUESTS,
+        "state.is_roster_unconfirmed()",
+        "TEXT && !REMOVED",
     ),
     (
         "adoption-needs-verification",
