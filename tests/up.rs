@@ -191,8 +191,23 @@ fn an_edited_api_key_lasts_until_the_given_keys_change() {
     command
         .args(["up", "--state-dir"])
         .arg(cluster.state_directory.path());
-    let output = command.args(build_flags(2)).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("[security] has changed both"));
+    command.args(build_flags(2));
+    // Release 0.3.0 wrote no digest.
+    for has_digest in [true, false] {
+        if !has_digest {
+            std::fs::remove_file(path.with_file_name("security.sha256")).unwrap();
+        }
+        let mut up = command
+            .stderr(std::process::Stdio::piped())
+            .spawn()
+            .unwrap();
+        wait_until("`up` has exited or started", || {
+            (up.try_wait().unwrap().is_some() || cluster.read_manifest().is_some()).then_some(())
+        });
+        up.kill().unwrap();
+        let output = up.wait_with_output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("make them equal"));
+    }
     cluster.restart(&build_flags(1));
     cluster.restart(&build_flags(2));
     assert!(is_accepted(&cluster, "third-key") && !is_accepted(&cluster, "second-key"));

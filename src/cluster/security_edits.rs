@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use kvfleet_config::{ConfigArgs, SecurityConfig};
+use kvfleet_config::SecurityConfig;
 use sha2::{Digest, Sha256};
 
 use super::layout::CONFIG_FILE_NAME;
@@ -19,30 +19,23 @@ pub fn merge_security_edits(
 ) -> anyhow::Result<SecurityConfig> {
     let path = directory.join(CONFIG_FILE_NAME);
     let last_digest = std::fs::read(directory.join(DIGEST_FILE_NAME)).unwrap_or_default();
-    if last_digest.is_empty() || !path.metadata().is_ok_and(|file| file.len() > 0) {
+    if !path.metadata().is_ok_and(|file| file.len() > 0) {
         return Ok(requested.clone());
     }
-    let arguments = ConfigArgs {
-        config: Some(path.clone()),
-        ..ConfigArgs::default()
-    };
-    let config = arguments
-        .load_config()
-        .context("correct or delete the generated config file")?;
-    let (digest, requested_digest) = (
-        compute_digest(&config.security)?,
-        compute_digest(requested)?,
-    );
-    if digest == last_digest || digest == requested_digest {
+    let security = read_security(&path).context("correct or delete the generated config file")?;
+    let (digest, requested_digest) = (compute_digest(&security)?, compute_digest(requested)?);
+    // Without a digest, only a section with no settings is known to have no edit.
+    if security == SecurityConfig::default() || digest == last_digest || digest == requested_digest
+    {
         return Ok(requested.clone());
     }
     ensure!(
         requested_digest == last_digest,
-        "[security] has changed both in {} and in --config or --set; make them equal, or delete that file",
+        "[security] of {} may have edits, and differs from --config and --set; make them equal, or delete that file",
         path.display()
     );
     tracing::warn!(file = %path.display(), "keeping the edited [security] in place of the one given");
-    Ok(config.security)
+    Ok(security)
 }
 
 /// Call it once the config file is written.
@@ -54,6 +47,20 @@ pub fn record_requested_security(
         directory.join(DIGEST_FILE_NAME),
         compute_digest(requested)?,
     )?)
+}
+
+/// Ignores the other sections, whose keys may be those of another release.
+fn read_security(path: &Path) -> anyhow::Result<SecurityConfig> {
+    #[derive(serde::Deserialize)]
+    struct Sections {
+        #[serde(default)]
+        security: SecurityConfig,
+    }
+    // The parser's error can quote a secret.
+    let sections = toml::from_str::<Sections>(&std::fs::read_to_string(path)?).ok();
+    Ok(sections
+        .with_context(|| format!("{} is not valid", path.display()))?
+        .security)
 }
 
 fn compute_digest(security: &SecurityConfig) -> anyhow::Result<Vec<u8>> {

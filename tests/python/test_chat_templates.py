@@ -532,6 +532,12 @@ def test_normal_forms_use_the_unicode_version_of_python(
     reference.save_pretrained(tmp_path)
     # U+0338 would combine with the token's `>`. U+0898 and U+32FF are later than Unicode 9.
     text = "\u0338 É e\u0301 e\u0898\u0323 \u32ff \ufb01"
-    request = {"messages": [build_message("user", text)]}
     with gateway.run(tmp_path):
-        assert gateway.get_prompt_ids(request) == compute_ids(reference, request)
+        # Some forms turn the other texts into the token, and they must stay text.
+        for content in (
+            text,
+            "<\uff5cuser\uff5c> \U0001fae0",
+            "<|user|\u226f \U0001fae0",
+        ):
+            request = {"messages": [build_message("user", content)]}
+            assert gateway.get_prompt_ids(request) == compute_ids(reference, request)

@@ -53,7 +53,9 @@ impl AnswerText {
                 return index;
             }
             self.stop_reason = self.append_token(token);
-            if self.incomplete_text.is_empty() && self.find_stop_prefix().is_none() {
+            let is_waiting = self.options.waits_for_complete_text
+                && self.decoder_state.has_incomplete_character();
+            if !is_waiting && self.incomplete_text.is_empty() && self.find_stop_prefix().is_none() {
                 self.continuation_point = (self.token_count, self.text.len());
             }
         }

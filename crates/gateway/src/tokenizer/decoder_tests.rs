@@ -12,7 +12,7 @@ use tokenizers::DecodeOptions;
 
 use super::{Tokenizer, TokenizerFiles};
 use crate::answer_text::AnswerText;
-use crate::parsing::{Api, BodyScanner, parse_request};
+use crate::parsing::{Api, BodyScanner, TextOptions, parse_request};
 
 const CHARACTERS: [&str; 7] = ["A", "\n", "é", "日", "\u{FFFD}", "😨", "🦀"];
 const CASE_COUNT: u64 = 300;
@@ -186,4 +186,30 @@ fn each_byte_of_an_invalid_fallback_run_is_one_replacement_character() {
         let actual = fixture.decode_answer(EngineKind::Simulated, &ids, 1);
         assert_eq!(actual, fixture.decode_reference(&ids)[1..]);
     }
+}
+
+/// Known issue: the simulated engine's continuation has no text for invalid bytes of its prompt.
+#[test]
+#[should_panic(expected = "the continuation differs")]
+fn a_continuation_keeps_the_replacement_of_an_invalid_sequence() {
+    let fixture = create_byte_fallback_fixture();
+    let ids = [fixture.first_id, 0xF0 + 1, fixture.first_id];
+    let [whole, continued] =
+        [1, 2].map(|split| fixture.decode_answer(EngineKind::Simulated, &ids, split));
+    assert_eq!(whole, continued, "the continuation differs");
+}
+
+#[test]
+fn a_real_engines_stream_holds_back_the_ids_of_an_incomplete_character() {
+    let fixture = create_byte_fallback_fixture();
+    let options = TextOptions {
+        waits_for_complete_text: true,
+        ..TextOptions::default()
+    };
+    let mut answer = AnswerText::new(fixture.tokenizer, options.into());
+    answer.append_tokens(&[fixture.first_id, 0xF0 + 1]);
+    assert_eq!(
+        answer.take_continuable_text(|text| assert_eq!(text, "a")),
+        1
+    );
 }

@@ -30,8 +30,8 @@ pub(crate) enum TextKind {
 pub(super) struct Encoder {
     control_tokens: ControlTokens,
     tokenizer: tokenizers::Tokenizer,
-    /// Taken out of `tokenizer`.
-    normal_form: Option<NormalForm>,
+    /// The normal form of `tokenizer`, and a copy of `tokenizer` without it.
+    normal_form: Option<(NormalForm, tokenizers::Tokenizer)>,
     /// Those of `SEPARATORS` that are safe for this tokenizer.
     separators: Vec<char>,
 }
@@ -39,7 +39,7 @@ pub(super) struct Encoder {
 impl Encoder {
     pub fn new(
         tokenizer: tokenizers::Tokenizer,
-        normal_form: Option<NormalForm>,
+        normal_form: Option<(NormalForm, tokenizers::Tokenizer)>,
         control_tokens: ControlTokens,
     ) -> Self {
         let mut encoder = Self {
@@ -166,10 +166,14 @@ impl Encoder {
             .with_encode_special_tokens(is_plain)
             .without_truncation()
             .without_padding();
-        let text =
-            (self.normal_form.as_ref()).map_or(text.into(), |form| form.normalize_text(text));
+        let normalized = (self.normal_form.as_ref())
+            .and_then(|(form, tokenizer)| Some((form.normalize_text(text)?, tokenizer)));
+        let (text, tokenizer) = match &normalized {
+            Some((text, tokenizer)) => (text.as_str(), *tokenizer),
+            None => (text, &self.tokenizer),
+        };
         let mut tokens = Vec::with_capacity(text.len() / 3);
-        (self.tokenizer.encode_into(&text, &options, &mut tokens)).map_err(|error| {
+        (tokenizer.encode_into(text, &options, &mut tokens)).map_err(|error| {
             ApiError::reject_value(format!("the tokenizer rejects the prompt: {error}"))
         })?;
         // A copy without spare capacity, since the ids are cached.

@@ -75,10 +75,14 @@ impl Tokenizer {
         }
         let control_tokens = ControlTokens::new(&special_tokens, &template_tokens)?;
         let mut definition: Value = serde_json::from_str(&files.tokenizer)?;
-        let normal_form = NormalForm::extract_from(&mut definition)?;
-        let encoding_tokenizer = match template_tokens.is_empty() && normal_form.is_none() {
+        declare_special_tokens(&mut definition, &template_tokens);
+        let encoding_tokenizer = match template_tokens.is_empty() {
             true => tokenizer.clone(),
-            false => parse_tokenizer(&declare_special_tokens(definition, &template_tokens))?,
+            false => parse_tokenizer(&definition.to_string())?,
+        };
+        let normal_form = match NormalForm::extract_from(&mut definition)? {
+            Some(form) => Some((form, parse_tokenizer(&definition.to_string())?)),
+            None => None,
         };
         let encoder = Encoder::new(encoding_tokenizer, normal_form, control_tokens.clone());
         let decoder = Decoder::new(tokenizer)?;
@@ -116,7 +120,7 @@ fn parse_tokenizer(json: &str) -> anyhow::Result<tokenizers::Tokenizer> {
 }
 
 /// The library can encode only special tokens as text. Being special changes no other encoding.
-fn declare_special_tokens(mut tokenizer: Value, tokens: &[String]) -> String {
+fn declare_special_tokens(tokenizer: &mut Value, tokens: &[String]) {
     for token in tokenizer["added_tokens"]
         .as_array_mut()
         .into_iter()
@@ -126,5 +130,4 @@ fn declare_special_tokens(mut tokenizer: Value, tokens: &[String]) -> String {
             token["special"] = true.into();
         }
     }
-    tokenizer.to_string()
 }

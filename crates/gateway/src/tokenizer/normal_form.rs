@@ -1,11 +1,11 @@
 //! Applies a tokenizer's Unicode normal form with the tables of Python's `tokenizers`, which are those
 //! of Unicode 9. The Rust library's later tables reorder or replace the characters added since.
 
-use std::borrow::Cow;
+use std::sync::LazyLock;
 
 use regex::Regex;
 use serde_json::Value;
-use unicode_normalization_alignments::{IsNormalized, UnicodeNormalization, is_nfc_quick};
+use unicode_normalization_alignments::UnicodeNormalization;
 
 type Normalize = fn(&str) -> String;
 
@@ -24,10 +24,7 @@ impl NormalForm {
             false => &tokenizer["normalizer"],
         };
         let normalize: Normalize = match first_normalizer["type"].as_str() {
-            Some("NFC") => |text| match is_nfc_quick(text.chars()) {
-                IsNormalized::Yes => text.into(),
-                _ => collect_characters(text.nfc()),
-            },
+            Some("NFC") => |text| collect_characters(text.nfc()),
             Some("NFD") => |text| collect_characters(text.nfd()),
             Some("NFKC") => |text| collect_characters(text.nfkc()),
             Some("NFKD") => |text| collect_characters(text.nfkd()),
@@ -56,21 +53,31 @@ impl NormalForm {
         }))
     }
 
-    pub fn normalize_text<'a>(&self, text: &'a str) -> Cow<'a, str> {
-        if text.is_ascii() {
-            return text.into();
+    /// Returns `None` if the library must normalize `text` itself: where the tables agree, and where
+    /// the result has an added token that `text` lacks, which must stay ordinary text.
+    pub fn normalize_text(&self, text: &str) -> Option<String> {
+        static LATER_CHARACTER: LazyLock<Regex> =
+            LazyLock::new(|| Regex::new(r"\P{Age=9.0}").expect("the pattern is valid"));
+        if text.is_ascii() || !LATER_CHARACTER.is_match(text) {
+            return None;
         }
         let (mut normalized, mut start) = (String::with_capacity(text.len()), 0);
-        for token in self
-            .raw_tokens
-            .iter()
-            .flat_map(|tokens| tokens.find_iter(text))
-        {
+        for token in self.find_raw_tokens(text) {
             normalized += &(self.normalize)(&text[start..token.start()]);
             normalized += token.as_str();
             start = token.end();
         }
-        (normalized + &(self.normalize)(&text[start..])).into()
+        normalized += &(self.normalize)(&text[start..]);
+        let list_tokens = |text| self.find_raw_tokens(text).map(|token| token.as_str());
+        list_tokens(text)
+            .eq(list_tokens(&normalized))
+            .then_some(normalized)
+    }
+
+    fn find_raw_tokens<'a>(&self, text: &'a str) -> impl Iterator<Item = regex::Match<'a>> {
+        self.raw_tokens
+            .iter()
+            .flat_map(|tokens| tokens.find_iter(text))
     }
 }
 
