@@ -54,13 +54,16 @@ impl ConfigArgs {
             None => defaults.clone(),
         };
         for assignment in &self.assignments {
-            // The value may be a secret, and so may a mistyped key of that section.
-            let key = match assignment.trim_start().starts_with(SECRET_SECTION) {
-                true => SECRET_SECTION,
-                false => assignment.split('=').next().unwrap_or_default(),
-            };
+            // Any other text may be a secret.
+            let is_separator =
+                |character: char| !character.is_ascii_alphabetic() && character != '_';
+            let section = assignment
+                .trim_start()
+                .split(is_separator)
+                .next()
+                .unwrap_or_default();
             config = apply_assignment(&config, assignment)
-                .with_context(|| format!("invalid --set {key}"))?;
+                .with_context(|| format!("invalid --set for [{section}]"))?;
         }
         let Config {
             model,
@@ -88,7 +91,14 @@ fn read_config(path: &Path, defaults: &Config) -> anyhow::Result<Config> {
         .with_context(|| format!("cannot read the config file {}", path.display()))?;
     parse_config(&text).with_context(|| format!("invalid config file {}", path.display()))?;
     let mut document = toml::Table::try_from(defaults)?;
-    for (section, keys) in toml::from_str::<BTreeMap<String, toml::Table>>(&text)? {
+    let sections = toml::from_str::<BTreeMap<String, toml::Table>>(&text).map_err(|error| {
+        anyhow!(
+            "invalid config file {}: {}",
+            path.display(),
+            describe_error(error)
+        )
+    })?;
+    for (section, keys) in sections {
         if let Some(toml::Value::Table(table)) = document.get_mut(&section) {
             table.extend(keys);
         }
@@ -149,7 +159,7 @@ fn apply_assignment(config: &Config, assignment: &str) -> anyhow::Result<Config>
         .get_mut(section)
         .and_then(toml::Value::as_table_mut);
     table
-        .with_context(|| format!("unknown section `{section}`"))?
+        .context("unknown section")?
         .insert(key.to_owned(), value);
     (document.try_into()).map_err(|error| anyhow!(describe_error(error)))
 }
@@ -227,6 +237,17 @@ mod tests {
             );
         }
         assert!(!get_error(r#"security = "7654321""#).contains("7654321"));
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "security = ['7654321']").unwrap();
+        let error = read_config(file.path(), &Config::default()).unwrap_err();
+        assert!(!format!("{error:#}").contains("7654321"));
+        for assignment in ["admin_token:7654321", "admin_token:7654321.a=="] {
+            let arguments = ConfigArgs {
+                assignments: vec![assignment.into()],
+                ..ConfigArgs::default()
+            };
+            assert!(!format!("{:#}", arguments.load_config().unwrap_err()).contains("7654321"));
+        }
         let error = get_error("[security]\napi_keys = [{ key = 'a' }]");
         assert!(error.contains("missing field `tenant`"), "{error}");
     }

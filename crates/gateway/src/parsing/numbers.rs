@@ -34,9 +34,15 @@ pub(crate) fn wrap_number_literals(json: &[u8]) -> Option<Vec<u8>> {
         Some(_) => word == "-0" || (word.parse::<i64>().is_err() && word.parse::<u64>().is_err()),
     };
     let wrapped = string_or_word.replace_all(json, |word: &Captures| {
+        // The scanner bounds the separators, and with them the growth of invalid JSON.
+        let preceding_text = json[..word.get_match().start()].trim_ascii_end();
+        let is_value = matches!(preceding_text.last(), Some(b'[' | b','))
+            || preceding_text
+                .strip_suffix(b":")
+                .is_some_and(|key| key.trim_ascii_end().ends_with(b"\""));
         match str::from_utf8(&word[0])
             .ok()
-            .filter(|word| needs_literal(word))
+            .filter(|word| is_value && needs_literal(word))
         {
             Some(literal) => format!(r#"{{"{}":"{literal}"}}"#, *LITERAL_KEY).into_bytes(),
             None => word[0].to_vec(),
@@ -57,4 +63,15 @@ pub(super) fn serialize_with_literals(value: &Value) -> String {
             .expect("the pattern is valid")
     });
     WRAPPED_NUMBER.replace_all(&value.to_string(), "$1").into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_without_separators_are_not_wrapped() {
+        let json = format!("[{}]", "-0 ".repeat(1000));
+        assert!(wrap_number_literals(json.as_bytes()).unwrap().len() < 2 * json.len());
+    }
 }
