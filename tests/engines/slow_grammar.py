@@ -1,4 +1,4 @@
-"""A `--scheduler-cls` under which one regular expression takes longer to compile than the engine timeout."""
+"""A `--scheduler-cls` under which the first grammar, and one regular expression, exceed the engine timeout."""
 
 import time
 
@@ -20,3 +20,12 @@ class SlowGrammarScheduler(Scheduler):
             return create_grammar(request)
 
         manager._create_grammar = create_grammar_slowly
+        self._has_used_grammar = False
+
+    def get_grammar_bitmask(self, scheduler_output):
+        """Block the first step with a grammar, as the compilation of its kernel does."""
+        bitmask = super().get_grammar_bitmask(scheduler_output)
+        if bitmask is not None and not self._has_used_grammar:
+            self._has_used_grammar = True
+            time.sleep(1.2 * ENGINE_TIMEOUT_SECONDS)
+        return bitmask

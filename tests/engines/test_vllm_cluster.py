@@ -76,6 +76,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         "--override-generation-config": f'{{"max_new_tokens": {MAX_NEW_TOKENS}}}',
         "--tool-call-parser": "hermes",
         "--reasoning-parser": "qwen3",
+        "--shutdown-timeout": 60,
     }
     with start_vllm_cluster(
         directory,
@@ -380,3 +381,33 @@ def test_a_stream_survives_its_engine(cluster: Cluster, fault: str) -> None:
     )
     if fault == "hang":
         wait_until("the worker is back", lambda: is_healthy(victims[0]["admin_url"]))
+
+
+def test_no_request_is_blamed_for_an_engine_that_shuts_down(cluster: Cluster) -> None:
+    """This test comes last, because it stops the only decode engine that the previous one leaves."""
+    engines = (get_engine(cluster, worker) for worker in cluster.get_nodes("decode"))
+    engine, *other_engines = (engine for engine in engines if is_healthy(engine["url"]))
+    for other_engine in other_engines:
+        os.killpg(other_engine["pid"], signal.SIGKILL)
+    errors = []
+
+    def has_request_failed() -> bool:
+        try:
+            stream_answer(
+                cluster.get_url(), [{"role": "user", "content": "Hi"}], max_tokens=1
+            )
+        except openai.APIStatusError as error:
+            errors.append(error.code)
+        return bool(errors)
+
+    body = {
+        "prompt": "a",
+        "max_tokens": MAX_NEW_TOKENS,
+        "ignore_eos": True,
+        "stream": True,
+    }
+    with open_request(f"{engine['url']}/v1/completions", body) as stream:
+        stream.readline()
+        os.kill(engine["pid"], signal.SIGTERM)
+        wait_until("a request fails", has_request_failed)
+    assert errors != ["engine_failed"]

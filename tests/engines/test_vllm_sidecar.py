@@ -33,10 +33,16 @@ from harness import (
 from safetensors.torch import load_file, save_file
 from slow_grammar import ENGINE_TIMEOUT_SECONDS, SLOW_PATTERN
 from test_vllm_variants import CLUSTER_FLAGS, PROMPT, create_model
-from tool_calls import is_equal
+from tool_calls import WEATHER_TOOL, is_equal
 
 PRIMARY_EOS_TOKEN, SECOND_EOS_TOKEN = 2, 5
 STEP_TOKENS = BLOCK_TOKENS // 2
+# XGrammar lacks `multipleOf`, so vLLM selects guidance.
+GUIDANCE_FORMAT = {
+    "structured_outputs": {
+        "json": {"type": "integer", "multipleOf": 5, "minimum": 1, "maximum": 9}
+    }
+}
 NUMBERED_TEXT = "Clauses:\n\n1. Rent is  1234 a month.\n\n20."
 
 
@@ -63,6 +69,7 @@ def cluster(model: Path) -> Iterator[Cluster]:
             engine_flags=[
                 *("--max-num-batched-tokens", STEP_TOKENS),
                 *("--max-num-seqs", STEP_TOKENS),
+                *("--stream-interval", 1000),
                 *("--scheduler-cls", "slow_grammar.SlowGrammarScheduler"),
             ],
             model=model,
@@ -140,6 +147,7 @@ def test_an_end_token_has_the_engines_stop_reason(cluster: Cluster, token: int) 
         ({"temperature": 1, "seed": 7}, None),
         ({"presence_penalty": 2, "allowed_token_ids": [50, 51, 52]}, None),
         ({"min_tokens": 8, "logit_bias": {PRIMARY_EOS_TOKEN: 100}}, None),
+        ({"ignore_eos": True}, GUIDANCE_FORMAT),
         (
             {},
             {
@@ -187,6 +195,31 @@ def test_an_engine_continues_an_answer_after_any_token(
         tokens, deltas = continue_answer(expected_tokens[:count])
         assert tokens == expected_tokens[count:]
         assert is_equal(deltas, expected_deltas[count:])
+
+
+def test_an_engine_serves_the_grammars_of_two_backends(cluster: Cluster) -> None:
+    for options in [GUIDANCE_FORMAT, {"structured_outputs": {"regex": "5"}}] * 2:
+        assert (
+            request_answer(cluster.get_url(), {"prompt": "a"} | options)["text"] == "5"
+        )
+
+
+def test_tools_need_no_parser_in_a_formatted_answer(cluster: Cluster) -> None:
+    body = {"messages": [{"role": "user", "content": "Hi"}], "tools": [WEATHER_TOOL]}
+    plain, formatted = (
+        request_answer(cluster.get_url(), body | options)["message"]["content"]
+        for options in [{}, {"logprobs": True, "tool_choice": "auto"}]
+    )
+    assert formatted == plain
+
+
+def test_the_engines_stream_interval_delays_no_token(cluster: Cluster) -> None:
+    (worker,) = cluster.get_nodes("decode")
+    body = {"prompt": "a", "max_tokens": 400, "ignore_eos": True, "stream": True}
+    with open_request(
+        f"{get_engine(cluster, worker)['url']}/v1/completions", body
+    ) as stream:
+        assert sum(line.startswith(b"data: {") for line in stream) > 2
 
 
 def test_a_client_can_continue_a_formatted_stream_after_any_chunk(

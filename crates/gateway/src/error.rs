@@ -146,7 +146,7 @@ impl From<Failure> for ApiError {
             ),
             Failure::EngineFailed => (
                 StatusCode::BAD_GATEWAY,
-                "several engines failed while they ran it, so it was not moved to another",
+                "engines failed repeatedly while they ran it, so it was not moved again",
             ),
             Failure::EngineRejected(ref cause) => {
                 let message = format!("the engine rejected the request: {cause}");

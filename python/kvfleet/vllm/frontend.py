@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import json
 from collections.abc import AsyncGenerator, AsyncIterator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Any
 
 from fastapi import HTTPException, Request
@@ -17,6 +17,7 @@ from starlette.datastructures import State
 from starlette.types import ASGIApp, Receive, Scope, Send
 from vllm.entrypoints.openai.completion.protocol import CompletionRequest
 from vllm.entrypoints.serve.utils.api_utils import with_cancellation
+from vllm.exceptions import VLLMError
 from vllm.inputs import tokens_input
 from vllm.sampling_params import RequestOutputKind, SamplingParams, SamplingType
 from vllm.utils import random_uuid
@@ -63,6 +64,8 @@ async def _describe_server(state: State) -> dict[str, Any]:
     ):
         description |= result.kv_transfer_params
     await _warm_up_sampler(state)
+    # Workers and gateways take a gap between tokens for a stall, and coalesce tokens themselves.
+    state.engine_client.output_processor.stream_interval = 1
     # On a GPU, vLLM sizes its cache by the free memory, which varies between starts.
     content = json.dumps(description | {"block_count": None}, sort_keys=True)
     return description | {"digest": hashlib.sha256(content.encode()).hexdigest()}
@@ -73,6 +76,11 @@ async def _warm_up_sampler(state: State) -> None:
     fields = {"max_tokens": 1, "logprobs": 0, "temperature": 1, "top_p": 0.9}
     async for _ in _generate_steps(state, [0], random_uuid(), fields):
         pass
+    # An engine whose tokenizer suits no grammar can still serve other requests.
+    with suppress(VLLMError, RuntimeError):
+        grammar_fields = {"max_tokens": 1, "structured_outputs": {"regex": "a"}}
+        async for _ in _generate_steps(state, [0], random_uuid(), grammar_fields):
+            pass
 
 
 async def _handle_completion(raw_request: Request) -> Response:
@@ -165,6 +173,9 @@ async def _generate_steps(
     ) as results:
         async for result in results:
             (output,) = result.outputs
+            if output.finish_reason == "abort":
+                # /health still succeeds while vLLM drains.
+                raise HTTPException(410, "the engine is shutting down")
             if output.finish_reason not in (None, "stop", "length"):
                 raise RuntimeError(f"the finish reason is {output.finish_reason}")
             step = {"tokens": output.token_ids, "finish_reason": output.finish_reason}

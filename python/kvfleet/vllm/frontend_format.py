@@ -236,6 +236,10 @@ async def create_formatter(
     formatter: AnswerFormatter
     if "earlier_call_count" in fields:
         earlier_calls: list[Json] = [{}] * fields.pop("earlier_call_count")
+        if not getattr(state.openai_serving_chat.parser_cls, "tool_parser_cls", None):
+            # The tools are in the prompt already, and vLLM rejects them without a parser.
+            for name in ("tools", "tool_choice"):
+                fields.pop(name, None)
         request = ChatCompletionRequest(messages=[], **fields)
         request.messages = [{"role": "assistant", "tool_calls": earlier_calls}]
         # With these ids vLLM renders nothing, but its parsers still add their grammar to `request`.

@@ -1,13 +1,44 @@
-"""Continues the grammar of a constrained answer that another engine has started."""
+"""Lets every engine start or continue any constrained answer."""
 
+from collections import defaultdict
 from functools import cached_property
 
 from vllm.config import VllmConfig
+from vllm.exceptions import VLLMValidationError
 from vllm.v1.request import Request
 from vllm.v1.structured_output import StructuredOutputManager
 
 # In a request's `extra_args`, once its grammar has the tokens of other engines.
 _RESUMED_KEY = "kvfleet_grammar_resumed"
+
+
+def allow_several_backends(config: VllmConfig) -> None:
+    """Call it once in vLLM's scheduler.
+
+    With the back end `auto`, vLLM selects one for each request, but an engine serves only that of its
+    first request. Engines would then differ in which requests they accept.
+    """
+    if config.structured_outputs_config.backend != "auto":
+        return
+    start_compilation = StructuredOutputManager.grammar_init
+    other_managers: dict[str, StructuredOutputManager] = defaultdict(
+        lambda: StructuredOutputManager(config)
+    )
+    mask_bits = (config.model_config.get_vocab_size() + 31) // 32 * 32
+
+    def select_manager(manager: StructuredOutputManager, request: Request) -> None:
+        if request.use_structured_output:
+            backend = request.sampling_params.structured_outputs._backend
+            # All grammars fill rows of one bitmask, and only guidance sizes its row by the tokenizer.
+            if backend == "guidance" and len(manager.tokenizer) > mask_bits:
+                raise VLLMValidationError(
+                    "with this model, the grammar needs --structured-outputs-config.backend guidance"
+                )
+            if manager.backend_name not in (None, backend):
+                manager = other_managers[backend]
+        start_compilation(manager, request)
+
+    StructuredOutputManager.grammar_init = select_manager
 
 
 class GrammarResumer:
@@ -29,8 +60,16 @@ class GrammarResumer:
         if _RESUMED_KEY in (parameters.extra_args or {}):
             return
         parameters.extra_args = (parameters.extra_args or {}) | {_RESUMED_KEY: True}
-        if request.num_output_tokens and not self._manager.accept_tokens(
-            request, list(request.output_token_ids)
-        ):
+        if not request.num_output_tokens:
+            return
+        grammar = request.structured_output_request.grammar
+        accept_tokens = grammar.accept_tokens
+        # Guidance notices the end of its grammar only between calls.
+        grammar.accept_tokens = lambda request_id, tokens: all(
+            accept_tokens(request_id, [token]) for token in tokens
+        )
+        if self._manager.accept_tokens(request, list(request.output_token_ids)):
+            del grammar.accept_tokens
+        else:
             # vLLM ends a request with an error if its grammar rejects a sampled token.
-            request.structured_output_request.grammar.accept_tokens = lambda *_: False
+            grammar.accept_tokens = lambda *_: False

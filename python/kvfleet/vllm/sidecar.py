@@ -26,7 +26,7 @@ from vllm.v1.request import Request
 from kvfleet._paged_cache import BlockView
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
 from kvfleet.vllm.continuation import extend_model_runner, restore_answer
-from kvfleet.vllm.grammar import GrammarResumer
+from kvfleet.vllm.grammar import GrammarResumer, allow_several_backends
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
@@ -98,6 +98,8 @@ class KvfleetWorkerConnector(BlockConnector):
         self._grammar_resumer = GrammarResumer(vllm_config)
         if role == KVConnectorRole.WORKER:
             extend_model_runner(vllm_config)
+        else:
+            allow_several_backends(vllm_config)
 
     def on_new_request(self, request: Request) -> None:
         restore_answer(request, self._vllm_config)

@@ -96,7 +96,7 @@ async fn wait_for_engine(server: &VllmServer) -> Result<EngineDescription> {
 
 #[derive(Default)]
 struct HealthSignals {
-    /// The worker has found the engine hung, or a failed completion has found it dead or replaced.
+    /// The worker has found the engine hung, or a failed completion has found it unavailable.
     probe: Notify,
     /// A cancellation has left the engine without work, so the worker cannot find it hung.
     last_cancelled: Notify,
@@ -139,7 +139,7 @@ fn create_job_runner(
     })
 }
 
-/// Reports a dead or replaced engine before the failure of its completion. The worker would otherwise
+/// Reports a dead, replaced or stopping engine before the failure of its completion. The worker would otherwise
 /// accept further requests, and gateways would count each one's failure as a crash that it caused.
 async fn run_job(
     runner: Arc<CompletionRunner>,
@@ -156,7 +156,7 @@ async fn run_job(
         Some((StatusCode::BAD_REQUEST | StatusCode::UNPROCESSABLE_ENTITY, message)) => {
             return runner.send_result(JobResult::Failed(id, Some(message.into())));
         }
-        Some((StatusCode::NOT_FOUND, _)) => Some(format!("{error:#}")),
+        Some((StatusCode::NOT_FOUND | StatusCode::GONE, _)) => Some(format!("{error:#}")),
         _ => match timeout(HEALTH_INTERVAL, runner.server.check_health()).await {
             Ok(Err(error)) => Some(format!("{error:#}")),
             _ => None,
