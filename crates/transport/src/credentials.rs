@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anyhow::Result;
 use kvfleet_config::{ApiKey, Encryption, SecurityConfig};
 use subtle::ConstantTimeEq;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::quota::QuotaCharge;
 use crate::tls;
 
 const DEFAULT_TENANT: &str = "default";
@@ -18,6 +19,9 @@ pub(crate) struct Credentials {
     pub connector: Option<TlsConnector>,
     pub api_keys: Vec<ApiKey>,
     pub encryption: Encryption,
+    /// The user that other nodes must run as, if tenants need protection and there is no certificate.
+    #[cfg(target_os = "linux")]
+    pub node_user: Option<u32>,
 }
 
 pub(crate) type CurrentCredentials = watch::Receiver<Credentials>;
@@ -34,6 +38,9 @@ impl Credentials {
             connector: client_config.map(|config| Arc::new(config).into()),
             api_keys: security.api_keys.clone(),
             encryption,
+            #[cfg(target_os = "linux")]
+            node_user: (directory.is_none() && !security.api_keys.is_empty())
+                .then(|| rustix::process::geteuid().as_raw()),
         })
     }
 }
@@ -41,7 +48,7 @@ impl Credentials {
 /// The right of an accepted pool connection to stay open.
 pub(crate) struct PoolGrant {
     /// Counts the connection against its limit.
-    pub _permit: OwnedSemaphorePermit,
+    pub _permit: QuotaCharge,
     pub api_key: Option<String>,
     pub tenant: String,
     pub credentials: CurrentCredentials,

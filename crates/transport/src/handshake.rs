@@ -13,12 +13,15 @@ use kvfleet_protocol::{NodeId, NodeInfo};
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::connection::Connection;
 use crate::credentials::{Credentials, CurrentCredentials, PoolGrant, find_tenant};
+use crate::quota::TenantQuota;
 use crate::record_socket::RecordSocket;
 use crate::socket::connect_socket;
+#[cfg(target_os = "linux")]
+use crate::socket_owner::check_socket_owner;
 use crate::stream::{Stream, list_protocols};
 use crate::tls;
 
@@ -132,6 +135,13 @@ impl Connector {
             self.fetch_dials.inc();
         }
         let socket = connect_socket(self.source_ip, address)?;
+        // Any user can listen on the port of a node that has stopped.
+        #[cfg(target_os = "linux")]
+        if let Some(user) = self.credentials.borrow().node_user
+            && address.ip().to_canonical().is_loopback()
+        {
+            check_socket_owner(address, None, user)?;
+        }
         if !matches!(handshake, HandshakeRequest::Control { .. }) {
             // A cancelled transfer ends its connection, and a reset leaves no socket in TIME_WAIT.
             socket.set_zero_linger()?;
@@ -219,7 +229,7 @@ pub(crate) struct Acceptor {
     info: NodeInfo,
     model: ModelIdentity,
     is_loopback: bool,
-    pool_permits: Arc<Semaphore>,
+    pool_permits: TenantQuota,
 }
 
 impl Acceptor {
@@ -235,7 +245,11 @@ impl Acceptor {
             info,
             model: (&config.model).into(),
             is_loopback,
-            pool_permits: Arc::new(Semaphore::new(max_pool_connections)),
+            pool_permits: TenantQuota::new(
+                max_pool_connections,
+                &config.security.api_keys,
+                Arc::default(),
+            ),
         }
     }
 
@@ -243,6 +257,8 @@ impl Acceptor {
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Connection, Peer)> {
         let mut credentials = self.credentials.clone();
         let tls = credentials.borrow_and_update().acceptor.clone();
+        #[cfg(target_os = "linux")]
+        let addresses = (socket.peer_addr()?, socket.local_addr()?);
         let (stream, is_member) = match tls {
             None => (Stream::Plain(socket), true),
             Some(tls) => {
@@ -271,8 +287,15 @@ impl Acceptor {
             _ => None,
         };
         let result = self.authorize_peer(handshake, is_member).and_then(|peer| {
+            #[cfg(target_os = "linux")]
+            if let Some(user) = credentials.borrow().node_user
+                && !matches!(peer, Peer::Pool { .. })
+            {
+                check_socket_owner(addresses.0, Some(addresses.1), user)
+                    .map_err(|error| error.to_string())?;
+            }
             if let Peer::Pool { tenant } = &peer {
-                let permit = self.pool_permits.clone().try_acquire_owned();
+                let permit = self.pool_permits.acquire_unit(tenant);
                 connection.pool_grant = Some(Box::new(PoolGrant {
                     _permit: permit.map_err(|_| POOL_LIMIT_REASON)?,
                     api_key,
@@ -354,41 +377,52 @@ mod tests {
         assert!(is_mismatch(&error) && error.to_string().contains("certificate_directory"));
     }
 
-    #[tokio::test]
-    async fn the_pool_connection_limit_is_retryable_and_exempts_nodes() {
-        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
-        let address = listener.local_addr().unwrap();
+    fn create_acceptor(
+        config: &Config,
+        credentials: Credentials,
+        max_pool_connections: usize,
+    ) -> Acceptor {
         let info = NodeInfo {
-            id: address.into(),
+            id: SocketAddr::from(([127, 0, 0, 1], 1)).into(),
             role: Role::Decode,
             name: String::new(),
             incarnation: 0,
         };
-        let config = Config::default();
-        let acceptor = Acceptor::new(
-            &config,
-            watch::channel(Credentials::default()).1,
+        Acceptor::new(
+            config,
+            watch::channel(credentials).1,
             info,
             true,
-            1,
+            max_pool_connections,
+        )
+    }
+
+    /// Returns the accepted side, or the error of the dialer, which has `credentials`.
+    async fn connect_to_acceptor(
+        acceptor: &Acceptor,
+        credentials: Credentials,
+        handshake: &HandshakeRequest,
+    ) -> io::Result<Connection> {
+        let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap();
+        let connector = Connector::for_node(watch::channel(credentials).1, address.ip());
+        let mut dialed = connector.connect(address, handshake).await?;
+        let (accepted, response) = tokio::join!(
+            async {
+                let (mut connection, _) = acceptor.accept(listener.accept().await?.0).await?;
+                connection.flush().await.map(|()| connection)
+            },
+            async move { dialed.read_handshake_response().await },
         );
-        let connector = Connector::for_pool_client(None).unwrap();
-        // Returns the accepted side, or the dialer's error.
+        response.and(accepted)
+    }
+
+    #[tokio::test]
+    async fn the_pool_connection_limit_is_retryable_and_exempts_nodes() {
+        let config = Config::default();
+        let acceptor = create_acceptor(&config, Credentials::default(), 1);
         let open_connection = async |handshake: &HandshakeRequest| {
-            let (accepted, response) = tokio::join!(
-                async {
-                    let (mut connection, _) = acceptor.accept(listener.accept().await?.0).await?;
-                    connection.flush().await.map(|()| connection)
-                },
-                async {
-                    connector
-                        .connect(address, handshake)
-                        .await?
-                        .read_handshake_response()
-                        .await
-                },
-            );
-            response.and(accepted)
+            connect_to_acceptor(&acceptor, Credentials::default(), handshake).await
         };
         let handshake = HandshakeRequest::Pool { api_key: None };
         let first_connection = open_connection(&handshake).await.unwrap();
@@ -401,5 +435,58 @@ mod tests {
         .unwrap();
         drop(first_connection);
         open_connection(&handshake).await.unwrap();
+    }
+
+    /// Returns the settings of a node with the tenants "0" and "1", and no certificates.
+    fn load_two_tenants() -> (Config, Credentials) {
+        let mut config = Config::default();
+        config.security.api_keys = crate::quota::tests::create_keys(2);
+        let credentials = Credentials::load(&config.security, Default::default()).unwrap();
+        (config, credentials)
+    }
+
+    async fn connect_pool_client(acceptor: &Acceptor, api_key: &str) -> io::Result<Connection> {
+        let api_key = Some(api_key.to_owned());
+        connect_to_acceptor(
+            acceptor,
+            Credentials::default(),
+            &HandshakeRequest::Pool { api_key },
+        )
+        .await
+    }
+
+    #[tokio::test]
+    async fn one_tenant_leaves_pool_connections_for_another() {
+        let (config, credentials) = load_two_tenants();
+        let acceptor = create_acceptor(&config, credentials, 8);
+        let mut connections = Vec::new();
+        while let Ok(connection) = connect_pool_client(&acceptor, "0").await {
+            connections.push(connection);
+        }
+        connect_pool_client(&acceptor, "1").await.unwrap();
+        assert_eq!(connections.len(), 6);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn with_keys_and_no_certificates_a_process_of_another_user_is_no_node() {
+        // Both sides run as one user here, so a side expects another one instead.
+        let load_credentials = |user_offset| {
+            let mut credentials = load_two_tenants().1;
+            credentials.node_user = credentials.node_user.map(|user| user + user_offset);
+            credentials
+        };
+        let config = load_two_tenants().0;
+        let handshake = HandshakeRequest::Fetch {
+            model: (&config.model).into(),
+        };
+        for offsets in [(0, 0), (1, 0), (0, 1)] {
+            let acceptor = create_acceptor(&config, load_credentials(offsets.0), 8);
+            let result =
+                connect_to_acceptor(&acceptor, load_credentials(offsets.1), &handshake).await;
+            let expected = (offsets != (0, 0)).then_some(io::ErrorKind::PermissionDenied);
+            assert_eq!(result.err().map(|error| error.kind()), expected);
+            connect_pool_client(&acceptor, "0").await.unwrap();
+        }
     }
 }
