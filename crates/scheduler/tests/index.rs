@@ -374,3 +374,34 @@ fn an_outdated_lookup_does_not_report_the_blocks_of_another_chain() {
     index.apply_event(0, &create_stored_event(&stored, 0, 0..10, Tier::Dram, true));
     assert_eq!(count_blocks(&index), 0);
 }
+
+#[test]
+fn extents_with_colliding_heads_leave_no_entries_and_change_no_other_chain() {
+    let [first, other] = [1, 2].map(|content| extend_chain(&[], content, 10));
+    let head = first[0].to_head_fingerprint();
+    let second = extend_chain(&[BlockKey::from_bits(u128::from(head) | 7 << 64)], 3, 9);
+    let (mut index, tier) = (BlockIndex::default(), Tier::Dram);
+    index.add_worker(0);
+    index.add_worker(1);
+    index.apply_event(0, &create_stored_event(&other, 0, 0..10, tier, true));
+    let expected = (index.get_size(), index.get_digest(0));
+    for blocks in [0..5, 5..10] {
+        for (worker, chain) in [(0, &first), (1, &second), (0, &second), (1, &first)] {
+            index.apply_event(
+                worker,
+                &create_stored_event(chain, 0, blocks.clone(), tier, true),
+            );
+        }
+    }
+    for worker in [0, 1] {
+        index.apply_event(
+            worker,
+            &ExtentEvent::Truncated {
+                tier,
+                head,
+                block_count: 0,
+            },
+        );
+    }
+    assert_eq!((index.get_size(), index.get_digest(0)), expected);
+}
