@@ -1,8 +1,10 @@
 //! The long strings that were taken out of a body, and their return into the parsed JSON. Without
 //! them, a request's options are parsed in the same short time whatever the length of its prompt.
 
+use std::mem::take;
 use std::ops::Range;
 
+use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use crate::error::ApiError;
@@ -11,6 +13,7 @@ use crate::error::ApiError;
 pub(super) struct BulkStrings {
     /// The JSON literals, with their quotes, one after another. Not yet validated.
     pub literals: Vec<u8>,
+    /// The range of a restored string is empty.
     ranges: Vec<Range<usize>>,
     /// With an index in `ranges`, it stands for a string. Random, so that no client can write it.
     marker: String,
@@ -28,7 +31,7 @@ impl BulkStrings {
     }
 
     /// Replaces the placeholders in `value` with their strings.
-    pub fn restore_strings(&self, value: &mut Value) -> Result<(), ApiError> {
+    pub fn restore_strings(&mut self, value: &mut Value) -> Result<(), ApiError> {
         match value {
             Value::String(text) if !self.ranges.is_empty() => {
                 let index = text
@@ -49,8 +52,21 @@ impl BulkStrings {
         }
     }
 
-    fn decode_string(&self, index: usize) -> Result<String, ApiError> {
-        serde_json::from_slice(&self.literals[self.ranges[index].clone()]).map_err(|error| {
+    /// Checks the syntax of the strings that were not restored, since their fields are not used.
+    pub fn check_unused_strings(&self) -> Result<(), ApiError> {
+        for range in self.ranges.iter().filter(|range| !range.is_empty()) {
+            let literal = str::from_utf8(&self.literals[range.clone()]);
+            if !literal.is_ok_and(|literal| serde_json::from_str::<IgnoredAny>(literal).is_ok()) {
+                return Err(ApiError::reject_json(
+                    "the body is not valid JSON: a string has an invalid escape, a control character or invalid UTF-8",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn decode_string(&mut self, index: usize) -> Result<String, ApiError> {
+        serde_json::from_slice(&self.literals[take(&mut self.ranges[index])]).map_err(|error| {
             ApiError::reject_json(format!(
                 "{} of a string in the prompt",
                 super::describe_syntax_error(&error)

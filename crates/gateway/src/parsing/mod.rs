@@ -121,7 +121,7 @@ impl ParsedRequest {
     ) -> Result<(Arc<RequestOptions>, PromptInput), ApiError> {
         let Self {
             mut options,
-            body,
+            mut body,
             mut fields,
         } = self;
         let maps = (fields.messages.iter_mut().flatten())
@@ -143,6 +143,7 @@ impl ParsedRequest {
         for value in values {
             body.strings.restore_strings(value)?;
         }
+        body.strings.check_unused_strings()?;
         if options.is_engine_formatted {
             format_validation::validate_format(&fields, options.api, &config.api)?;
             let format = answer_format::build_answer_format(&fields, &options)?;

@@ -416,3 +416,16 @@ fn nulls_and_unknown_fields_leave_the_defaults() {
         );
     }
 }
+
+#[test]
+fn a_long_string_in_an_unknown_field_must_be_valid_json() {
+    let start = format!(
+        r#"{{"prompt":"a","text":"{}"#,
+        "a".repeat(MIN_LONG_STRING_BYTES)
+    );
+    let parse_with = |bytes: &[u8]| parse_prompt(&[start.as_bytes(), bytes, br#""}"#]);
+    parse_with(br"\u00e9").unwrap();
+    for invalid in [&br"\x"[..], br"\u00g9", b"\n", b"\xff"] {
+        assert_eq!(parse_with(invalid).unwrap_err().code, "invalid_json");
+    }
+}
