@@ -28,6 +28,7 @@ fn status_explains_a_request_and_survives_the_loss_of_nodes() {
     let response = wait_until("a request is admitted", || {
         ureq::post(format!("{}/v1/completions", cluster.get_gateway_url(0)))
             .header("x-request-id", "job/7 a")
+            .header("x-client-request-id", "client-7")
             .content_type("application/json")
             .send(body.to_string())
             .ok()
@@ -47,6 +48,8 @@ fn status_explains_a_request_and_survives_the_loss_of_nodes() {
         text.contains(id) && text.contains("It completed") && text.contains("placed attempt 1"),
         "{text}"
     );
+
+    assert!(read_stdout(run_status(&cluster, &["--request", "client-7"])).contains(id));
 
     let output = run_status(&cluster, &["--request", "0"]);
     assert!(!output.status.success());

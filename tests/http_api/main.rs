@@ -5,6 +5,7 @@ mod body_memory;
 mod client;
 #[path = "../common/mod.rs"]
 mod common;
+mod connections;
 mod conventions;
 mod deletion_log;
 mod documents;
@@ -17,6 +18,7 @@ mod resumption;
 mod retention;
 mod security;
 mod stop;
+mod tenant_shares;
 
 use client::Client;
 use common::TestCluster;

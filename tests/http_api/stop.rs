@@ -142,3 +142,21 @@ fn a_stream_can_be_continued_after_each_of_its_chunks() {
         );
     }
 }
+
+#[test]
+fn a_stop_token_ends_a_stream_while_it_is_in_the_playout_buffer() {
+    // With this target, each chunk takes one token from the buffer.
+    let (_cluster, client) = start_cluster(&[
+        "requests.token_interval_target=1s",
+        "requests.stream_reserve=600s",
+    ]);
+    let expected = compute_answer(&[1], 50);
+    let body = json!({
+        "prompt": [1], "max_tokens": 5000, "ignore_eos": true, "stream": true,
+        "return_token_ids": true, "stop_token_ids": [expected[49]],
+    });
+    let chunks = client.post(COMPLETIONS, &body).read_chunks();
+    assert_eq!(collect_token_ids(&chunks), expected);
+    // The worker sends several tokens at once, and the last chunk takes all that are held back.
+    assert!(chunks.len() < 40, "{} chunks", chunks.len());
+}

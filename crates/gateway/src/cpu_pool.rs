@@ -12,13 +12,15 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 const INITIAL_SECONDS_PER_BYTE: f64 = 20e-9;
 /// A tenant's measured speed is an average over about this much of its latest text.
 const SPEED_WINDOW_BYTES: f64 = 4e6;
+/// The long steps that run at once. With a second one, no single tenant can delay those of the others.
+pub(crate) const MAX_LONG_STEP_COUNT: usize = 2;
 
 /// Work that advances in steps.
 pub(crate) trait Job: Send {
     fn get_remaining_bytes(&self) -> usize;
     /// The next step decides whether the request is admitted in time, so it passes the tenant's others.
     fn is_urgent(&self) -> bool;
-    /// The next step takes much time and memory. Only one such step runs at a time.
+    /// The next step takes much time and memory. Each tenant runs one such step at a time.
     fn is_long(&self) -> bool;
     /// Returns the rest of the job.
     fn run_step(self: Box<Self>) -> Option<Box<dyn Job>>;
@@ -31,6 +33,7 @@ struct TenantQueue {
     /// The tenant with the least goes next.
     used_time: Duration,
     seconds_per_byte: f64,
+    has_long_step: bool,
 }
 
 impl TenantQueue {
@@ -49,20 +52,21 @@ impl TenantQueue {
 
 #[derive(Default)]
 struct Queues {
-    /// The tenants with jobs, and those that had some. API keys bound their number.
+    /// The tenants that have sent a request. API keys bound their number.
     tenants: BTreeMap<TenantId, TenantQueue>,
     /// The highest `used_time` at which a step has started. An idle tenant saves no time below it.
     virtual_time: Duration,
     waiting_count: usize,
-    has_long_step: bool,
+    /// The further long steps that may start.
+    free_long_step_count: usize,
     is_closed: bool,
 }
 
 impl Queues {
     fn take_job(&mut self) -> Option<(TenantId, Box<dyn Job>)> {
         let candidates = self.tenants.iter_mut().filter_map(|(&tenant, queue)| {
-            let index =
-                (queue.jobs.iter()).position(|job| !(self.has_long_step && job.is_long()))?;
+            let can_start_long = self.free_long_step_count > 0 && !queue.has_long_step;
+            let index = (queue.jobs.iter()).position(|job| can_start_long || !job.is_long())?;
             Some((tenant, queue, index))
         });
         let (tenant, queue, index) = candidates.min_by_key(|(_, queue, _)| queue.used_time)?;
@@ -77,6 +81,7 @@ impl Queues {
             remaining_bytes: 0,
             used_time: Duration::ZERO,
             seconds_per_byte: INITIAL_SECONDS_PER_BYTE,
+            has_long_step: false,
         })
     }
 }
@@ -90,7 +95,7 @@ struct Shared {
 /// Why a tenant's new job would wait too long.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Backlog {
-    /// The tenant has the largest backlog, and others have work too.
+    /// The tenant has the largest backlog, and is not the only one that sends requests.
     pub is_over_share: bool,
 }
 
@@ -107,6 +112,7 @@ impl CpuPool {
             shared: Arc::default(),
             max_backlog_seconds: max_wait.as_secs_f64() * thread_count as f64,
         };
+        pool.shared.queues.lock().free_long_step_count = MAX_LONG_STEP_COUNT.min(thread_count - 1);
         for _ in 0..thread_count {
             let shared = pool.shared.clone();
             std::thread::Builder::new()
@@ -123,8 +129,8 @@ impl CpuPool {
     /// Fails if a new job of `tenant` would wait too long. While its backlog is worked off, every
     /// other tenant gets at most as much time.
     pub fn check_backlog(&self, tenant: TenantId) -> Result<(), Backlog> {
-        let queues = self.shared.queues.lock();
-        let own_seconds = (queues.tenants.get(&tenant)).map_or(0.0, TenantQueue::predict_seconds);
+        let mut queues = self.shared.queues.lock();
+        let own_seconds = queues.get_queue(tenant).predict_seconds();
         let backlogs = || queues.tenants.values().map(TenantQueue::predict_seconds);
         if backlogs()
             .map(|seconds| seconds.min(own_seconds))
@@ -173,15 +179,17 @@ impl Shared {
                 continue;
             };
             let (is_long, old_bytes) = (job.is_long(), job.get_remaining_bytes());
-            queues.has_long_step |= is_long;
+            queues.free_long_step_count -= usize::from(is_long);
+            queues.get_queue(tenant).has_long_step |= is_long;
             let (rest, duration) = MutexGuard::unlocked(&mut queues, || {
                 let started_at = Instant::now();
                 (job.run_step(), started_at.elapsed())
             });
-            queues.has_long_step &= !is_long;
+            queues.free_long_step_count += usize::from(is_long);
             queues.waiting_count += usize::from(rest.is_some());
             let new_bytes = rest.as_ref().map_or(0, |job| job.get_remaining_bytes());
             let queue = queues.get_queue(tenant);
+            queue.has_long_step &= !is_long;
             // Rendering can lengthen a text.
             queue.remaining_bytes += new_bytes.saturating_sub(old_bytes);
             queue.record_step(old_bytes.saturating_sub(new_bytes), duration);
@@ -224,10 +232,44 @@ mod tests {
         }
 
         fn run_step(self: Box<Self>) -> Option<Box<dyn Job>> {
-            self.started.send(self.name).unwrap();
+            let _ = self.started.send(self.name);
             let _ = self.release.recv();
             None
         }
+    }
+
+    /// The job ends when the result is dropped.
+    fn submit_test_job(
+        pool: &CpuPool,
+        started: &mpsc::Sender<&'static str>,
+        tenant: TenantId,
+        name: &'static str,
+        byte_count: usize,
+    ) -> mpsc::Sender<()> {
+        let (release_sender, release) = mpsc::channel();
+        let started = started.clone();
+        pool.submit(
+            tenant,
+            Box::new(TestJob {
+                name,
+                byte_count,
+                started,
+                release,
+            }),
+        );
+        release_sender
+    }
+
+    #[test]
+    fn long_steps_of_one_tenant_do_not_delay_that_of_another() {
+        let pool = CpuPool::start(3, Duration::from_millis(500)).unwrap();
+        let _release_senders = ["heavy", "light"].map(|name| {
+            let (sender, started) = mpsc::channel();
+            let release_senders = [(); 3]
+                .map(|()| submit_test_job(&pool, &sender, TenantId::from_name(name), "long", 1));
+            assert_eq!(started.recv_timeout(Duration::from_secs(20)), Ok("long"));
+            (release_senders, started)
+        });
     }
 
     #[test]
@@ -235,20 +277,8 @@ mod tests {
         let pool = CpuPool::start(2, Duration::from_millis(500)).unwrap();
         let [heavy, light] = ["heavy", "light"].map(TenantId::from_name);
         let (started_sender, started) = mpsc::channel();
-        // The job ends when the result is dropped.
         let submit_job = |tenant, name, byte_count| {
-            let (release_sender, release) = mpsc::channel();
-            let started = started_sender.clone();
-            pool.submit(
-                tenant,
-                Box::new(TestJob {
-                    name,
-                    byte_count,
-                    started,
-                    release,
-                }),
-            );
-            release_sender
+            submit_test_job(&pool, &started_sender, tenant, name, byte_count)
         };
         let first_long = submit_job(heavy, "long", 30_000_000);
         assert_eq!(started.recv(), Ok("long"));

@@ -72,11 +72,12 @@ struct RequestContext {
 }
 
 /// Ends an answer at the client's stop condition. It runs in the driver, so that the work ends
-/// even while the client is not reading.
+/// even while the client is not reading, and it does not wait for the playout buffer.
 struct StopFilter {
     text: AnswerText,
-    /// The tokens up to the stop, which wait for the terminal event.
-    last_tokens: Vec<u32>,
+    /// The tokens that `text` has taken. It takes none after the stop.
+    checked_count: usize,
+    delivered_count: usize,
 }
 
 enum Command {
@@ -135,7 +136,8 @@ impl Submitter {
                 stop_filter: stop_text.map(|text| {
                     Box::new(StopFilter {
                         text,
-                        last_tokens: Vec::new(),
+                        checked_count: 0,
+                        delivered_count: 0,
                     })
                 }),
             },
@@ -217,7 +219,14 @@ fn append_update(mut progress: MutexGuard<'_, Progress>, tokens: &[u32], outcome
 
 impl RequestContext {
     /// Returns whether the work must end, because `event` met a stop condition or lacks its deltas.
-    fn deliver_event(&mut self, now: Timestamp, id: RequestId, event: RequestEvent<'_>) -> bool {
+    fn deliver_event(
+        &mut self,
+        now: Timestamp,
+        id: RequestId,
+        event: RequestEvent<'_>,
+        received_tokens: &[u32],
+        cached_tokens: Option<u32>,
+    ) -> bool {
         let (tokens, outcome) = match event {
             RequestEvent::Admitted { after } => {
                 if let Destination::Progress(progress) = &self.destination {
@@ -250,22 +259,24 @@ impl RequestContext {
             return outcome.is_none();
         }
         if let Some(filter) = &mut self.stop_filter {
-            let token_count = filter.text.append_tokens(tokens);
+            filter.checked_count +=
+                (filter.text).append_tokens(&received_tokens[filter.checked_count..]);
             if filter.text.get_stop_reason().is_some() {
-                filter.last_tokens.extend_from_slice(&tokens[..token_count]);
-                let Some(outcome) = outcome else {
+                if outcome.is_none() {
                     return true;
-                };
+                }
                 // A failure after the stop does not concern the answer.
                 let completion = Completion {
                     finish_reason: FinishReason::Stop,
-                    cached_tokens: outcome.map_or(0, |completion| completion.cached_tokens),
+                    cached_tokens: cached_tokens.unwrap_or(0),
                     is_stopped_by_client: true,
                 };
+                let last_tokens = &received_tokens[filter.delivered_count..filter.checked_count];
                 self.destination
-                    .deliver_update(now, id, &filter.last_tokens, Some(Ok(completion)));
+                    .deliver_update(now, id, last_tokens, Some(Ok(completion)));
                 return false;
             }
+            filter.delivered_count += tokens.len();
             filter.text.take_text(false, |_| ());
         }
         self.destination.deliver_update(now, id, tokens, outcome);
@@ -467,8 +478,14 @@ impl Driver {
         while let Some(output) = self.manager.poll_output() {
             match output {
                 Output::Network(command) => self.endpoint.execute(command),
-                Output::Request { id, context, event } => {
-                    if context.deliver_event(now, id, event) {
+                Output::Request {
+                    id,
+                    context,
+                    event,
+                    received_tokens,
+                    cached_tokens,
+                } => {
+                    if context.deliver_event(now, id, event, received_tokens, cached_tokens) {
                         self.manager.complete_early(now, id);
                     }
                 }

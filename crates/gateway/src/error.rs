@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use http::StatusCode;
 use kvfleet_protocol::RefusalReason;
+use kvfleet_transport::QuotaError;
 
 use crate::requests::{Failure, Refusal};
 
@@ -90,6 +91,14 @@ impl ApiError {
                 "the request was refused: the tenant has used its share of {resource}"
             ),
             ..Refusal::Scheduler(RefusalReason::OverFairShare).into()
+        }
+    }
+
+    /// `limit_name` is the config key of the quota's limit.
+    pub fn refuse_for_quota(error: QuotaError, limit_name: &str) -> Self {
+        match error {
+            QuotaError::OverShare => Self::refuse_over_share(limit_name),
+            QuotaError::LimitReached => Self::refuse_locally(&format!("{limit_name} is reached")),
         }
     }
 

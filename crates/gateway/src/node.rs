@@ -13,7 +13,7 @@ use kvfleet_transport::{Endpoint, bind_listener, enable_receive_timestamps};
 use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
-use crate::cpu_pool::CpuPool;
+use crate::cpu_pool::{CpuPool, MAX_LONG_STEP_COUNT};
 use crate::credentials::watch_credentials;
 use crate::driver::Driver;
 use crate::http::{CompletionHandler, HttpThreads, Router, grow_receive_buffer, serve_connections};
@@ -77,10 +77,13 @@ pub async fn run_gateway(
     );
     let driver = tokio::spawn(driver.run());
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    // With two threads or more, one long prompt does not block the rest.
+    // One thread stays free of long prompts. An extra thread for that adds no CPU time.
+    let pool_core_count = (core_count - 1).clamp(2, MAX_THREAD_COUNT);
+    let thread_count = pool_core_count.max(MAX_LONG_STEP_COUNT + 1);
+    let max_wait = config.requests.first_token_target / TOKENIZER_WAIT_DIVISOR;
     let cpu_pool = CpuPool::start(
-        (core_count - 1).clamp(2, MAX_THREAD_COUNT),
-        config.requests.first_token_target / TOKENIZER_WAIT_DIVISOR,
+        thread_count,
+        max_wait * pool_core_count as u32 / thread_count as u32,
     )?;
     // After the pool has started, since tokenizing must not delay other processes.
     raise_thread_priority();

@@ -190,9 +190,11 @@ pub struct AdmissionCredit {
 }
 
 impl AdmissionCredit {
-    /// Covers the time between two grants, a stall of 100 ms and the wait for a plan. It also bounds
-    /// what a gateway admits after its schedulers have died.
-    pub const LIFETIME: Duration = Duration::from_millis(400);
+    /// The longest stall of a gateway or of its schedulers that credit covers. It also bounds what a
+    /// gateway admits after its schedulers have died.
+    pub const MAX_STALL: Duration = Duration::from_millis(400);
+    /// Covers the 100 ms between two grants, [`Self::MAX_STALL`] and the wait for a plan.
+    pub const LIFETIME: Duration = Duration::from_millis(550);
 }
 
 /// Changes to the set of workers that a gateway keeps connections to. The first one on a

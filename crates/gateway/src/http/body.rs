@@ -1,6 +1,7 @@
 //! The body of a request, from either HTTP version, without its content coding.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -9,9 +10,12 @@ use h2::RecvStream;
 use http::{HeaderMap, StatusCode, header};
 use http_body_util::{BodyExt, Either};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
+use kvfleet_config::GatewayConfig;
 use tokio::time::timeout;
 
+use super::connection_state::ConnectionState;
 use super::gzip::{DECODER_BYTES, GzipDecoder};
+use super::pace::discard_input;
 use crate::error::ApiError;
 
 /// How long a request's own task discards its body before a background task takes over.
@@ -22,6 +26,7 @@ pub(super) type EncodedBody = Either<Incoming, Http2Body>;
 /// Its frames are decompressed, so a reader's size limit bounds the decompressed size.
 pub(super) struct RequestBody {
     encoded: EncodedBody,
+    connection: Arc<ConnectionState>,
     /// Present until a gzip body ends.
     gzip: Option<Box<GzipDecoder>>,
     /// The further compressed bytes that the client may send. They can decompress to nothing.
@@ -30,9 +35,10 @@ pub(super) struct RequestBody {
 }
 
 impl RequestBody {
-    pub fn new(encoded: EncodedBody) -> Self {
+    pub fn new(encoded: EncodedBody, connection: Arc<ConnectionState>) -> Self {
         Self {
             encoded,
+            connection,
             gzip: None,
             remaining_gzip_bytes: 0,
             is_yield_due: false,
@@ -172,13 +178,27 @@ impl Body for Http2Body {
 /// Reads and drops the rest of a body. Most clients read the response only after their upload, and
 /// would otherwise get a connection reset in place of the error. What has already arrived is read
 /// here, which costs less than from another task, and the rest in the background.
-pub(super) async fn discard_body(body: RequestBody, client_timeout: Duration) {
-    let mut incoming = body.encoded;
-    if incoming.is_end_stream() {
+pub(super) async fn discard_body(body: RequestBody, config: &GatewayConfig) {
+    if body.encoded.is_end_stream() {
         return;
     }
-    let mut discard = Box::pin(async move { while let Some(Ok(_)) = incoming.frame().await {} });
-    if timeout(INLINE_DISCARD_TIME, &mut discard).await.is_err() {
-        tokio::spawn(timeout(client_timeout, discard));
+    let is_http2 = matches!(body.encoded, Either::Right(_));
+    let byte_counts = futures::stream::unfold(body.encoded, |mut incoming| async {
+        let frame = incoming.frame().await?.ok()?;
+        Some((frame.data_ref().map_or(0, Bytes::len), incoming))
+    });
+    let mut discard = Box::pin(discard_input(byte_counts, config));
+    if timeout(INLINE_DISCARD_TIME, &mut discard).await.is_ok() {
+        return;
     }
+    // Without a permit, the stream is reset after its response, as RFC 9113, section 8.1 allows.
+    let permit = match is_http2.then(|| body.connection.acquire_linger_permit()) {
+        Some(None) => return,
+        permit => permit,
+    };
+    let counted = body.connection.discarded_bodies.create_guard();
+    tokio::spawn(async move {
+        discard.await;
+        drop((permit, counted));
+    });
 }

@@ -9,6 +9,7 @@ mod completion;
 mod connection_state;
 mod deletion;
 mod gzip;
+mod pace;
 mod record;
 mod response;
 mod resumption;

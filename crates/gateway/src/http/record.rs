@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kvfleet_protocol::{FinishReason, RequestId};
+use kvfleet_transport::QuotaCharge;
 
 use super::response::{JsonResponse, build_error_response, insert_duration_header};
 use crate::driver::Completion;
@@ -30,7 +31,10 @@ pub(super) struct RequestRecord {
     /// The time of the last byte, or of the headers until then.
     pub arrived_at: Instant,
     pub admitted_after: Option<Duration>,
-    _active_guard: CountGuard,
+    /// Counts the request against `gateway.max_connections`.
+    pub permit: Option<QuotaCharge>,
+    /// They count the request as open, in the gateway and in its connection.
+    _active_guards: [CountGuard; 2],
     metrics: Arc<Metrics>,
     log: Arc<RequestLog>,
     log_index: usize,
@@ -44,21 +48,22 @@ pub(super) struct RequestRecord {
 impl RequestRecord {
     pub fn new(
         id: RequestId,
-        caller_id: Option<&str>,
+        caller_ids: &[&str],
         log: Arc<RequestLog>,
         metrics: Arc<Metrics>,
-        active_guard: CountGuard,
+        active_guards: [CountGuard; 2],
     ) -> Self {
-        if let Some(caller_id) = caller_id {
+        for caller_id in caller_ids {
             tracing::debug!(request_id = %id, ?caller_id, "request started");
         }
         Self {
             id,
             arrived_at: Instant::now(),
             admitted_after: None,
-            _active_guard: active_guard,
+            permit: None,
+            _active_guards: active_guards,
             metrics,
-            log_index: log.record_start(id, caller_id),
+            log_index: log.record_start(id, caller_ids),
             log,
             outcome: "cancelled",
             reason: "disconnect",

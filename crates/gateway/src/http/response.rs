@@ -12,6 +12,8 @@ use crate::requests::Failure;
 /// The range of `retry-after-ms`. Stock clients add no jitter to it.
 const RETRY_AFTER_MS: std::ops::RangeInclusive<u32> = 250..=1000;
 
+pub(super) const ADMITTED_AFTER_HEADER: &str = "x-admitted-after-ms";
+
 pub(super) type JsonResponse = Response<Full<Bytes>>;
 
 pub(super) fn build_json_response(body: Bytes) -> JsonResponse {

@@ -10,6 +10,7 @@ use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
 use http_body_util::Either;
 use kvfleet_config::Config;
 use kvfleet_protocol::RequestId;
+use kvfleet_transport::{QuotaCharge, TenantQuota};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
@@ -41,6 +42,8 @@ pub(crate) struct Router {
     completions: Arc<CompletionHandler>,
     log: Arc<RequestLog>,
     metrics: Arc<Metrics>,
+    connection_quota: TenantQuota,
+    request_quota: TenantQuota,
     next_request_id: AtomicU64,
     started_at: u64,
 }
@@ -62,7 +65,10 @@ impl Router {
         log: Arc<RequestLog>,
         metrics: Arc<Metrics>,
     ) -> Self {
+        let (limit, api_keys) = (config.gateway.max_connections, &config.security.api_keys);
         Self {
+            connection_quota: TenantQuota::new(limit, api_keys, Arc::default()),
+            request_quota: TenantQuota::new(limit, api_keys, Arc::default()),
             config,
             credentials,
             status,
@@ -74,15 +80,28 @@ impl Router {
         }
     }
 
+    pub(super) fn create_request_id(&self) -> RequestId {
+        RequestId(self.next_request_id.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Without API keys, the tenant of a connection is known before its first request.
+    pub(super) fn charge_new_connection(&self, connection: &ConnectionState) {
+        if let Some(tenant) =
+            kvfleet_transport::find_tenant(&self.credentials.borrow().api_keys, None)
+        {
+            let _ = connection.acquire_permit(&self.connection_quota, tenant);
+        }
+    }
+
     pub(super) async fn handle_request(
         &self,
         request: Request<EncodedBody>,
-        connection: &ConnectionState,
+        connection: &Arc<ConnectionState>,
     ) -> Response {
         let _counted = connection.count_request();
-        let id = RequestId(self.next_request_id.fetch_add(1, Ordering::Relaxed));
+        let id = self.create_request_id();
         let (head, incoming) = request.into_parts();
-        let incoming = RequestBody::new(incoming);
+        let incoming = RequestBody::new(incoming, connection.clone());
         let mut response = match find_route(&head.method, head.uri.path()) {
             Ok(Route::Completion(api)) => {
                 self.serve_completion(id, api, head.headers, incoming, connection)
@@ -92,7 +111,7 @@ impl Router {
                 .unwrap_or_else(|error| build_error_response(&error))
                 .map(Either::Left),
             route => {
-                discard_body(incoming, self.config.gateway.client_timeout).await;
+                discard_body(incoming, &self.config.gateway).await;
                 match route {
                     Ok(route) => (self.answer_query(route, &head).await)
                         .unwrap_or_else(|error| build_error_response(&error)),
@@ -101,9 +120,6 @@ impl Router {
                 .map(Either::Left)
             }
         };
-        if !connection.acquire_permit() {
-            connection.closing.cancel();
-        }
         let is_last = connection.closing.is_cancelled()
             || self.status.is_draining()
             || self.status.is_withdrawn()
@@ -132,10 +148,13 @@ impl Router {
     ) -> Response {
         let mut record = RequestRecord::new(
             id,
-            get_caller_id(&headers),
+            &list_caller_ids(&headers),
             self.log.clone(),
             self.metrics.clone(),
-            self.status.active_requests.create_guard(),
+            [
+                self.status.active_requests.create_guard(),
+                connection.count_request(),
+            ],
         );
         let socket = &connection.socket;
         match self.check_head(api, headers, &mut incoming, connection, &mut record) {
@@ -146,7 +165,7 @@ impl Router {
                 .await
             }
             Err(error) => {
-                discard_body(incoming, self.config.gateway.client_timeout).await;
+                discard_body(incoming, &self.config.gateway).await;
                 let now = Instant::now();
                 record.arrived_at = now - socket.get_wait(now);
                 record.respond_with_error(&error).map(Either::Left)
@@ -168,7 +187,7 @@ impl Router {
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
         let resumption = parse_resumption(&headers)?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
-        self.check_request_limit(connection)?;
+        record.permit = Some(self.acquire_request_permit(connection, &tenant)?);
         let now = Instant::now();
         let has_credit = self.status.get_manager_status().has_credit;
         if should_shed_request(now, connection.socket.get_wait(now), has_credit) {
@@ -183,16 +202,15 @@ impl Router {
         })
     }
 
-    /// The caller's request must be counted in `active_requests` already.
-    fn check_request_limit(&self, connection: &ConnectionState) -> Result<(), ApiError> {
-        if !connection.acquire_permit()
-            || self.status.active_requests.get_count() > self.config.gateway.max_connections
-        {
-            return Err(ApiError::refuse_locally(
-                "gateway.max_connections is reached",
-            ));
-        }
-        Ok(())
+    fn acquire_request_permit(
+        &self,
+        connection: &ConnectionState,
+        tenant: &str,
+    ) -> Result<QuotaCharge, ApiError> {
+        (connection.acquire_permit(&self.connection_quota, tenant))
+            .inspect_err(|_| connection.closing.cancel())
+            .and_then(|()| self.request_quota.acquire_unit(tenant))
+            .map_err(|error| ApiError::refuse_for_quota(error, "gateway.max_connections"))
     }
 
     async fn serve_cache_request(
@@ -208,15 +226,15 @@ impl Router {
         );
         let request = async {
             let tenant = self.authenticate_tenant(&head.headers)?;
-            self.check_request_limit(connection)?;
+            let permit = self.acquire_request_permit(connection, &tenant)?;
             let mut charge = memory.create_charge(&tenant);
             let body =
                 read_deletion_body(head, &mut incoming, timeout, memory, &mut charge).await?;
-            Ok::<_, ApiError>((tenant, body, charge))
+            Ok::<_, ApiError>((tenant, body, [permit, charge]))
         };
         let request = request.await;
-        discard_body(incoming, timeout).await;
-        let (tenant, body, _charge) = request?;
+        discard_body(incoming, &self.config.gateway).await;
+        let (tenant, body, _charges) = request?;
         answer_cache_request(&self.completions.submitter, &tenant, head, &body).await
     }
 
@@ -309,14 +327,11 @@ fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteErro
     (is_allowed.then_some(route)).ok_or(RouteError::WrongMethod { allowed_methods })
 }
 
-fn get_caller_id(headers: &HeaderMap) -> Option<&str> {
-    let value = CALLER_ID_HEADERS
-        .iter()
-        .find_map(|&name| headers.get(name))?;
-    value
-        .to_str()
-        .ok()
+fn list_caller_ids(headers: &HeaderMap) -> Vec<&str> {
+    (CALLER_ID_HEADERS.iter())
+        .filter_map(|&name| str::from_utf8(headers.get(name)?.as_bytes()).ok())
         .filter(|id| id.len() <= MAX_CALLER_ID_BYTES)
+        .collect()
 }
 
 fn parse_timeout(value: &HeaderValue) -> Result<Duration, ApiError> {

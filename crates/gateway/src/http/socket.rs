@@ -28,6 +28,8 @@ pub(super) struct SocketActivity {
     read_at: Mutex<Option<Instant>>,
     has_read: AtomicBool,
     has_written: AtomicBool,
+    is_write_blocked: AtomicBool,
+    has_http1_response: AtomicBool,
     is_http2: AtomicBool,
     /// The bytes read since `start_http2_turn`.
     turn_bytes: AtomicUsize,
@@ -67,6 +69,17 @@ impl SocketActivity {
     pub fn take_has_written(&self) -> bool {
         self.has_written.swap(false, Ordering::Relaxed)
     }
+
+    /// Returns whether output waits for room in the socket.
+    pub fn is_write_blocked(&self) -> bool {
+        self.is_write_blocked.load(Ordering::Relaxed)
+    }
+
+    /// From now on a write is part of a response, and no longer of the TLS handshake.
+    pub fn start_http1_response(&self) {
+        self.has_http1_response.store(true, Ordering::Relaxed);
+        self.wait_microseconds.store(0, Ordering::Relaxed);
+    }
 }
 
 /// Returns the wait after a new `sample`. An `earlier` wait of the same upload fades instead of
@@ -83,6 +96,8 @@ pub(super) struct MeasuredStream {
     activity: Arc<SocketActivity>,
     /// The time of the last sample. A write, which ends an upload, clears it.
     sampled_at: Option<Instant>,
+    /// The last write of an HTTP/1.1 response, before which no pipelined request could be served.
+    responded_at: Option<Instant>,
 }
 
 impl MeasuredStream {
@@ -92,11 +107,13 @@ impl MeasuredStream {
             clock: ReceiveClock::default(),
             activity,
             sampled_at: None,
+            responded_at: None,
         }
     }
 
     fn record_wait(&mut self, sample: Duration) {
         let now = Instant::now();
+        let sample = self.responded_at.map_or(sample, |at| sample.min(now - at));
         let since_earlier = self
             .sampled_at
             .replace(now)
@@ -108,10 +125,21 @@ impl MeasuredStream {
             .store(wait.as_micros() as u64, Ordering::Relaxed);
     }
 
-    fn prepare_write(&mut self) -> Pin<&mut TcpStream> {
+    fn record_write(
+        &mut self,
+        write: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
         self.sampled_at = None;
-        self.activity.has_written.store(true, Ordering::Relaxed);
-        Pin::new(&mut self.stream)
+        let activity = &self.activity;
+        if activity.has_http1_response.load(Ordering::Relaxed) {
+            self.responded_at = Some(Instant::now());
+        }
+        let result = write(Pin::new(&mut self.stream));
+        (activity.is_write_blocked).store(result.is_pending(), Ordering::Relaxed);
+        if result.is_ready() {
+            activity.has_written.store(true, Ordering::Relaxed);
+        }
+        result
     }
 }
 
@@ -142,7 +170,7 @@ impl AsyncWrite for MeasuredStream {
         context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.prepare_write().poll_write(context, data)
+        self.record_write(|stream| stream.poll_write(context, data))
     }
 
     fn poll_write_vectored(
@@ -150,7 +178,7 @@ impl AsyncWrite for MeasuredStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.prepare_write().poll_write_vectored(context, slices)
+        self.record_write(|stream| stream.poll_write_vectored(context, slices))
     }
 
     /// With `true`, the `h2` crate would flush after every frame of 256 bytes or more.

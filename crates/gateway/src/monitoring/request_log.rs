@@ -25,7 +25,7 @@ pub(crate) struct RequestEnd {
 
 struct Entry {
     id: RequestId,
-    caller_id: Option<Box<str>>,
+    caller_ids: Box<[Box<str>]>,
     started_at: Instant,
     end: Option<RequestEnd>,
 }
@@ -56,10 +56,10 @@ impl RequestLog {
     }
 
     /// Returns the index for [`Self::record_end`].
-    pub fn record_start(&self, id: RequestId, caller_id: Option<&str>) -> usize {
+    pub fn record_start(&self, id: RequestId, caller_ids: &[&str]) -> usize {
         let entry = Entry {
             id,
-            caller_id: caller_id.map(Box::from),
+            caller_ids: caller_ids.iter().copied().map(Box::from).collect(),
             started_at: Instant::now(),
             end: None,
         };
@@ -97,7 +97,7 @@ impl RequestLog {
     pub(super) fn find_requests(&self, text: &str) -> Vec<LookupFinding> {
         let id = text.parse().ok();
         (self.state.lock().entries.iter().rev())
-            .filter(|entry| Some(entry.id) == id || entry.caller_id.as_deref() == Some(text))
+            .filter(|entry| Some(entry.id) == id || entry.caller_ids.iter().any(|id| **id == *text))
             .take(MAX_FINDING_COUNT)
             .map(|entry| LookupFinding {
                 request: entry.id,
@@ -110,8 +110,13 @@ impl RequestLog {
 impl Entry {
     fn describe_request(&self) -> String {
         let mut text = format!("received it {} s ago", self.started_at.elapsed().as_secs());
-        if let Some(caller_id) = &self.caller_id {
-            let _ = write!(text, " with the caller's id {caller_id:?}");
+        for (index, caller_id) in self.caller_ids.iter().enumerate() {
+            let prefix = if index == 0 {
+                "with the caller's id"
+            } else {
+                "and"
+            };
+            let _ = write!(text, " {prefix} {caller_id:?}");
         }
         let Some(end) = &self.end else {
             return text + ". It is in progress.";
@@ -151,7 +156,7 @@ mod tests {
     #[test]
     fn a_request_that_outlives_its_entry_is_counted_and_changes_no_other() {
         let log = RequestLog::new(2);
-        let indices = [1, 2, 3].map(|id| log.record_start(RequestId(id), Some("retry")));
+        let indices = [1, 2, 3].map(|id| log.record_start(RequestId(id), &["retry"]));
         for (index, reason) in [(indices[0], "first"), (indices[2], "third")] {
             let end = RequestEnd {
                 outcome: "refused",

@@ -77,7 +77,7 @@ impl<C> RequestManager<C> {
         if is_covered {
             let request = &mut self.requests[slot];
             request.charged_tokens = request.submission.prompt.get_token_count(self.block_tokens);
-            self.credit.charge_tokens(request.charged_tokens);
+            self.credit.charge_tokens(now, request.charged_tokens);
             self.counters.credited_count += 1;
         }
         is_covered

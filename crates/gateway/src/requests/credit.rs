@@ -43,7 +43,9 @@ impl CreditAccount {
         self.has_balance(now) && !self.shed_tenants.contains(&tenant)
     }
 
-    pub fn charge_tokens(&mut self, token_count: u32) {
+    /// A charge shows that a stall began before `now`, so the grant need not outlast that stall.
+    pub fn charge_tokens(&mut self, now: Timestamp, token_count: u32) {
+        self.expires_at = self.expires_at.min(now + AdmissionCredit::MAX_STALL);
         self.unplanned_tokens += u64::from(token_count);
     }
 

@@ -143,6 +143,10 @@ pub enum Output<'a, C> {
         id: RequestId,
         context: &'a mut C,
         event: RequestEvent<'a>,
+        /// The answer so far, with the tokens that the playout buffer holds back.
+        received_tokens: &'a [u32],
+        /// Present with a terminal event, also a failure.
+        cached_tokens: Option<u32>,
     },
 }
 

@@ -30,7 +30,8 @@ impl OutcomeSummary {
         let first_token_after = request.delivery.first_at - request.submission.arrived_at;
         let interval_count = request.output.len() as u32 - 1;
         let is_good = first_token_after <= targets.first_token_target
-            && now - request.delivery.first_at <= targets.token_interval_target * interval_count
+            && request.delivery.last_at - request.delivery.first_at
+                <= targets.token_interval_target * interval_count
             && request.delivery.max_gap <= MAX_GOOD_GAP;
         self.summary.record_first_token(first_token_after);
         self.summary.record_completion(

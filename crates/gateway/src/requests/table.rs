@@ -166,6 +166,8 @@ impl<C> RequestTable<C> {
         self.delivered_slot = event.is_terminal().then_some(slot);
         Some(Output::Request {
             id: request.attempt.request,
+            received_tokens: &request.output,
+            cached_tokens: (event.is_terminal()).then(|| request.get_cached_tokens(block_tokens)),
             context: &mut request.context,
             event,
         })

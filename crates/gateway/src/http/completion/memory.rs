@@ -1,11 +1,10 @@
 //! Shares `gateway.body_memory_limit` among tenants.
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::AtomicI64;
 
 use kvfleet_config::Config;
-use parking_lot::Mutex;
+use kvfleet_transport::{QuotaCharge, QuotaError, TenantQuota};
 
 use crate::error::ApiError;
 
@@ -13,41 +12,32 @@ use crate::error::ApiError;
 /// not lock out ordinary requests. It also bounds what is allocated before bytes arrive.
 pub(super) const LARGE_BODY_BYTES: usize = 1 << 20;
 
+/// Bytes counted against the limit until this is dropped.
+pub(crate) type MemoryCharge = QuotaCharge;
+
 pub(crate) struct BodyMemory {
-    total_bytes: Arc<AtomicI64>,
-    /// API keys bound the number of entries.
-    tenant_bytes: Mutex<HashMap<String, Arc<AtomicI64>>>,
+    quota: TenantQuota,
     limit_bytes: i64,
-    /// Beyond this, one of several tenants may hold only as much as is still free.
+    /// One of several tenants may hold more than this only while half of the memory stays free.
     guaranteed_bytes: i64,
-    /// The keys at the start name several tenants. A reload can add others.
-    has_several_tenants: bool,
 }
 
 impl BodyMemory {
     pub fn new(config: &Config, total_bytes: Arc<AtomicI64>) -> Self {
-        let keys = &config.security.api_keys;
-        let has_several_tenants = keys.iter().any(|key| key.tenant != keys[0].tenant);
+        let limit_bytes = config.gateway.body_memory_limit.as_u64();
         Self {
-            total_bytes,
-            tenant_bytes: Mutex::default(),
-            limit_bytes: config.gateway.body_memory_limit.as_u64() as i64,
+            quota: TenantQuota::new(limit_bytes as usize, &config.security.api_keys, total_bytes),
+            limit_bytes: limit_bytes as i64,
             guaranteed_bytes: config.gateway.max_body_size.as_u64() as i64,
-            has_several_tenants,
         }
     }
 
+    pub fn has_several_tenants(&self) -> bool {
+        self.quota.count_tenants() > 1
+    }
+
     pub fn create_charge(&self, tenant: &str) -> MemoryCharge {
-        MemoryCharge {
-            total_bytes: self.total_bytes.clone(),
-            tenant_bytes: self
-                .tenant_bytes
-                .lock()
-                .entry(tenant.into())
-                .or_default()
-                .clone(),
-            byte_count: 0,
-        }
+        self.quota.create_charge(tenant)
     }
 
     /// Resizes the `charge` of a body, and fails if it does not fit. No body is charged more than
@@ -60,47 +50,17 @@ impl BodyMemory {
         let byte_count = byte_count.min(self.guaranteed_bytes as usize);
         let (total_bytes, tenant_bytes) = charge.resize(byte_count);
         let free_bytes = self.limit_bytes - total_bytes;
-        if tenant_bytes > self.guaranteed_bytes.max(free_bytes)
-            && (self.has_several_tenants || self.tenant_bytes.lock().len() > 1)
+        let result = if tenant_bytes > self.guaranteed_bytes
+            && free_bytes < self.limit_bytes / 2
+            && self.has_several_tenants()
         {
-            return Err(ApiError::refuse_over_share("gateway.body_memory_limit"));
-        }
-        let reserved_bytes = if byte_count > LARGE_BODY_BYTES {
-            self.limit_bytes / 4
+            Err(QuotaError::OverShare)
+        } else if byte_count > LARGE_BODY_BYTES && free_bytes < self.limit_bytes / 4 {
+            Err(QuotaError::LimitReached)
         } else {
-            0
+            self.quota.check_amounts(total_bytes, tenant_bytes)
         };
-        match free_bytes < reserved_bytes {
-            true => Err(ApiError::refuse_locally(
-                "gateway.body_memory_limit is reached",
-            )),
-            false => Ok(()),
-        }
-    }
-}
-
-/// Bytes counted against the limit until this is dropped.
-pub(crate) struct MemoryCharge {
-    total_bytes: Arc<AtomicI64>,
-    tenant_bytes: Arc<AtomicI64>,
-    byte_count: usize,
-}
-
-impl MemoryCharge {
-    /// Returns the sum of all charges, and that of the tenant's.
-    pub fn resize(&mut self, byte_count: usize) -> (i64, i64) {
-        let change = byte_count as i64 - std::mem::replace(&mut self.byte_count, byte_count) as i64;
-        let tenant_bytes = self.tenant_bytes.fetch_add(change, Ordering::Relaxed) + change;
-        (
-            self.total_bytes.fetch_add(change, Ordering::Relaxed) + change,
-            tenant_bytes,
-        )
-    }
-}
-
-impl Drop for MemoryCharge {
-    fn drop(&mut self) {
-        self.resize(0);
+        result.map_err(|error| ApiError::refuse_for_quota(error, "gateway.body_memory_limit"))
     }
 }
 
@@ -131,6 +91,19 @@ mod tests {
         );
         assert!(charge_bytes("light", config.gateway.max_body_size.as_u64() as usize).is_ok());
         drop(charges);
-        assert_eq!(memory.total_bytes.load(Ordering::Relaxed), 0);
+        assert_eq!(memory.create_charge("heavy").resize(0), (0, 0));
+    }
+
+    #[test]
+    fn two_tenants_leave_memory_for_the_largest_body_of_a_third() {
+        let memory = BodyMemory::new(&Config::default(), Arc::default());
+        let (mut light_charge, mut charges) = (memory.create_charge("light"), Vec::new());
+        for tenant in ["first", "second"] {
+            charges.extend(std::iter::from_fn(|| {
+                let mut charge = memory.create_charge(tenant);
+                (memory.grow_charge(&mut charge, 1 << 20).is_ok()).then_some(charge)
+            }));
+        }
+        memory.grow_charge(&mut light_charge, 32 << 20).unwrap();
     }
 }

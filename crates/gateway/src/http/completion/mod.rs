@@ -1,6 +1,7 @@
 //! One completion request, from its body to the status line of its response.
 
 mod answer;
+mod inline_budget;
 mod memory;
 mod stream;
 mod upload;
@@ -19,13 +20,14 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 
 use self::answer::AnswerWriter;
+use self::inline_budget::{has_inline_budget, record_inline_step};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 pub(super) use self::stream::EventStream;
 use self::stream::build_stream_response;
 use self::upload::read_body;
 use super::body::{RequestBody, discard_body};
 use super::record::RequestRecord;
-use super::response::{build_json_response, insert_duration_header};
+use super::response::{ADMITTED_AFTER_HEADER, build_json_response, insert_duration_header};
 use super::resumption::insert_resumption_headers;
 use super::socket::SocketActivity;
 use crate::answer_deltas::DeltaQueue;
@@ -45,6 +47,13 @@ const BUSY_WAIT: Duration = Duration::from_millis(2);
 const CONGESTED_TEXT_BYTES: usize = 1 << 10;
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
+
+/// A tenant beyond its share of an HTTP thread still has steps of this size run there.
+const ALWAYS_INLINE_BYTES: usize = 4 << 10;
+/// Six digits and a comma, in `prompt_token_ids`.
+const JSON_BYTES_PER_ID: usize = 7;
+/// The same for text whose every byte is a token, with an id of three digits. Prose takes 1.2.
+const JSON_BYTES_PER_TEXT_BYTE: usize = 4;
 
 /// What the headers say about a request.
 pub(super) struct RequestHead {
@@ -127,7 +136,7 @@ impl CompletionHandler {
             check_text,
         )
         .await;
-        discard_body(incoming, config.gateway.client_timeout).await;
+        discard_body(incoming, &config.gateway).await;
         let now = Instant::now();
         record.arrived_at = now - socket.get_wait(now);
         let body = body?;
@@ -175,8 +184,16 @@ impl CompletionHandler {
         let mut stage = Stage::Parse(body);
         let is_busy = arrived_at.elapsed() > BUSY_WAIT || self.cpu_pool.has_waiting_jobs();
         while stage.is_short(is_busy) {
-            let progress = self.create_preparer(&head).run_step(stage)?;
-            match progress {
+            let started_at = Instant::now();
+            if stage.get_remaining_bytes() > ALWAYS_INLINE_BYTES
+                && !has_inline_budget(started_at, tenant)
+                && self.body_memory.has_several_tenants()
+            {
+                break;
+            }
+            let progress = self.run_charged_step(&head, stage, &mut charge);
+            record_inline_step(started_at, tenant, started_at.elapsed());
+            match progress? {
                 ControlFlow::Break(prepared) => return Ok(submit_prepared((prepared, charge))),
                 ControlFlow::Continue(next_stage) => stage = next_stage,
             }
@@ -251,6 +268,31 @@ impl CompletionHandler {
             })
     }
 
+    /// Runs one step, and charges the memory that it adds. Only the parsing step can refuse for
+    /// memory, because the request may be admitted on an estimate after it.
+    fn run_charged_step(
+        &self,
+        head: &RequestHead,
+        stage: Stage,
+        charge: &mut MemoryCharge,
+    ) -> Result<ControlFlow<PreparedRequest, Stage>, ApiError> {
+        let preparer = self.create_preparer(head);
+        let progress = preparer.run_step(stage)?;
+        match &progress {
+            ControlFlow::Continue(Stage::Render(request)) if request.options.returns_token_ids => {
+                let id_bytes = (request.body.get_total_bytes() * JSON_BYTES_PER_TEXT_BYTE)
+                    .min(preparer.context_limit as usize * JSON_BYTES_PER_ID);
+                let byte_count = charge.get_amount() + id_bytes;
+                self.body_memory.grow_charge(charge, byte_count)?;
+            }
+            ControlFlow::Continue(Stage::Tokenize(_, text)) => {
+                charge.resize(charge.get_amount().max(text.get_total_bytes()));
+            }
+            _ => {}
+        }
+        Ok(progress)
+    }
+
     fn create_preparer<'a>(&'a self, head: &'a RequestHead) -> Preparer<'a> {
         Preparer {
             api: head.api,
@@ -308,7 +350,7 @@ impl CompletionHandler {
         if let Some(admitted_after) = admitted_after {
             insert_duration_header(
                 response.headers_mut(),
-                "x-admitted-after-ms",
+                ADMITTED_AFTER_HEADER,
                 admitted_after,
             );
         }
@@ -343,10 +385,7 @@ impl Job for PreparationJob {
         if self.result_sender.is_closed() {
             return None;
         }
-        let result = match self
-            .handler
-            .create_preparer(&self.head)
-            .run_step(self.stage)
+        let result = match (self.handler).run_charged_step(&self.head, self.stage, &mut self.charge)
         {
             Ok(ControlFlow::Continue(stage)) => {
                 self.estimate_sender.send_replace(stage.get_estimate());

@@ -10,8 +10,8 @@ use http::{HeaderValue, Response, header};
 use hyper::body::{Body, Frame};
 
 use super::answer::{AnswerWriter, format_error_event};
-use super::upload::MIN_BYTES_PER_SECOND;
 use crate::driver::OpenRequest;
+use crate::http::pace::get_transfer_time;
 use crate::http::record::RequestRecord;
 
 /// Ends only after `[DONE]` or the error event. It is dropped when the client disconnects, which
@@ -71,8 +71,7 @@ impl EventStream {
     /// Returns the time that the client has to make room for the next chunk. Progress within an
     /// earlier chunk is not visible, so it includes the time to read one.
     pub fn get_read_timeout(&self) -> Duration {
-        let reading_seconds = self.max_chunk_bytes as f64 / MIN_BYTES_PER_SECOND;
-        self.client_timeout + Duration::from_secs_f64(reading_seconds)
+        self.client_timeout + get_transfer_time(self.max_chunk_bytes)
     }
 
     /// Must not be called once `is_finished`.

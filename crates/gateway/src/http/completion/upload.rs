@@ -12,10 +12,8 @@ use tokio::time::{Instant, sleep_until};
 use super::memory::{BodyMemory, LARGE_BODY_BYTES, MemoryCharge};
 use crate::error::ApiError;
 use crate::http::body::RequestBody;
+use crate::http::pace::{MIN_BYTES_PER_SECOND, extend_deadline};
 use crate::parsing::{BodyScanner, ScannedBody};
-
-/// Each byte received extends the time for the whole body by its duration at this rate.
-pub(super) const MIN_BYTES_PER_SECOND: f64 = 16_384.0;
 
 /// `check_text` receives the length of the long strings so far. An error from it ends the reading.
 pub(super) async fn read_body(
@@ -68,8 +66,7 @@ pub(super) async fn read_body(
         if incoming.is_end_stream() {
             return Ok(scanner.finish());
         }
-        deadline += Duration::from_secs_f64(data.len() as f64 / MIN_BYTES_PER_SECOND);
-        deadline = deadline.min(Instant::now() + config.client_timeout);
+        deadline = extend_deadline(deadline, data.len(), config.client_timeout);
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::FutureExt;
 use http::Request;
 use http_body_util::Either;
 use hyper::body::Incoming;
@@ -15,20 +16,24 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use kvfleet_config::Config;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
+use super::head_errors::{HeadErrorFilter, format_head_error};
 use super::http2::serve_http2;
 use crate::http::connection_state::ConnectionState;
+use crate::http::pace::discard_input;
 use crate::http::routes::Router;
 use crate::http::socket::{BUFFER_BYTES, MeasuredStream};
 
 /// Longer than the idle timeouts of common clients, so that the client closes first and never
 /// sends a request into a closing connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The checks for activity within one timeout.
+const IDLE_CHECK_COUNT: u32 = 24;
 const MAX_READS_PER_TURN: usize = 32;
 /// Enough for a typical body. A new connection waits for a turn of each upload at several steps.
 const MAX_TURN_TIME: Duration = Duration::from_millis(1);
@@ -53,12 +58,13 @@ impl Connection {
         let client_timeout = self.config.gateway.client_timeout;
         let stream = TcpStream::from_std(stream?)?;
         configure_socket(&stream, client_timeout)?;
-        // A pool may connect long before its first request.
+        let header_deadline = Instant::now() + client_timeout;
         tokio::select! {
-            result = timeout(IDLE_TIMEOUT, stream.readable()) => result??,
+            result = timeout_at(header_deadline, stream.readable()) => result??,
             () = self.wait_for_close() => return Ok(()),
         }
-        let header_deadline = Instant::now() + client_timeout;
+        // A pool may start its first request just before the deadline.
+        let header_deadline = header_deadline.max(Instant::now() + client_timeout / 4);
         let measure = |stream| MeasuredStream::new(stream, self.state.socket.clone());
         match tls_acceptor {
             None => {
@@ -86,14 +92,35 @@ impl Connection {
         sleep(CLOSE_DELAY).await;
     }
 
-    /// Completes if the first request is late, or if a connection stays without requests and output.
+    /// Completes if the first request is late, or if a connection that must close stays unused. An
+    /// idle connection is first asked to close, so that a request on its way is not lost.
     async fn wait_for_timeout(&self, header_deadline: Instant) {
-        let state = &self.state;
-        sleep_until(header_deadline).await;
-        let mut is_active = state.has_request();
-        while is_active {
-            sleep(IDLE_TIMEOUT).await;
-            is_active = state.socket.take_has_written() || state.has_unanswered_requests();
+        let closing = &self.state.closing;
+        let is_first_request_late =
+            sleep_until(header_deadline).map(|()| !self.state.has_request());
+        let close_when_idle = async {
+            closing
+                .run_until_cancelled(self.wait_until_idle(IDLE_TIMEOUT))
+                .await;
+            closing.cancel();
+            self.wait_until_idle(self.config.gateway.client_timeout)
+                .await;
+        };
+        tokio::select! {
+            true = is_first_request_late => {}
+            () = close_when_idle => {}
+        }
+    }
+
+    async fn wait_until_idle(&self, idle_time: Duration) {
+        let mut idle_count = 0;
+        while idle_count <= IDLE_CHECK_COUNT {
+            sleep(idle_time / IDLE_CHECK_COUNT).await;
+            idle_count = if self.state.take_activity() {
+                0
+            } else {
+                idle_count + 1
+            };
         }
     }
 
@@ -105,7 +132,7 @@ impl Connection {
     ) -> io::Result<()> {
         let serve = async {
             if !is_http2 {
-                return self.serve_http1(stream).await.map_err(io::Error::other);
+                return self.serve_http1(stream).await;
             }
             let serve = serve_http2(
                 stream,
@@ -128,15 +155,45 @@ impl Connection {
         }
     }
 
-    async fn serve_http1(
+    async fn serve_http1(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        let mut filter = HeadErrorFilter {
+            stream,
+            status: None,
+        };
+        let result = self.serve_http1_requests(&mut filter).await;
+        let stream = &mut filter.stream;
+        if let Some(status) = filter.status {
+            let response = format_head_error(status, self.router.create_request_id());
+            stream.write_all(response.as_bytes()).await?;
+            stream.shutdown().await?;
+        } else {
+            result.map_err(io::Error::other)?;
+            if !matches!(stream.read_u8().now_or_never(), Some(Ok(_))) {
+                return Ok(());
+            }
+        }
+        // Closing a socket with unread input resets it, and the client can then lose the response.
+        let _counted = self.state.count_request();
+        let reader = (stream, vec![0; BUFFER_BYTES]);
+        let byte_counts = futures::stream::unfold(reader, |(stream, mut buffer)| async move {
+            let byte_count = stream.read(&mut buffer).await.ok()?;
+            (byte_count > 0).then_some((byte_count, (stream, buffer)))
+        });
+        discard_input(byte_counts, &self.config.gateway).await;
+        Ok(())
+    }
+
+    async fn serve_http1_requests(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> hyper::Result<()> {
         let handler = service_fn(|request: Request<Incoming>| async {
             let response = self
                 .router
-                .handle_request(request.map(Either::Left), &self.state);
-            Ok::<_, Infallible>(response.await)
+                .handle_request(request.map(Either::Left), &self.state)
+                .await;
+            self.state.socket.start_http1_response();
+            Ok::<_, Infallible>(response)
         });
         let mut connection = pin!(
             http1::Builder::new()
@@ -148,10 +205,17 @@ impl Connection {
                 .serve_connection(TokioIo::new(stream), handler)
         );
         let take_has_read = || self.state.socket.take_has_read();
+        // After a last response, hyper's shutdown would not wait for the rest of its request.
+        let close_signal = async {
+            self.wait_for_close().await;
+            while self.state.discarded_bodies.get_count() > 0 {
+                sleep(CLOSE_DELAY).await;
+            }
+        };
         tokio::select! {
             biased;
             result = poll_while_reading(connection.as_mut(), take_has_read) => return result,
-            () = self.wait_for_close() => connection.as_mut().graceful_shutdown(),
+            () = close_signal => connection.as_mut().graceful_shutdown(),
         }
         poll_while_reading(connection, take_has_read).await
     }
@@ -217,7 +281,6 @@ mod tests {
     use std::io::Write;
     use std::sync::atomic::{AtomicUsize, Ordering};
 
-    use futures::FutureExt;
     use tokio::net::TcpListener;
 
     use super::*;

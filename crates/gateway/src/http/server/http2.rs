@@ -4,8 +4,10 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::task::Poll;
+use std::time::{Duration, Instant, SystemTime};
 
+use anyhow::Context;
 use bytes::Bytes;
 use h2::RecvStream;
 use h2::server::{Builder, SendResponse};
@@ -14,12 +16,12 @@ use http_body_util::{BodyExt, Either};
 use hyper::body::Body;
 use kvfleet_config::Config;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::http2_streams::{StreamTable, poll_capacity};
+use super::http2_streams::{StreamTable, send_last_data};
 use crate::http::body::Http2Body;
 use crate::http::connection_state::ConnectionState;
+use crate::http::response::ADMITTED_AFTER_HEADER;
 use crate::http::routes::Router;
 use crate::http::socket::BUFFER_BYTES;
 
@@ -53,22 +55,29 @@ pub(super) async fn serve_http2(
     let writer = streams.clone().write_batches(config.worker.stream_interval);
     let client_timeout = config.gateway.client_timeout;
     let _writer = AbortOnDropHandle::new(tokio::spawn(writer));
-    let (mut close_signal, mut is_closing) = (pin!(close_signal), false);
+    let (mut close_signal, mut closing_since) = (pin!(close_signal), None);
     loop {
-        let (request, responder) = tokio::select! {
+        let (request, mut responder) = tokio::select! {
             biased;
             result = connection.accept() => match result {
                 Some(result) => result?,
                 None => return Ok(()),
             },
-            () = &mut close_signal, if !is_closing => {
-                is_closing = true;
+            () = &mut close_signal, if closing_since.is_none() => {
+                closing_since = Some(Instant::now());
                 connection.graceful_shutdown();
                 continue;
             }
         };
+        // `h2` takes requests until the client acknowledges the shutdown, which it may never do.
+        if closing_since.is_some_and(|since| since.elapsed() > client_timeout) {
+            responder.send_reset(h2::Reason::REFUSED_STREAM);
+            continue;
+        }
+        let counted = state.count_request();
         let (router, state, streams) = (router.clone(), state.clone(), streams.clone());
         tokio::spawn(async move {
+            let _counted = counted;
             // An early end drops `responder`, which resets the stream.
             let _ = serve_stream(
                 request,
@@ -87,7 +96,7 @@ async fn serve_stream(
     request: Request<RecvStream>,
     mut responder: SendResponse<Bytes>,
     router: &Router,
-    state: &ConnectionState,
+    state: &Arc<ConnectionState>,
     streams: &StreamTable,
     client_timeout: Duration,
 ) -> anyhow::Result<()> {
@@ -111,14 +120,24 @@ async fn serve_stream(
     if let Some(byte_count) = body.size_hint().exact() {
         (head.headers).insert(header::CONTENT_LENGTH, byte_count.into());
     }
-    let mut sender = responder.send_response(Response::from_parts(head, ()), is_head)?;
+    let is_admitted = head.headers.contains_key(ADMITTED_AFTER_HEADER);
+    let sender = responder.send_response(Response::from_parts(head, ()), is_head)?;
     match body {
         _ if is_head => Ok(()),
         Either::Left(body) => {
             let data = body.collect().await?.to_bytes();
-            let capacity = poll_fn(|context| poll_capacity(&mut sender, context));
-            timeout(client_timeout, capacity).await??;
-            Ok(sender.send_data(data, true)?)
+            let mut send = pin!(send_last_data(sender, data, client_timeout));
+            if let Poll::Ready(result) = futures::poll!(&mut send) {
+                return result;
+            }
+            let _permit = (!is_admitted)
+                .then(|| {
+                    state
+                        .acquire_linger_permit()
+                        .context("too many streams wait for their clients")
+                })
+                .transpose()?;
+            send.await
         }
         Either::Right(events) => streams.send_events(sender, events).await,
     }

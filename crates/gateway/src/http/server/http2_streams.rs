@@ -20,6 +20,8 @@ use tokio::task::consume_budget;
 use tokio::time::{sleep, timeout};
 
 use crate::http::completion::EventStream;
+use crate::http::pace::get_transfer_time;
+use crate::http::socket::BUFFER_BYTES;
 use crate::mailbox::{Mailbox, MailboxAddress, UpdateBatch};
 
 /// The output of a stream between two checks of flow control. `h2` buffers it for a stalled reader.
@@ -60,16 +62,45 @@ impl Drop for StreamGuard<'_> {
     }
 }
 
-/// Completes once the client has made room for all earlier output and one more byte.
-pub(super) fn poll_capacity(
+/// Completes once the client has made room for all earlier output and a part of `byte_count`.
+fn poll_capacity(
     sender: &mut SendStream<Bytes>,
+    byte_count: usize,
     context: &mut Context<'_>,
 ) -> Poll<anyhow::Result<()>> {
-    sender.reserve_capacity(1);
+    sender.reserve_capacity(byte_count.clamp(1, BUFFER_BYTES));
     while sender.capacity() == 0 {
         ready!(sender.poll_capacity(context)).context("the stream is closed")??;
     }
     Poll::Ready(Ok(()))
+}
+
+/// Ends the stream with `data`. It queues only what the client has made room for, because no timer
+/// applies to a stream whose end is queued.
+fn poll_last_data(
+    sender: &mut SendStream<Bytes>,
+    data: &mut Bytes,
+    context: &mut Context<'_>,
+) -> Poll<anyhow::Result<()>> {
+    loop {
+        ready!(poll_capacity(sender, data.len(), context))?;
+        let piece = data.split_to(sender.capacity().min(data.len()));
+        sender.send_data(piece, data.is_empty())?;
+        if data.is_empty() {
+            return Poll::Ready(Ok(()));
+        }
+    }
+}
+
+/// Sends the body of a response that is not streamed.
+pub(super) async fn send_last_data(
+    mut sender: SendStream<Bytes>,
+    mut data: Bytes,
+    client_timeout: Duration,
+) -> anyhow::Result<()> {
+    let read_timeout = client_timeout + get_transfer_time(data.len());
+    let send = poll_fn(|context| poll_last_data(&mut sender, &mut data, context));
+    timeout(read_timeout, send).await?
 }
 
 impl Stream {
@@ -109,16 +140,21 @@ impl StreamTable {
                 stream.events.get_read_timeout()
             });
             let chunk = poll_fn(|context| guard.access_stream(|stream| stream.poll_chunk(context)));
-            let chunk = chunk.await?;
+            let mut chunk = chunk.await?;
+            if guard.access_stream(|stream| stream.events.is_finished()) {
+                let read_timeout = read_timeout + get_transfer_time(chunk.len());
+                let send = poll_fn(|context| {
+                    guard.access_stream(|stream| {
+                        poll_last_data(&mut stream.sender, &mut chunk, context)
+                    })
+                });
+                return timeout(read_timeout, send).await?;
+            }
             let capacity = poll_fn(|context| {
-                guard.access_stream(|stream| poll_capacity(&mut stream.sender, context))
+                guard.access_stream(|stream| poll_capacity(&mut stream.sender, 1, context))
             });
             timeout(read_timeout, capacity).await??;
-            let is_finished = guard.access_stream(|stream| stream.events.is_finished());
-            guard.access_stream(|stream| stream.sender.send_data(chunk, is_finished))?;
-            if is_finished {
-                return Ok(());
-            }
+            guard.access_stream(|stream| stream.sender.send_data(chunk, false))?;
         }
     }
 

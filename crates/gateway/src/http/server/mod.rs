@@ -2,6 +2,7 @@
 
 mod connection;
 mod excess;
+mod head_errors;
 mod http2;
 mod http2_streams;
 #[cfg(test)]
@@ -20,18 +21,19 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use self::connection::Connection;
-use self::excess::ExcessConnections;
+use self::excess::{ExcessConnections, MAX_EXCESS_COUNT};
 pub(crate) use self::threads::HttpThreads;
 use super::connection_state::ConnectionState;
 use super::routes::Router;
 use crate::credentials::CurrentCredentials;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
-const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// See [`ConnectionState::acquire_linger_permit`]. Each holds a few kilobytes.
+const MAX_LINGERING_STREAM_COUNT: usize = 16_384;
 
 /// Serves until shutdown. Then `/health` fails and every response closes its connection, which
 /// moves clients elsewhere during `gateway.drain_delay`. After it, the listener and the idle
@@ -48,15 +50,22 @@ pub(crate) async fn serve_connections(
     let closing = CancellationToken::new();
     let mut tasks = JoinSet::new();
     let mut threads = threads.iter().cycle();
-    let permit_count = config.gateway.max_connections.min(Semaphore::MAX_PERMITS);
-    let permits = Arc::new(Semaphore::new(permit_count));
+    let max_open_count = (config.gateway.max_connections).saturating_add(MAX_EXCESS_COUNT);
+    let linger_permits = Arc::new(Semaphore::new(MAX_LINGERING_STREAM_COUNT));
     let mut excess = ExcessConnections::default();
     let mut spawn_connection = |tasks: &mut JoinSet<()>,
                                 excess: &mut ExcessConnections,
                                 stream: TcpStream| {
         let counted = router.status.connections.create_guard();
-        let state = Arc::new(ConnectionState::new(permits.clone(), closing.child_token()));
-        let eviction = (!state.acquire_permit()).then(|| excess.insert(&state));
+        let state = Arc::new(ConnectionState::new(
+            linger_permits.clone(),
+            closing.child_token(),
+        ));
+        if router.status.connections.get_count() > max_open_count {
+            excess.evict_oldest();
+        }
+        router.charge_new_connection(&state);
+        let eviction = (!state.has_permit()).then(|| excess.insert(&state));
         let connection = Connection {
             router: router.clone(),
             config: config.clone(),
@@ -108,14 +117,7 @@ pub(crate) async fn serve_connections(
     drop(listener);
     closing.cancel();
 
-    // Deadlines bound the open requests. Uploads and readers get `client_timeout` after the last.
-    let mut last_busy_at = Instant::now();
-    while !tasks.is_empty() && last_busy_at.elapsed() < config.gateway.client_timeout {
-        let _ = timeout(DRAIN_CHECK_INTERVAL, tasks.join_next()).await;
-        if count_open_requests() > 0 {
-            last_busy_at = Instant::now();
-        }
-    }
-    tasks.shutdown().await;
+    // Each connection ends by its own timeouts.
+    while tasks.join_next().await.is_some() {}
     Ok(())
 }

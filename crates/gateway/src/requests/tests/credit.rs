@@ -120,3 +120,15 @@ fn a_gateway_that_stalled_past_the_cutoff_admits_only_within_its_credit() {
     assert_eq!(harness.events, [Observed::Admitted, refusal]);
     assert!(harness.get_last_plan_request().1.is_credited);
 }
+
+#[test]
+fn credit_outlasts_a_stall_that_starts_just_before_the_next_grant() {
+    let mut harness = Harness::new();
+    grant_credit(&mut harness, 0, 9, &[]);
+    harness.advance_milliseconds(100);
+    let submission = harness.create_submission(REQUEST);
+    harness.now += Duration::from_millis(399);
+    harness.manager.submit(harness.now, submission, ());
+    harness.collect_outputs();
+    assert_eq!(harness.events, [Observed::Admitted]);
+}

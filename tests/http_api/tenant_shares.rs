@@ -1,0 +1,106 @@
+//! What one client leaves of a gateway's limits for another tenant.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
+use serde_json::json;
+use ureq::http::Request;
+
+use crate::client::*;
+use crate::common::{TestCluster, wait_until};
+use crate::start_cluster;
+
+/// Returns the client of the tenant `light`.
+fn start_shared_cluster() -> (TestCluster, Client) {
+    let (cluster, mut client) = start_cluster(&[
+        r#"security.api_keys=[{key = "heavy", tenant = "heavy"}, {key = "light", tenant = "light"}]"#,
+        "gateway.max_connections=8",
+        "gateway.client_timeout=100s",
+        "gateway.max_body_size=512KiB",
+        "gateway.body_memory_limit=1MiB",
+    ]);
+    client.headers = vec![("authorization", "Bearer light".to_owned())];
+    (cluster, client)
+}
+
+/// Returns a connection that is idle after one response.
+fn open_idle_connection(client: &Client, key: &str) -> TcpStream {
+    let mut stream = client.connect();
+    write!(
+        stream,
+        "GET /v1/cache HTTP/1.1\r\nauthorization: Bearer {key}\r\n\r\n"
+    )
+    .unwrap();
+    BufReader::new(&stream).lines().next().unwrap().unwrap();
+    stream
+}
+
+fn assert_served(client: &Client) {
+    let body = json!({"prompt": [1]});
+    let reply = client.send("POST", COMPLETIONS, body.to_string()).unwrap();
+    let status = reply.status;
+    let response = reply.read_json(status).to_string();
+    assert!(!response.contains("gateway.max_connections"), "{response}");
+    client.post(COMPLETIONS, &body).read_json(200);
+}
+
+#[test]
+fn connections_of_one_tenant_and_of_clients_without_a_key_leave_room_for_another_tenant() {
+    let (_cluster, client) = start_shared_cluster();
+    let _silent_connections = [(); 8].map(|()| client.connect());
+    let _idle_connections =
+        ["invalid", "heavy"].map(|key| [(); 8].map(|()| open_idle_connection(&client, key)));
+    assert_served(&client);
+}
+
+#[test]
+fn unfinished_uploads_of_one_tenant_leave_requests_for_another() {
+    let (_cluster, client) = start_shared_cluster();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (response_sender, responses) = std::sync::mpsc::channel();
+    let mut sender = runtime.block_on(async {
+        let socket = tokio::net::TcpStream::connect(client.url.trim_start_matches("http://")).await;
+        let (sender, connection) = h2::client::handshake(socket.unwrap()).await.unwrap();
+        tokio::spawn(connection);
+        sender
+    });
+    let refusal = wait_until("an upload is beyond the limit", || {
+        let request = Request::post(format!("{}{COMPLETIONS}", client.url))
+            .header("authorization", "Bearer heavy");
+        sender = runtime.block_on(sender.clone().ready()).unwrap();
+        let (response, upload) = sender
+            .send_request(request.body(()).unwrap(), false)
+            .unwrap();
+        let response_sender = response_sender.clone();
+        runtime.spawn(async move {
+            let _upload = upload;
+            let body = response.await.ok()?.into_body().data().await?.ok()?;
+            response_sender.send(read_text(&body[..])).ok()
+        });
+        responses
+            .try_iter()
+            .find(|body| body.contains("gateway.max_connections"))
+    });
+    assert_served(&client);
+    // `gateway_overload` would count toward withdrawing the gateway.
+    assert!(refusal.contains("over_fair_share"), "{refusal}");
+}
+
+#[test]
+fn the_prompt_ids_of_a_response_count_toward_the_share_of_memory() {
+    let (cluster, client) = start_shared_cluster();
+    let mut upload = client.connect();
+    let head = "authorization: Bearer light\r\ncontent-length: 300001";
+    write!(
+        upload,
+        "POST {COMPLETIONS} HTTP/1.1\r\n{head}\r\n\r\n{}",
+        " ".repeat(300_000)
+    )
+    .unwrap();
+    wait_for_metric(&cluster, "body_bytes 300000");
+    let mut body = json!({"prompt": "\u{7f}".repeat(100_000), "max_tokens": 1});
+    client.post(COMPLETIONS, &body).read_json(200);
+    body["return_token_ids"] = true.into();
+    let reply = client.send("POST", COMPLETIONS, body.to_string()).unwrap();
+    assert_eq!(reply.status, 429);
+}
