@@ -17,3 +17,5 @@ SSD capacity.
 
 **Limit.** The first start on a directory that 0.3.0 overfilled still reads all of its records into memory before it
 evicts.
+
+**Result.** The tester's script and its control exit 0. The peak is now 85 MiB during the puts and 80 MiB at the next start.

@@ -136,6 +136,8 @@ fn count_bytes_after_deletion() -> usize {
         );
         total_bytes += value_bytes * value_count;
     }
+    // This value passes through the read buffer of a thread that then gets no other input.
+    put_chain(&client, "last", &[&[marker[0]; 8000]]);
     let count_bytes = || -> usize {
         WORKER_NAMES
             .iter()
