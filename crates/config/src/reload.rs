@@ -60,7 +60,12 @@ impl Reloader {
     pub fn reload_config(&self, initial: &Config, loaded: Result<Config>) -> Result<Vec<String>> {
         let mut state = self.lock_state();
         let result = loaded.and_then(|config| {
-            check_security_mode(state.latest_config.as_ref().unwrap_or(initial), &config)?;
+            let previous = state.latest_config.as_ref().unwrap_or(initial);
+            check_security_mode(previous, &config)?;
+            ensure!(
+                previous.scheduler.addresses.is_empty() || !config.scheduler.addresses.is_empty(),
+                "scheduler.addresses is absent, which switches to --schedulers and needs a restart"
+            );
             let ignored_keys = find_ignored_keys(initial, &config)?;
             let commits = state.hooks.iter().map(|prepare| prepare(&config));
             (commits.collect::<Result<Vec<_>>>()?.into_iter()).for_each(|commit| commit());

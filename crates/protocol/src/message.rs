@@ -89,6 +89,9 @@ pub enum Message {
     /// The scheduler's active workers, for [`WorkerReport::peer_worker_count`]. Sent with each ping.
     FleetSize {
         worker_count: u32,
+        /// The scheduler's gateways, each of which dials the worker.
+        #[serde(default)]
+        gateway_count: usize,
     },
     /// The shortest time between the stream's reports, once its snapshot is complete.
     ReportInterval(Duration),

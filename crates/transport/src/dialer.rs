@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kvfleet_protocol::{NodeId, NodeInfo, RedialSchedule, Role};
@@ -32,6 +32,47 @@ impl DialPacer {
     }
 }
 
+/// Keeps two dialers from connecting to one scheduler process, which would close the older
+/// connection each time. A dialer holds an `Arc`, so its claim also ends when its task is aborted.
+#[derive(Default)]
+pub(crate) struct SchedulerClaims {
+    connected: Mutex<Vec<Weak<NodeInfo>>>,
+    /// Each dialer whose last claim has failed holds a clone.
+    duplicate_marker: Arc<()>,
+}
+
+impl SchedulerClaims {
+    pub fn count_duplicates(&self) -> usize {
+        Arc::strong_count(&self.duplicate_marker) - 1
+    }
+
+    async fn claim_scheduler(
+        &self,
+        peer: &Arc<NodeInfo>,
+        marker: &mut Option<Arc<()>>,
+    ) -> io::Result<()> {
+        let mut connected = self.connected.lock().await;
+        connected.retain(|claim| claim.strong_count() > 0);
+        let is_duplicate = connected
+            .iter()
+            .any(|claim| claim.upgrade().as_ref() == Some(peer));
+        *marker = is_duplicate.then(|| {
+            marker
+                .take()
+                .unwrap_or_else(|| self.duplicate_marker.clone())
+        });
+        if is_duplicate {
+            let message = format!(
+                "{} is already connected at another listed address",
+                peer.name
+            );
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        connected.push(Arc::downgrade(peer));
+        Ok(())
+    }
+}
+
 pub(crate) enum Target {
     Node(NodeId),
     /// `address` is resolved again for each attempt.
@@ -45,21 +86,29 @@ pub(crate) struct DialerContext {
     pub connector: Connector,
     pub handshake: HandshakeRequest,
     pub pacer: DialPacer,
+    pub scheduler_claims: SchedulerClaims,
     pub control: Arc<ControlContext>,
 }
 
 /// Keeps one connection to `target` open until the task is aborted.
 pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
     let mut schedule = RedialSchedule::default();
-    let mut logged_error_kind = None;
+    let (mut logged_error_kind, mut duplicate_marker) = (None, None);
     for attempt_index in 0.. {
         let start_time = match target {
             Target::Node(_) => shared.pacer.wait_for_slot().await,
             // Schedulers are few, and must not wait behind the workers.
             Target::Scheduler { .. } => Instant::now(),
         };
-        match Box::pin(open_connection(&target, attempt_index, &shared)).await {
-            Ok(end) => {
+        match Box::pin(open_connection(
+            &target,
+            attempt_index,
+            &shared,
+            &mut duplicate_marker,
+        ))
+        .await
+        {
+            Ok((end, _claim)) => {
                 logged_error_kind = None;
                 let _ = end.await;
                 schedule.record_connection(start_time.elapsed());
@@ -83,11 +132,13 @@ pub(crate) async fn run_dialer(target: Target, shared: Arc<DialerContext>) {
     }
 }
 
+/// Returns the connection's end, and the claim on its peer.
 async fn open_connection(
     target: &Target,
     attempt_index: usize,
     shared: &DialerContext,
-) -> io::Result<oneshot::Receiver<()>> {
+    duplicate_marker: &mut Option<Arc<()>>,
+) -> io::Result<(oneshot::Receiver<()>, Arc<NodeInfo>)> {
     let (address, origin) = match target {
         Target::Node(node) => (node.to_address(), Origin::Dialed),
         Target::Scheduler { dialer_id, address } => {
@@ -111,8 +162,17 @@ async fn open_connection(
     };
     let (mut connection, peer) = timeout(RedialSchedule::ATTEMPT_TIMEOUT, handshake).await??;
     check_identity(target, &peer)?;
+    let claim = Arc::new(peer.clone());
+    if let Target::Scheduler { .. } = target {
+        (shared.scheduler_claims)
+            .claim_scheduler(&claim, duplicate_marker)
+            .await?;
+    }
     connection.queue_frame(&())?;
-    spawn_control_task(&shared.control, connection, peer, origin)
+    Ok((
+        spawn_control_task(&shared.control, connection, peer, origin)?,
+        claim,
+    ))
 }
 
 fn check_identity(target: &Target, peer: &NodeInfo) -> io::Result<()> {

@@ -15,6 +15,7 @@ use tokio::sync::mpsc::{self, error::TrySendError};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::advertised_address::resolve_advertised_address;
 use crate::control::{
     ConnectionId, ControlContext, ControlEvent, DROPPABLE_QUEUE_DIVISOR, OpenedConnection, Origin,
 };
@@ -26,6 +27,7 @@ use crate::listener::{ConnectionLimits, DataConnection, ListenerContext, run_lis
 use crate::mesh::FetchMesh;
 use crate::scheduler_list::{SchedulerList, select_scheduler_addresses};
 use crate::socket::{bind_listener, defer_accept};
+use crate::tls::verify_node_certificate;
 
 const DEFAULT_SCHEDULER_PORT: u16 = 7000;
 /// Each entry holds the messages of one socket read. When it is full, connections stop reading.
@@ -104,7 +106,7 @@ impl Endpoint {
             bind_listener(address).with_context(|| format!("cannot listen on {address}"))?;
         defer_accept(&listener)?;
         let listen_address = listener.local_addr()?;
-        let info = build_node_info(options, role, listen_address).await?;
+        let info = build_node_info(config, options, role, listen_address).await?;
 
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let (gateway_sender, gateway_events) = mpsc::channel(EVENT_QUEUE_CAPACITY);
@@ -133,6 +135,7 @@ impl Endpoint {
         let dialer_context = Arc::new(DialerContext {
             connector,
             pacer: Default::default(),
+            scheduler_claims: Default::default(),
             handshake: HandshakeRequest::Control {
                 node: info.clone(),
                 model: (&config.model).into(),
@@ -141,6 +144,10 @@ impl Endpoint {
         });
         let (runtime, waker) = (Handle::current(), event_sender.clone());
         options.reloader.add_hook(move |config| {
+            // Open connections would hide a certificate with which no new one can open.
+            if let Some(directory) = &config.security.certificate_directory {
+                verify_node_certificate(directory)?;
+            }
             let (addresses, credentials) = (
                 select_schedulers(config)?,
                 Credentials::load(&config.security, encryption)?,
@@ -264,8 +271,10 @@ impl Endpoint {
         self.connections.contains_key(&peer)
     }
 
+    /// A scheduler that has answered at several listed addresses counts once.
     pub fn count_schedulers(&self) -> usize {
-        self.scheduler_addresses.borrow().len()
+        let duplicate_count = self.dialer_context.scheduler_claims.count_duplicates();
+        (self.scheduler_addresses.borrow().len()).saturating_sub(duplicate_count)
     }
 
     /// Returns the addresses of the schedulers in rank order, each with its peer if connected.
@@ -490,17 +499,17 @@ impl Endpoint {
 }
 
 async fn build_node_info(
+    config: &Config,
     options: &NodeOptions,
     role: Role,
     listen_address: SocketAddr,
 ) -> Result<NodeInfo> {
     let address = match &options.advertise {
         None => listen_address,
-        Some(text) => tokio::net::lookup_host(text)
-            .await
-            .with_context(|| format!("cannot resolve --advertise {text}"))?
-            .min_by_key(|address| address.is_ipv4() != listen_address.is_ipv4())
-            .with_context(|| format!("--advertise {text} has no address"))?,
+        Some(text) => {
+            let schedulers = select_scheduler_addresses(config, &options.schedulers)?;
+            resolve_advertised_address(text, listen_address.ip(), &schedulers).await?
+        }
     };
     ensure!(
         !address.ip().is_unspecified() && address.port() != 0,

@@ -3,6 +3,7 @@
 //! A node has one [`Endpoint`] and one listen port. The handshake of each connection states its
 //! kind: control messages, fetch streams between workers, or a pool client's requests.
 
+mod advertised_address;
 mod block_memory;
 mod buffer;
 mod certificates;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use kvfleet_config::Encryption;
-use rustls::client::{WantsClientCert, verify_server_name};
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{WantsClientCert, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{CipherSuite, ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
@@ -41,10 +42,20 @@ pub fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
+/// The parser skips a section whose marker does not start its line, as after a byte-order mark, or
+/// when it was appended to a file without a final newline.
+fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
+    let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
+    let text = String::from_utf8_lossy(&bytes).replace('\u{feff}', "");
+    Ok(text
+        .replace("----------BEGIN ", "-----\n-----BEGIN ")
+        .into())
+}
+
 fn load_certificates(directory: &Path, stem: &str) -> Result<Vec<CertificateDer<'static>>> {
     let path = directory.join(format!("{stem}.pem"));
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(&path)
-        .and_then(Iterator::collect)
+    let certificates: Vec<_> = read_pem_file(&path)
+        .and_then(|text| CertificateDer::pem_slice_iter(&text).collect())
         .with_context(|| format!("cannot read the certificate {}", path.display()))?;
     anyhow::ensure!(
         !certificates.is_empty(),
@@ -56,7 +67,8 @@ fn load_certificates(directory: &Path, stem: &str) -> Result<Vec<CertificateDer<
 
 fn load_private_key(directory: &Path, stem: &str) -> Result<PrivateKeyDer<'static>> {
     let path = directory.join(format!("{stem}.key"));
-    PrivateKeyDer::from_pem_file(&path)
+    read_pem_file(&path)
+        .and_then(|text| PrivateKeyDer::from_pem_slice(&text))
         .with_context(|| format!("cannot read the private key {}", path.display()))
 }
 
@@ -113,6 +125,34 @@ pub(crate) fn load_node_server_config(
     config.alpn_protocols = list_protocols(encryption);
     config.enable_secret_extraction = true;
     Ok(config)
+}
+
+/// Fails unless a node with the files in `directory` would accept its own certificate, from a
+/// listener and from a dialer.
+pub(crate) fn verify_node_certificate(directory: &Path) -> Result<()> {
+    let (roots, now) = (Arc::new(load_roots(directory)?), UnixTime::now());
+    let chain = load_certificates(directory, NODE_FILE_STEM)?;
+    let (certificate, intermediates) = (&chain[0], &chain[1..]);
+    let server_verifier =
+        WebPkiServerVerifier::builder_with_provider(roots.clone(), create_provider()).build()?;
+    let client_verifier =
+        WebPkiClientVerifier::builder_with_provider(roots, create_provider()).build()?;
+    server_verifier
+        .verify_server_cert(
+            certificate,
+            intermediates,
+            &get_node_server_name(),
+            &[],
+            now,
+        )
+        .and_then(|_| client_verifier.verify_client_cert(certificate, intermediates, now))
+        .map(drop)
+        .with_context(|| {
+            format!(
+                "{NODE_FILE_STEM}.pem is not valid under {AUTHORITY_FILE_STEM}.pem in {}",
+                directory.display()
+            )
+        })
 }
 
 /// Lets [`crate::direct_tls`] take over a connection.

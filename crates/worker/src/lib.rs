@@ -24,6 +24,7 @@ mod range_set;
 mod reports;
 mod requests;
 mod role;
+mod startup;
 mod ticks;
 mod worker;
 

@@ -120,7 +120,9 @@ impl Reporter {
         };
         match message {
             Message::Ping(value) => stream.ping = Some((value, now)),
-            Message::FleetSize { worker_count } => stream.fleet_size = Some((worker_count, now)),
+            Message::FleetSize { worker_count, .. } => {
+                stream.fleet_size = Some((worker_count, now))
+            }
             Message::ReportInterval(interval) => {
                 let report_count = interval.div_duration_f64(self.report_interval) as u32;
                 stream.ticks_per_report = self.ticks_per_report * u64::from(report_count.max(1));

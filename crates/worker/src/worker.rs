@@ -20,6 +20,7 @@ use crate::lifecycle::{EngineProgress, Lifecycle};
 use crate::reports::{ALL_STREAMS, ReportContents, Reporter};
 use crate::requests::{Context, RequestOutput, Requests};
 use crate::role::{ProposalOutcome, RoleState, SwitchAction};
+use crate::startup::Startup;
 use crate::ticks::Ticks;
 
 /// The settings that differ from worker to worker.
@@ -55,6 +56,7 @@ pub struct Worker<E: Engine> {
     blocks: BlockManager<E::Payload>,
     requests: Requests,
     reporter: Reporter,
+    startup: Startup,
     lifecycle: Lifecycle,
     deletion_sync: DeletionSync,
     deletion_relay: DeletionRelay,
@@ -96,6 +98,7 @@ impl<E: Engine> Worker<E> {
             blocks: BlockManager::new(config, id, role, seed, store),
             requests: Requests::new(config, id, role, &profile),
             reporter: Reporter::new(&config.worker, profile.to_worker_profile(config)),
+            startup: Startup::default(),
             lifecycle: Lifecycle::new(now, config),
             deletion_sync,
             deletion_relay: DeletionRelay::default(),
@@ -318,6 +321,11 @@ impl<E: Engine> Worker<E> {
         self.reporter.is_connected() && self.lifecycle.is_accepting()
     }
 
+    /// Returns whether the worker is ready and the gateways can use it, so that the next may restart.
+    pub fn check_health(&mut self, now: Timestamp) -> bool {
+        self.is_ready() && (self.startup).check_gateways(now, self.requests.count_gateways())
+    }
+
     pub fn get_role(&self) -> Role {
         self.role.get_role()
     }
@@ -484,6 +492,9 @@ impl<E: Engine> Worker<E> {
 
     fn handle_scheduler_message(&mut self, now: Timestamp, scheduler: NodeId, message: Message) {
         self.role.record_receipt(now, scheduler);
+        if let Message::FleetSize { gateway_count, .. } = message {
+            self.startup.record_gateway_count(now, gateway_count);
+        }
         match message {
             _ if !self.reporter.has_stream(scheduler) => {}
             Message::Handover(message) => match *message {

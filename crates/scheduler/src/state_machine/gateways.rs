@@ -22,6 +22,10 @@ impl GatewayTable {
         self.gateways.remove(&id);
     }
 
+    pub fn get_count(&self) -> usize {
+        self.gateways.len()
+    }
+
     pub fn contains(&self, id: NodeId) -> bool {
         self.gateways.contains_key(&id)
     }

@@ -477,6 +477,7 @@ impl Scheduler {
                 now - self.last_planned_at,
             ),
             active_worker_count: readiness.heartbeat.active_worker_count,
+            gateway_count: self.gateways.get_count(),
         };
         // A saturated scheduler could not place the requests that its credit admits.
         let can_grant_credit =

@@ -25,6 +25,7 @@ const STANDBY_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct StreamSettings {
     pub report_interval: Duration,
     pub active_worker_count: u32,
+    pub gateway_count: usize,
 }
 
 /// Returns the shortest useful time between one worker's reports. A standby needs them only often
@@ -112,11 +113,15 @@ impl ReportStream {
             let StreamSettings {
                 report_interval,
                 active_worker_count: worker_count,
+                gateway_count,
             } = settings;
             if std::mem::replace(&mut self.requested_interval, report_interval) != report_interval {
                 send(Message::ReportInterval(report_interval));
             }
-            send(Message::FleetSize { worker_count });
+            send(Message::FleetSize {
+                worker_count,
+                gateway_count,
+            });
             send(Message::Ping(now.0));
         }
     }

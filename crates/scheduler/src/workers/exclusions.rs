@@ -59,9 +59,43 @@ impl Exclusions {
         self.excluded.clone()
     }
 
+    /// For a new process at the address `worker`. Gateways excluded that address while it was down.
+    pub fn forget_worker(&mut self, worker: NodeId) {
+        if self.excluded.contains(worker) {
+            self.list.retain(|&id| id != worker);
+            Arc::make_mut(&mut self.excluded.0).remove(&worker);
+        }
+    }
+
     pub fn is_unreachable(&self, now: Timestamp, worker: NodeId) -> bool {
         now - self.last_request_at < EXCLUSION_TIMEOUT
             && (self.excluded.0.get(&worker))
                 .is_some_and(|&since| self.last_request_at - since >= EXCLUSION_TIMEOUT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvfleet_protocol::Role;
+
+    use super::*;
+    use crate::workers::WorkerTable;
+
+    #[test]
+    fn a_restarted_worker_is_not_unreachable_for_the_time_that_it_was_down() {
+        let (mut workers, ids) = (
+            WorkerTable::default(),
+            [1, 2, 3, 4, 5].map(|port| (0, 0, port).into()),
+        );
+        let [worker, ..] = ids.map(|id| workers.insert(id, Role::Decode));
+        let now = Timestamp::ZERO + EXCLUSION_TIMEOUT;
+        for time in [Timestamp::ZERO, now] {
+            workers.record_exclusions(time, &ids[..1]);
+        }
+        assert!(workers.is_unreachable(now, worker));
+        workers.remove(worker);
+        let worker = workers.insert(ids[0], Role::Decode);
+        assert!(workers.record_exclusions(now, &ids[..1]).contains(ids[0]));
+        assert!(!workers.is_unreachable(now, worker));
     }
 }

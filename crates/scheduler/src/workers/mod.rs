@@ -142,6 +142,7 @@ impl Index<WorkerIndex> for WorkerTable {
 impl WorkerTable {
     /// Adds a worker that has not reported yet.
     pub fn insert(&mut self, id: NodeId, role: Role) -> WorkerIndex {
+        self.exclusions.forget_worker(id);
         let worker = self.states.insert(WorkerState {
             id,
             role,

@@ -134,7 +134,7 @@ pub async fn run_worker_with_engine<E: ProcessEngine>(
     let (health_node, state_node) = (node.clone(), node.clone());
     let get_state = async move || Json(state_node.inspect_worker(|worker, _| worker.get_state()));
     let _admin_task = AbortOnDropHandle::new(tokio::spawn(admin.serve(
-        move || health_node.inspect_worker(|worker, _| worker.is_ready()),
+        move || health_node.inspect_worker(|worker, now| worker.check_health(now)),
         registry,
         Router::new().route("/state", get(get_state)),
     )));

@@ -75,6 +75,10 @@ impl Gateways {
         });
     }
 
+    pub fn get_count(&self) -> usize {
+        self.ids.len()
+    }
+
     pub fn find_gateway(&self, node: NodeId) -> Option<GatewayId> {
         self.ids.get(&node).copied()
     }

@@ -84,6 +84,10 @@ impl Requests {
         self.gateways.insert_gateway(now, node);
     }
 
+    pub fn count_gateways(&self) -> usize {
+        self.gateways.get_count()
+    }
+
     pub fn find_gateway(&self, node: NodeId) -> Option<GatewayId> {
         self.gateways.find_gateway(node)
     }

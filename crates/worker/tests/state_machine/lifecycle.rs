@@ -144,3 +144,22 @@ fn a_put_that_outlasts_a_decommission_is_refused() {
     assert_eq!(worker.get_store().list_owners().count(), 0);
     assert_eq!(worker.get_store().get_reserved_bytes(), 0);
 }
+
+#[test]
+fn a_new_worker_is_healthy_once_the_gateways_have_connected_or_had_the_time_to() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let list_health = |cluster: &mut Cluster, delay| {
+        cluster.run_for(milliseconds(delay));
+        [0, 1].map(|index| cluster.nodes[index].worker.check_health(cluster.now))
+    };
+    assert_eq!(list_health(&mut cluster, 100), [false, false]);
+    for (worker, gateway_count) in [(0, 1), (1, 2)] {
+        let message = Message::FleetSize {
+            worker_count: 2,
+            gateway_count,
+        };
+        cluster.send_message(SCHEDULER, worker, message);
+    }
+    assert_eq!(list_health(&mut cluster, 1000), [true, false]);
+    assert_eq!(list_health(&mut cluster, 1100), [true, true]);
+}

@@ -1,0 +1,32 @@
+//! Whether the gateways can use a worker that has just started. They dial it on their own backoff.
+
+use std::time::Duration;
+
+use kvfleet_protocol::Timestamp;
+
+/// Longer than a gateway's redial interval and one attempt. A gateway that takes longer is at fault.
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Startup {
+    /// When the first scheduler answered a report.
+    joined_at: Option<Timestamp>,
+    /// The most gateways that a scheduler has counted.
+    expected_gateway_count: usize,
+    is_finished: bool,
+}
+
+impl Startup {
+    pub fn record_gateway_count(&mut self, now: Timestamp, gateway_count: usize) {
+        self.joined_at.get_or_insert(now);
+        self.expected_gateway_count = self.expected_gateway_count.max(gateway_count);
+    }
+
+    /// Returns whether all gateways have connected, now or earlier, or have had the time to.
+    pub fn check_gateways(&mut self, now: Timestamp, connected_count: usize) -> bool {
+        self.is_finished |= self.joined_at.is_some_and(|joined_at| {
+            connected_count >= self.expected_gateway_count || now - joined_at >= GATEWAY_TIMEOUT
+        });
+        self.is_finished
+    }
+}
