@@ -1,5 +1,6 @@
 //! A deletion stays in force through restarts, and through old, empty and lost disks.
 
+mod members;
 mod roster;
 
 use std::path::{Path, PathBuf};
@@ -95,6 +96,15 @@ fn wait_for_answer(client: &Client, method: &str, is_expected: impl Fn(&Value) -
         let status = reply.status;
         is_expected(&reply.read_json(status)).then_some(())
     });
+}
+
+/// Also works after `up` has stopped.
+fn require_success(cluster: &TestCluster, arguments: &[&str]) {
+    let processes = cluster.manifest["processes"].as_array().unwrap().iter();
+    let schedulers = processes.filter(|process| process["role"] == "scheduler");
+    let urls = schedulers.flat_map(|process| ["--url", process["admin_url"].as_str().unwrap()]);
+    let status = Command::new(BINARY).args(arguments).args(urls).status();
+    assert!(status.unwrap().success());
 }
 
 fn require_failure(cluster: &TestCluster, arguments: &[&str], expected_text: &str) {
@@ -391,15 +401,7 @@ fn released_directories_are_adopted_with_and_without_a_scheduler_directory() {
     wait_for_status(&cluster, "scheduler-0", |status| {
         status["deletions"]["is_awaiting_conversion"] == true
     });
-    let url = cluster.get_process("scheduler-0")["admin_url"].as_str();
-    let arguments = ["confirm-roster", "--url", url.unwrap()];
-    assert!(
-        Command::new(BINARY)
-            .args(arguments)
-            .status()
-            .unwrap()
-            .success()
-    );
+    require_success(&cluster, &["confirm-roster"]);
     wait_for_verification(&cluster, "scheduler-0");
     wait_for_answer(&client, "GET", |answer| {
         answer["confirmed_worker_count"] == 2

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::client::*;
@@ -97,6 +98,12 @@ pub fn wait_for_disk_blocks(cluster: &TestCluster, block_count: u64) {
 }
 
 pub struct RestartedNode(Child);
+
+impl RestartedNode {
+    pub fn send_signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.0.id() as i32), signal).unwrap();
+    }
+}
 
 impl Drop for RestartedNode {
     fn drop(&mut self) {

@@ -38,6 +38,10 @@ pub struct RosterEntry {
     /// The worker has confirmed at least this many deletions. Only the status reads it.
     pub confirmed_count: u64,
     pub name: Arc<str>,
+    /// The worker has confirmed at least these deletions. It is larger than `confirmed_count`, so
+    /// only a disconnection saves it.
+    #[serde(default)]
+    pub confirmed_version: LogVersion,
 }
 
 impl RosterEntry {
@@ -46,6 +50,7 @@ impl RosterEntry {
             generation,
             confirmed_count: 0,
             name,
+            confirmed_version: LogVersion::default(),
         }
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CacheScope, ClusterId, LogBounds, LogSegment, LogVersion, Message, NetworkCommand, NodeId,
-    ReplicaSync, WorkerId,
+    ReplicaSync, TenantId, WorkerId,
 };
 
 /// The longest time for which a scheduler waits for the confirmations of one deletion. A worker
@@ -19,14 +19,17 @@ pub const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum DeletionMessage {
     /// From a follower, on connecting, after each batch and after a change.
     State(FollowerState),
-    /// From a scheduler, or from a worker in reply to `Pull`. A gateway sends a worker one without
+    /// From a scheduler, or from a follower in reply to `Pull`. A gateway sends a worker one without
     /// records to announce its version, and one with records in reply to `Pull`.
     Records(LogBatch),
-    /// From a scheduler that lacks records of a worker, or a worker that lacks records of a gateway,
+    /// From a scheduler that lacks records of a follower, or a worker that lacks records of a gateway,
     /// with the bounds of its own log.
     Pull(LogBounds),
     /// From a gateway, with an id that the reply repeats.
     Request(u64, DeletionRequest),
+    /// From a gateway: its next [`DeletionRequest::GetStatus`] is about this tenant's deletions.
+    /// Release 0.3.0 skips this, and answers for all tenants.
+    StatusTenant(TenantId),
     Reply(u64, DeletionReply),
     /// Between schedulers.
     Sync(ReplicaSync),

@@ -65,7 +65,7 @@ pub struct BlockOwner {
 }
 
 /// An index into the records of each issuer. An absent issuer has 0.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogVersion(BTreeMap<u64, u64>);
 
 impl LogVersion {
@@ -139,6 +139,8 @@ pub struct LogSegment {
 #[derive(Clone, Debug, Default)]
 struct IssuerRecords {
     scopes: VecDeque<CacheScope>,
+    /// The index after each tenant's last retained record.
+    tenant_ends: BTreeMap<TenantId, u64>,
     /// The digests of the truncated deletions of whole tenants. Without them a truncation would
     /// change every key of such a tenant.
     truncated_digests: BTreeMap<TenantId, u64>,
@@ -174,6 +176,18 @@ impl DeletionLog {
 
     pub fn get_version(&self) -> &LogVersion {
         &self.bounds.end
+    }
+
+    /// Returns the least version with every record that may be of `tenant`. A truncated one may.
+    pub fn get_tenant_version(&self, tenant: TenantId) -> LogVersion {
+        let mut version = self.bounds.start.clone();
+        for (&issuer, records) in &self.records_by_issuer {
+            version.raise_index(
+                issuer,
+                records.tenant_ends.get(&tenant).copied().unwrap_or(0),
+            );
+        }
+        version
     }
 
     pub fn count_retained_records(&self) -> u64 {
@@ -215,6 +229,7 @@ impl DeletionLog {
             }
             let records = self.records_by_issuer.entry(issuer).or_default();
             records.scopes.push_back(scope);
+            records.tenant_ends.insert(scope.tenant, index + 1);
             self.bounds.end.raise_index(issuer, index + 1);
         }
         new_scopes
@@ -316,6 +331,9 @@ impl DeletionLog {
         let old_start = self.bounds.start.get_index(issuer);
         let count = (start.saturating_sub(old_start)).min(records.scopes.len() as u64);
         for (scope, index) in records.scopes.drain(..count as usize).zip(old_start..) {
+            if records.tenant_ends.get(&scope.tenant) == Some(&(index + 1)) {
+                records.tenant_ends.remove(&scope.tenant);
+            }
             let hash = hash_record(issuer, index);
             match scope.salt {
                 0 => add_to_digest(&mut records.truncated_digests, scope.tenant, hash),

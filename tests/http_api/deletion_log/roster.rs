@@ -29,6 +29,21 @@ fn workers_remember_a_join_that_the_restored_schedulers_lack() {
     delete_cache(&client, QUERY, 200);
 }
 
+/// Known issue: no running node knows of the join, so the restore looks like a restart.
+#[test]
+#[should_panic(expected = "the restored roster passes for a complete one")]
+fn a_restore_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
+    let (mut cluster, _) = start_with_documents("--schedulers 1");
+    cluster.stop();
+    save_disk(&cluster, "scheduler-0");
+    list_hits(&restart_cluster(&mut cluster, "--workers 2 --schedulers 1"));
+    cluster.stop();
+    restore_disk(&cluster, "scheduler-0");
+    let client = restart_cluster(&mut cluster, "--prefill 1 --decode 1 --schedulers 1");
+    let status = client.send("DELETE", "/v1/cache", "").unwrap().status;
+    assert_ne!(status, 200, "the restored roster passes for a complete one");
+}
+
 #[test]
 fn a_new_log_stays_unconfirmed_although_no_running_node_knew_the_lost_one() {
     let (mut cluster, _) = start_with_documents("--schedulers 1");
@@ -111,6 +126,85 @@ fn a_failed_decommission_of_a_paused_worker_says_that_it_may_still_take_effect()
         &["decommission", "decode-1", "--force"],
         "may still hand over",
     );
+}
+
+#[test]
+fn a_scheduler_without_the_running_workers_connection_does_not_remove_it() {
+    let (cluster, client) = start_with_documents("--schedulers 3");
+    let command = ["decommission", "decode-0", "--absent"];
+    kill_node(&cluster, "decode-0");
+    std::fs::remove_dir_all(get_directory(&cluster, "decode-0")).unwrap();
+    let start_worker = || {
+        let address = cluster.get_process("scheduler-0")["address"]
+            .as_str()
+            .unwrap();
+        let worker = restart_with_flag(&cluster, "decode-0", "--schedulers", address);
+        wait_for_roster_state(&cluster, "connected");
+        worker
+    };
+    drop(start_worker());
+    wait_for_roster_state(&cluster, "absent");
+    require_failure(&cluster, &command, "2 disks have the name");
+
+    // A paused worker cannot have its entry restored.
+    let worker = start_worker();
+    worker.send_signal(Signal::SIGSTOP);
+    require_success(&cluster, &command);
+    drop(worker);
+    assert_eq!(
+        delete_cache(&client, QUERY, 202)["unconfirmed_workers"],
+        json!(["decode-0"])
+    );
+}
+
+fn wait_for_roster_state(cluster: &TestCluster, state: &str) {
+    wait_until(&format!("decode-0 is {state}"), || {
+        fetch_admin_page(cluster, "scheduler-0", "/roster/decode-0")
+            .contains(state)
+            .then_some(())
+    });
+}
+
+#[test]
+fn concurrent_decommissions_leave_a_worker_of_the_role() {
+    let cluster = &TestCluster::start(&list_flags("--prefill 1 --decode 2"));
+    let results = std::thread::scope(|scope| {
+        ["decode-0", "decode-1"]
+            .map(|name| scope.spawn(move || run_command(cluster, &["decommission", name])))
+            .map(|thread| thread.join().unwrap().status.success())
+    });
+    assert_ne!(results[0], results[1]);
+}
+
+#[test]
+fn a_gateway_returns_a_deletion_that_all_restored_disks_lack() {
+    let (cluster, client) = start_with_documents("--schedulers 1");
+    let names = ["scheduler-0", "prefill-0", "decode-0"];
+    names.iter().for_each(|name| save_disk(&cluster, name));
+    delete_cache(&client, QUERY, 200);
+    names.iter().for_each(|name| kill_node(&cluster, name));
+    names.iter().for_each(|name| restore_disk(&cluster, name));
+    let _nodes = names.map(|name| restart_node(&cluster, name));
+    wait_for_status(&cluster, "scheduler-0", |status| {
+        status["deletions"]["accepted_count"] == 1
+            && status["deletions"]["is_roster_unconfirmed"] == true
+    });
+    wait_for_disk_blocks(&cluster, DOCUMENT_BLOCKS);
+}
+
+#[test]
+fn the_status_shows_a_tenant_only_its_own_deletions() {
+    let (cluster, client) = start_with_documents("--schedulers 1");
+    let other_client = create_client(&cluster, "b");
+    delete_cache(&other_client, QUERY, 200);
+    kill_node(&cluster, "decode-0");
+    delete_cache(&client, QUERY, 202);
+    for (client, expected_workers) in [(client, json!(["decode-0"])), (other_client, json!([]))] {
+        assert_eq!(
+            client.get("/v1/cache").read_json(200)["unconfirmed_workers"],
+            expected_workers
+        );
+    }
 }
 
 fn restart_with_flag(cluster: &TestCluster, name: &str, flag: &str, value: &str) -> RestartedNode {

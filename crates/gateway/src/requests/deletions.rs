@@ -12,7 +12,7 @@ use std::time::Duration;
 use kvfleet_protocol::{
     BatchAction, BlockOwner, CONFIRMATION_TIMEOUT, CacheScope, ClusterId, Confirmations,
     DeletionLog, DeletionMessage, DeletionReply, DeletionRequest, FollowerState, LogBatch,
-    LogSegment, LogVersion, LogView, NetworkCommand, NodeId, TenantId, Timestamp,
+    LogBounds, LogSegment, LogVersion, LogView, NetworkCommand, NodeId, TenantId, Timestamp,
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,6 +47,7 @@ pub struct DeletedScopes {
 struct OpenRequest {
     /// The caller's id.
     id: u64,
+    tenant: TenantId,
     request: DeletionRequest,
     probes_end_at: Timestamp,
     /// The scheduler that has been sent the request.
@@ -106,20 +107,24 @@ impl Deletions {
 
     pub fn handle_worker_message(&mut self, worker: NodeId, message: &DeletionMessage) {
         if let DeletionMessage::Pull(bounds) = message {
-            let version = self.log.get_version();
-            let segments = (self.log).list_segments(bounds, version, LogBatch::MAX_RECORDS);
-            self.send_segments(worker, segments);
+            self.answer_pull(worker, bounds);
         }
     }
 
-    fn send_segments(&mut self, worker: NodeId, segments: Vec<LogSegment>) {
+    fn answer_pull(&mut self, node: NodeId, bounds: &LogBounds) {
+        let version = self.log.get_version();
+        let segments = (self.log).list_segments(bounds, version, LogBatch::MAX_RECORDS);
+        self.send_segments(node, segments);
+    }
+
+    fn send_segments(&mut self, node: NodeId, segments: Vec<LogSegment>) {
         let batch = LogBatch {
             cluster: self.cluster,
             segments,
             version: self.log.get_version().clone(),
             ..LogBatch::default()
         };
-        (self.commands).push_back(DeletionMessage::Records(batch).into_command(worker));
+        (self.commands).push_back(DeletionMessage::Records(batch).into_command(node));
     }
 
     pub fn add_scheduler(&mut self, scheduler: NodeId) {
@@ -160,6 +165,7 @@ impl Deletions {
         *busy_until = now.max(*busy_until) + DELETION_INTERVAL;
         let open = OpenRequest {
             id,
+            tenant,
             request,
             probes_end_at: now + PROBE_TIMEOUT,
             scheduler: None,
@@ -175,6 +181,7 @@ impl Deletions {
     pub fn handle_message(&mut self, now: Timestamp, scheduler: NodeId, message: DeletionMessage) {
         match message {
             DeletionMessage::Records(batch) => self.handle_batch(scheduler, &batch),
+            DeletionMessage::Pull(bounds) => self.answer_pull(scheduler, &bounds),
             DeletionMessage::Reply(id, reply) => self.handle_reply(now, scheduler, id, reply),
             _ => {}
         }
@@ -266,6 +273,10 @@ impl Deletions {
             DeletionReply::Ready if open.scheduler.is_none() => {
                 open.scheduler = Some(sender);
                 open.timeout_at = now + CONFIRMATION_TIMEOUT + REPLY_MARGIN;
+                if open.request == DeletionRequest::GetStatus {
+                    let message = DeletionMessage::StatusTenant(open.tenant);
+                    self.commands.push_back(message.into_command(sender));
+                }
                 let message = DeletionMessage::Request(message_id, open.request);
                 self.commands.push_back(message.into_command(sender));
             }

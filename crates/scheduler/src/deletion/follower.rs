@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kvfleet_protocol::{
-    ClusterId, ClusterState, DataDirectory, FollowerState, LogBatch, LogBounds, LogVersion,
+    ClusterId, ClusterState, DataDirectory, FollowerState, LogBatch, LogBounds, LogVersion, NodeId,
     NodeInfo, RosterEntry, WorkerId, WorkerLogState,
 };
 
@@ -20,7 +20,7 @@ pub(super) enum Verification {
     Reading {
         round: u64,
     },
-    /// The worker has records that the log lacks.
+    /// The follower has records that the log lacks.
     Pulling,
     /// Waits for a round that writes what was read, and the worker's roster entry.
     Writing {
@@ -47,6 +47,10 @@ impl Verification {
 pub(super) struct Follower {
     pub name: Arc<str>,
     is_worker: bool,
+    /// A worker without a directory has joined under the same name since this one's last state.
+    pub has_later_namesake: bool,
+    /// Keeps two running workers without directories from sharing the roster entry of their name.
+    address_id: Option<WorkerId>,
     /// `None` before its first message.
     pub state: Option<FollowerState>,
     pub verification: Option<Verification>,
@@ -85,8 +89,24 @@ impl Follower {
         Some(match self.get_worker_state().map(|state| state.directory) {
             Some(DataDirectory::Open(id)) => id,
             _ if self.is_previous_release() => WorkerId::from_released_name(&self.name),
-            _ => WorkerId::from_name(&self.name),
+            _ => self
+                .address_id
+                .unwrap_or_else(|| WorkerId::from_name(&self.name)),
         })
+    }
+
+    pub fn has_no_directory(&self) -> bool {
+        (self.get_worker_state()).is_some_and(|state| state.directory == DataDirectory::Absent)
+    }
+
+    /// Sets `address_id` if the worker runs beside a namesake, or the roster says that it has.
+    pub fn update_address_id(&mut self, address: NodeId, has_namesake: bool, state: &ClusterState) {
+        if self.has_no_directory() && self.address_id.is_none() {
+            let id = WorkerId::from_name(&format!("{} {address}", self.name));
+            if has_namesake || state.roster.get(&id).is_some_and(RosterEntry::is_member) {
+                self.address_id = Some(id);
+            }
+        }
     }
 
     pub fn is_decommissioned(&self) -> bool {
@@ -192,15 +212,21 @@ impl Follower {
         })
     }
 
-    pub fn save_confirmed_count(&self, storage: &mut LogStorage) {
+    pub fn save_confirmed_count(&self, storage: &mut LogStorage, saves_version: bool) {
         if let Some(id) = self.get_worker_id()
             && let Some(entry) = storage.get_state().roster.get(&id)
             && let Some(version) = self.get_confirmed_version(storage.get_state().get_cluster_id())
         {
-            let entry = RosterEntry {
+            let mut entry = RosterEntry {
                 confirmed_count: version.count_records(),
                 ..entry.clone()
             };
+            if saves_version {
+                entry.confirmed_version.clone_from(version);
+            } else if entry.confirmed_version != *version {
+                // An empty version is the least, so the next disconnection replaces it.
+                entry.confirmed_version = LogVersion::default();
+            }
             storage.merge_roster_entry(id, entry);
         }
     }
@@ -256,7 +282,8 @@ impl Follower {
                 tracing::warn!(node = ?self.name, "the deletion log has lost accepted records");
                 storage.record_loss(own_version.count_records(), false);
             }
-            if self.is_worker {
+            // A gateway of release 0.3.0 has no roster version, and answers no `Pull`.
+            if self.is_worker || own_roster_version.count_records() > 0 {
                 return Verification::Pulling;
             }
         }

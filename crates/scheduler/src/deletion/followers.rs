@@ -88,7 +88,7 @@ impl Followers {
         self.set_verification(id, None);
         self.released.remove_worker(id);
         if let Some(follower) = self.followers.remove(&id) {
-            follower.save_confirmed_count(storage);
+            follower.save_confirmed_count(storage, true);
         }
     }
 
@@ -110,6 +110,11 @@ impl Followers {
             .is_some_and(|previous| previous.cluster != state.cluster)
             && state.cluster != replica.storage.get_state().get_cluster_id();
         follower.state = Some(state);
+        // A namesake usually replaces a dead process. This state shows that both run.
+        let has_namesake = std::mem::take(&mut follower.has_later_namesake);
+        follower.update_address_id(sender, has_namesake, replica.storage.get_state());
+        let joined_name =
+            (previous.is_none() && follower.has_no_directory()).then(|| follower.name.clone());
         follower.update_roster(&mut replica.storage);
         if follower.is_previous_release() {
             if let (Some(_), Some(state)) = (follower.get_worker_id(), &follower.state) {
@@ -123,11 +128,20 @@ impl Followers {
             self.due_ids.push_back(sender);
         }
         self.has_new_request = true;
+        if let Some(name) = joined_name {
+            for (&id, follower) in &mut self.followers {
+                if id != sender && follower.name == name {
+                    follower.has_later_namesake = true;
+                    follower.request_state();
+                    self.due_ids.push_back(id);
+                }
+            }
+        }
     }
 
     pub fn save_confirmed_count(&self, id: NodeId, storage: &mut LogStorage) {
         if let Some(follower) = self.followers.get(&id) {
-            follower.save_confirmed_count(storage);
+            follower.save_confirmed_count(storage, false);
         }
     }
 
@@ -321,6 +335,7 @@ impl Followers {
     /// a worker without a directory once one with a directory has joined under its name.
     fn update_roster(&mut self, storage: &mut LogStorage) {
         for (&id, follower) in &mut self.followers {
+            follower.update_address_id(id, false, storage.get_state());
             if !follower.is_decommissioned() && follower.has_left_roster(storage.get_state()) {
                 // The worker may have announced its exit to the other schedulers only, so only a
                 // new state restores its entry.

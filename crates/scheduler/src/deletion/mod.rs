@@ -51,6 +51,8 @@ pub struct DeletionService {
     requests: Requests,
     /// The accepted records at the last two multiples of [`STATUS_DELAY`], the older first.
     recent_versions: [LogVersion; 2],
+    /// The latest rounds at the last four such times. The first is overdue if it is unanswered.
+    recent_rounds: [u64; 4],
     next_status_at: Timestamp,
     outputs: VecDeque<NetworkCommand>,
 }
@@ -74,6 +76,7 @@ impl DeletionService {
             replica,
             followers: Followers::default(),
             requests: Requests::default(),
+            recent_rounds: [0; 4],
             next_status_at: now,
             outputs: VecDeque::new(),
         }
@@ -127,6 +130,8 @@ impl DeletionService {
     pub(crate) fn handle_tick(&mut self, now: Timestamp) {
         if now >= self.next_status_at {
             self.next_status_at = now + STATUS_DELAY;
+            self.recent_rounds[0] = self.replica.get_latest_round();
+            self.recent_rounds.rotate_left(1);
             self.recent_versions.swap(0, 1);
             self.recent_versions[1].clone_from(self.replica.storage.get_accepted_version());
         }
@@ -161,6 +166,9 @@ impl DeletionService {
             }
             DeletionMessage::Sync(sync) => replica.handle_sync(sender, sync),
             &DeletionMessage::Request(id, request) => self.handle_request(now, sender, id, request),
+            &DeletionMessage::StatusTenant(tenant) => {
+                self.requests.set_status_tenant(sender, tenant)
+            }
             DeletionMessage::Pull(_) | DeletionMessage::Reply(..) => {}
         }
     }

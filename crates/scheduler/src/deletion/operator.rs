@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kvfleet_protocol::NodeId;
+use kvfleet_protocol::{NodeId, RosterEntry};
 use serde::{Deserialize, Serialize};
 
 use super::DeletionService;
@@ -36,6 +36,8 @@ pub struct DeletionStatus {
     pub is_changing_members: bool,
     /// The members that are not connected to this one.
     pub missing_members: Vec<String>,
+    /// The other members that have not saved a change within seconds.
+    pub unresponsive_members: Vec<String>,
     /// The workers that may hold blocks.
     pub roster: Vec<String>,
     /// Those of them that have not confirmed every accepted deletion.
@@ -67,7 +69,11 @@ impl DeletionService {
         let storage = &self.replica.storage;
         let (state, older_version) = (storage.get_state(), &self.recent_versions[0]);
         let accepted_count = storage.get_accepted_version().count_records();
-        let confirmations = check_roster(older_version, accepted_count, storage, &self.followers);
+        let missing_members = self.replica.list_missing_members(0);
+        let mut unresponsive_members = self.replica.list_missing_members(self.recent_rounds[0]);
+        unresponsive_members.retain(|name| !missing_members.contains(name));
+        let has_confirmed = |entry: &RosterEntry| entry.confirmed_count >= accepted_count;
+        let confirmations = check_roster(older_version, has_confirmed, storage, &self.followers);
         let followers = || self.followers.iter().map(|(_, follower)| follower);
         let workers = || followers().filter_map(Follower::get_worker_state);
         let absent_counts = (self.followers.list_absent_members(state).into_iter())
@@ -82,10 +88,14 @@ impl DeletionService {
         let mut roster = Vec::from_iter(entries.map(|entry| entry.name.to_string()));
         roster.sort_unstable();
         DeletionStatus {
-            obstacle: self.describe_obstacle(),
+            obstacle: self.describe_obstacle().or_else(|| {
+                let is_overdue = !self.replica.is_complete(self.recent_rounds[0]);
+                is_overdue.then(|| "too few schedulers have saved the log".to_owned())
+            }),
             members: Vec::from_iter(BTreeSet::from_iter(member_names.map(ToString::to_string))),
             is_changing_members: state.memberships.len() > 1,
-            missing_members: self.replica.list_missing_members(0),
+            missing_members,
+            unresponsive_members,
             roster,
             unconfirmed_workers: confirmations.unconfirmed_workers,
             is_roster_unconfirmed: confirmations.is_roster_unconfirmed,

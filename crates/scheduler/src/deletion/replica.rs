@@ -119,11 +119,11 @@ impl Replica {
     pub fn add_peer(&mut self, info: &NodeInfo, is_listed: bool) {
         let name: Arc<str> = info.name.as_str().into();
         let is_self = name == self.name && info.incarnation == self.incarnation;
-        // A namesake's answers would count as this scheduler's.
-        if !self.has_disk || (name == self.name && !is_self) {
+        if !self.has_disk {
             return;
         }
-        if is_listed {
+        // A namesake is this member at its old or new address. It needs the log, but is no listed peer.
+        if is_listed && (is_self || name != self.name) {
             self.listed_peers.insert(info.id, name.clone());
         }
         if !is_self {
@@ -151,6 +151,7 @@ impl Replica {
         if let Some(progress) = &sync.progress {
             (peer.progress, peer.rounds.requested) = (progress.clone(), progress.round);
             self.storage.accept_records(&progress.accepted_version);
+            self.has_lost_disk &= !(progress.is_vouched && peer.name == self.name);
             self.replicated_version.merge(&progress.replicated_version);
             if let Some(version) = &progress.accepted_roster_version {
                 self.accepted_roster_version.merge(version);
@@ -163,6 +164,10 @@ impl Replica {
     pub fn request_round(&mut self) -> u64 {
         self.is_round_requested = true;
         self.rounds.requested + 1
+    }
+
+    pub fn get_latest_round(&self) -> u64 {
+        self.rounds.requested
     }
 
     pub fn is_complete(&self, round: u64) -> bool {
@@ -195,6 +200,10 @@ impl Replica {
         }
         let missing_names = self.list_missing_members(1).join(", ");
         Some(match (missing_names.is_empty(), self.is_vouched) {
+            (false, _) if self.find_agreed_names().is_some() => format!(
+                "the new list of schedulers needs the logs of {missing_names}; if those are lost, \
+                 run `kvfleet confirm-roster`"
+            ),
             (false, true) => {
                 format!("too few schedulers are ready; no answer from {missing_names}")
             }
@@ -361,7 +370,11 @@ impl Replica {
     /// Returns whether the scheduler is vouched, if it has answered `round`.
     fn find_answer(&self, name: &str, round: u64) -> Option<bool> {
         if name == &*self.name {
-            return (self.rounds.saved >= round).then_some(self.is_vouched);
+            // Either of two namesakes may be the one that stays.
+            let mut namesakes = self.peers.values().filter(|peer| peer.name == self.name);
+            let is_saved = self.rounds.saved >= round
+                && namesakes.all(|peer| peer.progress.answered_round >= round);
+            return is_saved.then_some(self.is_vouched);
         }
         (self.peers.values())
             .filter(|peer| &*peer.name == name && peer.progress.answered_round >= round)

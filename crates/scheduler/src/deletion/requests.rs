@@ -1,11 +1,11 @@
 //! The gateways' deletions, from their arrival to their confirmations.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kvfleet_protocol::{
     CONFIRMATION_TIMEOUT, CacheScope, Confirmations, DeletionMessage, DeletionReply,
-    DeletionRequest, LogVersion, NetworkCommand, NodeId, Timestamp,
+    DeletionRequest, LogVersion, NetworkCommand, NodeId, RosterEntry, TenantId, Timestamp,
 };
 
 use super::follower::Verification;
@@ -23,8 +23,10 @@ struct OpenRequest {
     request: DeletionRequest,
     received_at: Timestamp,
     round: u64,
-    /// The log up to and including the request's record.
+    /// The log up to and including the request's record, or its tenant's last one.
     version: LogVersion,
+    /// The records of all tenants at the request's arrival.
+    record_count: u64,
     erased_block_count: u64,
 }
 
@@ -33,9 +35,15 @@ struct OpenRequest {
 pub(super) struct Requests {
     probes: VecDeque<OpenRequest>,
     deletions: VecDeque<OpenRequest>,
+    /// Each gateway's [`DeletionMessage::StatusTenant`], until its request arrives.
+    status_tenants: BTreeMap<NodeId, TenantId>,
 }
 
 impl Requests {
+    pub fn set_status_tenant(&mut self, gateway: NodeId, tenant: TenantId) {
+        self.status_tenants.insert(gateway, tenant);
+    }
+
     pub fn open_request(
         &mut self,
         now: Timestamp,
@@ -47,19 +55,26 @@ impl Requests {
             DeletionRequest::Probe => &mut self.probes,
             _ => &mut self.deletions,
         };
+        let log = replica.storage.get_log();
+        let version = match (request, self.status_tenants.remove(&gateway)) {
+            (DeletionRequest::GetStatus, Some(tenant)) => log.get_tenant_version(tenant),
+            _ => log.get_version().clone(),
+        };
         queue.push_back(OpenRequest {
             gateway,
             id,
             request,
             received_at: now,
+            record_count: log.get_version().count_records(),
             round: replica.request_round(),
-            version: replica.storage.get_log().get_version().clone(),
+            version,
             erased_block_count: 0,
         });
     }
 
     /// The gateway's next process would take a reply for one to a request of its own.
     pub fn remove_gateway(&mut self, gateway: NodeId) {
+        self.status_tenants.remove(&gateway);
         for queue in [&mut self.probes, &mut self.deletions] {
             queue.retain(|open| open.gateway != gateway);
         }
@@ -95,15 +110,16 @@ impl Requests {
         while let Some(open) =
             (self.deletions).pop_front_if(|open| open.is_decided(now, replica, followers))
         {
-            let required_count = match open.request {
-                DeletionRequest::GetStatus => open.version.count_records(),
-                _ => u64::MAX,
+            let has_confirmed = |entry: &RosterEntry| {
+                open.request == DeletionRequest::GetStatus
+                    && (entry.confirmed_count >= open.record_count
+                        || entry.confirmed_version.includes(&open.version))
             };
             outputs.push_back(open.create_reply(replica, || {
                 DeletionReply::Accepted(Confirmations {
                     unconfirmed_schedulers: open.list_unconfirmed_schedulers(replica),
                     erased_block_count: open.erased_block_count,
-                    ..check_roster(&open.version, required_count, &replica.storage, followers)
+                    ..check_roster(&open.version, has_confirmed, &replica.storage, followers)
                 })
             }));
         }
@@ -160,11 +176,10 @@ impl OpenRequest {
     }
 }
 
-/// Returns which workers have confirmed `version`. An absent one has if it had confirmed
-/// `required_count` records when it left.
+/// Returns which workers have confirmed `version`. `has_confirmed` decides for an absent one.
 pub(super) fn check_roster(
     version: &LogVersion,
-    required_count: u64,
+    has_confirmed: impl Fn(&RosterEntry) -> bool,
     storage: &LogStorage,
     followers: &Followers,
 ) -> Confirmations {
@@ -184,7 +199,7 @@ pub(super) fn check_roster(
     }
     for id in followers.list_absent_members(state) {
         let entry = &state.roster[&id];
-        add_worker(&entry.name, entry.confirmed_count >= required_count);
+        add_worker(&entry.name, has_confirmed(entry));
     }
     confirmations.unconfirmed_workers.sort_unstable();
     // A worker that cannot open its directory has one entry for its DRAM and one for its disk.

@@ -41,7 +41,10 @@ pub(super) fn create_router(inspector: Inspector) -> Router {
         .route("/new-roster", post(confirm_new_roster))
         .route(
             "/roster/{name}",
-            get(update_roster).put(update_roster).delete(update_roster),
+            get(update_roster)
+                .post(reserve_decommission)
+                .put(update_roster)
+                .delete(update_roster),
         )
         .with_state(inspector)
 }
@@ -84,6 +87,15 @@ async fn update_roster(
         scheduler.get_deletions_mut().poll_roster_state(&name)
     });
     state.await.map(Json)
+}
+
+async fn reserve_decommission(
+    State(inspector): State<Inspector>,
+    Path(name): Path<String>,
+) -> impl IntoResponse {
+    let is_reserved = inspector
+        .access_scheduler(move |scheduler, now| scheduler.reserve_decommission(now, &name));
+    is_reserved.await.map(Json)
 }
 
 async fn confirm_roster(State(inspector): State<Inspector>) -> impl IntoResponse {

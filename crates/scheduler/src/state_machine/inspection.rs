@@ -99,6 +99,13 @@ impl Scheduler {
         &mut self.deletions
     }
 
+    /// Orders concurrent decommissions. Returns false if this one would leave a role without workers.
+    pub fn reserve_decommission(&mut self, now: Timestamp, worker_name: &str) -> bool {
+        (self.deletions.find_connected_worker(worker_name))
+            .and_then(|id| self.fleet.get_workers().find_index(id))
+            .is_none_or(|worker| self.fleet.reserve_departure(now, worker))
+    }
+
     /// Asks a connected worker to hand over its blocks and leave. Repeating this has no effect.
     pub fn decommission_worker(&mut self, worker_name: &str) {
         if let Some(worker) = self.deletions.find_connected_worker(worker_name) {

@@ -21,6 +21,8 @@ pub(super) struct Session {
     pub meter: Option<UsageMeter>,
     /// The start of the current window of `meter`, or the time of the connection.
     pub metered_at: Timestamp,
+    /// Until then, it counts as decommissioned although it may not report that yet.
+    pub leaving_until: Timestamp,
     /// The most tokens of one request that its DRAM can hold.
     dram_tokens: u64,
 }
@@ -34,6 +36,7 @@ impl Session {
             stream: ReportStream::default(),
             meter: None,
             metered_at: now,
+            leaving_until: Timestamp::ZERO,
             dram_tokens: 0,
         }
     }

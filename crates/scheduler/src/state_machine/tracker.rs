@@ -35,6 +35,8 @@ const MAX_QUEUED_EVENTS: usize = 200_000;
 const FLEET_SNAPSHOT_CREDIT_BLOCKS: u32 = 4 << 20;
 /// The most snapshot blocks that one report of one worker carries.
 const MAX_SNAPSHOT_CREDIT_BLOCKS: u32 = 16_384;
+/// Covers the time until a worker that is to be decommissioned reports that it drains.
+const DEPARTURE_RESERVATION_TIME: Duration = Duration::from_secs(30);
 
 pub(super) struct FleetTracker {
     model: ModelConfig,
@@ -65,6 +67,23 @@ impl FleetTracker {
 
     pub fn get_session(&self, worker: WorkerIndex) -> &Session {
         &self.sessions[worker]
+    }
+
+    /// Returns false if `worker` is the last of its role that takes requests and is not about to
+    /// leave. Otherwise it counts as about to leave.
+    pub fn reserve_departure(&mut self, now: Timestamp, worker: WorkerIndex) -> bool {
+        let own_state = &self.workers[worker];
+        let can_leave = !own_state.is_active()
+            || self.workers.iter().any(|(other, state)| {
+                other != worker
+                    && state.role == own_state.role
+                    && state.can_take_attempts()
+                    && self.sessions[other].leaving_until <= now
+            });
+        if can_leave {
+            self.sessions[worker].leaving_until = now + DEPARTURE_RESERVATION_TIME;
+        }
+        can_leave
     }
 
     pub fn get_index(&self) -> &SharedIndex {

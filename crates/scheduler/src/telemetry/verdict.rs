@@ -88,6 +88,10 @@ fn find_deletion_problems(status: &DeletionStatus) -> Vec<String> {
         describe_nodes(&kind, workers.map(|name| (name.as_str(), "unconfirmed"))).map(|text| {
             text + " Start each on its disk or, if that is destroyed, run `kvfleet decommission NAME --absent`."
         }),
+        (!status.unresponsive_members.is_empty()).then(|| {
+            let names = status.unresponsive_members.join(", ");
+            format!("These schedulers do not save the deletion log, so check their disks and links: {names}.")
+        }),
         status.is_roster_unconfirmed.then(|| {
             let cause = match status.is_roster_new {
                 true => "The deletion log is new",

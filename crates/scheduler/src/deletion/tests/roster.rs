@@ -103,6 +103,16 @@ impl Schedulers {
 }
 
 const DIRECTORY: DataDirectory = DataDirectory::Open(WorkerId(1));
+const NAMESAKE: usize = 200;
+
+fn create_namesake(node: usize, role: Role) -> NodeInfo {
+    NodeInfo {
+        id: to_node_id(NAMESAKE),
+        role,
+        name: node.to_string(),
+        incarnation: 0,
+    }
+}
 
 #[test]
 fn a_new_log_completes_no_deletion_before_its_roster_is_confirmed() {
@@ -182,16 +192,11 @@ fn empty_disks_on_a_majority_are_a_loss_although_no_follower_knew_the_log() {
 fn a_delayed_second_connection_does_not_count_as_an_empty_disk() {
     let mut schedulers = Schedulers::start_confirmed(3);
     schedulers.restart_scheduler(0, SavedLog::default());
-    let info = NodeInfo {
-        id: to_node_id(200),
-        role: Role::Scheduler,
-        name: "1".to_owned(),
-        incarnation: 0,
-    };
+    let info = create_namesake(1, Role::Scheduler);
     schedulers.services[0].replica.add_peer(&info, false);
     let mut sync = ReplicaSync::default();
     sync.progress.get_or_insert_default().has_lost_disk = true;
-    schedulers.send_message(200, 0, DeletionMessage::Sync(sync));
+    schedulers.send_message(NAMESAKE, 0, DeletionMessage::Sync(sync));
     (1..3).for_each(|peer| schedulers.connect_pair(0, peer));
     schedulers.run_ticks();
     assert!(schedulers.request_deletion().is_complete());
@@ -262,4 +267,58 @@ fn a_scheduler_that_lists_only_itself_does_not_remove_the_other_members() {
     (0..5).for_each(|_| schedulers.run_ticks());
     assert_eq!(schedulers.services[1].get_status().members, ["0", "1", "2"]);
     assert!(schedulers.request_deletion().is_complete());
+}
+
+#[test]
+fn two_running_namesakes_without_directories_have_an_entry_each() {
+    for (is_running, expected_count) in [(false, 1), (true, 2)] {
+        let mut schedulers = Schedulers::start_confirmed(1);
+        let state = schedulers.join_worker(&[0], DataDirectory::Absent);
+        let namesake = create_namesake(WORKER, Role::Decode);
+        schedulers.services[0].followers.add_follower(&namesake);
+        schedulers.send_log_state(NAMESAKE, 0, WorkerLogState::default());
+        assert_eq!(schedulers.take_messages(0, WORKER).len(), 1);
+        if is_running {
+            schedulers.send_message(WORKER, 0, DeletionMessage::State(state));
+        }
+        schedulers.apply_event(0, NetworkEvent::Disconnected(to_node_id(WORKER)));
+        schedulers.run_ticks();
+        assert_eq!(
+            schedulers.services[0].get_status().roster.len(),
+            expected_count
+        );
+    }
+}
+
+#[test]
+fn the_status_names_connected_members_that_do_not_save_the_log() {
+    for (saving_count, expected_names) in [(3, &[][..]), (2, &["2"]), (1, &["1", "2"])] {
+        let mut schedulers = Schedulers::start_confirmed(3);
+        let request = DeletionRequest::Delete(CacheScope::default());
+        schedulers.send_message(GATEWAY, 0, DeletionMessage::Request(1, request));
+        for second in 1..6 {
+            schedulers.services[0].handle_tick(Timestamp::ZERO + Duration::from_secs(second));
+            schedulers.flush_outputs(0);
+            schedulers.deliver_messages(|left, right| left.max(right) < saving_count);
+        }
+        let status = schedulers.services[0].get_status();
+        assert_eq!(status.obstacle.is_some(), saving_count == 1);
+        assert_eq!(status.unresponsive_members, expected_names);
+    }
+}
+
+#[test]
+fn the_log_of_release_0_3_0_keeps_its_pending_deletion_and_needs_no_confirmation() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let path = directory.path().join("kvfleet-v3.log");
+    std::fs::write(path, include_bytes!("kvfleet-v3.log.fixture")).unwrap();
+    let mut schedulers = Schedulers::start(1);
+    schedulers.restart_scheduler(0, LogDirectory::open(directory.path()).unwrap().1);
+    let status = schedulers.services[0].get_status();
+    assert_eq!(status.roster, ["decode-0", "prefill-0"]);
+    assert_eq!(status.unconfirmed_workers, ["decode-0"]);
+    assert_eq!(
+        (status.totals.retained_count, status.is_roster_unconfirmed),
+        (1, false)
+    );
 }
