@@ -26,3 +26,7 @@ The others are in `benchmarks/deletion/safeguards.py`.
 **What the seeds found.** Two of the first 10,000 failed: `bug-unverified-worker-adopts-deleted-blocks.md`. Earlier failures were
 the harness's own: a torn write that stayed armed across a restart, and an operator who waited for a decommissioned worker.
 The fresh seeds 500000..510000 and 600000..620000 then passed, with 719,471 faults, 303,755 answers of 200, 248,016 of 202 and 425,404 completed requests.
+
+Ordinary seeds rarely expose `SkipScrub`: 2 of 3,000 did, and after an unrelated change of messages 0 of 4,500. Seeds
+with that planted bug now have only torn writes as faults, which alone gave 2 of 1,000, and a 2 GB tier that stays
+full, which gave 6 of 300. Each of those passed without the bug. So ordinary seeds say little about the scrub.

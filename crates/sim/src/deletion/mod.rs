@@ -54,10 +54,15 @@ pub fn run_deletion_seed(
     planted_bug: Option<PlantedBug>,
 ) -> anyhow::Result<DeletionCounts> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let scenario = Scenario {
+    let mut scenario = Scenario {
         planted_bug,
         ..generate_scenario(&mut random, seed)
     };
+    if planted_bug == Some(PlantedBug::SkipScrub) {
+        // Only a write over an evicted block exposes this bug, so the tier must stay full.
+        scenario.config.hardware.ssd_capacity = ByteSize::gb(2);
+        scenario.config.pool.max_idle_age = Duration::from_secs(3600);
+    }
     let mut cluster = create_cluster(scenario)?;
     let mut run = DeletionRun {
         checker: Checker::new(&cluster),
