@@ -46,7 +46,8 @@ struct PlanBooking<'a> {
     lendable_seconds: f64,
     /// The assignments that are booked so far.
     participants: SmallVec<[Participant; 4]>,
-    /// The blocks that those compute, and the part of the last one.
+    senders: SmallVec<[WorkerIndex; 4]>,
+    /// The blocks that the participants compute, and the part of the last one.
     computed_blocks: u32,
     last_computed_blocks: u32,
     /// A participant's own read also serves the others.
@@ -81,6 +82,7 @@ impl PlanBooking<'_> {
     /// Returns a transfer of `block_count` stored blocks for `assignment`.
     fn create_transfer(&self, assignment: &Assignment, block_count: u32) -> Transfer {
         Transfer {
+            attempt: self.request.attempt,
             block_count,
             release_time: self.start_time,
             supply_time: self.start_time,
@@ -127,6 +129,7 @@ impl Planner {
             start_time: decision_time + delays.get_start_seconds(),
             lendable_seconds,
             participants: SmallVec::new(),
+            senders: SmallVec::new(),
             computed_blocks: 0,
             last_computed_blocks: 0,
             ssd_reads: SmallVec::new(),
@@ -148,10 +151,17 @@ impl Planner {
                     prompt_tokens: request.prompt_tokens,
                     limits: request.limits,
                     start_time: ready_time,
+                    deadline_time: decision_time + request.deadline_after.as_secs_f64(),
                 };
                 self.fleet.update_worker(now, worker, |view, lengths| {
                     // A report can overtake a shared plan.
-                    if !is_admitted || !view.decode.is_reported(request.attempt) {
+                    if is_admitted && view.decode.is_reported(request.attempt) {
+                        (view.decode).confirm_sequence(
+                            request.attempt,
+                            sequence.deadline_time,
+                            lengths,
+                        );
+                    } else {
                         (view.decode).book_sequence(now, request.attempt, sequence, lengths);
                     }
                 });
@@ -167,6 +177,7 @@ impl Planner {
             attempt: request.attempt,
             chain: request.chain.clone(),
             participants: booking.participants,
+            senders: booking.senders,
             is_admitted,
             expiry_time: now + 2.0 * predicted_seconds + EXPIRY_SLACK_SECONDS,
             prediction: None,
@@ -295,6 +306,9 @@ impl Planner {
         block_count: u32,
     ) -> f64 {
         let now = booking.now;
+        if !booking.senders.contains(&source) {
+            booking.senders.push(source);
+        }
         let mut transfer = booking.create_transfer(reader, block_count);
         let view = &mut self.fleet[source];
         let mut in_flight = booking.sources.get_in_flight_sources().iter();

@@ -33,6 +33,8 @@ pub struct Booking {
     pub attempt: AttemptId,
     pub chain: Chain,
     pub participants: SmallVec<[Participant; 4]>,
+    /// The workers whose links or SSDs send blocks to the participants.
+    pub senders: SmallVec<[WorkerIndex; 4]>,
     pub is_admitted: bool,
     pub expiry_time: f64,
     /// For a new request that this scheduler planned.

@@ -278,6 +278,7 @@ impl PlanContext<'_> {
             && state.get_weight(self.now) > self.min_weight
             && self.sources.is_usable(state)
             && !self.request.busy_workers.contains(&state.id)
+            && self.fleet[worker].can_hold_request(self.request)
     }
 
     /// Returns the candidates of `role`, the least loaded first.

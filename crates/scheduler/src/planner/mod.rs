@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use kvfleet_config::{Config, PolicyName};
 use kvfleet_protocol::{
-    AttemptId, AttemptUpdate, Plan, RefusalReason, Role, TenantId, Timestamp, WorkerReport,
+    AttemptId, AttemptUpdate, Plan, PlanRequest, RefusalReason, Role, TenantId, Timestamp,
+    WorkerReport,
 };
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
@@ -30,7 +31,7 @@ use crate::prices::PriceForecast;
 pub use accuracy::PredictionErrors;
 use accuracy::{Accuracy, Prediction};
 use book::PlanOrigin;
-use bookings::Bookings;
+use bookings::{Booking, Bookings};
 use context::{ChainSources, Delays, PlanContext, SAMPLED_WORKERS_PER_ROLE};
 use control::DemandTotals;
 pub use control::Headroom;
@@ -157,18 +158,27 @@ impl Planner {
     ) {
         (self.fleet).reconcile_report(now.as_secs_f64(), worker, written_at.as_secs_f64(), report);
         let view = self.fleet.get_worker(worker);
-        let Some(view) = view.filter(|view| view.state.role == Role::Decode) else {
+        if view.is_none_or(|view| view.state.role != Role::Decode) {
             return;
-        };
+        }
         // A booking ends once its decode worker has all blocks, which the index then lists.
         for update in &report.updates {
             if !matches!(update, AttemptUpdate::Reserved { .. })
                 && let Some(booking) = self.bookings.remove(update.get_attempt())
-                && let AttemptUpdate::DecodeStarted { at_step, .. } = *update
-                && let Some(prediction) = booking.prediction
             {
-                let time = view.decode.estimate_step_end_time(at_step);
-                self.accuracy.record_first_token(prediction, time);
+                let AttemptUpdate::DecodeStarted { at_step, .. } = *update else {
+                    self.cancel_transfers(&booking);
+                    continue;
+                };
+                let time = self.fleet[worker].decode.estimate_step_end_time(at_step);
+                if let Some(prediction) = booking.prediction {
+                    self.accuracy.record_first_token(prediction, time);
+                }
+                // Transfers that were booked at an obsolete rate have ended long before their bookings.
+                let ready_time = booking.participants.last().map(|entry| entry.ready_time);
+                if ready_time > Some(time + self.first_token_target / 2.0) {
+                    self.cancel_transfers(&booking);
+                }
             }
         }
     }
@@ -184,7 +194,7 @@ impl Planner {
         let request = &*located.request;
         let sampled_workers = self.sample_workers();
         let sources = self.prepare_attempt(now, located, index);
-        let min_weight = self.select_min_weight(now, &sources);
+        let min_weight = self.select_min_weight(now, request, &sources);
         let delays = Delays::new(request, self.forwarding_seconds);
         let context = PlanContext {
             now: now.as_secs_f64(),
@@ -229,17 +239,26 @@ impl Planner {
 
     fn release_booking(&mut self, now: Timestamp, attempt: AttemptId) {
         let now = now.as_secs_f64();
-        for participant in self
-            .bookings
-            .remove(attempt)
-            .into_iter()
-            .flat_map(|booking| booking.participants)
-        {
+        let Some(booking) = self.bookings.remove(attempt) else {
+            return;
+        };
+        self.cancel_transfers(&booking);
+        for participant in booking.participants {
             self.fleet
                 .update_worker(now, participant.worker, |view, lengths| {
                     view.prefill.cancel_job(now, attempt);
                     view.decode.cancel_sequence(attempt, lengths);
                 });
+        }
+    }
+
+    fn cancel_transfers(&mut self, booking: &Booking) {
+        let participants = booking.participants.iter().map(|entry| &entry.worker);
+        for &worker in participants.chain(&booking.senders) {
+            let view = &mut self.fleet[worker];
+            for calendar in [&mut view.ingress, &mut view.egress, &mut view.ssd] {
+                calendar.cancel_transfers(booking.attempt);
+            }
         }
     }
 
@@ -273,12 +292,19 @@ impl Planner {
     }
 
     /// Returns a random weight that candidates must exceed, or 0 if that would leave a role without
-    /// a worker. Returns `None` if a role has no worker at all.
-    fn select_min_weight(&mut self, now: Timestamp, sources: &ChainSources) -> Option<f64> {
+    /// a worker. Returns `None` if a role has no worker that can hold `request`.
+    fn select_min_weight(
+        &mut self,
+        now: Timestamp,
+        request: &PlanRequest,
+        sources: &ChainSources,
+    ) -> Option<f64> {
         [self.rng.random(), 0.0].into_iter().find(|&min_weight| {
             let is_usable = |worker| {
                 let state = &self.fleet[worker].state;
-                sources.is_usable(state) && state.get_weight(now.as_secs_f64()) > min_weight
+                sources.is_usable(state)
+                    && state.get_weight(now.as_secs_f64()) > min_weight
+                    && self.fleet[worker].can_hold_request(request)
             };
             self.fleet.prefill_ranking.iter().any(is_usable)
                 && self.fleet.decode_ranking.iter().any(is_usable)

@@ -129,6 +129,7 @@ impl DecodeRequests {
         now: Timestamp,
         estimator: &Estimator,
         running_tokens: u64,
+        preempted_tokens: u64,
         attempt: &Attempt,
     ) -> Result<(), RejectionReason> {
         let prompt_tokens = u64::from(attempt.prompt_tokens);
@@ -148,8 +149,11 @@ impl DecodeRequests {
         let step_count = (attempt.late_at - now).div_duration_f64(step_time);
         let freed_share = step_count / estimator.get_mean_output_tokens();
         let freed_tokens = (committed_tokens.min(self.memory_tokens) as f64 * freed_share) as u64;
-        if demand_tokens > self.memory_tokens.saturating_add(freed_tokens)
-            && attempt.reservation.plan.preempted_tenant.is_none()
+        if demand_tokens
+            > self
+                .memory_tokens
+                .saturating_add(freed_tokens)
+                .saturating_add(preempted_tokens)
         {
             return Err(RejectionReason::OutOfMemory);
         }
@@ -164,8 +168,18 @@ impl DecodeRequests {
         attempt: Attempt,
     ) -> Result<DecodeId, RejectionReason> {
         let (now, blocks) = (context.now, &mut *context.blocks);
-        let running_tokens = context.engine.get_load().running_context_tokens;
-        self.check_admission(now, estimator, running_tokens, &attempt)?;
+        let load = context.engine.get_load();
+        let preempted_tokens = attempt
+            .reservation
+            .plan
+            .preempted_tenant
+            .map_or(0, |tenant| {
+                let sequences = self.list_sequences(load.decode_steps, false).into_iter();
+                let preempted = sequences.filter(|sequence| sequence.tenant == tenant);
+                preempted.map(|sequence| sequence.context_tokens).sum()
+            });
+        let running_tokens = load.running_context_tokens;
+        self.check_admission(now, estimator, running_tokens, preempted_tokens, &attempt)?;
         let (acquisition, shortfall) =
             blocks.open_acquisition(now, attempt.create_acquisition_options(now));
         if attempt.is_admission_checked()

@@ -3,6 +3,7 @@
 //! The device serves the earliest due time first, and can be preempted. Such an order meets every
 //! due time if any order does, so the calendar only has to keep one feasible order.
 
+use kvfleet_protocol::AttemptId;
 use smallvec::SmallVec;
 
 use super::average::DecayingRate;
@@ -22,11 +23,14 @@ struct Interval {
     latest_end: f64,
     /// The delay that neither it nor a later interval is made late by.
     slack: f64,
+    /// `None` for reported work, and for the merged transfers of several attempts.
+    attempt: Option<AttemptId>,
 }
 
 /// A transfer to book.
 #[derive(Clone, Copy, Debug)]
 pub struct Transfer {
+    pub attempt: AttemptId,
     pub block_count: u32,
     /// When its first block can move.
     pub release_time: f64,
@@ -40,11 +44,13 @@ pub struct Transfer {
 #[derive(Clone, Debug)]
 pub struct Calendar {
     pub seconds_per_block: f64,
+    /// When a report last changed `seconds_per_block`.
+    pub rate_change_time: f64,
     /// Sorted and disjoint.
     intervals: SmallVec<[Interval; 4]>,
     utilization: DecayingRate,
-    /// The time and the length of each booking since the last report was written.
-    recent_bookings: SmallVec<[(f64, f64); 3]>,
+    /// The time, the length and the attempt of each booking since the last report was written.
+    recent_bookings: SmallVec<[(f64, f64, AttemptId); 3]>,
 }
 
 fn shrink_to_inline<A: smallvec::Array>(items: &mut SmallVec<A>) {
@@ -58,9 +64,16 @@ impl Calendar {
     pub fn new(seconds_per_block: f64, window_seconds: f64) -> Self {
         Self {
             seconds_per_block,
+            rate_change_time: 0.0,
             intervals: SmallVec::new(),
             recent_bookings: SmallVec::new(),
             utilization: DecayingRate::new(window_seconds),
+        }
+    }
+
+    pub fn set_block_time(&mut self, now: f64, seconds_per_block: f64) {
+        if std::mem::replace(&mut self.seconds_per_block, seconds_per_block) != seconds_per_block {
+            self.rate_change_time = now;
         }
     }
 
@@ -113,11 +126,22 @@ impl Calendar {
         }
         let seconds = self.convert_to_seconds(transfer.block_count) / FOREGROUND_SHARE;
         self.utilization.add_amount(now, seconds);
-        self.recent_bookings.push((now, seconds));
+        self.recent_bookings.push((now, seconds, transfer.attempt));
         self.intervals.retain(|interval| interval.end > now);
         let release_time = self.find_latest_release(transfer.supply_time, seconds);
         let release_time = release_time.max(transfer.release_time);
-        self.insert_work(release_time, seconds, transfer.latest_end)
+        self.insert_work(
+            release_time,
+            seconds,
+            transfer.latest_end,
+            Some(transfer.attempt),
+        )
+    }
+
+    pub fn cancel_transfers(&mut self, attempt: AttemptId) {
+        self.recent_bookings.retain(|booking| booking.2 != attempt);
+        (self.intervals).retain(|interval| interval.attempt != Some(attempt));
+        self.update_slack();
     }
 
     /// Books the work that a report and the bookings since imply, and the calendar lacks. Forgets a queue that is over
@@ -142,7 +166,7 @@ impl Calendar {
         shrink_to_inline(&mut self.recent_bookings);
         let missing_seconds = reported_end - now - self.get_backlog_seconds(now);
         if missing_seconds > 0.0 {
-            self.insert_work(now, missing_seconds, now);
+            self.insert_work(now, missing_seconds, now, None);
         } else if self.get_free_time(now) > reported_end + tolerance_seconds {
             self.intervals.retain(|interval| {
                 interval.end = interval.end.min(reported_end);
@@ -167,12 +191,19 @@ impl Calendar {
     }
 
     /// Fills the gaps from `time`, until the rest fits before an interval that it may delay.
-    fn insert_work(&mut self, mut time: f64, mut seconds: f64, latest_end: f64) -> f64 {
+    fn insert_work(
+        &mut self,
+        mut time: f64,
+        mut seconds: f64,
+        latest_end: f64,
+        attempt: Option<AttemptId>,
+    ) -> f64 {
         let create_interval = |start, end| Interval {
             start,
             end,
             latest_end,
             slack: 0.0,
+            attempt,
         };
         let mut index = (self.intervals).partition_point(|interval| interval.end <= time);
         while let Some(&next) = self.intervals.get(index) {
@@ -203,12 +234,16 @@ impl Calendar {
         while self.intervals.len() > MAX_INTERVALS {
             self.merge_closest_intervals();
         }
+        self.update_slack();
+        end
+    }
+
+    fn update_slack(&mut self) {
         let mut latest_end = f64::INFINITY;
         for interval in self.intervals.iter_mut().rev() {
             interval.slack = (interval.latest_end.min(latest_end) - interval.end).max(0.0);
             latest_end = interval.start + interval.slack;
         }
-        end
     }
 
     fn merge_closest_intervals(&mut self) {
@@ -220,5 +255,8 @@ impl Calendar {
         let second = &mut self.intervals[index];
         second.latest_end = (second.latest_end).min(first.latest_end + second.end - second.start);
         second.start -= first.end - first.start;
+        second.attempt = second
+            .attempt
+            .filter(|&attempt| first.attempt == Some(attempt));
     }
 }

@@ -1,5 +1,7 @@
 //! A decode worker's memory and step time: reported sequences and the bookings made since.
 
+mod deadlines;
+
 use kvfleet_protocol::{
     AttemptId, AttemptUpdate, EngineCapabilities, OutputLimits, TenantId, WorkerProfile,
     WorkerReport,
@@ -34,6 +36,8 @@ pub struct BookedSequence {
     pub prompt_tokens: u32,
     pub limits: OutputLimits,
     pub start_time: f64,
+    /// Infinite if only a report has shown the sequence.
+    pub deadline_time: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +50,8 @@ struct Sequence {
     contention: Option<Contention>,
     /// The output tokens that the distribution of lengths has counted.
     recorded_tokens: u32,
+    /// Its gateway has cancelled it before its start, and no report has shown its end yet.
+    is_cancelled: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -77,6 +83,8 @@ pub struct DecodeLoad {
     forecast_step_seconds: f64,
     /// Whether a sequence outlasts the forecast's horizon, as of the forecast.
     pub has_long_running_sequence: bool,
+    /// The most context with which every sequence meets its deadline, as of the forecast.
+    deadline_limit_tokens: f64,
 }
 
 impl Sequence {
@@ -88,6 +96,7 @@ impl Sequence {
             start_step: None,
             contention: None,
             recorded_tokens: 0,
+            is_cancelled: false,
         }
     }
 
@@ -127,6 +136,7 @@ impl DecodeLoad {
             forecast_time: now,
             forecast_step_seconds: 0.0,
             has_long_running_sequence: false,
+            deadline_limit_tokens: f64::INFINITY,
         };
         load.forecast_step_seconds = load.predict_full_step_seconds();
         load
@@ -174,7 +184,8 @@ impl DecodeLoad {
             self.get_sequence_count() as f64 / f64::from(count.max(1))
         });
         let startable_tokens = self.get_startable_tokens();
-        startable_tokens - f64::from(peak_tokens).max(slot_share * startable_tokens)
+        startable_tokens.min(self.deadline_limit_tokens)
+            - f64::from(peak_tokens).max(slot_share * startable_tokens)
     }
 
     /// Returns the first time from `time` at which the batch has a slot for one more sequence.
@@ -186,7 +197,7 @@ impl DecodeLoad {
         };
         let first_step = self.convert_to_step(time);
         let step = find_free_slot_step(
-            self.iter_shapes(),
+            self.iter_shapes(|_| true),
             lengths,
             max_sequences,
             first_step,
@@ -204,24 +215,30 @@ impl DecodeLoad {
     }
 
     /// Returns when `sequence` has memory for `run_steps`, if the occupancy is `deviations` standard
-    /// deviations above the forecast.
+    /// deviations above the forecast, and the very long answers of `preempted_tenant` are aborted.
     pub fn predict_start_time(
         &self,
         sequence: &BookedSequence,
         run_steps: f64,
         deviations: f64,
+        preempted_tenant: Option<TenantId>,
+        lengths: &OutputLengths,
     ) -> f64 {
         if self.get_sequence_count() == 0 {
             return sequence.start_time;
         }
         let shape = self.create_shape(sequence, None);
         let capacity_tokens = self.get_startable_tokens() as f32;
-        let start_step = (self.forecast).find_start_step(
-            &shape,
-            run_steps as f32,
-            capacity_tokens,
-            deviations as f32,
-        );
+        let reduced_forecast = preempted_tenant.map(|tenant| {
+            self.build_forecast(lengths, |sequence| {
+                sequence.booking.tenant != tenant
+                    || sequence.start_step.is_none()
+                    || !sequence.exceeds_horizon(self.reported_steps)
+            })
+        });
+        let forecast = reduced_forecast.as_ref().unwrap_or(&self.forecast);
+        let start_step =
+            forecast.find_start_step(&shape, run_steps as f32, capacity_tokens, deviations as f32);
         sequence.start_time + f64::from(start_step - shape.start_step) * self.forecast_step_seconds
     }
 
@@ -273,20 +290,18 @@ impl DecodeLoad {
         self.report_time + step_count * self.predict_step_seconds(self.running_tokens as f64)
     }
 
-    /// Returns the running context of each tenant: all of it, and that of the sequences that have
-    /// outlasted the forecast's horizon or are certain to.
+    /// Returns the context of each tenant: all that runs or is booked, and that of the running
+    /// sequences that have outlasted the forecast's horizon or are certain to.
     pub fn sum_tokens_by_tenant(&self) -> FxHashMap<TenantId, (f64, f64)> {
         let mut sums = FxHashMap::<_, (f64, f64)>::default();
-        for sequence in self.sequences.values() {
+        for sequence in self.iter_sequences() {
             let booking = &sequence.booking;
             let output_tokens = sequence.count_output_tokens(self.reported_steps);
-            if let Some(output_tokens) = output_tokens {
-                let tokens = f64::from(booking.prompt_tokens) + f64::from(output_tokens);
-                let sum = sums.entry(booking.tenant).or_default();
-                sum.0 += tokens;
-                if sequence.exceeds_horizon(self.reported_steps) {
-                    sum.1 += tokens;
-                }
+            let tokens = f64::from(booking.prompt_tokens) + f64::from(output_tokens.unwrap_or(0));
+            let sum = sums.entry(booking.tenant).or_default();
+            sum.0 += tokens;
+            if output_tokens.is_some() && sequence.exceeds_horizon(self.reported_steps) {
+                sum.1 += tokens;
             }
         }
         sums
@@ -312,12 +327,42 @@ impl DecodeLoad {
         self.unreported_tokens += u64::from(sequence.final_tokens);
         self.unreported_sequences.push((sequence, attempt, now));
         (self.forecast).add_sequence(&self.create_shape(&booking, None), lengths, 1.0);
+        self.lower_deadline_limit(&sequence);
+    }
+
+    /// Applies a shared plan to a sequence that a report has listed first.
+    pub fn confirm_sequence(
+        &mut self,
+        attempt: AttemptId,
+        deadline_time: f64,
+        lengths: &OutputLengths,
+    ) {
+        self.set_cancelled(attempt, false, lengths);
+        if let Some(sequence) = self.sequences.get_mut(&attempt) {
+            sequence.booking.deadline_time = deadline_time;
+            let sequence = *sequence;
+            self.lower_deadline_limit(&sequence);
+        }
+    }
+
+    /// A reported sequence stays until a report ends it, because the cancelled booking may have lost
+    /// a hedge to another scheduler's plan for the same worker.
+    fn set_cancelled(&mut self, attempt: AttemptId, is_cancelled: bool, lengths: &OutputLengths) {
+        if let Some(sequence) = self.sequences.get_mut(&attempt)
+            && sequence.start_step.is_none()
+            && std::mem::replace(&mut sequence.is_cancelled, is_cancelled) != is_cancelled
+        {
+            let (booking, weight) = (sequence.booking, if is_cancelled { -1.0 } else { 1.0 });
+            (self.forecast).add_sequence(&self.create_shape(&booking, None), lengths, weight);
+        }
     }
 
     pub fn cancel_sequence(&mut self, attempt: AttemptId, lengths: &OutputLengths) {
         if let Some(sequence) = self.take_unreported(attempt) {
             let shape = self.create_shape(&sequence.booking, None);
             self.forecast.add_sequence(&shape, lengths, -1.0);
+        } else {
+            self.set_cancelled(attempt, true, lengths);
         }
     }
 
@@ -390,6 +435,7 @@ impl DecodeLoad {
                     prompt_tokens,
                     limits,
                     start_time: self.report_time,
+                    deadline_time: f64::INFINITY,
                 };
                 let sequence = booked.unwrap_or_else(|| Sequence::new(booking, lengths));
                 let replaced = self.sequences.insert(attempt, sequence);
@@ -398,6 +444,7 @@ impl DecodeLoad {
                 return booked.is_none();
             }
             AttemptUpdate::DecodeStarted { attempt, at_step } => {
+                self.set_cancelled(attempt, false, lengths);
                 if let Some(sequence) = self.sequences.get_mut(&attempt) {
                     sequence.start_step = Some(at_step);
                 }
@@ -449,9 +496,16 @@ impl DecodeLoad {
         }
     }
 
-    fn iter_shapes(&self) -> impl Iterator<Item = SequenceShape> {
+    fn iter_sequences(&self) -> impl Iterator<Item = &Sequence> {
         let unreported = self.unreported_sequences.iter().map(|entry| &entry.0);
-        (self.sequences.values().chain(unreported)).map(|sequence| {
+        (self.sequences.values().chain(unreported)).filter(|sequence| !sequence.is_cancelled)
+    }
+
+    fn iter_shapes(
+        &self,
+        is_included: impl Fn(&&Sequence) -> bool,
+    ) -> impl Iterator<Item = SequenceShape> {
+        self.iter_sequences().filter(is_included).map(|sequence| {
             self.create_shape(
                 &sequence.booking,
                 sequence.count_output_tokens(self.reported_steps),
@@ -462,18 +516,27 @@ impl DecodeLoad {
     fn rebuild_forecast(&mut self, lengths: &OutputLengths) {
         self.forecast_time = self.report_time;
         self.forecast_step_seconds = self.predict_full_step_seconds();
+        *self.forecast = self.build_forecast(lengths, |_| true);
+        self.has_long_running_sequence =
+            (self.sequences.values()).any(|sequence| sequence.exceeds_horizon(self.reported_steps));
+        self.deadline_limit_tokens = self.compute_deadline_limit();
+    }
+
+    fn build_forecast(
+        &self,
+        lengths: &OutputLengths,
+        is_included: impl Fn(&&Sequence) -> bool,
+    ) -> MemoryForecast {
         let known_tokens = self.sequences.values().filter_map(|sequence| {
             let output_tokens = sequence.count_output_tokens(self.reported_steps)?;
             Some(u64::from(sequence.booking.prompt_tokens) + u64::from(output_tokens))
         });
         let unknown_tokens = self.running_tokens.saturating_sub(known_tokens.sum());
         let mut forecast = MemoryForecast::new(unknown_tokens as f32);
-        for shape in self.iter_shapes() {
+        for shape in self.iter_shapes(is_included) {
             forecast.add_sequence(&shape, lengths, 1.0);
         }
-        *self.forecast = forecast;
-        self.has_long_running_sequence =
-            (self.sequences.values()).any(|sequence| sequence.exceeds_horizon(self.reported_steps));
+        forecast
     }
 
     fn record_running_tokens(&mut self, lengths: &mut OutputLengths) {

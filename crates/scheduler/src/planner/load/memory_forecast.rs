@@ -117,6 +117,24 @@ impl MemoryForecast {
         lower_bound + (self.get_bound(upper, deviations) - lower_bound) * share.clamp(0.0, 1.0)
     }
 
+    /// Returns a function that sums the bound over the steps before its argument.
+    pub fn integrate_tokens(&self, deviations: f32) -> impl Fn(f64) -> f64 {
+        let bounds: [f64; POINT_COUNT] =
+            std::array::from_fn(|point| self.get_bound(point, deviations).into());
+        let sum_from_point = move |point: usize, step: f64| {
+            let tokens = bounds[point].midpoint(bounds[(point + 1).min(POINT_COUNT - 1)]);
+            tokens * (step - f64::from(FORECAST_STEPS[point]))
+        };
+        let mut sums = [0.0; POINT_COUNT];
+        for point in 1..POINT_COUNT {
+            sums[point] = sums[point - 1] + sum_from_point(point - 1, FORECAST_STEPS[point].into());
+        }
+        move |step| {
+            let point = FORECAST_STEPS[1..].partition_point(|&point| f64::from(point) <= step);
+            sums[point] + sum_from_point(point, step)
+        }
+    }
+
     /// Returns the highest bound from `first_step` on.
     pub fn predict_peak_tokens(&self, first_step: f32, deviations: f32) -> f32 {
         (FORECAST_STEPS.partition_point(|&step| step <= first_step)..POINT_COUNT)

@@ -16,7 +16,7 @@ mod speed;
 use std::ops::{Index, IndexMut};
 
 use kvfleet_config::{Config, PolicyName};
-use kvfleet_protocol::{NodeId, Role, Tier, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -116,6 +116,19 @@ pub struct WorkerView {
 }
 
 impl WorkerView {
+    /// Returns whether the worker has room for `request` when it holds nothing else.
+    pub fn can_hold_request(&self, request: &PlanRequest) -> bool {
+        let (max_tokens, prompt_tokens) = (self.state.max_context_tokens, request.prompt_tokens);
+        let final_tokens = prompt_tokens.saturating_add(get_certain_tokens(request.limits));
+        // An answer takes decode memory, but no DRAM.
+        let can_hold_answer = || {
+            self.state.role != Role::Decode || f64::from(final_tokens) <= self.decode.memory_tokens
+        };
+        max_tokens == 0
+            || final_tokens <= max_tokens
+            || prompt_tokens <= max_tokens && can_hold_answer()
+    }
+
     /// Returns the time from the start of a job of `tokens` until the engine returns its first blocks.
     pub fn predict_first_block_seconds(&self, tokens: f64) -> f64 {
         let step_tokens = tokens.min(self.decode.engine.prefill_step_tokens.into());
@@ -345,9 +358,9 @@ impl Fleet {
             if let Some(rates) = load.rates {
                 let get_seconds =
                     |rate: u64, share: f64| block_bytes / (share * rate as f64).max(1.0);
-                view.ingress.seconds_per_block = get_seconds(rates.ingress, PLANNED_LINK_SHARE);
-                view.egress.seconds_per_block = get_seconds(rates.egress, PLANNED_LINK_SHARE);
-                view.ssd.seconds_per_block = get_seconds(rates.ssd_read, 1.0);
+                (view.ingress).set_block_time(now, get_seconds(rates.ingress, PLANNED_LINK_SHARE));
+                (view.egress).set_block_time(now, get_seconds(rates.egress, PLANNED_LINK_SHARE));
+                (view.ssd).set_block_time(now, get_seconds(rates.ssd_read, 1.0));
             }
             for (calendar, backlog_bytes) in [
                 (&mut view.ingress, load.ingress_backlog_bytes),

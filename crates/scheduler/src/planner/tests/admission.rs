@@ -110,7 +110,7 @@ fn stalled_requests_leave_prefill_time_to_new_ones() {
 }
 
 /// Returns a report of `count` sequences of `tenant` that have run for `step_count` steps.
-fn create_batch_report(
+pub(super) fn create_batch_report(
     tenant: u64,
     count: u32,
     prompt_tokens: u32,

@@ -274,6 +274,7 @@ fn unusable_and_switching_workers_get_no_work_until_they_return() {
 fn calendar_delays_a_transfer_only_within_its_slack() {
     let mut calendar = Calendar::new(0.015, 1.0);
     let create_transfer = |block_count, supply_time, latest_end| Transfer {
+        attempt: AttemptId::default(),
         block_count,
         release_time: 0.0,
         supply_time,

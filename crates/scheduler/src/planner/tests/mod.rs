@@ -2,6 +2,8 @@
 
 mod admission;
 mod baselines;
+mod decode_admission;
+mod idle_fleet;
 mod load_view;
 mod locality;
 mod placement;

@@ -12,7 +12,7 @@ use super::demand::{Class, DemandTable, PerResource, Resource};
 use super::stalled::StalledBudget;
 use crate::planner::context::PlanContext;
 use crate::planner::load::{Fleet, RecentSamples};
-use crate::planner::{DemandTotals, Explanation, PlannerRng};
+use crate::planner::{DemandTotals, Explanation, PlannerRng, ShedCause};
 
 /// Beyond the first-token target, an excess of this many typical requests still counts as a burst.
 const BURST_REQUESTS: f64 = 8.0;
@@ -21,6 +21,13 @@ const BURST_REQUESTS: f64 = 8.0;
 const OVERLOAD_QUEUE_SHARE: f64 = 0.2;
 /// In sustained overload, this share of the decode memory stays available, plus a typical prompt.
 const OVERLOAD_FREE_MEMORY_SHARE: f64 = 0.02;
+/// Past demand for decode memory sheds nothing while this share of it is available.
+const UNCONTENDED_MEMORY_SHARE: f64 = 0.5;
+/// Demand over its share leaves this many standard deviations of the other demand's memory available.
+/// It takes memory whenever the other demand is lowest, so the reserve spans from there to the peak.
+const MEMORY_RESERVE_DEVIATIONS: f64 = 5.0;
+/// The largest such reserve, as a share of the decode memory.
+const MAX_MEMORY_RESERVE_SHARE: f64 = 0.1;
 /// Demand is averaged over the service time of this many typical requests.
 const DEMAND_WINDOW_REQUESTS: f64 = 80.0;
 /// Shedding spares the demand that ranks within this share of the capacity, at any backlog.
@@ -113,6 +120,11 @@ fn get_role(resource: Resource) -> Role {
         Resource::PrefillTime | Resource::PrefillIngress => Role::Prefill,
         Resource::DecodeMemory | Resource::DecodeIngress => Role::Decode,
     }
+}
+
+fn is_memory_contended(fleet: &Fleet) -> bool {
+    let totals = &fleet.totals;
+    totals.decode_available_tokens < totals.decode_capacity_tokens * UNCONTENDED_MEMORY_SHARE
 }
 
 fn get_length_class(token_count: u32) -> usize {
@@ -214,7 +226,45 @@ impl Admission {
                 return Err(RefusalReason::OverFairShare);
             }
         }
-        Ok(())
+        self.check_memory_reserve(context, explanation)
+    }
+
+    /// Refuses a request that is over its tenant's share, if it would take the decode memory that
+    /// other tenants or better priorities need within theirs. Unlike a queue, memory cannot be overtaken.
+    fn check_memory_reserve(
+        &mut self,
+        context: &PlanContext,
+        explanation: &mut Explanation,
+    ) -> Result<(), RefusalReason> {
+        let (request, totals) = (context.request, &context.fleet.totals);
+        let (tenant, worker_count) = (request.tenant, context.fleet.count_workers(Role::Decode));
+        let demand = &mut self.demand;
+        if !is_memory_contended(context.fleet)
+            || demand
+                .find_memory_within_share(tenant, worker_count, |other| other <= request.priority)
+                .is_some()
+        {
+            return Ok(());
+        }
+        let own = demand
+            .find_memory_within_share(tenant, worker_count, |other| other < request.priority)
+            .unwrap_or_default();
+        let others = demand.sum_memory_within_shares(context.now, worker_count);
+        let protected = own.add_demand(others);
+        let variance = protected.weighted_tokens * totals.decode_capacity_tokens / worker_count;
+        // On average, half a prompt's room on each worker is too small a gap to use.
+        let gap_tokens = protected.max_prompt_tokens * (1.0 + worker_count / 2.0);
+        let reserve_tokens = (MEMORY_RESERVE_DEVIATIONS * variance.sqrt() + gap_tokens)
+            .min(totals.decode_capacity_tokens * MAX_MEMORY_RESERVE_SHARE);
+        let remaining_tokens = totals.decode_headroom_tokens - f64::from(request.prompt_tokens);
+        if remaining_tokens.max(0.0) >= reserve_tokens {
+            return Ok(());
+        }
+        explanation.shed_cause = Some(match own.rate > others.rate {
+            true => ShedCause::Priority,
+            false => ShedCause::TenantShare,
+        });
+        Err(RefusalReason::OverFairShare)
     }
 
     /// Returns whether a request of `class` with an extended budget is likely to cause several refusals.
@@ -328,7 +378,14 @@ impl Admission {
         }
         let window_seconds =
             self.target * OVERLOAD_QUEUE_SHARE + DEMAND_WINDOW_REQUESTS * typical_seconds;
-        (self.demand).record_request(now, window_seconds, request.tenant, class, cost);
+        (self.demand).record_request(
+            now,
+            window_seconds,
+            request.tenant,
+            class,
+            cost,
+            request.prompt_tokens,
+        );
     }
 
     /// Returns the workers that `resource` has for new requests.
@@ -350,6 +407,7 @@ impl Admission {
         let overload = excess.get_overload(now, self.target);
         let queue_seconds = match resource {
             Resource::PrefillTime => wait_seconds,
+            Resource::DecodeMemory if !is_memory_contended(fleet) => 0.0,
             Resource::DecodeMemory => {
                 let kept_tokens = fleet.totals.decode_capacity_tokens * OVERLOAD_FREE_MEMORY_SHARE
                     + self.prompt_lengths.get_size_biased_mean();

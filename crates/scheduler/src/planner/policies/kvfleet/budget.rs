@@ -13,6 +13,10 @@ const SLACK_SHARE: f64 = 0.04;
 /// work on links and SSDs.
 const STALLED_DUE_SHARE: f64 = 0.3;
 
+/// A stalled request's budget is extended from this share of the first-token target on. It cannot be
+/// refused, so a budget that its plans barely miss would defer it until its deadline.
+const STALLED_EXTENSION_SHARE: f64 = 0.5;
+
 pub struct Budget {
     /// With a later first token, the request misses its target.
     pub target_seconds: f64,
@@ -20,23 +24,32 @@ pub struct Budget {
     pub safe_seconds: f64,
     /// With a later first token, the answer cannot meet its deadline.
     pub limit_seconds: f64,
-    /// The prompt is too long for the first-token target even on an idle fleet.
+    /// Its own compute and handoff are too long for the first-token target even on an idle fleet.
     pub is_extended: bool,
 }
 
 impl Budget {
     /// `prefill` and `decode` stand for their pools. Fails if not even an idle fleet would meet the
-    /// deadline.
+    /// deadline. The cached blocks need `supply_seconds` to be read from SSD or finished by other requests.
     pub fn compute(
         context: &PlanContext,
         [prefill, decode]: [WorkerIndex; 2],
         cached_blocks: u32,
+        supply_seconds: f64,
         can_split: bool,
     ) -> Result<Self, RefusalReason> {
         let (request, fleet) = (context.request, context.fleet);
-        let segment_count = fleet
-            .count_workers(Role::Prefill)
-            .min(MAX_PREFILL_SEGMENTS as f64);
+        let cold_seconds = context.predict_compute_seconds(prefill, 0);
+        // Only a long prompt's budget depends on the number of workers that can hold it.
+        let worker_count = match cold_seconds > context.first_token_target * STALLED_EXTENSION_SHARE
+        {
+            true => (fleet.prefill_ranking.iter())
+                .filter(|&worker| fleet[worker].can_hold_request(request))
+                .take(MAX_PREFILL_SEGMENTS)
+                .count() as f64,
+            false => fleet.count_workers(Role::Prefill),
+        };
+        let segment_count = worker_count.min(MAX_PREFILL_SEGMENTS as f64);
         let speedup = (f64::from(can_split) * segment_count / SPLIT_OVERHEAD).max(1.0);
         let compute_seconds = context.predict_compute_seconds(prefill, cached_blocks) / speedup;
         let decode = &fleet[decode];
@@ -48,10 +61,21 @@ impl Budget {
         // Clients know only the nominal link rate, and noise in the measured one must not extend a
         // budget. The measured time counts alone, because the handoff overlaps the compute.
         let block_count = context.get_block_count();
-        let unavoidable_seconds = (compute_seconds
-            + f64::from(block_count) * decode.nominal_link_seconds)
-            .max(decode.ingress.convert_to_seconds(block_count) * PLANNED_LINK_SHARE);
-        let is_extended = unavoidable_seconds > context.first_token_target;
+        let add_handoff = |seconds: f64| {
+            (seconds + f64::from(block_count) * decode.nominal_link_seconds)
+                .max(decode.ingress.convert_to_seconds(block_count) * PLANNED_LINK_SHARE)
+        };
+        let is_extended = add_handoff(compute_seconds) > context.first_token_target;
+        // Cached blocks can be computed again, so they never give a longer budget than a cold prompt has.
+        let unavoidable_seconds = add_handoff(
+            supply_seconds
+                .min(cold_seconds / speedup)
+                .max(compute_seconds),
+        );
+        let min_extension_seconds = match context.is_stalled() {
+            true => context.first_token_target * STALLED_EXTENSION_SHARE,
+            false => context.first_token_target,
+        };
         let base_seconds = match context.is_stalled() {
             true => context.first_token_target,
             false => request
@@ -59,7 +83,8 @@ impl Budget {
                 .saturating_sub(request.round_trip)
                 .as_secs_f64(),
         };
-        let target_seconds = base_seconds + f64::from(is_extended) * unavoidable_seconds;
+        let target_seconds = base_seconds
+            + f64::from(unavoidable_seconds > min_extension_seconds) * unavoidable_seconds;
         Ok(Self {
             target_seconds,
             safe_seconds: target_seconds - context.margin_seconds,

@@ -62,13 +62,17 @@ pub struct DecodeChoice {
     pub is_too_slow: bool,
     /// The tenant that holds the memory which the sequence lacks, with very long answers.
     pub dominant_tenant: Option<TenantId>,
+    /// It would slow the batch so much that an admitted sequence misses its deadline.
+    delays_others: bool,
+    /// The same, and its tenant's share does not entitle it to that.
+    pub must_yield: bool,
     cost: f64,
 }
 
 impl DecodeChoice {
-    /// Returns whether it preempts a tenant or risks the request's deadline.
+    /// Returns whether it preempts a tenant or risks a deadline.
     pub fn is_last_resort(&self) -> bool {
-        self.is_too_slow || self.dominant_tenant.is_some()
+        self.is_too_slow || self.delays_others || self.dominant_tenant.is_some()
     }
 }
 
@@ -167,18 +171,41 @@ impl DecodePlacer {
             prompt_tokens: request.prompt_tokens,
             limits: request.limits,
             start_time: decode.predict_slot_time(block_time, lengths, SAFE_DEVIATIONS),
+            deadline_time: context.now + request.deadline_after.as_secs_f64(),
         };
-        let mut safe_start_time =
-            decode.predict_start_time(&sequence, work.tail_tokens, SAFE_DEVIATIONS);
-        let is_blocked = safe_start_time
-            > block_time.max(prices.latest_time - 2.0 * decode.predict_full_step_seconds());
-        let dominant_tenant = is_blocked
+        let predict_start_time = |preempted_tenant| {
+            decode.predict_start_time(
+                &sequence,
+                work.tail_tokens,
+                SAFE_DEVIATIONS,
+                preempted_tenant,
+                lengths,
+            )
+        };
+        let latest_start_time =
+            block_time.max(prices.latest_time - 2.0 * decode.predict_full_step_seconds());
+        let mut safe_start_time = predict_start_time(None);
+        let mut dominant_tenant = (safe_start_time > latest_start_time)
             .then(|| find_dominant_tenant(context, worker))
             .flatten();
         if dominant_tenant.is_some_and(|tenant| tenant != request.tenant) {
-            safe_start_time = block_time;
+            // The forecast includes the earlier plans that count on the same preemption.
+            match predict_start_time(dominant_tenant) {
+                time if time <= latest_start_time => safe_start_time = time,
+                _ => dominant_tenant = None,
+            }
         }
         let start_time = safe_start_time;
+        let delayed_tenants = decode.list_delayed_tenants(
+            &BookedSequence {
+                start_time,
+                ..sequence
+            },
+            work.step_count,
+        );
+        let delays_others = !delayed_tenants.is_empty();
+        let must_yield = delayed_tenants.contains(&request.tenant)
+            || delays_others && is_over_memory_share(context, worker);
         let capacity_tokens = decode.get_capacity_tokens();
         // A worker that its step time limits does not make a sequence wait for memory.
         if safe_start_time > block_time && capacity_tokens < decode.memory_tokens {
@@ -188,7 +215,7 @@ impl DecodePlacer {
         let step_seconds = decode.predict_step_seconds(batch_tokens + prompt_tokens);
         let first_step_seconds =
             decode.predict_first_step_seconds(request.prompt_tokens, start_time, step_seconds);
-        let decode_seconds = context.now + request.deadline_after.as_secs_f64() - start_time;
+        let decode_seconds = sequence.deadline_time - start_time;
         let overrun_share =
             (step_seconds * work.tail_tokens / decode_seconds.max(step_seconds) - 1.0).max(0.0);
 
@@ -209,16 +236,28 @@ impl DecodePlacer {
             step_seconds,
             first_step_seconds,
             dominant_tenant,
+            delays_others,
+            must_yield,
             is_too_slow: overrun_share > 0.0,
             cost: prices.price_first_token(safe_start_time + first_step_seconds)
                 + memory_cost
                 // A preemption is the last resort, short of a refusal.
-                + f64::from(dominant_tenant.is_some()) * prices.price_delay(0.0, 2.0 * context.first_token_target)
+                + f64::from(dominant_tenant.is_some() || delays_others) * prices.price_delay(0.0, 2.0 * context.first_token_target)
+                + f64::from(must_yield) * prices.price_first_token(prices.latest_time.max(context.now) + context.first_token_target)
                 + overrun_share * context.first_token_target
                 + prices.price_transfer(view, Device::Ingress, received_blocks)
                 + price_pins(context, worker, received_blocks),
         }
     }
+}
+
+/// Returns whether the request's tenant would hold over an equal share of the memory of `worker`.
+/// Otherwise it does not yield to another tenant's tight deadline, which could reserve the whole worker.
+fn is_over_memory_share(context: &PlanContext, worker: WorkerIndex) -> bool {
+    let (request, decode) = (context.request, &context.fleet[worker].decode);
+    let mut sums = decode.sum_tokens_by_tenant();
+    let own_tokens = sums.entry(request.tenant).or_default().0 + f64::from(request.prompt_tokens);
+    own_tokens * sums.len() as f64 > decode.get_capacity_tokens()
 }
 
 /// Returns the tenant whose very long answers hold the most memory of `worker`, if they hold more

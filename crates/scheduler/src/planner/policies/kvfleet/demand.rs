@@ -14,6 +14,9 @@ const MAX_CLASSES_PER_TENANT: usize = 128;
 /// A class is forgotten once its last request has decayed to this weight.
 const NEGLIGIBLE_WEIGHT: f64 = 0.01;
 
+/// The share of a class's longest prompt that is remembered at each further request.
+const PROMPT_LENGTH_RETENTION: f64 = 0.9;
+
 /// The resources that admission shares out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resource {
@@ -53,6 +56,8 @@ struct ClassDemand {
     cost_since_refresh: PerResource,
     /// The weight of its last request.
     last_weight: f64,
+    /// The length of its longest recent prompt.
+    prompt_tokens: f64,
 }
 
 /// Where a request stands among all offered demand, as a number of busy workers.
@@ -81,6 +86,27 @@ impl Rank {
     }
 }
 
+/// The demand of some classes for decode memory. It includes the requests since the last refresh,
+/// because a burst can fill the memory before the next.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MemoryDemand {
+    /// As a number of full workers.
+    pub rate: f64,
+    /// The sum of each class's rate times its prompt length.
+    pub weighted_tokens: f64,
+    pub max_prompt_tokens: f64,
+}
+
+impl MemoryDemand {
+    pub fn add_demand(self, other: Self) -> Self {
+        Self {
+            rate: self.rate + other.rate,
+            weighted_tokens: self.weighted_tokens + other.weighted_tokens,
+            max_prompt_tokens: self.max_prompt_tokens.max(other.max_prompt_tokens),
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct DemandTable {
     /// Each tenant's classes, in order.
@@ -89,6 +115,8 @@ pub struct DemandTable {
     sorted_rates: PerResource<Vec<(f64, f64)>>,
     refresh_time: f64,
     window_seconds: f64,
+    /// The last result of `sum_memory_within_shares`, and when it expires.
+    memory_within_shares: (MemoryDemand, f64),
 }
 
 fn sum_rates(classes: &[ClassDemand], resource: Resource) -> f64 {
@@ -107,6 +135,7 @@ impl DemandTable {
         tenant: TenantId,
         class: Class,
         cost: PerResource,
+        prompt_tokens: u32,
     ) {
         self.window_seconds = window_seconds;
         let interval = (self.tenants.len() as f64 * REFRESH_SECONDS_PER_TENANT)
@@ -126,6 +155,7 @@ impl DemandTable {
                     rate: PerResource::default(),
                     cost_since_refresh: PerResource::default(),
                     last_weight: 1.0,
+                    prompt_tokens: 0.0,
                 };
                 classes.insert(position, demand);
                 position
@@ -133,6 +163,8 @@ impl DemandTable {
         };
         let demand = &mut classes[position];
         demand.last_weight = 1.0;
+        demand.prompt_tokens =
+            (demand.prompt_tokens * PROMPT_LENGTH_RETENTION).max(prompt_tokens.into());
         for (sum, cost) in demand.cost_since_refresh.iter_mut().zip(cost) {
             *sum += cost;
         }
@@ -175,6 +207,45 @@ impl DemandTable {
                 self.sum_capped_rates(resource, sum_rates(classes, resource)) > capacity
             })
             .map(|(&tenant, _)| tenant)
+    }
+
+    /// Returns the demand of those of a tenant's priorities that `is_included` accepts, unless it is
+    /// over the tenant's fair share of `capacity`.
+    pub fn find_memory_within_share(
+        &self,
+        tenant: TenantId,
+        capacity: f64,
+        is_included: impl Fn(i64) -> bool,
+    ) -> Option<MemoryDemand> {
+        let (resource, classes) = (Resource::DecodeMemory, self.tenants.get(&tenant)?);
+        let included = classes
+            .iter()
+            .filter(|demand| is_included(demand.class.priority));
+        let demands = included.map(|demand| {
+            let rate = demand.rate[resource as usize]
+                + demand.cost_since_refresh[resource as usize] / self.window_seconds;
+            MemoryDemand {
+                rate,
+                weighted_tokens: rate * demand.prompt_tokens,
+                max_prompt_tokens: demand.prompt_tokens,
+            }
+        });
+        let sum = demands.fold(MemoryDemand::default(), MemoryDemand::add_demand);
+        (self.sum_capped_rates(resource, sum.rate).max(sum.rate) <= capacity).then_some(sum)
+    }
+
+    /// Returns the demand of all tenants that are within their fair shares of `capacity`.
+    pub fn sum_memory_within_shares(&mut self, now: f64, capacity: f64) -> MemoryDemand {
+        if now >= self.memory_within_shares.1 {
+            let sum = (self.tenants.keys())
+                .filter_map(|&tenant| self.find_memory_within_share(tenant, capacity, |_| true))
+                .fold(MemoryDemand::default(), MemoryDemand::add_demand);
+            self.memory_within_shares = (
+                sum,
+                now + self.tenants.len() as f64 * REFRESH_SECONDS_PER_TENANT,
+            );
+        }
+        self.memory_within_shares.0
     }
 
     /// Returns the total demand if no tenant could have more than `cap`.
@@ -237,6 +308,7 @@ mod tests {
                     tenant,
                     class,
                     Resource::ALL.map(|_| workers),
+                    1,
                 );
             }
         }

@@ -8,6 +8,7 @@ mod candidate;
 mod cost;
 mod decode;
 mod demand;
+mod link_probe;
 mod prefill;
 mod reception;
 mod routes;
@@ -28,6 +29,7 @@ use candidate::{CandidateList, Search};
 use cost::{Device, PlanHistory, Prices};
 use decode::{DecodeChoice, DecodePlacer, DecodeWork};
 use demand::Resource;
+use link_probe::LinkProbe;
 use prefill::{Candidates, Pipeline, PrefillPlacer, Segment};
 use routes::{Router, Routes, count_routed_blocks};
 
@@ -41,6 +43,7 @@ pub struct KvfleetPolicy {
     history: PlanHistory,
     router: Router,
     decode_placer: DecodePlacer,
+    link_probe: LinkProbe,
 }
 
 /// What one decision has found before it places the request.
@@ -126,6 +129,7 @@ impl KvfleetPolicy {
             history: PlanHistory::default(),
             router: Router::default(),
             decode_placer: DecodePlacer::default(),
+            link_probe: LinkProbe::default(),
         }
     }
 
@@ -151,7 +155,14 @@ impl KvfleetPolicy {
             .unwrap_or(first.worker);
         let cached_blocks = self.router.divide_chain(context);
         let workers = [prefill.earliest, decode_worker];
-        let budget = Budget::compute(context, workers, cached_blocks, self.can_split)?;
+        let supply_seconds = self.router.predict_supply_seconds(context);
+        let budget = Budget::compute(
+            context,
+            workers,
+            cached_blocks,
+            supply_seconds,
+            self.can_split,
+        )?;
         let step_seconds = context.fleet[decode_worker]
             .decode
             .predict_full_step_seconds();
@@ -279,7 +290,9 @@ impl KvfleetPolicy {
                 None => RefusalReason::DecodeOverload,
             });
         }
-        if context.is_stalled() {
+        if decode.must_yield {
+            return Err(RefusalReason::DecodeOverload);
+        } else if context.is_stalled() {
             return Ok(());
         }
         let first_token_seconds = decode.start_time + decode.first_step_seconds - now;
@@ -346,7 +359,13 @@ impl KvfleetPolicy {
         let first_token_time = decode.start_time + decode.first_step_seconds;
         let predicted_seconds = first_token_time - context.now;
         explanation.predicted_first_token_seconds = predicted_seconds as f32;
-        self.check_plan(context, options, &decode)?;
+        if let Err(reason) = self.check_plan(context, options, &decode) {
+            (self.link_probe)
+                .predict_recovered_choice(context, pipeline.get_last_segment(), decode)
+                .filter(|decode| self.check_plan(context, options, decode).is_ok())
+                .ok_or(reason)?;
+            self.link_probe.record_probe(context);
+        }
 
         let wait_seconds = options.prefill.get_wait_seconds(context);
         (self.history).record_plan(context, &options.prices, predicted_seconds, wait_seconds);

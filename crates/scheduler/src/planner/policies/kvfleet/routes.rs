@@ -348,6 +348,35 @@ impl Router {
         })
     }
 
+    /// Returns how long idle workers need to have every cached block in some worker's DRAM.
+    pub fn predict_supply_seconds(&self, context: &PlanContext) -> f64 {
+        let mut read_times = SmallVec::<[(WorkerIndex, f64); 8]>::new();
+        let mut supply_seconds = 0.0_f64;
+        for (blocks, sources) in self.iter_ranges(context) {
+            let options = sources.map(|source| match (source.ready_time, source.tier) {
+                (Some(ready_time), _) => (ready_time - context.now, None),
+                (None, Tier::Dram) => (0.0, None),
+                (None, Tier::Ssd) => {
+                    let earlier = read_times.iter().rfind(|entry| entry.0 == source.worker);
+                    let seconds = context.fleet[source.worker]
+                        .ssd
+                        .convert_to_seconds(blocks.len() as u32);
+                    (
+                        earlier.map_or(0.0, |entry| entry.1) + seconds,
+                        Some(source.worker),
+                    )
+                }
+            });
+            if let Some((seconds, reader)) =
+                options.min_by(|first, second| first.0.total_cmp(&second.0))
+            {
+                supply_seconds = supply_seconds.max(seconds);
+                read_times.extend(reader.map(|worker| (worker, seconds)));
+            }
+        }
+        supply_seconds
+    }
+
     /// Returns a route for every block that has a source. They serve any prefill worker, and suit
     /// `holder` best.
     pub fn route_prefill_blocks(

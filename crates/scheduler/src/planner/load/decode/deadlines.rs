@@ -1,0 +1,80 @@
+//! The limit that the deadlines of a batch's sequences put on its context, and so on its step time.
+
+use kvfleet_protocol::TenantId;
+
+use super::{
+    BookedSequence, DecodeLoad, SAFE_DEVIATIONS, STEP_TARGET_SHARE, Sequence, get_certain_tokens,
+};
+
+/// A sequence that is predicted to need this multiple of its remaining time fails with any further load.
+const MAX_RECOVERABLE_OVERRUN: f64 = 1.05;
+
+/// The steps that a sequence is certain to need before its deadline.
+struct RemainingSteps {
+    /// Counted from the forecast's step 0.
+    first_step: f64,
+    step_count: f64,
+    max_step_seconds: f64,
+    /// The mean context of the batch that meets `max_step_seconds`, less a margin.
+    max_tokens: f64,
+}
+
+impl DecodeLoad {
+    /// Returns `None` if the sequence may end at its next step, or is late even in an empty batch.
+    fn find_remaining_steps(&self, sequence: &Sequence) -> Option<RemainingSteps> {
+        let booking = &sequence.booking;
+        let (output_tokens, time) = match sequence.count_output_tokens(self.reported_steps) {
+            Some(output_tokens) => (output_tokens, self.report_time),
+            None => (0, booking.start_time.max(self.report_time)),
+        };
+        let step_count =
+            f64::from(get_certain_tokens(booking.limits).saturating_sub(output_tokens));
+        let max_step_seconds = (booking.deadline_time - time) / step_count;
+        let spare_seconds = max_step_seconds / self.slowdown.get_factor() - self.step_base_seconds;
+        (step_count > 1.0 && spare_seconds > 0.0).then(|| RemainingSteps {
+            first_step: self.convert_to_step(time).into(),
+            step_count,
+            max_step_seconds,
+            max_tokens: STEP_TARGET_SHARE * spare_seconds / self.step_seconds_per_token,
+        })
+    }
+
+    pub(super) fn compute_deadline_limit(&self) -> f64 {
+        (self.iter_sequences())
+            .filter_map(|sequence| Some(self.find_remaining_steps(sequence)?.max_tokens))
+            .fold(f64::INFINITY, f64::min)
+    }
+
+    pub(super) fn lower_deadline_limit(&mut self, sequence: &Sequence) {
+        if let Some(steps) = self.find_remaining_steps(sequence) {
+            self.deadline_limit_tokens = self.deadline_limit_tokens.min(steps.max_tokens);
+        }
+    }
+
+    /// Returns the tenant of each sequence that would miss its deadline if `new` ran for `run_steps`.
+    pub fn list_delayed_tenants(&self, new: &BookedSequence, run_steps: f64) -> Vec<TenantId> {
+        if self.deadline_limit_tokens >= self.get_capacity_tokens() {
+            return Vec::new();
+        }
+        let sums = [0.0, SAFE_DEVIATIONS as f32]
+            .map(|deviations| self.forecast.integrate_tokens(deviations));
+        let is_delayed = |steps: RemainingSteps| {
+            let end_step = steps.first_step + steps.step_count;
+            let [mean_tokens, safe_tokens] = (sums.each_ref())
+                .map(|sum| (sum(end_step) - sum(steps.first_step)) / steps.step_count);
+            let start_step = f64::from(self.convert_to_step(new.start_time));
+            let shared_steps =
+                end_step.min(start_step + run_steps) - start_step.max(steps.first_step);
+            let added_tokens = (f64::from(new.prompt_tokens) + shared_steps / 2.0) * shared_steps
+                / steps.step_count;
+            shared_steps > 0.0
+                && (safe_tokens + added_tokens).min(self.get_capacity_tokens()) > steps.max_tokens
+                && self.predict_step_seconds(mean_tokens)
+                    <= steps.max_step_seconds * MAX_RECOVERABLE_OVERRUN
+        };
+        (self.iter_sequences())
+            .filter(|sequence| self.find_remaining_steps(sequence).is_some_and(is_delayed))
+            .map(|sequence| sequence.booking.tenant)
+            .collect()
+    }
+}

@@ -1,0 +1,53 @@
+//! Admits a request that only an old estimate of a slow link would refuse. Links are measured by
+//! their transfers, so refusing every request would keep that estimate after the link has recovered.
+
+use super::decode::DecodeChoice;
+use super::prefill::Segment;
+use crate::planner::context::PlanContext;
+
+/// An estimate is old after this many first-token targets, which is also the time between probes.
+const PROBE_INTERVAL_TARGETS: f64 = 5.0;
+/// A link is slow if it takes this many times its nominal time.
+const SLOW_LINK_FACTOR: f64 = 2.0;
+/// A link must also delay the request by this share of the first-token target to be probed.
+const MIN_DELAY_TARGET_SHARE: f64 = 0.05;
+
+#[derive(Debug, Default)]
+pub struct LinkProbe {
+    next_probe_time: f64,
+}
+
+impl LinkProbe {
+    /// Returns `decode` with its handoff at the nominal rate, if a probe of its slower link is due.
+    pub fn predict_recovered_choice(
+        &self,
+        context: &PlanContext,
+        last: &Segment,
+        mut decode: DecodeChoice,
+    ) -> Option<DecodeChoice> {
+        let (now, target) = (context.now, context.first_token_target);
+        let (sender, receiver) = (&context.fleet[last.worker], &context.fleet[decode.worker]);
+        let (view, link) =
+            match sender.egress.seconds_per_block > receiver.ingress.seconds_per_block {
+                true => (sender, &sender.egress),
+                false => (receiver, &receiver.ingress),
+            };
+        let nominal_seconds = f64::from(decode.received_blocks) * view.nominal_link_seconds;
+        let delay_seconds = (link.convert_to_seconds(decode.received_blocks) - nominal_seconds)
+            .min(decode.block_time - last.ready_time);
+        let is_due = now >= self.next_probe_time
+            && now >= link.rate_change_time + PROBE_INTERVAL_TARGETS * target
+            && link.seconds_per_block > SLOW_LINK_FACTOR * view.nominal_link_seconds
+            && delay_seconds > MIN_DELAY_TARGET_SHARE * target
+            && link.get_backlog_seconds(now) < MIN_DELAY_TARGET_SHARE * target
+            && decode.safe_start_time <= decode.block_time;
+        let time =
+            last.ready_time.max(now + nominal_seconds) + context.delays.get_activation_seconds();
+        (decode.block_time, decode.start_time, decode.safe_start_time) = (time, time, time);
+        is_due.then_some(decode)
+    }
+
+    pub fn record_probe(&mut self, context: &PlanContext) {
+        self.next_probe_time = context.now + PROBE_INTERVAL_TARGETS * context.first_token_target;
+    }
+}

@@ -1,0 +1,173 @@
+//! Admission against the memory and the step time that admitted sequences need.
+
+use kvfleet_protocol::AttemptUpdate;
+use rand::{Rng, SeedableRng};
+
+use super::admission::create_batch_report;
+use super::*;
+use crate::planner::PlannerRng;
+
+/// Returns a request for exactly `output_tokens`, whose prompt is in the DRAM of every worker.
+pub(super) fn create_cached_request(
+    harness: &mut Harness,
+    tenant: u64,
+    prompt_tokens: u32,
+    output_tokens: u32,
+) -> PlanRequest {
+    let mut request = harness.create_request(prompt_tokens.into(), prompt_tokens);
+    if harness
+        .locate_request(&request)
+        .lookup
+        .get_holdings()
+        .is_empty()
+    {
+        for worker in 0..harness.workers.get_count() as WorkerIndex {
+            harness.store_blocks(worker, &request, 0..prompt_tokens / 512, Tier::Dram);
+        }
+    }
+    request.tenant = TenantId(tenant);
+    (request.limits.max_tokens, request.limits.ignore_eos) = (output_tokens, true);
+    request
+}
+
+fn create_reserved_update(request: &PlanRequest) -> AttemptUpdate {
+    AttemptUpdate::Reserved {
+        attempt: request.attempt,
+        tenant: request.tenant,
+        prompt_tokens: request.prompt_tokens,
+        limits: request.limits,
+    }
+}
+
+fn report_reservation(harness: &mut Harness, request: &PlanRequest) {
+    let mut report = WorkerReport::default();
+    report.updates.push(create_reserved_update(request));
+    harness.send_report(1, Duration::ZERO, &report);
+}
+
+/// Returns how many of 100 simultaneous requests are admitted.
+fn count_admitted(
+    harness: &mut Harness,
+    get_tenant: impl Fn(u64) -> u64,
+    prompt_tokens: u32,
+) -> usize {
+    let admitted = (0..100).filter(|&index| {
+        let request = create_cached_request(harness, get_tenant(index), prompt_tokens, 400);
+        harness.plan(&request).is_ok()
+    });
+    admitted.count()
+}
+
+#[test]
+fn preemption_admits_only_what_fits_the_memory() {
+    for tenant_count in [1, 100] {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+        let report = create_batch_report(1000, 1, 250_000, 30_000, 100);
+        harness.send_report(1, Duration::ZERO, &report);
+        let count = count_admitted(&mut harness, |index| index % tenant_count, 200_000);
+        assert!(
+            (18..=19).contains(&count),
+            "{count} of {tenant_count} tenants"
+        );
+    }
+}
+
+#[test]
+fn later_requests_slow_a_batch_only_as_far_as_its_deadlines_or_their_share_allow() {
+    // The 2 s to spare cover 400 steps of 12 prompts. Another tenant may take half of the memory.
+    for (tenant, is_standby, expected) in
+        [(0, false, 10..=12), (0, true, 10..=12), (1, false, 20..=39)]
+    {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+        let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
+        request.deadline_after = Duration::from_secs(14);
+        let plan = harness.plan(&request).unwrap();
+        if is_standby {
+            harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+            harness.request_count = 1;
+            report_reservation(&mut harness, &request);
+            harness.share_plan(&request, &plan);
+        }
+        let count = count_admitted(&mut harness, |_| tenant, 100_000);
+        assert!(expected.contains(&count), "{count} of tenant {tenant}");
+    }
+}
+
+#[test]
+fn cancelled_reservation_frees_its_memory_before_the_next_report() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let request = create_cached_request(&mut harness, 0, 900_000, 400);
+    harness.plan(&request).unwrap();
+    report_reservation(&mut harness, &request);
+    harness.execute_task(PlannerTask::Cancel(request.attempt));
+    assert_eq!(count_admitted(&mut harness, |_| 0, 200_000), 19);
+}
+
+/// Runs three decode workers for 135 s under four times their load, beside one request a second of
+/// `tenant` and `priority`. Returns the refused share of the latter, and the final share of memory in use.
+fn measure_light_demand(tenant: u64, priority: i64) -> (f64, f64) {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 3);
+    let mut rng = PlannerRng::seed_from_u64(1);
+    let (mut running, mut outcomes) = (Vec::new(), Vec::new());
+    for step in 1..4800 {
+        harness.advance_time(Duration::from_millis(28));
+        let mut reports = [(); 3].map(|()| create_batch_report(0, 0, 0, 0, step));
+        for (probability, output_tokens, is_light) in
+            [(0.42, 1400..1600, false), (0.028, 50..150, true)]
+        {
+            if !rng.random_bool(probability) {
+                continue;
+            }
+            let output_tokens = rng.random_range(output_tokens);
+            let mut request = create_cached_request(&mut harness, 0, 60_000, output_tokens);
+            if is_light {
+                (request.tenant, request.priority) = (TenantId(tenant), priority);
+            }
+            let (result, attempt) = (harness.plan(&request), request.attempt);
+            outcomes.extend(is_light.then_some(f64::from(result.is_err())));
+            if let Ok(plan) = result {
+                let index = get_index(plan.decode.worker) as usize - 1;
+                let start = AttemptUpdate::DecodeStarted {
+                    attempt,
+                    at_step: step,
+                };
+                reports[index]
+                    .updates
+                    .extend([create_reserved_update(&request), start]);
+                running.push((
+                    step + u64::from(output_tokens),
+                    index,
+                    attempt,
+                    output_tokens,
+                ));
+            }
+        }
+        for (_, index, attempt, output_tokens) in running.extract_if(.., |entry| entry.0 == step) {
+            let end = AttemptUpdate::Ended {
+                attempt,
+                output_tokens,
+                is_end_of_sequence: false,
+            };
+            reports[index].updates.push(end);
+        }
+        for (worker, report) in (1..).zip(&reports) {
+            harness.send_report(worker, Duration::ZERO, report);
+        }
+    }
+    let memory_share = (1..=3).map(|worker| harness.get_summary(worker).decode_memory_share / 3.0);
+    (
+        outcomes.iter().sum::<f64>() / outcomes.len() as f64,
+        memory_share.sum(),
+    )
+}
+
+#[test]
+fn decode_overload_leaves_memory_to_a_light_tenant_and_to_a_better_priority() {
+    for (tenant, priority) in [(1, 0), (0, -1)] {
+        let (refused_share, memory_share) = measure_light_demand(tenant, priority);
+        assert!(
+            refused_share < 0.02 && memory_share > 0.85,
+            "tenant {tenant}: {refused_share} refused, {memory_share} of the memory in use"
+        );
+    }
+}

@@ -1,0 +1,169 @@
+//! A fleet with spare capacity serves a request, whatever came before it.
+
+use kvfleet_protocol::RateEstimates;
+use rand::{Rng, SeedableRng};
+
+use super::decode_admission::create_cached_request;
+use super::*;
+use crate::planner::PlannerRng;
+
+/// Every worker reports that it has no work, and links at `link_share` of the nominal rate.
+fn report_idle_workers(harness: &mut Harness, link_share: f64) {
+    let config = Config::default();
+    let profile = config.hardware.scale_to(&config.model);
+    let link_rate = (profile.link_bytes_per_second.unwrap() * link_share) as u64;
+    let mut report = WorkerReport::default();
+    report.load.rates = Some(RateEstimates {
+        egress: link_rate,
+        ingress: link_rate,
+        ssd_read: profile.ssd_read_bytes_per_second.unwrap() as u64,
+    });
+    for worker in 0..harness.workers.get_count() as WorkerIndex {
+        harness.send_report(worker, Duration::ZERO, &report);
+    }
+}
+
+#[test]
+fn long_prompt_on_ssd_is_planned_beside_a_short_request() {
+    for prompt_tokens in (100_000..=1_000_000).step_by(20_000) {
+        for (is_admitted, ssd_slowdown) in [(true, 1.0), (true, 4.0), (false, 1.0), (false, 4.0)] {
+            let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+            harness.planner.fleet[0].ssd.seconds_per_block *= ssd_slowdown;
+            harness.plan_document(1, 100).unwrap();
+            let mut request = harness.create_request(2, prompt_tokens);
+            request.is_admitted = is_admitted;
+            harness.store_blocks(0, &request, 0..prompt_tokens / 512, Tier::Ssd);
+            let refusal = harness.plan(&request).err();
+            assert_eq!(
+                refusal, None,
+                "{prompt_tokens}, {is_admitted}, {ssd_slowdown}"
+            );
+        }
+    }
+}
+
+#[test]
+fn stalled_prompt_that_takes_almost_the_target_is_planned_beside_a_short_request() {
+    for prompt_tokens in (300_000..330_000).step_by(1000) {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+        harness.planner.fleet[1].nominal_link_seconds = 0.0;
+        harness.plan_document(1, 100).unwrap();
+        let mut request = harness.create_request(2, prompt_tokens);
+        request.is_admitted = true;
+        assert_eq!(harness.plan(&request).err(), None, "{prompt_tokens}");
+    }
+}
+
+#[test]
+fn simultaneous_readers_of_a_long_document_share_its_computation() {
+    for prompt_tokens in (400_000..=1_000_000).step_by(50_000) {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 2, 3);
+        harness.plan_document(1, prompt_tokens).unwrap();
+        for _ in 0..3 {
+            harness.advance_time(Duration::from_millis(100));
+            let result = harness.plan_document(1, prompt_tokens);
+            assert_eq!(
+                result.map(|plan| plan.cached_blocks),
+                Ok(prompt_tokens / 512)
+            );
+        }
+    }
+}
+
+#[test]
+fn old_estimate_of_a_slow_link_admits_one_request_in_each_interval() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let admitted = (0..25).filter(|&second| {
+        report_idle_workers(&mut harness, 0.016);
+        let mut request = harness.create_request(second, 300_000);
+        request.deadline_after = Duration::from_secs(10);
+        let is_admitted = harness.plan(&request).is_ok();
+        harness.execute_task(PlannerTask::Cancel(request.attempt));
+        harness.advance_time(Duration::from_secs(1));
+        is_admitted
+    });
+    assert_eq!(Vec::from_iter(admitted), [10, 20]);
+}
+
+#[test]
+fn cancelled_plans_free_their_link_time() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let predictions = Vec::from_iter((0..10).map(|document| {
+        let request = harness.create_request(document, 800_000);
+        let plan = harness.plan(&request).unwrap();
+        harness.execute_task(PlannerTask::Cancel(request.attempt));
+        plan.predicted_first_token_after
+    }));
+    assert_eq!(predictions, [predictions[0]; 10]);
+}
+
+#[test]
+fn plans_use_only_workers_that_can_hold_the_prompt() {
+    for prompt_tokens in (60_000..1_000_000).step_by(70_000) {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 20, 20);
+        let large_workers = [7, 31];
+        for worker in (0..40).filter(|worker| !large_workers.contains(worker)) {
+            harness.update_state(worker, |state| state.max_context_tokens = 55_807);
+        }
+        harness.plan_document(1, 100).unwrap();
+        let plan = harness.plan_document(2, prompt_tokens).unwrap();
+        let assignments = plan.prefill.iter().chain([&plan.decode]);
+        let workers = assignments.map(|assignment| get_index(assignment.worker));
+        assert_eq!(Vec::from_iter(workers), large_workers);
+    }
+}
+
+/// Offers phases of random overload, with cancellations, slow links and suspended workers.
+fn run_random_history(harness: &mut Harness, rng: &mut PlannerRng) {
+    for _ in 0..rng.random_range(1..4) {
+        let worker = rng.random_range(0..harness.workers.get_count() as WorkerIndex);
+        let suspension = rng.random_bool(0.3).then_some(Suspension::Silent);
+        harness.update_state(worker, |state| state.suspension = suspension);
+        let link_share = if rng.random_bool(0.3) { 0.02 } else { 1.0 };
+        let (prompt_tokens, output_tokens) =
+            (1000 << rng.random_range(0..=10), rng.random_range(1..2000));
+        let (cached_share, interval) = (
+            rng.random(),
+            Duration::from_millis(rng.random_range(1..100)),
+        );
+        for _ in 0..300 {
+            harness.advance_time(interval);
+            report_idle_workers(harness, link_share);
+            let mut request = match rng.random_bool(cached_share) {
+                true => create_cached_request(harness, 0, prompt_tokens, output_tokens),
+                false => harness.create_request(rng.random(), prompt_tokens),
+            };
+            (request.tenant, request.priority) =
+                (TenantId(rng.random_range(0..2)), rng.random_range(0..2));
+            if harness.plan(&request).is_ok() {
+                harness.execute_task(PlannerTask::Cancel(request.attempt));
+            }
+        }
+        harness.update_state(worker, |state| state.suspension = None);
+    }
+}
+
+#[test]
+fn healed_and_idle_fleet_admits_every_valid_request_after_any_history() {
+    for seed in 0..200 {
+        let mut rng = PlannerRng::seed_from_u64(seed);
+        let mut harness = Harness::new(
+            PolicyName::Kvfleet,
+            rng.random_range(1..4),
+            rng.random_range(1..4),
+        );
+        run_random_history(&mut harness, &mut rng);
+        for _ in 0..20 {
+            harness.advance_time(Duration::from_millis(100));
+            report_idle_workers(&mut harness, 1.0);
+            let prompt_tokens = 1e6_f64.powf(rng.random()) as u32;
+            let mut request = harness.create_request(rng.random(), prompt_tokens);
+            (request.tenant, request.priority) =
+                (TenantId(rng.random_range(0..3)), rng.random_range(0..3));
+            (request.limits.max_tokens, request.deadline_after) =
+                (16, Duration::from_millis(10_800));
+            assert_eq!(harness.plan(&request).err(), None, "seed {seed}");
+            harness.execute_task(PlannerTask::Cancel(request.attempt));
+        }
+    }
+}
