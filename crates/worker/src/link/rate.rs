@@ -39,6 +39,10 @@ const MIN_DISPERSION: f64 = 1.25;
 const MAX_BURST_TIME: Duration = Duration::from_millis(30);
 /// Deliveries that were held up and then came together count as this share of the time of their issue.
 const MIN_ISSUE_TIME_SHARE: f64 = 0.7;
+/// The samples are obsolete if the link delivers this many times the estimate for this long, which
+/// no burst explains.
+const OBSOLETE_ESTIMATE_FACTOR: f64 = 2.0;
+const OBSOLETE_ESTIMATE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub(super) struct Delivery {
@@ -113,6 +117,10 @@ struct Sample {
 
 pub(super) struct RateEstimator {
     bytes_per_second: f64,
+    initial_bytes_per_second: f64,
+    /// The start of the current `OBSOLETE_ESTIMATE_INTERVAL`, and the bytes issued and delivered in it.
+    interval_started_at: Timestamp,
+    interval_bytes: u64,
     /// Oldest first. The initial rate is a sample without a peer.
     samples: VecDeque<Sample>,
     /// The last samples, dropped ones included, by their sequence number modulo the length.
@@ -135,6 +143,9 @@ impl RateEstimator {
         recent_rates[0] = bytes_per_second as f32;
         Self {
             bytes_per_second,
+            initial_bytes_per_second: bytes_per_second,
+            interval_started_at: Timestamp::ZERO,
+            interval_bytes: 0,
             samples: [initial].into(),
             recent_rates,
             throughput: PeakThroughput::default(),
@@ -152,11 +163,28 @@ impl RateEstimator {
     /// Call it for every delivery, whether or not the link is being measured.
     #[inline]
     pub fn record_delivery(&mut self, delivery: &Delivery) {
+        self.discard_obsolete_samples(delivery);
         (self.throughput).record_delivery(
             delivery.delivered_at,
             delivery.issued_at,
             delivery.byte_count,
         );
+    }
+
+    /// A link that has recovered may never have a backlog, and so gives no sample that would replace
+    /// the slow ones.
+    fn discard_obsolete_samples(&mut self, delivery: &Delivery) {
+        if delivery.delivered_at > self.interval_started_at + OBSOLETE_ESTIMATE_INTERVAL {
+            (self.interval_started_at, self.interval_bytes) = (delivery.delivered_at, 0);
+        } else if delivery.issued_at > self.interval_started_at {
+            self.interval_bytes += delivery.byte_count;
+        }
+        let rate = self.interval_bytes as f64 / OBSOLETE_ESTIMATE_INTERVAL.as_secs_f64();
+        if rate.min(self.initial_bytes_per_second)
+            > OBSOLETE_ESTIMATE_FACTOR * self.bytes_per_second
+        {
+            *self = Self::new(self.initial_bytes_per_second);
+        }
     }
 
     /// The link was busy from the previous delivery to this one. Returns the sample that this completes.
@@ -223,6 +251,8 @@ impl RateEstimator {
         let sample = std::mem::take(&mut self.byte_count) as f64
             / std::mem::take(&mut self.elapsed).as_secs_f64();
         self.add_sample(Some(backlog.last.peer), sample);
+        // Earlier bytes may have crossed the link before it became slow.
+        self.interval_bytes = 0;
         Some(sample)
     }
 
@@ -280,6 +310,16 @@ mod tests {
         (estimator.get_rate() / unit).round()
     }
 
+    fn create_delivery(now: Timestamp, latency: Duration) -> Delivery {
+        Delivery {
+            peer: SocketAddr::from(([127, 0, 0, 1], 1)).into(),
+            byte_count: 1000,
+            issued_at: now - latency,
+            delivered_at: now,
+            window_time: Duration::from_millis(5),
+        }
+    }
+
     /// Delivers 1,000 bytes `count` times, one `interval` apart. Returns the number of samples.
     fn deliver_bytes(
         estimator: &mut RateEstimator,
@@ -289,13 +329,7 @@ mod tests {
     ) -> usize {
         let samples = (0..count).filter_map(|_| {
             *now += interval;
-            let delivery = Delivery {
-                peer: SocketAddr::from(([127, 0, 0, 1], 1)).into(),
-                byte_count: 1000,
-                issued_at: *now - 5 * interval,
-                delivered_at: *now,
-                window_time: Duration::from_millis(5),
-            };
+            let delivery = create_delivery(*now, 5 * interval);
             estimator.record_delivery(&delivery);
             estimator.extend_backlog(delivery, BacklogEvidence::FullWindow, true)
         });
@@ -314,6 +348,19 @@ mod tests {
         }
         deliver_bytes(estimator, now, slow, 20);
         assert_eq!(estimator.get_rate().round(), 20_000.0);
+    }
+
+    #[test]
+    fn throughput_without_a_backlog_discards_a_far_lower_estimate() {
+        for (milliseconds, expected) in [(30, 20_000.0), (10, 1e6)] {
+            let (estimator, now) = (&mut RateEstimator::new(1e6), &mut Timestamp(1 << 30));
+            deliver_bytes(estimator, now, Duration::from_millis(50), 20);
+            for _ in 0..100 {
+                *now += Duration::from_millis(milliseconds);
+                estimator.record_delivery(&create_delivery(*now, Duration::from_millis(1)));
+            }
+            assert_eq!(estimator.get_rate().round(), expected);
+        }
     }
 
     #[test]
