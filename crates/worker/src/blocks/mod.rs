@@ -8,6 +8,7 @@ mod acquisition;
 mod adoption;
 mod command;
 mod copies;
+mod deferred_reservation;
 mod fetch_meters;
 mod inbound;
 mod outbound;
@@ -37,6 +38,7 @@ pub(crate) use command::AcquisitionId;
 use command::SsdReader;
 pub use command::{BlockCommand, FetchId, OutboundId, SsdReadJob};
 use copies::Copies;
+use deferred_reservation::DeferredReservation;
 pub(crate) use inbound::RecomputeTime;
 use outbound::OutboundStreams;
 pub use put::{Put, PutError};
@@ -63,6 +65,7 @@ pub(crate) struct BlockManager<P: Payload> {
     acquirer: Acquirer<P>,
     outbound: OutboundStreams<P>,
     copies: Copies,
+    deferred_reservation: Option<DeferredReservation>,
     /// Only the fields that no part counts itself.
     counters: WorkerCounters,
 }
@@ -78,10 +81,15 @@ impl<P: Payload> BlockManager<P> {
         (self.acquirer).insert_entry(now, &mut self.storage, options, true)
     }
 
-    /// Reserves DRAM for `block_count` blocks, and returns whether it was available.
+    /// Reserves DRAM for `block_count` blocks, and returns whether it is available now or after the
+    /// outstanding SSD writes.
     pub fn reserve_dram(&mut self, now: Timestamp, id: AcquisitionId, block_count: u32) -> bool {
         let byte_count = self.settings.get_byte_count(block_count);
+        if self.deferred_reservation.is_some() {
+            return byte_count == 0;
+        }
         (self.acquirer).reserve_dram(now, &mut self.storage, id, byte_count)
+            || self.defer_reservation(now, id, byte_count)
     }
 
     /// Counts the blocks that an accepted request has found in DRAM.
@@ -94,10 +102,13 @@ impl<P: Payload> BlockManager<P> {
 
     /// With `is_prefill_finished`, the handoff source holds every block.
     pub fn start_acquisition(&mut self, id: AcquisitionId, is_prefill_finished: bool) {
-        self.acquirer.start_entry(id, is_prefill_finished);
+        if !self.defer_start(id, is_prefill_finished) {
+            self.acquirer.start_entry(id, is_prefill_finished);
+        }
     }
 
     pub fn release_acquisition(&mut self, now: Timestamp, id: AcquisitionId) {
+        self.end_deferral(id);
         self.acquirer.remove_entry(now, &mut self.storage, id);
     }
 
@@ -304,6 +315,7 @@ impl<P: Payload> BlockManager<P> {
 
     pub fn handle_ssd_write(&mut self, now: Timestamp, job: SsdWrite<P>, is_written: bool) {
         self.storage.finish_write(now, job, is_written);
+        self.retry_reservation(now);
     }
 
     pub fn handle_ssd_erasure(&mut self, now: Timestamp, job: SsdErasure, is_executed: bool) {
@@ -371,6 +383,7 @@ impl<P: Payload> BlockManager<P> {
             acquirer: Acquirer::new(&settings, seed),
             outbound: OutboundStreams::new(&settings),
             copies: Copies::default(),
+            deferred_reservation: None,
             counters: WorkerCounters::default(),
         }
     }
@@ -427,6 +440,7 @@ impl<P: Payload> BlockManager<P> {
         while let Some(id) = self.copies.find_expired(now) {
             self.end_copy(now, id);
         }
+        self.retry_reservation(now);
         self.storage.run_tick(now);
     }
 

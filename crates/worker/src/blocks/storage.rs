@@ -46,6 +46,8 @@ pub(super) struct Storage<P: Payload> {
     is_closed: bool,
     /// It writes every home copy to SSD.
     is_draining: bool,
+    /// It begins no demotion, because a request waits for the DRAM that SSD writes pin.
+    pub is_demotion_paused: bool,
 }
 
 impl<P: Payload> Storage<P> {
@@ -64,6 +66,7 @@ impl<P: Payload> Storage<P> {
             commands: VecDeque::new(),
             is_closed: false,
             is_draining: false,
+            is_demotion_paused: false,
         }
     }
 
@@ -78,6 +81,10 @@ impl<P: Payload> Storage<P> {
 
     pub fn has_outstanding_reads(&self) -> bool {
         self.reads.is_busy()
+    }
+
+    pub fn has_outstanding_writes(&self) -> bool {
+        self.outstanding_write_count > 0
     }
 
     /// Returns the unfinished writes and probes, each of which holds a pin.
@@ -163,7 +170,8 @@ impl<P: Payload> Storage<P> {
     }
 
     fn queue_demotions(&mut self, now: Timestamp) {
-        while self.outstanding_write_count < MAX_OUTSTANDING_WRITES
+        while !self.is_demotion_paused
+            && self.outstanding_write_count < MAX_OUTSTANDING_WRITES
             && let Some(job) = (self.store).begin_demotion(now, self.write_blocks, self.is_draining)
         {
             self.outstanding_write_count += 1;

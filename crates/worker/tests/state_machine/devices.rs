@@ -82,6 +82,26 @@ fn link_estimates_follow_the_real_rate_and_do_not_drift() {
     }
 }
 
+#[test]
+fn prompt_that_fills_the_dram_waits_for_the_ssd_writes_of_the_previous_one() {
+    let mut config = Config::default();
+    config.hardware.dram_capacity.0 = u64::from(DOCUMENT_TOKENS) * 35_840;
+    let mut cluster = Cluster::new(config, 1, 1);
+    for document in 1..=4 {
+        let request = Request::new(create_tokens(document, DOCUMENT_TOKENS), 0, &[], 1);
+        if document == 3 {
+            let attempt = cluster.submit_request(request);
+            cluster.run_for(milliseconds(5));
+            cluster.cancel_attempt(attempt);
+        } else {
+            cluster.complete_request(request);
+        }
+        let written_bytes = cluster.get_counters(0).ssd_written_bytes;
+        cluster.run_for(milliseconds(300));
+        assert!(document == 3 || cluster.get_counters(0).ssd_written_bytes > written_bytes);
+    }
+}
+
 /// Returns a cluster in which worker 1 has received a part of a document from worker 0.
 fn start_fetch() -> (Cluster, AttemptId) {
     let mut cluster = Cluster::new(Config::default(), 2, 1);
