@@ -29,6 +29,23 @@ fn a_model_name_may_be_percent_encoded_and_streams_disable_proxy_buffering() {
 }
 
 #[test]
+fn a_gzip_body_that_takes_longer_than_the_cutoff_to_decode_reaches_a_scheduler() {
+    let (_cluster, mut client) = start_cluster(&[]);
+    let prompt = Vec::from_iter((0..1_000_000_u32).map(|index| index.wrapping_mul(2_654_435_761)));
+    let body = compress_text(&json!({"prompt": prompt}).to_string());
+    // No credit covers this deadline, and only a scheduler knows that the prefill exceeds it.
+    client.headers = vec![
+        ("content-encoding", "gzip".to_owned()),
+        ("x-request-timeout-ms", "2000".to_owned()),
+    ];
+    wait_until("a scheduler refuses the request", || {
+        let reply = client.send("POST", COMPLETIONS, &body).unwrap();
+        (reply.status == 429 && reply.read_json(429)["error"]["code"] == "deadline_too_short")
+            .then_some(())
+    });
+}
+
+#[test]
 fn a_gzip_body_gives_the_same_answer_and_is_limited_by_its_decompressed_size() {
     let (cluster, mut client) = start_cluster(&["gateway.max_body_size=1MiB"]);
     let mut post_encoded = |encoding: &str, body: &[u8]| {

@@ -83,7 +83,7 @@ struct StopFilter {
 enum Command {
     /// With a token count, the prompt is a placeholder until `ProvidePrompt`.
     Submit(Submission, Option<u32>, RequestContext),
-    ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits),
+    ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits, Duration),
     Cancel(RequestId),
     Delete(TenantId, DeletionRequest, oneshot::Sender<DeletionOutcome>),
 }
@@ -159,8 +159,8 @@ impl OpenRequest {
         let _ = self.commands.send(command);
     }
 
-    pub fn provide_prompt(&self, prompt: Arc<Prompt>, limits: OutputLimits) {
-        self.send(Command::ProvidePrompt(self.id, prompt, limits));
+    pub fn provide_prompt(&self, prompt: Arc<Prompt>, limits: OutputLimits, timeout: Duration) {
+        self.send(Command::ProvidePrompt(self.id, prompt, limits, timeout));
     }
 
     /// Sends later tokens and the outcome to `address`. Its reader passes what it does not write
@@ -452,9 +452,9 @@ impl Driver {
                 self.manager
                     .submit_estimate(now, submission, token_count, context);
             }
-            Command::ProvidePrompt(id, prompt, limits) => {
-                self.manager.provide_prompt(now, id, prompt, limits)
-            }
+            Command::ProvidePrompt(id, prompt, limits, timeout) => self
+                .manager
+                .provide_prompt(now, id, prompt, limits, timeout),
             Command::Cancel(id) => self.manager.cancel(now, id),
             Command::Delete(tenant, request, sender) => {
                 let id = self.deletions.insert(sender) as u64;

@@ -104,6 +104,17 @@ impl Stage {
         }
     }
 
+    /// Returns whether the next step is quick and improves the estimate. Until a part of a text is
+    /// tokenized, its estimate can be a third of its length.
+    pub fn is_urgent(&self) -> bool {
+        !self.is_long()
+            && match self {
+                Self::Parse(_) | Self::Render(_) => true,
+                Self::RenderChat(..) => false,
+                Self::Tokenize(_, text) => text.extrapolate_id_count().is_none(),
+            }
+    }
+
     pub fn get_remaining_bytes(&self) -> usize {
         match self {
             Self::Parse(body) => body.get_total_bytes(),
@@ -365,6 +376,21 @@ mod tests {
         let follow_up = document + &"more ".repeat(1000);
         assert!((40_000..42_000).contains(&run_short_steps(&follow_up, true).unwrap()));
         assert_eq!(run_short_steps(&follow_up, false), None);
+    }
+
+    #[test]
+    fn urgent_steps_measure_the_token_density_of_a_text() {
+        let model = ModelConfig::default();
+        let body = json!({"prompt": "缓存调度 and 预填充。\n".repeat(30_000)});
+        let step = run_steps(&model, body.clone(), Stage::is_urgent).unwrap();
+        let estimate = step.continue_value().unwrap().get_estimate().unwrap();
+        let prompt = prepare_request(&model, body).unwrap().prompt;
+        let expected = prompt.get_token_count(model.block_tokens);
+        let actual = estimate.prompt_tokens;
+        assert!(
+            actual.abs_diff(expected) < expected / 20,
+            "{actual} for {expected}"
+        );
     }
 
     #[test]

@@ -412,8 +412,12 @@ impl Clients {
             ));
         };
         if self.random.random_bool(self.scenario.estimate_share) {
-            let prompt =
-                ClientInput::ProvidePrompt(id, submission.prompt.clone(), submission.limits);
+            let prompt = ClientInput::ProvidePrompt(
+                id,
+                submission.prompt.clone(),
+                submission.limits,
+                submission.timeout,
+            );
             send(
                 Duration::ZERO,
                 ClientInput::SubmitEstimate(submission, client.record.prompt_tokens),

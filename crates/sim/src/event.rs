@@ -1,6 +1,7 @@
 //! What travels between nodes, what a shard schedules, and what a node's process receives.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvfleet_gateway::requests::Submission;
 use kvfleet_protocol::{
@@ -120,6 +121,6 @@ pub(crate) enum Input<P> {
 pub(crate) enum ClientInput {
     Submit(Box<Submission>),
     SubmitEstimate(Box<Submission>, u32),
-    ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits),
+    ProvidePrompt(RequestId, Arc<Prompt>, OutputLimits, Duration),
     Cancel(RequestId),
 }

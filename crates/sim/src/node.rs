@@ -395,8 +395,8 @@ fn apply_client_input(now: Timestamp, gateway: &mut RequestManager<()>, input: C
         ClientInput::SubmitEstimate(submission, token_count) => {
             gateway.submit_estimate(now, *submission, token_count, ());
         }
-        ClientInput::ProvidePrompt(id, prompt, limits) => {
-            gateway.provide_prompt(now, id, prompt, limits)
+        ClientInput::ProvidePrompt(id, prompt, limits, timeout) => {
+            gateway.provide_prompt(now, id, prompt, limits, timeout)
         }
         ClientInput::Cancel(id) => gateway.cancel(now, id),
     }

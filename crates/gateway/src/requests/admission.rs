@@ -1,12 +1,18 @@
 //! The decision on a new request. It is admitted by its workers' acceptance or, if the refusal cutoff
 //! comes first, on its plan or on credit. Otherwise it is refused. See `journal/admission-credit.md`.
 
+use std::time::Duration;
+
 use kvfleet_protocol::{RefusalReason, Timestamp};
 
 use super::request::{Phase, Request};
 use super::round_trip::MIN_PLACEMENT_TIME;
 use super::table::QueuedEvent;
 use super::{REFUSAL_CUTOFF, Refusal, RequestManager};
+
+/// An estimate is planned again after this time. Workers and schedulers drop an attempt that has not
+/// started after 1 s.
+const ESTIMATE_RENEWAL_INTERVAL: Duration = Duration::from_millis(750);
 
 impl<C> RequestManager<C> {
     pub(super) fn open_request(&mut self, now: Timestamp, mut request: Request<C>) {
@@ -46,8 +52,9 @@ impl<C> RequestManager<C> {
         if !is_booked && !self.charge_credit(now, slot) {
             return self.refuse_request(now, slot, self.requests[slot].refusal);
         }
-        if !self.admit_request(now, slot) {
-            return;
+        self.admit_request(now, slot);
+        if self.requests[slot].has_obsolete_estimate() {
+            return self.replace_estimate(now, slot);
         }
         let timeout_at = match phase {
             Phase::Planning => self.requests[slot]
@@ -88,32 +95,30 @@ impl<C> RequestManager<C> {
         self.credit.settle_charge(charged_tokens);
     }
 
-    /// Admits the request unless it is admitted. Returns whether its attempt goes on, which one
-    /// for an estimate does not.
-    pub(super) fn admit_request(&mut self, now: Timestamp, slot: usize) -> bool {
+    /// Admits the request unless it is admitted.
+    pub(super) fn admit_request(&mut self, now: Timestamp, slot: usize) {
         let request = &mut self.requests[slot];
         request.unplaced_attempt_count = 0;
-        let is_estimate = (request.placement.as_ref())
-            .map_or(request.is_estimate, |placement| placement.is_estimate);
         if !std::mem::replace(&mut request.is_admitted, true) {
             let after = now - request.submission.arrived_at;
             self.requests.push_event(slot, QueuedEvent::Admitted(after));
         }
-        if is_estimate {
-            self.abandon_attempt(now, slot);
-            self.resume_with_prompt(now, slot);
-        }
-        !is_estimate
     }
 
-    /// Plans a request that was admitted on an estimate, or waits for its prompt.
-    pub(super) fn resume_with_prompt(&mut self, now: Timestamp, slot: usize) {
-        if self.requests[slot].is_estimate {
-            (self.requests).enter_phase(now, slot, Phase::Waiting, Timestamp::MAX);
-        } else {
-            self.requests[slot].unplaced_since = now;
-            self.request_plan(now, slot);
-        }
+    /// Keeps the booking and the reservations of an estimate until its prompt arrives, so that the
+    /// same capacity admits no other request.
+    pub(super) fn hold_estimate(&mut self, now: Timestamp, slot: usize) {
+        self.requests[slot].unplaced_since = now;
+        let renewal_at = now + ESTIMATE_RENEWAL_INTERVAL;
+        (self.requests).enter_phase(now, slot, Phase::AwaitingPrompt, renewal_at);
+    }
+
+    /// Replaces the attempt of an admitted estimate. The scheduler gets the plan request directly
+    /// after the cancellation.
+    pub(super) fn replace_estimate(&mut self, now: Timestamp, slot: usize) {
+        self.abandon_attempt(now, slot);
+        self.requests[slot].unplaced_since = now;
+        self.request_plan(now, slot);
     }
 
     pub(super) fn refuse_request(&mut self, now: Timestamp, slot: usize, refusal: Refusal) {

@@ -143,13 +143,14 @@ impl<C> RequestManager<C> {
         self.open_request(now, Request::new(submission, true, context));
     }
 
-    /// Replaces the estimate of an open request by its prompt and the limits that fit it.
+    /// Replaces the estimate of an open request by its prompt and the limits and timeout that fit it.
     pub fn provide_prompt(
         &mut self,
         now: Timestamp,
         id: RequestId,
         mut prompt: Arc<Prompt>,
         limits: OutputLimits,
+        timeout: Duration,
     ) {
         let Some(slot) = self.requests.find_slot(id) else {
             return;
@@ -161,8 +162,9 @@ impl<C> RequestManager<C> {
             exact.log_position.clone_from(&estimate.log_position);
             request.submission.prompt = prompt;
             request.submission.limits = limits;
+            request.submission.timeout = timeout;
             if request.is_admitted {
-                self.resume_with_prompt(now, slot);
+                self.replace_estimate(now, slot);
             }
         }
     }
@@ -391,6 +393,7 @@ impl<C> RequestManager<C> {
             Phase::Waiting => self.start_next_attempt(now, slot),
             Phase::Planning => self.handle_planning_timeout(now, slot),
             Phase::Reserving => self.handle_reservation_timeout(now, slot),
+            Phase::AwaitingPrompt => self.replace_estimate(now, slot),
             Phase::Prefilling | Phase::Streaming => {
                 // Avoid the participants that made no progress.
                 let stalled = request.participants.iter().map(|entry| entry.worker);

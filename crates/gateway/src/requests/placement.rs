@@ -264,12 +264,24 @@ impl<C> RequestManager<C> {
             self.counters.failed_reservation_count += 1;
             request.avoided_workers.push(worker);
             request.refusal = Refusal::WorkersBusy;
+            // Waiting for a busy worker does not count as being without workers.
+            if matches!(
+                reason,
+                RejectionReason::OutOfMemory | RejectionReason::WouldBeLate
+            ) {
+                request.unplaced_since = now;
+            }
             self.retry_placement(now, slot);
         } else if now >= request.get_failure_time() {
             self.handle_request_timer(now, slot);
         } else if !request.has_pending_participant() {
             self.round_trip.add_sample(now - request.asked_at);
-            if self.admit_request(now, slot) {
+            self.admit_request(now, slot);
+            if self.requests[slot].is_estimate {
+                self.hold_estimate(now, slot);
+            } else if self.requests[slot].has_obsolete_estimate() {
+                self.replace_estimate(now, slot);
+            } else {
                 self.start_attempt(now, slot);
             }
         }

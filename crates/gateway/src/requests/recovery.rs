@@ -125,7 +125,7 @@ impl<C> RequestManager<C> {
             .detach_request(worker, slot, &mut self.commands);
         // A prefill worker that has finished is only a source. If its blocks are still needed,
         // the reader computes them or aborts.
-        if phase == Phase::Reserving {
+        if matches!(phase, Phase::Reserving | Phase::AwaitingPrompt) {
             self.retry_placement(now, slot);
         } else if index == 0 || is_pending {
             self.migrate_request(now, slot);

@@ -22,6 +22,8 @@ pub(super) enum Phase {
     Queued,
     Planning,
     Reserving,
+    /// The workers hold the reservations of an estimate, which is renewed at `phase_ends_at`.
+    AwaitingPrompt,
     /// Started, with no token from this attempt yet.
     Prefilling,
     Streaming,
@@ -92,7 +94,7 @@ pub(super) struct Request<C> {
     pub unplaced_attempt_count: u32,
     /// Backoffs since the last started attempt.
     pub backoff_count: u32,
-    /// When the last started attempt was abandoned, or a scheduler last deferred the request.
+    /// When the last started attempt was abandoned, or a busy scheduler or worker last deferred the request.
     pub unplaced_since: Timestamp,
     /// When the live attempt asked for its plan or, later, for its reservations.
     pub asked_at: Timestamp,
@@ -155,6 +157,12 @@ impl<C> Request<C> {
             return self.get_failure_time();
         }
         self.cutoff_at.min(self.get_failure_time())
+    }
+
+    /// Returns whether the live attempt is for an estimate, although the prompt has arrived.
+    pub fn has_obsolete_estimate(&self) -> bool {
+        !self.is_estimate
+            && (self.placement.as_ref()).is_some_and(|placement| placement.is_estimate)
     }
 
     pub fn get_cached_tokens(&self, block_tokens: u32) -> u32 {

@@ -24,7 +24,7 @@ use self::inline_budget::{has_inline_budget, record_inline_step};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 pub(super) use self::stream::EventStream;
 use self::stream::build_stream_response;
-use self::upload::read_body;
+use self::upload::{measure_poll_time, read_body};
 use super::body::{RequestBody, discard_body};
 use super::record::RequestRecord;
 use super::response::{ADMITTED_AFTER_HEADER, build_json_response, insert_duration_header};
@@ -47,6 +47,8 @@ const BUSY_WAIT: Duration = Duration::from_millis(2);
 const CONGESTED_TEXT_BYTES: usize = 1 << 10;
 /// A request that is still being prepared at this age is submitted on an estimate.
 const ESTIMATE_AFTER: Duration = Duration::from_millis(20);
+/// Decoding its own body ages a request to at most this, which leaves time for a plan before the cutoff.
+const MAX_DECODING_AGE: Duration = Duration::from_millis(15);
 
 /// A tenant beyond its share of an HTTP thread still has steps of this size run there.
 const ALWAYS_INLINE_BYTES: usize = 4 << 10;
@@ -128,20 +130,21 @@ impl CompletionHandler {
             true => backlog_result.clone(),
             false => Ok(()),
         };
-        let body = read_body(
+        let (body, decoding_time) = measure_poll_time(read_body(
             &mut incoming,
             config,
             &self.body_memory,
             &mut charge,
             check_text,
-        )
+        ))
         .await;
         discard_body(incoming, &config.gateway).await;
         let now = Instant::now();
         record.arrived_at = now - socket.get_wait(now);
         let body = body?;
 
-        let (id, arrived_at) = (record.id, record.arrived_at);
+        let cutoff_extension = compute_cutoff_extension(now - record.arrived_at, decoding_time);
+        let (id, arrived_at) = (record.id, record.arrived_at + cutoff_extension);
         let (timeout, tenant_name) = (head.timeout, head.tenant.clone());
         let resumption = head.resumption;
         let deltas = LazyLock::<Arc<DeltaQueue>>::default();
@@ -152,10 +155,16 @@ impl CompletionHandler {
             let (tokenizer, deltas) = (self.tokenizer.clone(), get_deltas(&prepared.options));
             AnswerWriter::new(id, tokenizer, &config.model, prepared, charge, deltas)
         };
+        let get_timeout = |limits: OutputLimits| {
+            let default_timeout = config.requests.get_default_timeout(limits.max_tokens);
+            (timeout.unwrap_or(default_timeout)).saturating_sub(cutoff_extension)
+        };
         let submit = |options: &RequestOptions,
                       limits: OutputLimits,
                       prompt: Arc<Prompt>,
-                      estimated_tokens| {
+                      estimated_tokens: Option<u32>| {
+            // An estimate that is too high shrinks a default `max_tokens`, but not the deadline.
+            let longest_limits = estimated_tokens.map_or(limits, |_| options.get_limits(1));
             let submission = Submission {
                 id,
                 arrived_at: self.submitter.clock.to_timestamp(arrived_at),
@@ -165,7 +174,7 @@ impl CompletionHandler {
                 priority: options.priority,
                 is_streaming: options.is_streaming,
                 resumption,
-                timeout: timeout.unwrap_or(config.requests.get_default_timeout(limits.max_tokens)),
+                timeout: get_timeout(longest_limits),
             };
             let stop_text = (options.text.has_stop_condition() && !options.is_engine_formatted)
                 .then(|| AnswerText::new(self.tokenizer.clone(), options.text.clone()));
@@ -233,7 +242,7 @@ impl CompletionHandler {
         let writer = tokio::select! {
             result = preparation => {
                 let (prepared, charge) = unwrap_preparation(result)?;
-                request.provide_prompt(prepared.prompt.clone(), prepared.limits);
+                request.provide_prompt(prepared.prompt.clone(), prepared.limits, get_timeout(prepared.limits));
                 Some(create_writer(prepared, charge))
             }
             // Without its prompt, a request can only be refused or fail.
@@ -374,7 +383,7 @@ impl Job for PreparationJob {
     }
 
     fn is_urgent(&self) -> bool {
-        matches!(self.stage, Stage::Parse(_))
+        self.stage.is_urgent()
     }
 
     fn is_long(&self) -> bool {
@@ -398,6 +407,12 @@ impl Job for PreparationJob {
         let _ = self.result_sender.send(result);
         None
     }
+}
+
+/// Returns the part of a request's `age` that does not count toward its cutoff. The end of a large
+/// body waits in the socket while its start is decoded, even on an idle gateway.
+fn compute_cutoff_extension(age: Duration, decoding_time: Duration) -> Duration {
+    age.saturating_sub(MAX_DECODING_AGE).min(decoding_time)
 }
 
 /// Returns `None` if the job ends without an estimate.

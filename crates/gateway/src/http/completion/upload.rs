@@ -1,5 +1,6 @@
 //! Receives request bodies within limits on size, time and total memory.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -68,6 +69,19 @@ pub(super) async fn read_body(
         }
         deadline = extend_deadline(deadline, data.len(), config.client_timeout);
     }
+}
+
+/// Returns the output of `future`, and the time for which it ran without waiting.
+pub(super) async fn measure_poll_time<F: Future>(future: F) -> (F::Output, Duration) {
+    let (mut future, mut poll_time) = (pin!(future), Duration::ZERO);
+    let output = poll_fn(|context| {
+        let started_at = std::time::Instant::now();
+        let result = future.as_mut().poll(context);
+        poll_time += started_at.elapsed();
+        result
+    })
+    .await;
+    (output, poll_time)
 }
 
 fn reject_slow_body(client_timeout: Duration) -> ApiError {

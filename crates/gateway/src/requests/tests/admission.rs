@@ -240,14 +240,17 @@ fn a_plan_does_not_admit_after_a_rejection_or_while_half_the_workers_are_unreach
 }
 
 #[test]
-fn an_estimate_that_is_admitted_on_a_plan_releases_its_workers() {
-    let harness = wait_with_plan(|harness| {
+fn an_estimate_that_is_admitted_on_a_plan_releases_its_workers_for_its_prompt() {
+    let mut harness = wait_with_plan(|harness| {
         let submission = harness.create_submission(REQUEST);
         (harness.manager).submit_estimate(harness.now, submission, 9000, ());
         harness.collect_outputs();
     });
     assert_eq!(harness.events, [Observed::Admitted]);
-    let released = harness.find_recipients(|message| matches!(message, Message::Release(_)));
+    let is_release = |message: &Message| matches!(message, Message::Release(_));
+    assert_eq!(harness.find_recipients(is_release), []);
+    harness.provide_prompt(Duration::from_secs(20));
+    let released = harness.find_recipients(is_release);
     assert_eq!(released, [get_prefill(0), get_decode(0)]);
 }
 
@@ -347,9 +350,13 @@ fn an_estimate_is_admitted_but_only_the_real_prompt_starts() {
     assert_eq!(harness.events, [Observed::Admitted]);
     assert_eq!(harness.find_recipients(is_start), []);
 
-    harness
-        .manager
-        .provide_prompt(harness.now, REQUEST, submission.prompt, submission.limits);
+    harness.manager.provide_prompt(
+        harness.now,
+        REQUEST,
+        submission.prompt,
+        submission.limits,
+        submission.timeout,
+    );
     harness.collect_outputs();
     let request = harness.get_last_plan_request().1;
     assert_eq!(

@@ -306,3 +306,27 @@ fn blocks_of_an_abandoned_prefill_do_not_count_as_cached() {
         }]
     ));
 }
+
+#[test]
+fn rejections_by_busy_workers_do_not_exhaust_the_retries() {
+    for (reason, expected) in [
+        (RejectionReason::OutOfMemory, Failure::DeadlineExceeded),
+        (RejectionReason::Draining, Failure::RetriesExhausted),
+    ] {
+        let mut harness = Harness::new();
+        harness.submit(REQUEST);
+        harness.accept_attempt(get_attempt(1), 0);
+        harness.receive(
+            get_decode(0),
+            Message::Aborted(get_attempt(1), AbortReason::OutOfMemory),
+        );
+        while harness.events.len() == 1 {
+            let attempt = harness.get_last_plan_request().1.attempt;
+            harness.receive_plan(0, attempt, 1);
+            harness.receive(get_prefill(1), Message::ReserveReply(attempt, Ok(())));
+            harness.receive(get_decode(1), Message::ReserveReply(attempt, Err(reason)));
+            harness.advance_milliseconds(1);
+        }
+        assert_eq!(harness.events[1], Observed::Failed(expected));
+    }
+}

@@ -4,6 +4,7 @@ mod admission;
 mod credit;
 mod engine_failures;
 mod epochs;
+mod estimates;
 mod migration;
 mod playout;
 mod silence;
@@ -268,6 +269,12 @@ impl Harness {
     fn submit(&mut self, id: RequestId) {
         self.manager
             .submit(self.now, self.create_submission(id), ());
+        self.collect_outputs();
+    }
+
+    fn provide_prompt(&mut self, timeout: Duration) {
+        let Submission { prompt, limits, .. } = self.create_submission(REQUEST);
+        (self.manager).provide_prompt(self.now, REQUEST, prompt, limits, timeout);
         self.collect_outputs();
     }
 
