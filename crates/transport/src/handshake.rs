@@ -286,14 +286,18 @@ impl Acceptor {
             HandshakeRequest::Pool { api_key } => api_key.clone(),
             _ => None,
         };
-        let result = self.authorize_peer(handshake, is_member).and_then(|peer| {
-            #[cfg(target_os = "linux")]
-            if let Some(user) = credentials.borrow().node_user
-                && !matches!(peer, Peer::Pool { .. })
-            {
-                check_socket_owner(addresses.0, Some(addresses.1), user)
-                    .map_err(|error| error.to_string())?;
-            }
+        let result = self.authorize_peer(handshake, is_member);
+        #[cfg(target_os = "linux")]
+        let result = match (&result, credentials.borrow().node_user) {
+            (Ok(Peer::Pool { .. }) | Err(_), _) | (_, None) => result,
+            (_, Some(user)) => match check_socket_owner(addresses.0, Some(addresses.1), user) {
+                Ok(()) => result,
+                Err(error) if is_mismatch(&error) => Err(error.to_string()),
+                // The dialer has abandoned its attempt.
+                Err(error) => return Err(error),
+            },
+        };
+        let result = result.and_then(|peer| {
             if let Peer::Pool { tenant } = &peer {
                 let permit = self.pool_permits.acquire_unit(tenant);
                 connection.pool_grant = Some(Box::new(PoolGrant {
