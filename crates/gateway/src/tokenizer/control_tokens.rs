@@ -14,6 +14,10 @@ pub(super) const MARKERS: [char; 2] = ['\u{FDD0}', '\u{FDD1}'];
 /// Exists only during rendering. See `chat/token_boundaries.rs`.
 pub(super) const BOUNDARY_MARKER: char = '\u{FDD2}';
 
+/// The most control tokens in the strings of one chat. Markers can triple the size of a text, which
+/// is allocated before its length can be checked.
+pub(super) const MAX_MARKED_COUNT: usize = 1 << 20;
+
 pub(super) fn is_marker(character: char) -> bool {
     MARKERS.contains(&character) || character == BOUNDARY_MARKER
 }
@@ -76,21 +80,21 @@ impl ControlTokens {
 
     /// An answer shows the tokens that are not special as text, so in an assistant's message that
     /// text is tokens again.
-    pub fn mark_message(&self, message: &mut Message) {
+    pub fn mark_message(&self, message: &mut Message, marked_count: &mut usize) {
         let pattern = match message["role"] == "assistant" {
             true => &self.special_tokens,
             false => &self.all_tokens,
         };
         message
             .values_mut()
-            .for_each(|value| mark_strings(value, pattern));
+            .for_each(|value| mark_strings(value, pattern, marked_count));
         if let Value::Array(parts) = &mut message["content"] {
             separate_parts(parts, pattern);
         }
     }
 
-    pub fn mark_value(&self, value: &mut Value) {
-        mark_strings(value, &self.all_tokens);
+    pub fn mark_value(&self, value: &mut Value, marked_count: &mut usize) {
+        mark_strings(value, &self.all_tokens, marked_count);
     }
 
     /// Returns the suffixes of `text` that are the start of a longer token.
@@ -135,8 +139,14 @@ impl ControlTokens {
     }
 }
 
-fn mark_text(text: &mut String, pattern: &Regex) {
-    if pattern.is_match(text) {
+/// Marks nothing once `marked_count` exceeds `MAX_MARKED_COUNT`. The chat must then be rejected.
+fn mark_text(text: &mut String, pattern: &Regex, marked_count: &mut usize) {
+    let token_count = pattern
+        .find_iter(text)
+        .take(MAX_MARKED_COUNT + 1 - *marked_count)
+        .count();
+    *marked_count += token_count;
+    if token_count > 0 && *marked_count <= MAX_MARKED_COUNT {
         let [start, end] = MARKERS;
         *text = pattern
             .replace_all(text, format!("{start}${{0}}{end}"))
@@ -144,16 +154,16 @@ fn mark_text(text: &mut String, pattern: &Regex) {
     }
 }
 
-fn mark_strings(value: &mut Value, pattern: &Regex) {
+fn mark_strings(value: &mut Value, pattern: &Regex, marked_count: &mut usize) {
     match value {
-        Value::String(text) => mark_text(text, pattern),
+        Value::String(text) => mark_text(text, pattern, marked_count),
         Value::Array(values) => values
             .iter_mut()
-            .for_each(|value| mark_strings(value, pattern)),
+            .for_each(|value| mark_strings(value, pattern, marked_count)),
         Value::Object(map) => {
             let entries = std::mem::take(map).into_iter().map(|(mut key, mut value)| {
-                mark_text(&mut key, pattern);
-                mark_strings(&mut value, pattern);
+                mark_text(&mut key, pattern, marked_count);
+                mark_strings(&mut value, pattern, marked_count);
                 (key, value)
             });
             *map = entries.collect();

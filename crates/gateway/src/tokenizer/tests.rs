@@ -398,3 +398,13 @@ fn a_deletion_removes_the_cached_ids_of_its_scope_only() {
     builder.forget_scopes(vec![CacheScope::new("a", None)]);
     assert_eq!(builder.get_cached_segment_count(), segment_count);
 }
+
+#[test]
+fn the_control_tokens_of_all_messages_together_are_limited() {
+    let text = "\u{FDD0}".repeat(control_tokens::MAX_MARKED_COUNT);
+    for (last_text, is_valid) in [("a", true), ("\u{FDD0}", false)] {
+        let messages = [&text, last_text].map(|text| json!({"role": "user", "content": text}));
+        let conversation = parse_conversation(&json!({"messages": messages}));
+        assert_eq!(BUILT_IN.build_chat_context(conversation).is_ok(), is_valid);
+    }
+}

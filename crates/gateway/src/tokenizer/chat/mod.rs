@@ -21,7 +21,7 @@ pub(super) use self::environment::remove_comments;
 use self::python_operators::CompiledTemplate;
 use self::python_strings::is_whitespace;
 use self::token_boundaries::TokenBoundaries;
-use super::control_tokens::ControlTokens;
+use super::control_tokens::{ControlTokens, MAX_MARKED_COUNT};
 use super::files::TokenizerFiles;
 use crate::error::ApiError;
 use crate::parsing::{Conversation, Message, wrap_number_literals};
@@ -162,12 +162,18 @@ impl ChatTemplate {
         {
             messages = convert_developer_messages(messages);
         }
+        let mut marked_count = 0;
         messages
             .iter_mut()
-            .for_each(|message| control_tokens.mark_message(message));
+            .for_each(|message| control_tokens.mark_message(message, &mut marked_count));
         variables
             .values_mut()
-            .for_each(|value| control_tokens.mark_value(value));
+            .for_each(|value| control_tokens.mark_value(value, &mut marked_count));
+        if marked_count > MAX_MARKED_COUNT {
+            return Err(ApiError::reject_length(format!(
+                "the chat's text has more than the limit of {MAX_MARKED_COUNT} control tokens"
+            )));
+        }
         for (name, default) in &self.default_variables {
             if variables.get(name).is_none_or(Value::is_null) {
                 variables.insert(name.clone(), default.clone());
