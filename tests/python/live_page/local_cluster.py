@@ -62,6 +62,8 @@ class Cluster:
         settings = [
             f"security.admin_token={TOKEN}",
             f"gateway.max_connections={MAX_CONNECTIONS}",
+            # The silent connections of `occupy_connections` stay open for this long.
+            "gateway.client_timeout=120s",
             "gateway.drain_delay=0s",
             "scheduler.worker_removal_timeout=3s",
         ]
