@@ -1,0 +1,21 @@
+# All abusive inputs at once took a gateway close to 1 GiB
+
+Found by a model that combined the inputs of the `security/gateway-*` scripts.
+
+Trigger: one tenant repeats nested tool arguments, chats of 14,000 messages, and chats of 170,000, 1.3 million and 10.5 million U+FDD0, on 21
+connections. It also starts 24,576 unfinished gzip bodies and 20,480 unfinished uploads, beside 10,000 silent connections. Another tenant sends ten texts a
+second. The clients and all nodes share 3 cores. The figures are the peak resident size, without an enforced limit.
+
+Cause: marking triples such a text, and rendering copies it, before its length is checked. The largest chat alone took a gateway to 354 MB.
+
+Fix: a chat may have 1,048,576 control tokens, as many as the default context has tokens. A rendered text is charged if it exceeds its body.
+
+| One run of 45 s each, 8 HTTP threads | Peak | The other tenant's requests served |
+| --- | --- | --- |
+| Without the limit on control tokens | 995 MB | 271 of 292 |
+| With it | 622 MB | 273 of 300 |
+| With it and the quadratic template | 522 MB | 337 of 350 |
+
+The others got a 429, for a lack of CPU time or of prefill capacity, and none failed. The token cache was not filled, and can add 256 MiB.
+
+Test: `the_control_tokens_of_all_messages_together_are_limited`.
