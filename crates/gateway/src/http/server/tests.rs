@@ -212,3 +212,15 @@ async fn many_cancellations_in_one_read_leave_the_connection_open() {
         client.read_exact(&mut payload).await.unwrap();
     }
 }
+
+/// Known issue: the `h2` crate answers oversized headers by itself.
+#[tokio::test]
+#[should_panic(expected = "x-request-id")]
+async fn an_http2_431_has_a_request_id() {
+    let request = Request::get("http://gateway/health").header("x-padding", "a".repeat(33_000));
+    let mut client = connect_client(start_pool()).await.ready().await.unwrap();
+    let (response, _) = (client.send_request(request.body(()).unwrap(), true)).unwrap();
+    let response = response.await.unwrap();
+    assert_eq!(response.status(), 431);
+    assert!(response.headers().contains_key("x-request-id"));
+}
