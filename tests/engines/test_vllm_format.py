@@ -5,9 +5,12 @@ import math
 from unittest.mock import MagicMock
 
 import pytest
-from kvfleet.vllm.frontend_format import _ChatFormatter
+from harness import download_model
+from kvfleet.vllm.frontend_format import _ChatFormatter, _CompletionFormatter
+from transformers import AutoTokenizer
 from vllm.entrypoints.generate.base.protocol import DeltaMessage
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
+from vllm.entrypoints.openai.completion.protocol import CompletionRequest
 from vllm.outputs import CompletionOutput
 
 
@@ -40,3 +43,24 @@ def test_a_logprob_that_json_cannot_represent_is_null() -> None:
 def test_an_unpaired_surrogate_fails_the_answer() -> None:
     with pytest.raises(ValueError, match="serializing.*surrogate"):
         format_delta("\ud83d", -1.0)
+
+
+def test_no_text_of_the_prompt_is_repeated_wherever_its_ids_end() -> None:
+    serving = MagicMock(default_sampling_params={})
+    tokenizer = serving.renderer.tokenizer = AutoTokenizer.from_pretrained(
+        download_model()
+    )
+    text = "Faces: 🙂🙂 語 end"
+    tokens = tokenizer.encode(text)
+
+    def format_answer(prompt: list[int], answer: list[int]) -> str:
+        request = CompletionRequest(prompt=[0], stream=True, stop="Faces")
+        step = _CompletionFormatter(serving, request, prompt).format_output(
+            CompletionOutput(0, "", answer, None, None, finish_reason="length")
+        )
+        return "".join(json.loads(delta)["text"] for delta in step["deltas"])
+
+    for count in range(3, len(tokens)):
+        prompt_text = tokenizer.decode(tokens[:count]).rstrip("\ufffd")
+        assert prompt_text + format_answer(tokens[:count], tokens[count:]) == text
+    assert format_answer(tokenizer.encode("A literal \ufffd"), tokens[-1:]) == " end"

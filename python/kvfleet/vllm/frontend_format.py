@@ -6,6 +6,7 @@ continues an answer reaches the same state by formatting the earlier tokens agai
 
 import asyncio
 from abc import ABC, abstractmethod
+from os.path import commonprefix
 from types import SimpleNamespace
 from typing import Any
 
@@ -30,6 +31,9 @@ from vllm.v1.engine.logprobs import LogprobsProcessor
 
 Json = dict[str, Any]
 
+_REPLACEMENT_CHARACTER = "\ufffd"
+_MAX_CHARACTER_TOKENS = 4
+
 
 class AnswerFormatter(ABC):
     _excludes_reasoning = False
@@ -53,6 +57,40 @@ class AnswerFormatter(ABC):
             self._tokenizer, SimpleNamespace(sampling_params=self.parameters)
         )
         self._logprobs_context: list[int] = []
+        last_tokens = prompt[-_MAX_CHARACTER_TOKENS:]
+        # The first check spares most requests the decoding of their whole prompt.
+        if self._tokenizer is not None and all(
+            self._decode_tokens(tokens).endswith(_REPLACEMENT_CHARACTER)
+            for tokens in (last_tokens, prompt)
+        ):
+            self._logprobs_context = last_tokens
+            self._skip_prompt_text()
+
+    def _decode_tokens(self, tokens: list[int]) -> str:
+        text: str = self._tokenizer.backend_tokenizer.decode(
+            tokens, skip_special_tokens=self.parameters.skip_special_tokens
+        )
+        return text
+
+    def _skip_prompt_text(self) -> None:
+        """vLLM's detokenizer starts its output with the whole prompt if that ends inside a character."""
+        decode_next = self._detokenizer.decode_next
+
+        def decode_first_text(token: int) -> str:
+            text: str = decode_next(token)
+            if not text:
+                return text
+            del self._detokenizer.decode_next
+            # With byte fallback, an incomplete character makes the preceding ones invalid too.
+            prompt_texts = [
+                self._decode_tokens(self._prompt[: -count or None])
+                for count in range(_MAX_CHARACTER_TOKENS)
+            ]
+            return text[
+                max(len(commonprefix([text, other])) for other in prompt_texts) :
+            ]
+
+        self._detokenizer.decode_next = decode_first_text
 
     def get_reasoning_options(self) -> Json:
         """Return the arguments of `generate` that tell a grammar where to start."""
