@@ -1,0 +1,18 @@
+# Requests with a seed crashed a CPU engine (K13)
+
+Found by an independent tester (a model), in the area of vLLM. The script is
+`crashes-and-hangs/vllm-k13-seeded-requests-crash-engine.py`. It exits with 0 after the fix, and so does its control.
+
+**Symptom.** 28 concurrent requests made the decode engine exit with `CPU Generator does not use offset`.
+
+**Cause.** After a step that computes a part of a prompt, vLLM 0.33 rewinds the request's generator with a call that
+only GPU generators have.
+
+**Fix.** The connector gives a request a CPU generator with that call. Limiting the submitted tails instead would not
+cover a preemption or a failed load, which divide prompts too.
+
+**Test.** `test_a_seed_gives_one_answer_however_the_prompt_is_divided` in `tests/engines/test_vllm_sidecar.py` fails on
+0.3.0.
+
+**Limit.** A request that meets an unknown bug of vLLM can still crash two engines. A gateway cannot tell it from the
+other requests on the first engine, and failing those would drop answers at each engine's crash.

@@ -1,0 +1,29 @@
+# Penalties and a seed gave another answer after a move (K6)
+
+Found by an independent tester (a model), in the area of vLLM. The script is
+`wrong-answers/vllm-k6-penalties-and-seed-after-migration.py`. It exits with 0 after the fix, and so does its control.
+
+**Symptom.** After its decode worker was killed, an answer differed from vLLM's own.
+
+**Cause.** The earlier tokens became part of the prompt, which presence and frequency penalties ignore, and the worker
+changed the seed.
+
+**Fix.** The engine gets the original prompt and seed. The connector appends the earlier tokens as output tokens, which
+is the state of a request that vLLM has preempted. The V1 model runner ignores those of a new request, so
+`continuation.py` extends its request state and advances the generator. The V2 runner needs neither by its source, but
+it needs Triton and was not run. Nor was the V1 runner on a GPU. With speculative decoding the draws depend on rejected
+drafts, so a seeded answer ends with a retryable error; that was not run either.
+
+**Rejected.** Generating again from the prompt cannot reproduce an answer that was sampled without a seed, and in
+bfloat16 often not a greedy one.
+
+**Moves without faults.** Lead L12 suspected the gateway's progress timeout on a sequence that vLLM has preempted. Five
+runs with one decode engine of 10 blocks had 4 preemptions and 2 moves, never in the same run, so the cause of such
+moves is not traced. All 14 answers, with a frequency penalty and partly with a seed, equalled vLLM's. In another run a
+direct request to the engine kept the cluster's request waiting, and the worker took the engine for hung. Only its
+worker may use an engine.
+
+**Test.** `test_a_moved_answer_equals_the_uninterrupted_one` in `tests/engines/test_vllm_cluster.py` fails on 0.3.0.
+`test_an_engine_continues_an_answer_after_any_token` in `tests/engines/test_vllm_sidecar.py` tries every split.
+
+**Cost.** The package patches a class of vLLM 0.33 at run time. A CPU engine repeats one draw for each earlier token.
