@@ -22,6 +22,9 @@ use crate::range_set::RangeSet;
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The silence after which a decode request's last source has failed, which costs a new plan.
 const LAST_SOURCE_TIMEOUT: Duration = Duration::from_millis(400);
+/// On a very slow link, that silence is at least the link time of this many units. A source's messages
+/// wait behind a window of up to three.
+const LAST_SOURCE_TIMEOUT_UNITS: u32 = 4;
 /// The silence after which the source of a copy has failed. A live one sends every 600 ms at least.
 const BACKGROUND_SOURCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A probe takes this long on its reader's link, so that probes never saturate a link.
@@ -357,7 +360,7 @@ impl<P: Payload> InboundStreams<P> {
             stream.measured_since = now.min(stream.measured_since + pause);
             let urgency = get_urgency(stream);
             let timeout = if urgency.is_last_source {
-                LAST_SOURCE_TIMEOUT
+                LAST_SOURCE_TIMEOUT.max(LAST_SOURCE_TIMEOUT_UNITS * self.link.get_unit_time())
             } else if urgency.priority.is_background {
                 BACKGROUND_SOURCE_TIMEOUT
             } else {

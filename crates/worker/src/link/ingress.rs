@@ -85,6 +85,11 @@ impl<S: Copy> Ingress<S> {
         self.window.get_rate()
     }
 
+    /// Returns the link time of the smallest part of a transfer.
+    pub fn get_unit_time(&self) -> Duration {
+        self.window.compute_paced_time(self.window.get_unit_bytes())
+    }
+
     /// Returns the foreground bytes that holders have announced and that have not arrived.
     pub fn count_backlog_bytes(&mut self) -> u64 {
         (self.flows.iter_mut())

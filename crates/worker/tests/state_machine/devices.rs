@@ -83,6 +83,14 @@ fn link_estimates_follow_the_real_rate_and_do_not_drift() {
 }
 
 #[test]
+fn handoff_completes_on_a_link_that_takes_longer_for_a_block_than_the_source_timeout() {
+    let mut config = Config::default();
+    config.hardware.link_rate.0 = 30_000_000;
+    let mut cluster = Cluster::new(config, 1, 1);
+    cluster.complete_request(Request::new(create_tokens(1, 5000), 0, &[], 1));
+}
+
+#[test]
 fn prompt_that_fills_the_dram_waits_for_the_ssd_writes_of_the_previous_one() {
     let mut config = Config::default();
     config.hardware.dram_capacity.0 = u64::from(DOCUMENT_TOKENS) * 35_840;
