@@ -27,3 +27,14 @@ fn plans_follow_a_fall_of_every_link_to_a_quarter() {
         );
     }
 }
+
+/// Known issue: on such a link, heartbeats wait behind blocks for longer than `requests.worker_timeout`.
+#[test]
+#[should_panic(expected = "admitted requests failed")]
+fn no_admitted_request_fails_on_links_of_30_megabytes_per_second() {
+    let mut scenario = create_scenario(2, 300, &[]);
+    (scenario.has_real_payloads, scenario.workload.load) = (false, 0.05);
+    scenario.config.hardware.link_rate.0 = 30_000_000;
+    let failed_count = run_scenario(&scenario).total.counts.get_failed_count();
+    assert_eq!(failed_count, 0, "admitted requests failed");
+}

@@ -132,3 +132,14 @@ fn credit_outlasts_a_stall_that_starts_just_before_the_next_grant() {
     harness.collect_outputs();
     assert_eq!(harness.events, [Observed::Admitted]);
 }
+
+/// Known issue: by the cutoff, a gateway cannot tell dead schedulers from stalled ones.
+#[test]
+#[should_panic(expected = "RetriesExhausted")]
+fn a_request_is_not_admitted_when_every_scheduler_has_just_died() {
+    let mut harness = Harness::new();
+    grant_credit(&mut harness, 0, 1, &[]);
+    harness.submit(REQUEST);
+    harness.advance_milliseconds(12_000);
+    assert_eq!(harness.events, [REFUSED]);
+}

@@ -46,7 +46,7 @@ fn report_reservation(harness: &mut Harness, request: &PlanRequest) {
 }
 
 /// Returns how many of 100 simultaneous requests are admitted.
-fn count_admitted(
+pub(super) fn count_admitted(
     harness: &mut Harness,
     get_tenant: impl Fn(u64) -> u64,
     prompt_tokens: u32,

@@ -4,6 +4,7 @@ mod admission;
 mod baselines;
 mod decode_admission;
 mod idle_fleet;
+mod known_issues;
 mod load_view;
 mod locality;
 mod placement;
