@@ -1,6 +1,7 @@
 //! Bytes on a connection: one preamble in each direction, then frames.
 //!
-//! A frame is a little-endian `u32` length followed by that many bytes of MessagePack. Fields and
+//! A frame is a little-endian `u32` length followed by that many bytes: a MessagePack value and
+//! its checksum. Release 0.3.0 writes no checksum, and ignores what follows the value. Fields and
 //! enum variants are named, so a reader skips the fields that it does not know. CONTRIBUTING.md
 //! lists the changes that are compatible with the previous release.
 
@@ -16,6 +17,7 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 
 const MAGIC: [u8; 4] = *b"KVFL";
 const LENGTH_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 8;
 /// Bounds the decoder's recursion in unknown fields. Messages nest about 10 deep.
 const MAX_NESTING_DEPTH: usize = 32;
 
@@ -29,6 +31,8 @@ pub enum FrameError {
     VersionMismatch(u32),
     #[error("a frame of {byte_count} bytes exceeds the limit of {max_bytes}")]
     TooLarge { byte_count: usize, max_bytes: usize },
+    #[error("a frame failed its checksum")]
+    ChecksumMismatch,
     #[error("malformed frame: {0}")]
     Malformed(String),
     /// The frame, of `byte_count` bytes, names an enum variant that has no fallback in this build.
@@ -68,6 +72,7 @@ pub fn encode_frame<T: Serialize>(value: &T, output: &mut Vec<u8>) -> Result<(),
     output.extend_from_slice(&[0; LENGTH_BYTES]);
     let result = rmp_serde::encode::write_named(output, value)
         .map_err(|error| FrameError::Malformed(error.to_string()))
+        .map(|()| output.extend(compute_checksum(&output[start + LENGTH_BYTES..])))
         .and_then(|()| check_length(output.len() - start - LENGTH_BYTES, MAX_FRAME_BYTES));
     match result {
         Ok(length) => {
@@ -79,6 +84,18 @@ pub fn encode_frame<T: Serialize>(value: &T, output: &mut Vec<u8>) -> Result<(),
             Err(error)
         }
     }
+}
+
+fn compute_checksum(value_bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    twox_hash::XxHash3_64::oneshot(value_bytes).to_le_bytes()
+}
+
+/// Returns whether the first frame of `input` ends with its checksum, or `None` if it is incomplete.
+pub fn has_frame_checksum(input: &[u8]) -> Option<bool> {
+    let (length, rest) = input.split_first_chunk()?;
+    let payload = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    let parts = payload.split_last_chunk();
+    Some(parts.is_some_and(|(value_bytes, checksum)| compute_checksum(value_bytes) == *checksum))
 }
 
 /// Returns the first frame of `input` and the number of bytes that it occupies, or `None` if it

@@ -145,7 +145,7 @@ fn limits_apply_before_the_payload_arrives() {
     let error = encode_frame(&"x".repeat(MAX_FRAME_BYTES), &mut output).unwrap_err();
     assert_eq!(
         (error, output),
-        (too_large(MAX_FRAME_BYTES + 5, MAX_FRAME_BYTES), vec![9])
+        (too_large(MAX_FRAME_BYTES + 13, MAX_FRAME_BYTES), vec![9])
     );
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, BytesMut};
 use kvfleet_protocol::{
     FrameError, PREAMBLE_BYTES, decode_frame, decode_preamble, encode_frame, encode_preamble,
+    has_frame_checksum,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -46,6 +47,8 @@ pub struct Connection {
     pub tenant: Option<String>,
     pub(crate) stream: Stream,
     read_buffer: BytesMut,
+    /// The peer has sent a frame with a checksum, so each later frame needs one.
+    requires_checksums: bool,
     write_buffer: Vec<u8>,
     /// The bytes of `write_buffer` that the stream has accepted.
     write_offset: usize,
@@ -69,6 +72,7 @@ impl Connection {
         Self {
             stream,
             read_buffer: BytesMut::new(),
+            requires_checksums: false,
             write_buffer,
             write_offset: 0,
             is_zero_copy: false,
@@ -234,6 +238,12 @@ impl Connection {
         &mut self,
         max_bytes: usize,
     ) -> Result<Option<T>, FrameError> {
+        if let Some(has_checksum) = has_frame_checksum(&self.read_buffer) {
+            if self.requires_checksums && !has_checksum {
+                return Err(FrameError::ChecksumMismatch);
+            }
+            self.requires_checksums = has_checksum;
+        }
         let frame = decode_frame(&self.read_buffer, max_bytes)?;
         Ok(frame.map(|(value, byte_count)| {
             self.read_buffer.advance(byte_count);
@@ -360,5 +370,30 @@ impl Connection {
             self.read_buffer.clear();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flipped_bit_is_never_a_message_and_a_released_peer_needs_no_checksum() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let mut connection = Connection::new(Stream::Plain(socket.unwrap()));
+        let mut take_tokens = |bytes: &[u8]| {
+            connection.read_buffer = bytes.into();
+            connection.take_frame::<Vec<u32>>(usize::MAX).ok().flatten()
+        };
+        assert_eq!(take_tokens(&[3, 0, 0, 0, 0x92, 7, 8]), Some(vec![7, 8]));
+        let mut frame = Vec::new();
+        encode_frame(&[7, 40_000], &mut frame).unwrap();
+        assert_eq!(take_tokens(&frame), Some(vec![7, 40_000]));
+        for bit_index in 0..8 * frame.len() {
+            let mut damaged = frame.clone();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert_eq!(take_tokens(&damaged), None, "bit {bit_index}");
+        }
     }
 }
