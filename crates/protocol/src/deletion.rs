@@ -67,6 +67,8 @@ pub struct WorkerLogState {
     pub verified_generation: Option<u32>,
     /// The records whose covered blocks have left this worker and its disk.
     pub confirmed_version: LogVersion,
+    /// False from release 0.3.0, which confirms a salt's record without erasing its pool values.
+    pub records_value_salts: bool,
     /// The blocks that the deletions of each scope have covered since the last state.
     pub erased_block_counts: Vec<(CacheScope, u64)>,
     /// The worker holds no block and takes no more.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::TenantId;
+use crate::{TenantId, is_issuer_tagged};
 
 /// See [`DeletionLog::has_record_after`].
 pub const MAX_SEARCHED_RECORDS: usize = 4096;
@@ -27,6 +27,9 @@ pub struct CacheScope {
 impl CacheScope {
     /// For pool values whose salt is not recorded. Every deletion of their tenant covers them.
     pub const UNKNOWN_SALT: u64 = 2;
+    /// For blocks of release 0.3.0 that are either such values or the blocks of requests without a
+    /// salt. See [`crate::deletion_upgrade`].
+    pub const AMBIGUOUS_SALT: u64 = 6;
 
     pub fn new(tenant: &str, cache_salt: Option<&str>) -> Self {
         Self {
@@ -45,11 +48,12 @@ impl CacheScope {
             && (self.salt == 0 || [self.salt, Self::UNKNOWN_SALT].contains(&scope.salt))
     }
 
-    /// Returns the scopes whose digests a deletion of this scope is part of.
-    fn iter_digest_scopes(self) -> impl Iterator<Item = Self> {
+    /// Returns the scopes whose digests a deletion of this scope by `issuer` is part of.
+    fn iter_digest_scopes(self, issuer: u64) -> impl Iterator<Item = Self> {
         let salts = [
             Some(self.salt),
             (self.salt != 0).then_some(Self::UNKNOWN_SALT),
+            (self.salt != 0 && is_issuer_tagged(issuer)).then_some(Self::AMBIGUOUS_SALT),
         ];
         (salts.into_iter().flatten()).map(move |salt| Self { salt, ..self })
     }
@@ -190,6 +194,22 @@ impl DeletionLog {
         version
     }
 
+    /// Returns the part of `version` that a worker of release 0.3.0 can confirm. It ends before the
+    /// first record of each issuer that may cover [`CacheScope::AMBIGUOUS_SALT`].
+    pub fn limit_released_version(&self, version: &LogVersion) -> LogVersion {
+        let mut limited = LogVersion::default();
+        for (issuer, mut index) in version.iter_indices() {
+            if is_issuer_tagged(issuer) {
+                let records = (self.records_by_issuer.get(&issuer))
+                    .filter(|_| self.bounds.start.get_index(issuer) == 0);
+                let scopes = records.into_iter().flat_map(|records| &records.scopes);
+                index = index.min(scopes.take_while(|scope| scope.salt == 0).count() as u64);
+            }
+            limited.raise_index(issuer, index);
+        }
+        limited
+    }
+
     pub fn count_retained_records(&self) -> u64 {
         self.bounds.end.count_records() - self.bounds.start.count_records()
     }
@@ -224,7 +244,7 @@ impl DeletionLog {
             .map(|&(tenant, salt)| CacheScope { tenant, salt })
             .collect();
         for (&scope, index) in new_scopes.iter().zip(end..u64::MAX) {
-            for scope in scope.iter_digest_scopes() {
+            for scope in scope.iter_digest_scopes(issuer) {
                 add_to_digest(&mut self.digests, scope, hash_record(issuer, index));
             }
             let records = self.records_by_issuer.entry(issuer).or_default();
@@ -337,7 +357,7 @@ impl DeletionLog {
             let hash = hash_record(issuer, index);
             match scope.salt {
                 0 => add_to_digest(&mut records.truncated_digests, scope.tenant, hash),
-                _ => (scope.iter_digest_scopes())
+                _ => (scope.iter_digest_scopes(issuer))
                     .for_each(|scope| add_to_digest(&mut self.digests, scope, hash.wrapping_neg())),
             }
         }

@@ -43,6 +43,8 @@ pub struct HomeRun {
     pub block_count: u32,
     pub byte_count: u64,
     pub owner: Option<BlockOwner>,
+    /// False from or through release 0.3.0, whose pool values have salt 0 in `owner`.
+    pub is_salt_recorded: bool,
 }
 
 impl HomeRun {

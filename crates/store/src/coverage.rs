@@ -36,9 +36,14 @@ impl Coverage {
         self.ids_by_scope.insert((scope, id));
     }
 
-    /// Indexes an extent whose owner was unknown by `scope`. It stays invalidated if it is.
-    pub fn set_scope(&mut self, id: ExtentId, scope: IndexedScope) {
-        self.ids_by_scope.remove(&(None, id));
+    pub fn has_scope(&self, scope: IndexedScope) -> bool {
+        let mut entries = self.ids_by_scope.range((scope, 0)..=(scope, ExtentId::MAX));
+        entries.next().is_some()
+    }
+
+    /// Moves an extent from `previous` to `scope` in the index. It stays invalidated if it is.
+    pub fn set_scope(&mut self, id: ExtentId, previous: IndexedScope, scope: IndexedScope) {
+        self.ids_by_scope.remove(&(previous, id));
         self.add_extent(id, scope);
     }
 
@@ -75,6 +80,7 @@ impl Coverage {
     pub fn set_cluster(&mut self, cluster: ClusterId) {
         self.identity = LogIdentity {
             cluster: Some(cluster),
+            first_sequence_number: self.identity.first_sequence_number,
             ..LogIdentity::default()
         };
     }
@@ -85,12 +91,13 @@ impl Coverage {
             let salt = if scope.salt == 0 { !0 } else { scope.salt };
             (scope, Some(scope), Some(CacheScope { salt, ..scope }))
         });
-        let unknown_salts = scopes.iter().map(|&scope| {
-            let salt = CacheScope::UNKNOWN_SALT;
-            let unknown = Some(CacheScope { salt, ..scope });
-            (unknown, (scope, unknown, unknown))
+        let unknown_salts = scopes.iter().flat_map(|&scope| {
+            [CacheScope::UNKNOWN_SALT, CacheScope::AMBIGUOUS_SALT].map(|salt| {
+                let unknown = Some(CacheScope { salt, ..scope });
+                (unknown, (scope, unknown, unknown))
+            })
         });
-        // One range for each tenant, with its first deletion.
+        // Two ranges for each tenant, with its first deletion.
         let ranges = ranges.chain(BTreeMap::from_iter(unknown_salts.rev()).into_values());
         let unknown_owners = scopes.first().map(|&scope| (scope, None, None));
         for (scope, first, last) in ranges.chain(unknown_owners) {

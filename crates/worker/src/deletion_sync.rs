@@ -168,6 +168,7 @@ impl DeletionSync {
             directory: store.get_data_directory(),
             verified_generation: self.verified_generation,
             confirmed_version: self.announced_version.clone(),
+            records_value_salts: true,
             is_decommissioned: self.is_decommissioned,
             ..WorkerLogState::default()
         }

@@ -1,17 +1,47 @@
 //! What planning and pool queries read of the log.
 
-use kvfleet_protocol::{CacheScope, LogVersion, LogView, NodeId, PlanRequest};
+use kvfleet_protocol::{CacheScope, LogBatch, LogVersion, LogView, NodeId, PlanRequest};
 
 use super::DeletionService;
 
 impl DeletionService {
     /// The view includes the records that are not known to be accepted, because another scheduler
-    /// may already have answered for them.
+    /// may already have answered for them. Followers receive no such record, so the view omits them
+    /// once no majority answers. Otherwise their scopes would not be cached until one does.
     pub fn get_log_view(&self) -> LogView<'_> {
         let storage = &self.replica.storage;
         LogView {
             cluster: storage.get_state().get_cluster_id(),
-            log: storage.get_log(),
+            log: (self.accepted_log.as_ref())
+                .filter(|log| log.get_version().includes(storage.get_accepted_version()))
+                .unwrap_or(storage.get_log()),
+        }
+    }
+
+    /// Copies one batch of records to `accepted_log` if a round has been open for over
+    /// [`super::STATUS_DELAY`] with unaccepted records, and drops that copy otherwise.
+    pub(super) fn update_accepted_log(&mut self) {
+        let is_overdue = !self.replica.is_complete(self.recent_rounds[2]);
+        let storage = &self.replica.storage;
+        if !is_overdue || storage.get_accepted_version() == storage.get_log().get_version() {
+            self.accepted_log = None;
+            return;
+        }
+        // Another scheduler may have accepted and delivered records without telling this one.
+        let cluster = storage.get_state().get_cluster_id();
+        let mut version = storage.get_accepted_version().clone();
+        for (_, follower) in self.followers.iter() {
+            if let Some(state) = &follower.state
+                && let Some(bounds) = &state.bounds
+                && state.cluster == cluster
+            {
+                version.merge(&bounds.end);
+            }
+        }
+        let (log, accepted_log) = (storage.get_log(), self.accepted_log.get_or_insert_default());
+        for segment in log.list_segments(accepted_log.get_bounds(), &version, LogBatch::MAX_RECORDS)
+        {
+            accepted_log.merge(&segment);
         }
     }
 
@@ -27,7 +57,14 @@ impl DeletionService {
     /// epoch, so such a worker would serve deleted values.
     pub(crate) fn lacks_deletion(&self, worker: NodeId, scope: CacheScope) -> bool {
         let (view, empty_version) = (self.get_log_view(), LogVersion::default());
-        let bounds = (self.followers.get_state(worker))
+        let state = self.followers.get_state(worker);
+        if (state.and_then(|state| state.worker.as_ref()))
+            .is_some_and(|worker| !worker.records_value_salts)
+            && view.log.covers_released_values(scope.tenant)
+        {
+            return true;
+        }
+        let bounds = state
             .filter(|state| state.cluster.is_none() || state.cluster == view.cluster)
             .and_then(|state| state.bounds.as_ref());
         let version = bounds.map_or(&empty_version, |bounds| &bounds.end);

@@ -1,5 +1,6 @@
 //! One connected worker or gateway: what it has of the log, and the stages of its verification.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use kvfleet_protocol::{
@@ -163,6 +164,17 @@ impl Follower {
         }
     }
 
+    /// Returns the part of [`Self::get_confirmed_version`] whose covered blocks are all erased.
+    pub fn get_erased_version(&self, storage: &LogStorage) -> Option<Cow<'_, LogVersion>> {
+        let version = self.get_confirmed_version(storage.get_state().get_cluster_id())?;
+        Some(match self.get_worker_state() {
+            Some(state) if !state.records_value_salts => {
+                Cow::Owned(storage.get_log().limit_released_version(version))
+            }
+            _ => Cow::Borrowed(version),
+        })
+    }
+
     /// Returns the next batch, if the follower may be sent one and lacks anything.
     pub fn take_batch(&mut self, replica: &Replica) -> Option<LogBatch> {
         let storage = &replica.storage;
@@ -215,14 +227,14 @@ impl Follower {
     pub fn save_confirmed_count(&self, storage: &mut LogStorage, saves_version: bool) {
         if let Some(id) = self.get_worker_id()
             && let Some(entry) = storage.get_state().roster.get(&id)
-            && let Some(version) = self.get_confirmed_version(storage.get_state().get_cluster_id())
+            && let Some(version) = self.get_erased_version(storage)
         {
             let mut entry = RosterEntry {
                 confirmed_count: version.count_records(),
                 ..entry.clone()
             };
             if saves_version {
-                entry.confirmed_version.clone_from(version);
+                entry.confirmed_version = version.into_owned();
             } else if entry.confirmed_version != *version {
                 // An empty version is the least, so the next disconnection replaces it.
                 entry.confirmed_version = LogVersion::default();

@@ -102,6 +102,11 @@ impl Followers {
             adopt_released_roster(&follower.name, worker, &mut replica.storage);
             follower.is_converted |= worker.is_converted;
         }
+        if let Some(bounds) = &state.bounds
+            && state.cluster == replica.storage.get_state().get_cluster_id()
+        {
+            replica.storage.request_truncation(&bounds.start);
+        }
         let previous = follower.state.take();
         state.requests_batch |= previous.as_ref().is_some_and(|state| state.requests_batch);
         // A scheduler without a disk knows nothing of what a durable log has accepted.

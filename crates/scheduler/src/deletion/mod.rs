@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    DeletionMessage, DeletionReply, DeletionRequest, LogVersion, Message, NetworkCommand,
-    NetworkEvent, NodeId, Role, Timestamp,
+    DeletionLog, DeletionMessage, DeletionReply, DeletionRequest, LogVersion, Message,
+    NetworkCommand, NetworkEvent, NodeId, Role, Timestamp, create_issuer,
 };
 use kvfleet_store::{LogWrite, SavedLog};
 
@@ -53,15 +53,18 @@ pub struct DeletionService {
     recent_versions: [LogVersion; 2],
     /// The latest rounds at the last four such times. The first is overdue if it is unanswered.
     recent_rounds: [u64; 4],
+    /// The records that followers can have, while the log has others and no majority answers.
+    accepted_log: Option<DeletionLog>,
     next_status_at: Timestamp,
     outputs: VecDeque<NetworkCommand>,
 }
 
 impl DeletionService {
-    /// `issuer` must differ from that of every other process, past or present. Without `durable`,
-    /// the service accepts no deletion, and only relays those that workers bring.
+    /// The low 48 bits of `issuer` must differ from those of every other process, past or present.
+    /// Without `durable`, the service accepts no deletion, and only relays those that workers bring.
     pub fn new(config: &Config, issuer: u64, now: Timestamp, durable: Option<DurableLog>) -> Self {
-        let create_storage = |saved| LogStorage::new(issuer, now, config.pool.max_idle_age, saved);
+        let create_storage =
+            |saved| LogStorage::new(create_issuer(issuer), now, config.pool.max_idle_age, saved);
         let replica = match durable {
             Some(log) => Replica::new(
                 create_storage(log.saved),
@@ -77,6 +80,7 @@ impl DeletionService {
             followers: Followers::default(),
             requests: Requests::default(),
             recent_rounds: [0; 4],
+            accepted_log: None,
             next_status_at: now,
             outputs: VecDeque::new(),
         }
@@ -140,6 +144,7 @@ impl DeletionService {
         self.followers
             .handle_tick(&mut self.replica, &mut self.outputs);
         self.advance(now);
+        self.update_accepted_log();
         (self.requests).answer_deletions(now, &self.replica, &self.followers, &mut self.outputs);
     }
 

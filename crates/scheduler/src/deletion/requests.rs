@@ -193,7 +193,7 @@ pub(super) fn check_roster(
         false => confirmations.unconfirmed_workers.push(name.to_owned()),
     };
     for (_, follower) in followers.iter_members(state) {
-        let confirmed = follower.get_confirmed_version(state.get_cluster_id());
+        let confirmed = follower.get_erased_version(storage);
         let is_confirmed = confirmed.map_or(record_count == 0, |own| own.includes(version));
         add_worker(&follower.name, is_confirmed);
     }

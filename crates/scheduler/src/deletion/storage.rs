@@ -66,6 +66,8 @@ pub(super) struct LogStorage {
     changed_entries: BTreeSet<(u64, WorkerId)>,
     /// Values of `accepted_version` at equal intervals of running time, the oldest first.
     checkpoints: VecDeque<LogVersion>,
+    /// The records to drop: those that have expired here, and those that a follower has dropped.
+    truncation_target: LogVersion,
     checkpoint_interval: Duration,
     next_checkpoint_at: Timestamp,
     written_bounds: LogBounds,
@@ -93,6 +95,7 @@ impl LogStorage {
             changed_entries: metadata.state.roster.keys().map(|&id| (1, id)).collect(),
             state: metadata.state,
             checkpoints: metadata.checkpoints.unwrap_or_default(),
+            truncation_target: LogVersion::default(),
             checkpoint_interval,
             next_checkpoint_at: now + checkpoint_interval,
             written_revision: 1,
@@ -207,7 +210,13 @@ impl LogStorage {
         }
     }
 
-    /// Drops the records that were accepted over a retention time ago.
+    /// Has [`Self::truncate_log`] drop the records before `start`. A salt's epoch depends on the
+    /// retained records, so a restored log must drop those that its followers have dropped.
+    pub fn request_truncation(&mut self, start: &LogVersion) {
+        self.truncation_target.merge(start);
+    }
+
+    /// Drops the requested records, and those that were accepted over a retention time ago.
     pub fn truncate_log(&mut self, now: Timestamp) {
         if now >= self.next_checkpoint_at {
             self.next_checkpoint_at = now + self.checkpoint_interval;
@@ -219,11 +228,14 @@ impl LogStorage {
                 (self.has_new_checkpoint, self.is_dirty) = (true, true);
             }
         }
-        if self.checkpoints.len() > CHECKPOINT_COUNT as usize
-            && !self.log.get_bounds().start.includes(&self.checkpoints[0])
-        {
-            (self.log).truncate(&self.checkpoints[0], MAX_TRUNCATED_RECORDS_PER_TICK);
-            self.is_dirty = true;
+        if self.checkpoints.len() > CHECKPOINT_COUNT as usize {
+            self.truncation_target.merge(&self.checkpoints[0]);
+        }
+        if !(self.log.get_bounds().start).includes(&self.truncation_target) {
+            let retained_count = self.log.count_retained_records();
+            (self.log).truncate(&self.truncation_target, MAX_TRUNCATED_RECORDS_PER_TICK);
+            self.accepted_version.merge(&self.log.get_bounds().start);
+            self.is_dirty |= retained_count != self.log.count_retained_records();
         }
     }
 

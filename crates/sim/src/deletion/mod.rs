@@ -4,6 +4,7 @@
 //! which is much cheaper. Between steps of a few milliseconds, the checker reads every
 //! store and disk, and a fault may start or end.
 
+mod caching;
 mod checker;
 mod faults;
 mod requests;
@@ -38,6 +39,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time between an operator's attempts to complete a deletion.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_STEP: Duration = Duration::from_millis(60);
+const TENANTS: [&str; 2] = ["a", "b"];
+const SALTS: std::ops::Range<u64> = 0..6;
 
 type Cluster = Shard<PlaceholderBlocks>;
 
@@ -71,6 +74,7 @@ pub fn run_deletion_seed(
         random,
     };
     let result = run.inject_faults().and_then(|()| run.recover());
+    let result = result.and_then(|()| run.check_caching());
     result.with_context(|| format!("at {:.3} s", run.cluster.now.as_secs_f64()))?;
     Ok(run.checker.counts)
 }
@@ -182,8 +186,8 @@ impl DeletionRun {
     /// Most scopes are salts of two tenants. Salt 0 is the whole tenant.
     fn draw_scope(&mut self) -> CacheScope {
         CacheScope {
-            salt: self.random.random_range(0..6),
-            ..CacheScope::new(pick(&mut self.random, &["a", "b"]), None)
+            salt: self.random.random_range(SALTS),
+            ..CacheScope::new(pick(&mut self.random, &TENANTS), None)
         }
     }
 

@@ -29,6 +29,8 @@ pub(crate) struct Response {
     tokens: Vec<u32>,
     /// From the answer's completion until it is checked.
     cached_tokens: Option<u32>,
+    /// Whether the request completed with cached tokens. `None` until it ends.
+    pub is_hit: Option<bool>,
 }
 
 impl Response {
@@ -43,8 +45,9 @@ impl Response {
             } => {
                 self.tokens.extend(tokens);
                 self.cached_tokens = Some(cached_tokens);
+                self.is_hit = Some(cached_tokens > 0);
             }
-            RequestEvent::Refused(_) | RequestEvent::Failed(_) => {}
+            RequestEvent::Refused(_) | RequestEvent::Failed(_) => self.is_hit = Some(false),
         }
     }
 }
@@ -72,10 +75,24 @@ impl Requests {
         scope: CacheScope,
         random: &mut impl Rng,
     ) {
-        let (index, block_tokens) = (self.0.len() as u32, cluster.setup.config.model.block_tokens);
-        let (document, scope) = (self.0.choose(random).filter(|_| random.random()))
-            .map_or((index, scope), |earlier| (earlier.document, earlier.scope));
+        let document = (self.0.choose(random).filter(|_| random.random()))
+            .map_or((self.0.len() as u32, scope), |earlier| {
+                (earlier.document, earlier.scope)
+            });
         let max_tokens = random.random_range(2..MAX_ANSWER_TOKENS);
+        self.submit_document(cluster, gateway, document, max_tokens, random);
+    }
+
+    /// Returns the index of the new request. `max_tokens` must be at least 2.
+    pub fn submit_document(
+        &mut self,
+        cluster: &mut Cluster,
+        gateway: NodeIndex,
+        (document, scope): (u32, CacheScope),
+        max_tokens: u32,
+        random: &mut impl Rng,
+    ) -> usize {
+        let (index, block_tokens) = (self.0.len() as u32, cluster.setup.config.model.block_tokens);
         let mut tokens = vec![document; block_tokens as usize];
         tokens.resize(
             (3 * block_tokens - random.random_range(1..max_tokens)) as usize,
@@ -120,6 +137,7 @@ impl Requests {
             gateway,
             Input::Client(ClientInput::Submit(submission.into())),
         );
+        index as usize
     }
 
     /// Returns the requests that a deletion of `scope` covers if it is sent now.

@@ -79,3 +79,39 @@ fn workers_that_reach_the_deleting_gateway_serve_no_deleted_block() {
 fn nodes_that_are_cut_off_together_hit_no_deleted_block() {
     check_hits_after_202(false).unwrap();
 }
+
+#[test]
+fn a_restarted_gateway_hits_after_a_restore_of_all_other_nodes() {
+    let topology = Topology {
+        schedulers: 1,
+        gateways: 1,
+        prefill_workers: 1,
+        decode_workers: 1,
+        elastic_workers: 0,
+    };
+    let scenario = Scenario::new(Config::default(), WorkloadOptions::default(), topology);
+    let (mut cluster, gateway) = (create_cluster(scenario).unwrap(), 1);
+    let mut run = DeletionRun {
+        checker: Checker::new(&cluster),
+        faults: Faults::new(&mut cluster, 0),
+        cluster,
+        random: Xoshiro256PlusPlus::seed_from_u64(0),
+    };
+    run.recover().unwrap();
+    let cluster = &mut run.cluster;
+    let backups = [0, 2, 3].map(|node| {
+        let host = cluster.get_node(node);
+        (node, host.disk.clone(), host.saved_log.clone())
+    });
+    cluster.dispatch_input(gateway, Input::Delete(CacheScope::new("a", None)));
+    run_for_seconds(cluster, 3);
+    for (node, disk, saved_log) in backups {
+        cluster.stop_node(node);
+        let host = cluster.get_node_mut(node);
+        (host.disk, host.saved_log) = (disk, saved_log);
+        cluster.restart_node(node);
+    }
+    run_for_seconds(cluster, 10);
+    cluster.restart_node(gateway);
+    run.check_caching().unwrap();
+}

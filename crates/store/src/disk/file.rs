@@ -65,6 +65,8 @@ pub struct FileDisk {
     files_by_slot_bytes: Mutex<BTreeMap<u32, Arc<SlotFiles>>>,
     log_file: Mutex<LogFile<LogIdentity>>,
     is_log_out_of_space: AtomicBool,
+    /// [`LogIdentity::first_sequence_number`].
+    first_sequence_number: u64,
     next_sequence_number: AtomicU64,
 }
 
@@ -90,7 +92,7 @@ impl FileDisk {
     ) -> io::Result<(Self, RecoveredDisk)> {
         let was_closed = clean_stop::take_marker(directory)?;
         migrate_version_1(directory, options.block_bytes as u32, now)?;
-        let (log_file, saved) = open_worker_log(directory)?;
+        let (log_file, mut saved) = open_worker_log(directory)?;
         let mut slot_sizes = BTreeSet::from([options.block_bytes as u32]);
         for entry in std::fs::read_dir(directory)? {
             slot_sizes.extend(entry?.file_name().to_str().and_then(parse_file_name));
@@ -104,6 +106,14 @@ impl FileDisk {
             files_by_slot_bytes.insert(slot_bytes, Arc::new(files));
         }
         let sequence_numbers = records.iter().map(|slot| slot.record.sequence_number);
+        let next_sequence_number = sequence_numbers.max().unwrap_or(0).wrapping_add(1);
+        let saved_number = &mut saved.metadata.first_sequence_number;
+        let mut extents = rebuild_extents(records);
+        for extent in &mut extents {
+            extent.convert_released_owner(&saved.log, *saved_number, options.block_bytes);
+        }
+        // The store's first round saves this, after it has erased the covered extents.
+        let first_sequence_number = *saved_number.get_or_insert(next_sequence_number);
         let disk = Self {
             directory: directory.to_owned(),
             directory_lock,
@@ -111,10 +121,11 @@ impl FileDisk {
             files_by_slot_bytes: files_by_slot_bytes.into(),
             log_file: log_file.into(),
             is_log_out_of_space: false.into(),
-            next_sequence_number: sequence_numbers.max().unwrap_or(0).wrapping_add(1).into(),
+            first_sequence_number,
+            next_sequence_number: next_sequence_number.max(first_sequence_number).into(),
         };
         let recovered = RecoveredDisk {
-            extents: rebuild_extents(records),
+            extents,
             written_slots,
             needs_scrub: !was_closed,
             saved,
@@ -165,8 +176,11 @@ impl FileDisk {
             self.get_or_open_files(*slot_bytes)?.erase(slots)?;
         }
         for (SizedSlots { slot_bytes, slots }, owner) in &job.revealed_owners {
-            self.get_or_open_files(*slot_bytes)?
-                .save_owner(slots, *owner)?;
+            self.get_or_open_files(*slot_bytes)?.save_owner(
+                slots,
+                *owner,
+                self.first_sequence_number,
+            )?;
         }
         if let Some(write) = &job.log_write {
             remove_version_1_files(&self.directory)?;

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use kvfleet_protocol::{BlockKey, BlockOwner, DataDirectory, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockOwner, DataDirectory, DeletionLog, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{LogIdentity, SavedLog};
@@ -91,6 +91,25 @@ pub(crate) struct RecoveredExtent {
     /// The slots of `keys` in order, with their last use, which is never before that of later keys.
     pub runs: Vec<(SizedSlots, Timestamp)>,
     sequence_number: u64,
+}
+
+impl RecoveredExtent {
+    /// Applies [`DeletionLog::convert_released_owner`] if release 0.3.0 may have written the extent.
+    /// `first_sequence_number` is the saved [`LogIdentity::first_sequence_number`].
+    pub(super) fn convert_released_owner(
+        &mut self,
+        log: &DeletionLog,
+        first_sequence_number: Option<u64>,
+        block_bytes: u64,
+    ) {
+        let has_values =
+            (self.runs.iter()).any(|(run, _)| u64::from(run.slot_bytes) != block_bytes);
+        if has_values || first_sequence_number.is_none_or(|first| self.sequence_number < first) {
+            let is_log_applied = first_sequence_number.is_some();
+            self.owner = (self.owner)
+                .map(|owner| log.convert_released_owner(owner, has_values, is_log_applied));
+        }
+    }
 }
 
 /// Links the records of distinct slots into extents, ordered from least to most recently written.

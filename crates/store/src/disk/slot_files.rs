@@ -165,12 +165,21 @@ impl SlotFiles {
             .collect()
     }
 
-    /// Writes `owner` into the valid records of `slots`.
-    pub fn save_owner(&self, slots: &SlotRange, owner: BlockOwner) -> io::Result<()> {
+    /// Writes `owner` into the valid records of `slots`, and raises their sequence numbers to
+    /// `min_sequence_number`.
+    pub fn save_owner(
+        &self,
+        slots: &SlotRange,
+        owner: BlockOwner,
+        min_sequence_number: u64,
+    ) -> io::Result<()> {
         let _records_guard = self.record_lock.write().expect("no holder panics");
         let records = self.read_slot_records(slots, ReadWriteFlags::empty());
         for (mut record, slot) in records.into_iter().zip(slots.clone()) {
-            (record.iter_mut()).for_each(|payload| payload.record.owner = Some(owner));
+            if let Some(PayloadRecord { record, .. }) = &mut record {
+                record.owner = Some(owner);
+                record.sequence_number = record.sequence_number.max(min_sequence_number);
+            }
             self.write_records(slot, record.into_iter())?;
         }
         Ok(())

@@ -25,6 +25,10 @@ pub struct LogIdentity {
     /// [`kvfleet_protocol::FollowerState::roster_version`].
     #[serde(default)]
     pub roster_version: LogVersion,
+    /// The slot records with lower sequence numbers are from release 0.3.0 or earlier. `None` if
+    /// such a release saved this log last.
+    #[serde(default)]
+    pub first_sequence_number: Option<u64>,
 }
 
 impl LogMetadata for LogIdentity {

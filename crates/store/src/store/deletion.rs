@@ -168,15 +168,32 @@ impl<P: Payload> Store<P> {
         self.apply_deletions();
     }
 
-    /// Gives an extent without an owner one. A key determines it, so a use by a request reveals it.
+    /// Gives the blocks of `chain` with [`CacheScope::AMBIGUOUS_SALT`] to `owner` if that is a
+    /// request without a salt, whose keys no pool value has.
+    pub fn resolve_ambiguous_owner(&mut self, chain: &[BlockKey], owner: Option<BlockOwner>) {
+        let scope = (owner.filter(|owner| owner.scope.salt == 0))
+            .map(|owner| owner.with_salt(CacheScope::AMBIGUOUS_SALT).scope);
+        if scope.is_some() && self.coverage.has_scope(scope) {
+            for extent_range in self.table.find_extent_ranges(chain, u32::MAX) {
+                if self.table.get(extent_range.id).get_scope() == scope {
+                    self.set_owner(extent_range.id, owner);
+                    self.normalize_extent(extent_range.id);
+                }
+            }
+        }
+    }
+
+    /// Replaces an unknown or ambiguous owner. A key determines it, so a use by a request reveals it.
     pub(super) fn set_owner(&mut self, id: ExtentId, owner: Option<BlockOwner>) {
         let extent = self.table.get_mut(id);
         self.queues.remove_extent(id, &mut extent.queue_positions);
+        let previous_scope = extent.get_scope();
         extent.owner = owner;
         if owner.is_some() && extent.spans.iter().any(Span::is_on_ssd) {
             self.purge.record_revealed_owner(id);
         }
-        self.coverage.set_scope(id, extent.get_scope());
+        self.coverage
+            .set_scope(id, previous_scope, extent.get_scope());
         self.update_coverage(id);
     }
 

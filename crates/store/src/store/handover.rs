@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use kvfleet_protocol::{BlockKey, BlockRange, HomeRun, Payload, Timestamp};
+use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, CacheScope, HomeRun, Payload, Timestamp};
 
 use super::Store;
 use crate::extent::{DramState, Span, count_blocks};
@@ -47,6 +47,7 @@ impl<P: Payload> Store<P> {
                     block_count: count_blocks(&blocks),
                     byte_count,
                     owner: extent.owner,
+                    is_salt_recorded: true,
                 };
                 (run, last_use)
             }));
@@ -74,12 +75,27 @@ impl<P: Payload> Store<P> {
         (self.emptying_round).is_some_and(|round| self.purge.is_round_finished(round))
     }
 
+    /// Lets the deletions of salts cover a run that a worker of release 0.3.0 offers.
+    pub fn convert_released_run(&self, run: &mut HomeRun) {
+        if !std::mem::replace(&mut run.is_salt_recorded, true) {
+            let has_values =
+                run.byte_count != u64::from(run.block_count) * self.options.block_bytes;
+            let log = &self.coverage.log;
+            run.owner =
+                (run.owner).map(|owner| log.convert_released_owner(owner, has_values, false));
+        }
+    }
+
     /// Returns whether a deletion covers the run, or separates it from the blocks that the store
     /// holds under its keys. The keys of pool values are the same before and after a deletion.
     pub fn is_run_obsolete(&self, run: &HomeRun) -> bool {
+        let normalize_owner = |owner: BlockOwner| match owner.scope.salt {
+            CacheScope::AMBIGUOUS_SALT => owner.with_salt(0),
+            _ => owner,
+        };
         let has_other_owner = |extent_range: &ExtentRange| {
             (self.table.get(extent_range.id).owner.zip(run.owner))
-                .is_some_and(|(held, offered)| held != offered)
+                .is_some_and(|(held, offered)| normalize_owner(held) != normalize_owner(offered))
         };
         self.coverage.log.is_covered(run.owner)
             || (self

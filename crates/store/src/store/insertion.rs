@@ -1,8 +1,6 @@
 //! Adds blocks: new ones to DRAM, and those of a recovered disk to the SSD tier.
 
-use kvfleet_protocol::{
-    BlockKey, BlockOwner, BlockRange, CacheScope, Payload, Retention, Timestamp,
-};
+use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Payload, Retention, Timestamp};
 
 use super::{ReservedBytes, Store, StoreFull, clip_extent_ranges, push_extent_range};
 use crate::bookkeeping::Bookkeeping;
@@ -112,25 +110,7 @@ impl<P: Payload> Store<P> {
         Ok(())
     }
 
-    /// Release 0.3.0 stored pool values with salt 0, whatever their salt. Only their size tells them
-    /// from the blocks of requests without one. The saved log has no record whose blocks remain, so
-    /// taking its epoch at each start misses no deletion.
-    fn recover_owner(&self, recovered: &RecoveredExtent) -> Option<BlockOwner> {
-        let (owner, log) = (recovered.owner?, &self.coverage.log);
-        let has_values = (recovered.runs.iter())
-            .any(|(run, _)| u64::from(run.slot_bytes) != self.options.block_bytes);
-        if owner.scope.salt != 0 || !has_values || log.is_covered(Some(owner)) {
-            return Some(owner);
-        }
-        let salt = CacheScope::UNKNOWN_SALT;
-        Some(log.get_owner(CacheScope {
-            salt,
-            ..owner.scope
-        }))
-    }
-
-    pub(super) fn restore_extent(&mut self, mut recovered: RecoveredExtent, needs_scrub: bool) {
-        recovered.owner = self.recover_owner(&recovered);
+    pub(super) fn restore_extent(&mut self, recovered: RecoveredExtent, needs_scrub: bool) {
         let mut start = recovered.first_index;
         let id = (self.table).create_extent(recovered.root, start, &recovered.keys);
         let extent = self.table.get_mut(id);

@@ -8,6 +8,7 @@ mod model;
 mod operations;
 mod purge;
 mod recovery_fuzz;
+mod released_values;
 mod shares;
 mod small_volume;
 mod support;

@@ -29,7 +29,7 @@ pub fn delete_scope(tiers: &mut Tiers, log: &mut DeletionLog, scope: CacheScope)
     send_log(tiers, log, 1);
 }
 
-fn send_log(tiers: &mut Tiers, log: &DeletionLog, cluster: u64) {
+pub fn send_log(tiers: &mut Tiers, log: &DeletionLog, cluster: u64) {
     assert!(tiers.store.merge_log_batch(&LogBatch {
         cluster: Some(ClusterId(cluster)),
         segments: log.list_segments_after(&LogBounds::default()),

@@ -120,6 +120,7 @@ impl Acquisition {
         let (chain, blocks) = (&self.options.chain, self.options.blocks.clone());
         let mut on_ssd = RangeSet::default();
         if !blocks.is_empty() {
+            store.resolve_ambiguous_owner(chain, self.options.owner);
             for location in store.pin(self.options.get_use_time(now), chain, blocks, &mut self.pin)
             {
                 match location.tier {

@@ -91,8 +91,9 @@ impl Copies {
         storage: &mut Storage<P>,
         acquirer: &mut Acquirer<P>,
         relay: NodeId,
-        offer: HandoverOffer,
+        mut offer: HandoverOffer,
     ) {
+        storage.store.convert_released_run(&mut offer.run);
         let requires_room = offer.requires_room;
         let adoption = Adoption::new(now, relay, offer);
         let refusal = match self.can_start_copy(storage) {

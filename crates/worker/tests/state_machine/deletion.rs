@@ -166,6 +166,34 @@ fn a_worker_pulls_from_a_gateway_the_record_that_its_scheduler_lacks() {
     assert_eq!(count_stored_extents(&mut cluster), 0);
 }
 
+/// Offers worker 2 the first run of worker 0.
+fn offer_first_run(cluster: &mut Cluster, is_salt_recorded: bool) {
+    cluster.run_for(milliseconds(1000));
+    let (run, _) = cluster.nodes[0]
+        .worker
+        .get_store()
+        .list_home_runs(64)
+        .remove(0);
+    let offer = HandoverMessage::Offer(HandoverOffer {
+        source: to_node_id(0),
+        offer_id: 0,
+        attempt_index: 0,
+        requires_room: true,
+        run: HomeRun {
+            is_salt_recorded,
+            ..run
+        },
+        idle_for: milliseconds(0),
+    });
+    cluster.send_message(SCHEDULER, 2, Message::Handover(offer.into()));
+    cluster.run_for(milliseconds(1000));
+}
+
+fn has_extents(cluster: &Cluster, worker: usize) -> bool {
+    let mut owners = cluster.nodes[worker].worker.get_store().list_owners();
+    owners.next().is_some()
+}
+
 #[test]
 fn a_worker_adopts_no_blocks_before_its_log_is_verified() {
     for is_verified in [true, false] {
@@ -174,23 +202,40 @@ fn a_worker_adopts_no_blocks_before_its_log_is_verified() {
         if !is_verified {
             reconnect_unverified(&mut cluster, 2);
         }
+        offer_first_run(&mut cluster, true);
+        assert_eq!(has_extents(&cluster, 2), is_verified);
+    }
+}
+
+#[test]
+fn a_salts_deletion_covers_the_unsalted_blocks_that_release_0_3_0_hands_over() {
+    let mut log = DeletionLog::default();
+    let scope = CacheScope {
+        salt: 1,
+        ..CacheScope::default()
+    };
+    log.append(create_issuer(1), scope);
+    for (is_salt_recorded, is_deleted_first, is_requested, is_expected) in [
+        (false, false, false, false),
+        (false, true, false, false),
+        (false, false, true, true),
+        (true, false, false, true),
+    ] {
+        let mut cluster = Cluster::new(Config::default(), 1, 2);
+        send_log(&mut cluster, SCHEDULER, &DeletionLog::default());
+        let create_request =
+            |decode_worker| Request::new(create_tokens(1, 2000), 0, &[], decode_worker);
+        cluster.complete_request(create_request(1));
+        if is_deleted_first {
+            send_log(&mut cluster, SCHEDULER, &log);
+        }
+        offer_first_run(&mut cluster, is_salt_recorded);
+        assert_eq!(has_extents(&cluster, 2), !is_deleted_first);
+        if is_requested {
+            cluster.complete_request(create_request(2));
+        }
+        send_log(&mut cluster, SCHEDULER, &log);
         cluster.run_for(milliseconds(1000));
-        let (run, _) = cluster.nodes[0]
-            .worker
-            .get_store()
-            .list_home_runs(64)
-            .remove(0);
-        let offer = HandoverMessage::Offer(HandoverOffer {
-            source: to_node_id(0),
-            offer_id: 0,
-            attempt_index: 0,
-            requires_room: true,
-            run,
-            idle_for: milliseconds(0),
-        });
-        cluster.send_message(SCHEDULER, 2, Message::Handover(offer.into()));
-        cluster.run_for(milliseconds(1000));
-        let mut owners = cluster.nodes[2].worker.get_store().list_owners();
-        assert_eq!(owners.next().is_some(), is_verified);
+        assert_eq!(has_extents(&cluster, 2), is_expected);
     }
 }

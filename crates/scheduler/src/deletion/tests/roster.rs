@@ -322,3 +322,35 @@ fn the_log_of_release_0_3_0_keeps_its_pending_deletion_and_needs_no_confirmation
         (1, false)
     );
 }
+
+#[test]
+fn a_worker_of_release_0_3_0_confirms_no_deletion_of_a_salt() {
+    for (records_value_salts, salt, is_expected) in
+        [(false, 1, false), (false, 0, true), (true, 1, true)]
+    {
+        let mut schedulers = Schedulers::start_confirmed(1);
+        let mut state = schedulers.join_worker(&[0], DIRECTORY);
+        let scope = CacheScope {
+            salt,
+            ..CacheScope::default()
+        };
+        schedulers.services[0].replica.storage.append_record(scope);
+        schedulers.run_ticks();
+        let bounds = schedulers.services[0].get_log_view().get_position().bounds;
+        let worker = state.worker.as_mut().unwrap();
+        (worker.confirmed_version, worker.records_value_salts) =
+            (bounds.end.clone(), records_value_salts);
+        state.bounds = Some(bounds);
+        schedulers.send_message(WORKER, 0, DeletionMessage::State(state));
+        assert_eq!(
+            schedulers.services[0].lacks_deletion(to_node_id(WORKER), scope),
+            !is_expected
+        );
+        // First with the worker connected, and then from its roster entry.
+        for _ in 0..2 {
+            let confirmations = schedulers.request_confirmations(DeletionRequest::GetStatus);
+            assert_eq!(confirmations.is_complete(), is_expected);
+            schedulers.apply_event(0, NetworkEvent::Disconnected(to_node_id(WORKER)));
+        }
+    }
+}

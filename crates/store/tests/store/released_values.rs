@@ -1,0 +1,79 @@
+//! Directories of release 0.3.0, whose pool values have salt 0 like the blocks of unsalted requests.
+
+use std::path::Path;
+
+use kvfleet_protocol::{BlockKey, CacheScope, ClusterId, DeletionLog, LogBounds, create_issuer};
+use kvfleet_store::{LogFile, LogIdentity, LogWrite};
+use tempfile::tempdir;
+
+use crate::disk::{LOG_FILE_NAME, Tiers};
+use crate::purge::{is_on_disk, send_log, write_scope};
+use crate::support::*;
+
+fn open_tiers(directory: &Path) -> Tiers {
+    let mut tiers = Tiers::open(directory, create_options(1000, 1000));
+    tiers.store.mark_verified();
+    tiers.purge();
+    tiers
+}
+
+/// Returns model-sized blocks of tenant `a`, a larger value of it, and model-sized blocks of `b`.
+/// `log` is saved without an erasure, as that release does for the records of salts.
+fn create_released_directory(directory: &Path, log: &DeletionLog) -> [Vec<BlockKey>; 3] {
+    let mut tiers = open_tiers(directory);
+    let blocks = write_scope(&mut tiers, log, CacheScope::new("a", None), 1);
+    let value = extend_chain(&[], 2, 1);
+    tiers.write_values(&value, &[create_block(value[0], 5000)]);
+    let other_blocks = write_scope(&mut tiers, log, CacheScope::new("b", None), 3);
+    let identity = LogIdentity {
+        cluster: Some(ClusterId(1)),
+        ..LogIdentity::default()
+    };
+    let (mut file, _) = LogFile::open(directory.join(LOG_FILE_NAME)).unwrap();
+    (file.append(&LogWrite::new(log, &LogBounds::default(), identity))).unwrap();
+    [blocks, value, other_blocks]
+}
+
+#[test]
+fn a_salts_deletion_covers_model_sized_blocks_until_a_request_uses_them() {
+    for is_requested in [false, true] {
+        let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
+        let (directory, unsalted) = (directory.path(), CacheScope::new("a", None));
+        let [blocks, value, other_blocks] = create_released_directory(directory, &log);
+        let mut tiers = open_tiers(directory);
+        let new_blocks = write_scope(&mut tiers, &log, unsalted, 4);
+        if is_requested {
+            (tiers.store).resolve_ambiguous_owner(&blocks, Some(log.get_owner(unsalted)));
+            tiers.purge();
+        }
+        drop(tiers);
+
+        log.append(create_issuer(1), CacheScope::new("a", Some("x")));
+        send_log(&mut open_tiers(directory), &log, 1);
+        assert_eq!(
+            [blocks, value, other_blocks, new_blocks].map(|chain| is_on_disk(directory, &chain)),
+            [is_requested, false, true, true]
+        );
+    }
+}
+
+#[test]
+fn an_upgrade_applies_the_new_schedulers_records_that_the_old_worker_has_saved() {
+    for (issuer, is_truncated, expected) in [
+        (1, false, [true; 3]),
+        (1, true, [true; 3]),
+        (create_issuer(1), false, [false, false, true]),
+        (create_issuer(1), true, [false; 3]),
+    ] {
+        let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
+        log.append(issuer, CacheScope::new("a", Some("x")));
+        log.truncate(&log.get_version().clone(), is_truncated.into());
+        let chains = create_released_directory(directory.path(), &log);
+        let tiers = open_tiers(directory.path());
+        assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
+        assert_eq!(
+            chains.map(|chain| is_on_disk(directory.path(), &chain)),
+            expected
+        );
+    }
+}
