@@ -25,10 +25,20 @@ const BUCKET_COUNT: usize = 22;
 const PRIOR_MEAN_TOKENS: f64 = 500.0;
 /// The weight of a prior hazard, as a number of ends.
 const PRIOR_END_COUNT: f64 = 4.0;
-/// Estimates are refreshed after the tokens of this many mean sequences.
+/// Estimates are refreshed after this many ends, or the tokens of this many mean sequences.
 const SEQUENCES_PER_REFRESH: f64 = 32.0;
+/// Estimates from few ends are refreshed when those have doubled, but not before this many more.
+const MIN_ENDS_PER_REFRESH: f64 = 8.0;
 /// The weight that the counts keep at each refresh, so that about the last 4,000 sequences count.
 const RETAINED_WEIGHT: f64 = 0.992;
+/// The same weight for the comparison of observed and predicted ends: about the last 300 sequences.
+const RECENT_RETAINED_WEIGHT: f64 = 0.9;
+/// The traffic has changed if those differ by this many standard deviations.
+const CHANGE_DEVIATIONS: f64 = 4.0;
+/// The most weight that the counts then keep, so that the new traffic outweighs any history in seconds.
+const MAX_CHANGE_RETAINED_WEIGHT: f64 = 0.2;
+/// A bucket whose own recent ends are within this many standard deviations keeps its counts.
+const CONFIRMED_DEVIATIONS: f64 = 1.5;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Bucket {
@@ -37,6 +47,36 @@ struct Bucket {
     exposed_tokens: f64,
     /// The probability that a sequence ends at one token.
     hazard: f64,
+    /// The exposed tokens of the sequences that ended naturally, counted at their ends. It keeps an
+    /// end from outliving the tokens before it when the counts are discounted.
+    ended_tokens: f64,
+    recent: RecentEnds,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct RecentEnds {
+    observed_count: f64,
+    /// What the hazards predicted for the same tokens.
+    predicted_count: f64,
+}
+
+impl RecentEnds {
+    /// The square root of a Poisson count has a standard deviation of one half.
+    fn compute_deviations(self) -> f64 {
+        2.0 * (self.observed_count.sqrt() - self.predicted_count.sqrt()).abs()
+    }
+
+    fn compute_retained_weight(self) -> f64 {
+        let ratio = self.observed_count / self.predicted_count;
+        match self.compute_deviations() > CHANGE_DEVIATIONS {
+            true => ratio.min(ratio.recip()).min(MAX_CHANGE_RETAINED_WEIGHT),
+            false => RETAINED_WEIGHT,
+        }
+    }
+
+    fn is_prediction_confirmed(self) -> bool {
+        self.predicted_count >= PRIOR_END_COUNT && self.compute_deviations() < CONFIRMED_DEVIATIONS
+    }
 }
 
 /// A piecewise-constant hazard. Sequences that still run, or that a limit or a cancellation
@@ -48,6 +88,7 @@ pub struct OutputLengths {
     /// `FORECAST_STEPS` more.
     survival_curves: [[f32; POINT_COUNT]; BUCKET_COUNT],
     tokens_until_refresh: f64,
+    ends_until_refresh: f64,
 }
 
 fn find_bucket(token_count: u32) -> usize {
@@ -56,6 +97,15 @@ fn find_bucket(token_count: u32) -> usize {
 
 fn get_bucket_start(bucket: usize) -> u32 {
     (1 << bucket) - 1
+}
+
+/// Returns the bucket and the length of each part of `tokens` that is in one bucket.
+fn split_by_bucket(tokens: Range<u32>) -> impl Iterator<Item = (usize, f64)> {
+    (find_bucket(tokens.start)..=find_bucket(tokens.end)).map(move |bucket| {
+        let start = get_bucket_start(bucket).max(tokens.start);
+        let end = get_bucket_start(bucket + 1).min(tokens.end);
+        (bucket, f64::from(end.saturating_sub(start)))
+    })
 }
 
 /// Returns the number of tokens that an answer has at least.
@@ -73,6 +123,7 @@ impl Default for OutputLengths {
             buckets: Default::default(),
             survival_curves: [[0.0; POINT_COUNT]; BUCKET_COUNT],
             tokens_until_refresh: 0.0,
+            ends_until_refresh: 0.0,
         };
         lengths.refresh_estimates();
         lengths
@@ -87,21 +138,27 @@ impl OutputLengths {
         tokens: Range<u32>,
         is_end_of_sequence: bool,
     ) {
-        let first_exposed = tokens
-            .start
-            .max(get_certain_tokens(limits).saturating_sub(1));
+        let first_possible_end = get_certain_tokens(limits).saturating_sub(1);
+        let first_exposed = tokens.start.max(first_possible_end);
         if limits.ignore_eos || tokens.end == 0 {
             return;
         }
-        let last_bucket = find_bucket(tokens.end - 1);
-        for bucket in find_bucket(first_exposed)..=last_bucket {
-            let start = get_bucket_start(bucket).max(first_exposed);
-            let end = get_bucket_start(bucket + 1).min(tokens.end);
-            self.buckets[bucket].exposed_tokens += f64::from(end.saturating_sub(start));
+        for (index, token_count) in split_by_bucket(first_exposed..tokens.end) {
+            let bucket = &mut self.buckets[index];
+            bucket.exposed_tokens += token_count;
+            bucket.recent.predicted_count += bucket.hazard * token_count;
         }
-        self.buckets[last_bucket].end_count += f64::from(is_end_of_sequence);
+        if is_end_of_sequence {
+            for (index, token_count) in split_by_bucket(first_possible_end..tokens.end) {
+                self.buckets[index].ended_tokens += token_count;
+            }
+            let bucket = &mut self.buckets[find_bucket(tokens.end - 1)];
+            bucket.end_count += 1.0;
+            bucket.recent.observed_count += 1.0;
+            self.ends_until_refresh -= 1.0;
+        }
         self.tokens_until_refresh -= f64::from(tokens.end.saturating_sub(first_exposed));
-        if self.tokens_until_refresh < 0.0 {
+        if self.tokens_until_refresh < 0.0 || self.ends_until_refresh <= 0.0 {
             self.refresh_estimates();
         }
     }
@@ -139,31 +196,46 @@ impl OutputLengths {
 
     /// Returns the hazard and the length of each part of `tokens` that is in one bucket.
     fn iter_hazards(&self, tokens: Range<u32>) -> impl Iterator<Item = (f64, f64)> {
-        (find_bucket(tokens.start)..=find_bucket(tokens.end)).map(move |bucket| {
-            let start = get_bucket_start(bucket).max(tokens.start);
-            let end = get_bucket_start(bucket + 1).min(tokens.end);
-            (
-                self.buckets[bucket].hazard,
-                f64::from(end.saturating_sub(start)),
-            )
-        })
+        split_by_bucket(tokens)
+            .map(|(index, token_count)| (self.buckets[index].hazard, token_count))
+    }
+
+    fn sum_buckets(&self, get_value: fn(&Bucket) -> f64) -> f64 {
+        self.buckets.iter().map(get_value).sum()
+    }
+
+    /// Ages the counts. Those that the recent ends contradict lose most of their weight.
+    fn discount_counts(&mut self) {
+        let recent = RecentEnds {
+            observed_count: self.sum_buckets(|bucket| bucket.recent.observed_count),
+            predicted_count: self.sum_buckets(|bucket| bucket.recent.predicted_count),
+        };
+        for bucket in &mut self.buckets {
+            let own_weight = bucket.recent.compute_retained_weight();
+            let weight = match bucket.recent.is_prediction_confirmed() {
+                true => own_weight,
+                false => own_weight.min(recent.compute_retained_weight()),
+            };
+            bucket.end_count *= weight;
+            bucket.exposed_tokens *= weight;
+            bucket.ended_tokens *= weight;
+            bucket.recent.observed_count *= weight.min(RECENT_RETAINED_WEIGHT);
+            bucket.recent.predicted_count *= weight.min(RECENT_RETAINED_WEIGHT);
+        }
     }
 
     fn refresh_estimates(&mut self) {
-        let end_count: f64 = self.buckets.iter().map(|bucket| bucket.end_count).sum();
-        let exposed_tokens: f64 = self
-            .buckets
-            .iter()
-            .map(|bucket| bucket.exposed_tokens)
-            .sum();
+        self.discount_counts();
+        let get_exposure = |bucket: &Bucket| bucket.exposed_tokens.max(bucket.ended_tokens);
+        let end_count = self.sum_buckets(|bucket| bucket.end_count);
+        let exposed_tokens = self.sum_buckets(get_exposure);
         let mean_tokens =
             (exposed_tokens + PRIOR_END_COUNT * PRIOR_MEAN_TOKENS) / (end_count + PRIOR_END_COUNT);
         self.tokens_until_refresh = SEQUENCES_PER_REFRESH * mean_tokens;
+        self.ends_until_refresh = end_count.clamp(MIN_ENDS_PER_REFRESH, SEQUENCES_PER_REFRESH);
         for bucket in &mut self.buckets {
             bucket.hazard = (bucket.end_count + PRIOR_END_COUNT)
-                / (bucket.exposed_tokens + PRIOR_END_COUNT * mean_tokens);
-            bucket.end_count *= RETAINED_WEIGHT;
-            bucket.exposed_tokens *= RETAINED_WEIGHT;
+                / (get_exposure(bucket) + PRIOR_END_COUNT * mean_tokens);
         }
         for bucket in 0..BUCKET_COUNT {
             let first_token = get_bucket_start(bucket) * 3 / 2;
@@ -174,6 +246,89 @@ impl OutputLengths {
                 exposure += hazards.map(|(hazard, count)| hazard * count).sum::<f64>();
                 (-exposure as f32).exp()
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_xoshiro::Xoshiro256PlusPlus;
+
+    use super::*;
+
+    const LIMITS: OutputLimits = OutputLimits {
+        max_tokens: 2048,
+        min_tokens: 0,
+        ignore_eos: false,
+    };
+
+    /// Records `count` answers of exponentially distributed length, and returns the predicted mean.
+    fn record_answers(lengths: &mut OutputLengths, seed: u64, count: u32, mean_tokens: f64) -> f64 {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        for _ in 0..count {
+            let length = (-mean_tokens * random.random::<f64>().ln()).ceil() as u32;
+            let tokens = 0..length.min(LIMITS.max_tokens);
+            lengths.record_tokens(LIMITS, tokens, length <= LIMITS.max_tokens);
+        }
+        lengths.predict_mean_tokens(LIMITS)
+    }
+
+    #[test]
+    fn the_estimate_follows_a_change_of_traffic_within_600_answers() {
+        for (old_count, old_mean) in [(400, 1e9), (20_000, 1e9), (20_000, 1500.0), (20_000, 10.0)] {
+            let mut lengths = OutputLengths::default();
+            record_answers(&mut lengths, 1, old_count, old_mean);
+            let mean = record_answers(&mut lengths, 2, 600, 400.0);
+            assert!(
+                (320.0..500.0).contains(&mean),
+                "{old_count} of {old_mean}: {mean}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_history_without_ends_is_replaced_within_50_answers() {
+        let mut lengths = OutputLengths::default();
+        record_answers(&mut lengths, 1, 400, 1e9);
+        let mean = record_answers(&mut lengths, 2, 50, 400.0);
+        assert!((250.0..650.0).contains(&mean), "{mean}");
+    }
+
+    #[test]
+    fn long_answers_that_end_together_do_not_predict_short_ones() {
+        let mut lengths = OutputLengths::default();
+        record_answers(&mut lengths, 1, 4000, 400.0);
+        for end in (30..=1500).step_by(30) {
+            (0..400).for_each(|_| lengths.record_tokens(LIMITS, end - 30..end, end == 1500));
+        }
+        let mean = lengths.predict_mean_tokens(LIMITS);
+        assert!(mean > 400.0, "{mean}");
+    }
+
+    #[test]
+    fn a_burst_of_short_answers_does_not_shorten_the_running_ones() {
+        let mut lengths = OutputLengths::default();
+        record_answers(&mut lengths, 0, 4000, 400.0);
+        let expected = *lengths.get_survival_curve(600);
+        for seed in 1..100 {
+            record_answers(&mut lengths, seed, 1, 400.0);
+            (0..5).for_each(|_| lengths.record_tokens(LIMITS, 0..10, true));
+            let mut pairs = lengths.get_survival_curve(600).iter().zip(expected);
+            assert!(
+                pairs.all(|(survival, expected)| *survival > expected - 0.15),
+                "seed {seed}"
+            );
+        }
+    }
+
+    #[test]
+    fn the_estimate_of_steady_traffic_is_stable() {
+        let mut lengths = OutputLengths::default();
+        record_answers(&mut lengths, 0, 4000, 400.0);
+        for seed in 1..1000 {
+            let mean = record_answers(&mut lengths, seed, 100, 400.0);
+            assert!((375.0..425.0).contains(&mean), "seed {seed}: {mean}");
         }
     }
 }
