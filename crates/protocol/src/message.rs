@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AbortReason, AdmissionCredit, AnswerDeltas, AttemptId, DeletionMessage, GatewayReport,
     HandoverMessage, LookupMessage, MembershipUpdate, NodeId, Plan, PlanReply, PlanRequest,
-    PoolOrder, RejectionReason, Reservation, RoleProposal, SchedulerHeartbeat, TokenBatch,
-    TrafficSummary, WorkerReport,
+    PoolOrder, RejectionReason, Reservation, RoleAuthority, RoleProposal, SchedulerHeartbeat,
+    TokenBatch, TrafficSummary, WorkerReport,
 };
 
 /// The blocks of a snapshot that the first report of a stream carries.
@@ -59,6 +59,9 @@ pub enum Message {
     /// Frees all that the attempt holds. A prefill worker gets it at the first token, and keeps
     /// its blocks pinned for the handoff until then.
     Release(AttemptId),
+    /// To the decode worker, ahead of `Release`: the answer has met a stop string. The worker reports
+    /// that as an end of sequence, from which schedulers learn the lengths of answers.
+    StopMatched(AttemptId),
 
     // Worker to gateway.
     ReserveReply(AttemptId, Result<(), RejectionReason>),
@@ -92,6 +95,8 @@ pub enum Message {
         /// The scheduler's gateways, each of which dials the worker.
         #[serde(default)]
         gateway_count: usize,
+        #[serde(default)]
+        authority: RoleAuthority,
     },
     /// The shortest time between the stream's reports, once its snapshot is complete.
     ReportInterval(Duration),

@@ -47,7 +47,19 @@ pub struct RoleSwitch {
     pub reason: String,
 }
 
-/// A worker accepts a proposal only from its highest-ranked reachable scheduler, for its current
+/// A scheduler's claim to decide on roles, the strongest first. Rank decides between equal claims.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RoleAuthority {
+    /// It plans most requests, so it knows the demand.
+    Planning,
+    #[default]
+    Standby,
+    /// It is starting, or reaches no worker of one role.
+    #[serde(other)]
+    Unready,
+}
+
+/// A worker accepts a proposal only from the reachable scheduler with the first [`RoleAuthority`], for its current
 /// epoch and after the minimum time in its role. While it still empties itself for a switch, a proposal of
 /// its present role cancels the switch, and one with `is_pool_empty` shortens it. Its reports are the only reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -183,6 +183,9 @@ pub struct PeerSchedulerStatus {
 pub struct Overview {
     pub is_ready: bool,
     pub is_index_complete: bool,
+    /// The decode workers cannot fetch from the prefill workers.
+    #[serde(default)]
+    pub are_pools_partitioned: bool,
     pub prefill_workers: WorkerCounts,
     pub decode_workers: WorkerCounts,
     /// The most active workers that another scheduler has.

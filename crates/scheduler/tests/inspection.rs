@@ -228,6 +228,44 @@ fn a_put_goes_to_existing_homes_and_spreads_over_available_workers() {
 }
 
 #[test]
+fn pool_clients_are_served_without_a_role_unless_another_scheduler_reaches_it() {
+    let chain = extend_chain(&[], 1, 10);
+    let queries = [
+        PoolQuery::Locate {
+            salt: 0,
+            chain: chain.clone().into(),
+        },
+        PoolQuery::Place {
+            chain: extend_chain(&[], 2, 10).into(),
+            blocks: 0..10,
+            byte_count: 1,
+        },
+    ];
+    for (remaining_port, lost_port) in [(1, 2), (2, 1)] {
+        let mut harness = start_fleet(2);
+        let event = create_stored_event(&chain, 0, 0..10, Tier::Dram, true);
+        harness.send_report(remaining_port, vec![event]);
+        harness.disconnect(lost_port);
+        for (peer_worker_count, is_served) in [(1, true), (2, false)] {
+            harness.get_worker_mut(remaining_port).peer_worker_count = peer_worker_count;
+            harness.advance_time(Duration::from_secs(10));
+            let scheduler = &mut harness.scheduler;
+            assert_eq!(
+                scheduler.get_pool_scope(Default::default()).is_some(),
+                is_served
+            );
+            for query in &queries {
+                let expected = is_served.then(|| vec![create_step(0..10, &[remaining_port])]);
+                assert_eq!(
+                    scheduler.handle_pool_query(Default::default(), query),
+                    expected
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn a_slow_ssd_is_shown_until_its_workers_estimate_rises() {
     let mut harness = start_fleet(4);
     for (ssd_read, expected) in [

@@ -22,3 +22,18 @@ fn schedulers_keep_requests_off_a_machine_that_its_peers_cannot_use() {
         assert!(1000 * good >= 995 * offered, "{kind}: {good} of {offered}");
     }
 }
+
+#[test]
+fn requests_are_refused_while_the_pools_are_cut_off_from_each_other() {
+    let mut scenario = create_scenario(4, 45, &["5s:partition-workers:decode:25s"]);
+    scenario.has_real_payloads = false;
+    scenario.workload.load = 0.3;
+    let report = run_scenario(&scenario);
+    report.require_no_violations().unwrap();
+    for counts in report.by_second[9..29].iter().map(|second| &second.counts) {
+        assert_eq!(counts.refused, counts.offered, "{counts:?}");
+    }
+    for counts in report.by_second[34..].iter().map(|second| &second.counts) {
+        assert_eq!(counts.refused + counts.get_failed_count(), 0, "{counts:?}");
+    }
+}

@@ -3,10 +3,15 @@
 use std::time::Duration;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{NodeId, Role, RoleProposal, RoleStatus, RoleSwitch, Timestamp};
+use kvfleet_protocol::{
+    NodeId, Role, RoleAuthority, RoleProposal, RoleStatus, RoleSwitch, Timestamp,
+};
 
 /// A connected scheduler that is silent for this long is unreachable. A live one pings each second.
 const SCHEDULER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A scheduler that has missed a ping no longer overrides one of a higher rank. It may have been lost
+/// together with a pool, whose refill must not wait for `SCHEDULER_TIMEOUT`.
+const AUTHORITY_TIMEOUT: Duration = Duration::from_millis(1300);
 /// A sequence too large to move without a noticeable gap gets this long to finish, from the start
 /// of the migration.
 const LARGE_SEQUENCE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -14,6 +19,7 @@ const LARGE_SEQUENCE_TIMEOUT: Duration = Duration::from_secs(60);
 struct SchedulerLink {
     id: NodeId,
     rank: u32,
+    authority: RoleAuthority,
     last_received_at: Timestamp,
 }
 
@@ -91,10 +97,13 @@ impl RoleState {
 
     /// Adds a connected scheduler, or changes its rank. Rank 0 is the highest.
     pub fn set_scheduler_rank(&mut self, now: Timestamp, id: NodeId, rank: u32) {
+        let known = self.schedulers.iter().find(|link| link.id == id);
+        let authority = known.map_or(RoleAuthority::Unready, |link| link.authority);
         self.remove_scheduler(id);
         self.schedulers.push(SchedulerLink {
             id,
             rank,
+            authority,
             last_received_at: now,
         });
         self.schedulers.sort_by_key(|link| link.rank);
@@ -110,6 +119,12 @@ impl RoleState {
         }
     }
 
+    pub fn set_scheduler_authority(&mut self, id: NodeId, authority: RoleAuthority) {
+        if let Some(link) = self.schedulers.iter_mut().find(|link| link.id == id) {
+            link.authority = authority;
+        }
+    }
+
     /// Excludes a `pause` of this process from the schedulers' silence.
     pub fn extend_timeouts(&mut self, now: Timestamp, pause: Duration) {
         for link in &mut self.schedulers {
@@ -119,9 +134,23 @@ impl RoleState {
 
     /// Returns the connected schedulers that are not silent, the highest rank first.
     pub fn iter_reachable_schedulers(&self, now: Timestamp) -> impl Iterator<Item = NodeId> {
-        (self.schedulers.iter())
-            .filter(move |link| now - link.last_received_at < SCHEDULER_TIMEOUT)
-            .map(|link| link.id)
+        self.iter_links(now, SCHEDULER_TIMEOUT).map(|link| link.id)
+    }
+
+    /// Returns the schedulers that were heard within `timeout`, the highest rank first.
+    fn iter_links(
+        &self,
+        now: Timestamp,
+        timeout: Duration,
+    ) -> impl Iterator<Item = &SchedulerLink> {
+        (self.schedulers.iter()).filter(move |link| now - link.last_received_at < timeout)
+    }
+
+    /// Returns the one scheduler whose proposals count.
+    fn select_scheduler(&self, now: Timestamp) -> Option<NodeId> {
+        let first = self.iter_links(now, SCHEDULER_TIMEOUT).take(1);
+        let links = first.chain(self.iter_links(now, AUTHORITY_TIMEOUT));
+        Some(links.min_by_key(|link| link.authority)?.id)
     }
 
     pub fn handle_proposal(
@@ -131,7 +160,7 @@ impl RoleState {
         proposal: RoleProposal,
     ) -> ProposalOutcome {
         let is_acceptable = self.is_elastic
-            && self.iter_reachable_schedulers(now).next() == Some(sender)
+            && self.select_scheduler(now) == Some(sender)
             && proposal.epoch == self.epoch
             && self.get_engine_target().is_none()
             && (now >= self.accepts_at || proposal.is_pool_empty)

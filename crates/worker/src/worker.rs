@@ -492,8 +492,14 @@ impl<E: Engine> Worker<E> {
 
     fn handle_scheduler_message(&mut self, now: Timestamp, scheduler: NodeId, message: Message) {
         self.role.record_receipt(now, scheduler);
-        if let Message::FleetSize { gateway_count, .. } = message {
+        if let Message::FleetSize {
+            gateway_count,
+            authority,
+            ..
+        } = message
+        {
             self.startup.record_gateway_count(now, gateway_count);
+            self.role.set_scheduler_authority(scheduler, authority);
         }
         match message {
             _ if !self.reporter.has_stream(scheduler) => {}

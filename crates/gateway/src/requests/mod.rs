@@ -181,7 +181,11 @@ impl<C> RequestManager<C> {
     /// already, the request yields `Completed` without tokens.
     pub fn complete_early(&mut self, now: Timestamp, id: RequestId) {
         if let Some(slot) = self.requests.find_slot(id) {
-            let end = self.requests[slot].output.len();
+            let request = &self.requests[slot];
+            let end = request.output.len();
+            if let Some(decode) = request.participants.first() {
+                self.send_to_worker(now, decode.worker, Message::StopMatched(request.attempt));
+            }
             self.finish_request(now, slot, QueuedEvent::Completed(end, FinishReason::Stop));
             self.resume_queued_requests(now);
         }

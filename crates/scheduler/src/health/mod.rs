@@ -6,6 +6,7 @@
 //! worker returns when probes show that it has recovered (journal/peer-health.md).
 
 mod evidence;
+mod handoffs;
 mod outliers;
 #[cfg(test)]
 mod tests;
@@ -13,13 +14,15 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{FetchSample, Timestamp};
+use kvfleet_protocol::{FetchSample, Role, Timestamp};
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::WorkerIndex;
 use crate::workers::{Severity, WorkerMap, WorkerTable};
 use evidence::{BadFetch, Evidence, FetchEnd, FetchOutcome, SLOT_DURATION, Slot, Summary, to_slot};
+use handoffs::HandoffMonitor;
 use outliers::{Baseline, FleetEvidence, SHORT_WINDOW_SLOTS, Suspect, assess_worker};
 
 /// A fetch is slow from this network delay plus a multiple of the median delay. It is below TCP's
@@ -53,7 +56,7 @@ const MIN_RECOVERY_FETCHES: u64 = 30;
 const MIN_ESCALATION_BAD_FETCHES: u64 = 8;
 /// The most probes of a joining worker that no peer has fetched from. They suffice for a verdict.
 const MAX_JOIN_PROBES: u32 = 20;
-/// The random draws for a probe's healthy partner. If all miss, the next slot tries again.
+/// The random draws for a probe's healthy partner. If all miss, every worker is examined.
 const MAX_PARTNER_DRAWS: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -69,6 +72,7 @@ pub(crate) enum HealthAction {
 pub(crate) struct HealthMonitor {
     evidence: WorkerMap<Evidence>,
     fleet: FleetEvidence,
+    handoffs: HandoffMonitor,
     /// The suspects of the last evaluation, and the workers with a bad fetch since. Only these can
     /// be outliers.
     suspects: BTreeSet<WorkerIndex>,
@@ -86,6 +90,7 @@ impl HealthMonitor {
         Self {
             evidence: WorkerMap::default(),
             fleet: FleetEvidence::default(),
+            handoffs: HandoffMonitor::default(),
             suspects: BTreeSet::new(),
             joining_workers: BTreeMap::new(),
             median_delay_seconds: 0.0,
@@ -125,6 +130,11 @@ impl HealthMonitor {
             return;
         };
         let (outcome, byte_count) = (self.classify_fetch(sample), u64::from(sample.byte_count));
+        if is_usable_in_role(workers, source, Role::Prefill)
+            && is_usable_in_role(workers, reader, Role::Decode)
+        {
+            self.handoffs.record_fetch(slot, source, outcome);
+        }
         for (worker, peer, end) in [
             (source, reader, FetchEnd::Source),
             (reader, source, FetchEnd::Reader),
@@ -168,7 +178,27 @@ impl HealthMonitor {
         let mut probed = self.review_degraded_workers(now, &baseline, workers);
         probed.extend(&self.suspects);
         self.probe_workers(&probed, workers);
+        if self.handoffs.evaluate_slot(self.slot) {
+            self.probe_handoff(workers);
+        }
         std::mem::take(&mut self.actions)
+    }
+
+    /// Returns whether nearly all fetches of decode workers from prefill workers fail.
+    pub fn are_pools_partitioned(&self) -> bool {
+        self.handoffs.is_partitioned
+    }
+
+    fn probe_handoff(&mut self, workers: &WorkerTable) {
+        let ends = [Role::Prefill, Role::Decode]
+            .map(|role| self.draw_worker(|worker| is_usable_in_role(workers, worker, role)));
+        match ends {
+            [Some(source), Some(reader)] => {
+                self.actions.push(HealthAction::Probe { reader, source })
+            }
+            // The loss of a pool explains the failures.
+            _ => self.handoffs = HandoffMonitor::default(),
+        }
     }
 
     fn classify_fetch(&mut self, sample: &FetchSample) -> FetchOutcome {
@@ -327,9 +357,7 @@ impl HealthMonitor {
         end: FetchEnd,
         is_partner: impl Fn(WorkerIndex) -> bool,
     ) -> bool {
-        let limit = self.evidence.get_index_limit();
-        let mut draws = (0..MAX_PARTNER_DRAWS).map(|_| self.random.random_range(0..limit));
-        let (source, reader) = match (draws.find(|&other| is_partner(other)), end) {
+        let (source, reader) = match (self.draw_worker(is_partner), end) {
             (Some(partner), FetchEnd::Source) => (worker, partner),
             (Some(partner), FetchEnd::Reader) => (partner, worker),
             (None, _) => return false,
@@ -337,6 +365,20 @@ impl HealthMonitor {
         self.actions.push(HealthAction::Probe { reader, source });
         true
     }
+
+    fn draw_worker(&mut self, is_candidate: impl Fn(WorkerIndex) -> bool) -> Option<WorkerIndex> {
+        let limit = self.evidence.get_index_limit();
+        let mut draws = (0..MAX_PARTNER_DRAWS).map(|_| self.random.random_range(0..limit));
+        // Most indices are vacant in a fleet that has shrunk.
+        draws.find(|&worker| is_candidate(worker)).or_else(|| {
+            let candidates = (0..limit).filter(|&worker| is_candidate(worker));
+            candidates.choose(&mut self.random)
+        })
+    }
+}
+
+fn is_usable_in_role(workers: &WorkerTable, worker: WorkerIndex, role: Role) -> bool {
+    (workers.get(worker)).is_some_and(|state| state.role == role && state.can_serve_fetches())
 }
 
 fn describe_evidence(severity: Severity, summary: &Summary, baseline: &Baseline) -> String {

@@ -177,3 +177,46 @@ fn faults_of_the_whole_fleet_and_single_pauses_degrade_nobody() {
     fleet.run_for(10.0, |_, _, _| Some(NORMAL_DELAY));
     assert_eq!(fleet.degradation_count, 0);
 }
+
+#[test]
+fn a_pause_or_a_broken_pair_is_no_partition_between_the_pools() {
+    let mut fleet = Fleet::new(4);
+    fleet.run_for(0.9, |_, _, _| None);
+    for _ in 0..100 {
+        assert!(!fleet.monitor.are_pools_partitioned());
+        fleet.run_for(0.1, |reader, source, _| {
+            ((reader, source) != (1, 0)).then_some(NORMAL_DELAY)
+        });
+    }
+}
+
+#[test]
+fn probes_follow_a_partition_between_the_pools_while_no_request_runs() {
+    let partition =
+        |reader, source, _| (get_role(reader) == get_role(source)).then_some(NORMAL_DELAY);
+    for worker_count in [2, 10, 200] {
+        let mut fleet = Fleet::new(worker_count);
+        fleet.run_for(2.5, partition);
+        fleet.serving_count = 0;
+        for _ in 0..100 {
+            assert!(fleet.monitor.are_pools_partitioned(), "{worker_count}");
+            fleet.run_for(0.1, partition);
+        }
+        fleet.run_for(0.5, |_, _, _| Some(NORMAL_DELAY));
+        assert!(!fleet.monitor.are_pools_partitioned(), "{worker_count}");
+    }
+}
+
+#[test]
+fn a_degraded_worker_returns_in_a_fleet_that_has_shrunk() {
+    let mut fleet = Fleet::new(400);
+    fleet.serving_count = 6;
+    for worker in 6..400 {
+        fleet.workers.remove(worker);
+        fleet.monitor.remove_worker(worker);
+    }
+    fleet.run_for(4.0, |_, source, _| (source != 3).then_some(NORMAL_DELAY));
+    assert_eq!(fleet.list_degraded_workers(), [3]);
+    fleet.run_for(6.0, |_, _, _| Some(NORMAL_DELAY));
+    assert_eq!(fleet.list_degraded_workers(), [0u32; 0]);
+}

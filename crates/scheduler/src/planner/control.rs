@@ -3,6 +3,7 @@
 use kvfleet_protocol::{TenantId, Timestamp};
 
 use super::Planner;
+use crate::WorkerIndex;
 
 /// The share of the first-token target for which unplanned work may fill a prefill queue. The rest
 /// covers the stall that delays its plan, and its handoff.
@@ -28,7 +29,26 @@ pub struct DemandTotals {
     pub admitted: [[f64; 2]; 2],
 }
 
+/// A decode worker's forecast memory.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DecodeOccupancy {
+    pub capacity_tokens: f64,
+    /// What is free at the peak of its sequences. It is negative if they exceed the capacity.
+    pub available_tokens: f64,
+    /// Running and booked.
+    pub sequence_count: usize,
+}
+
 impl Planner {
+    pub fn predict_decode_occupancy(&self, now: Timestamp, worker: WorkerIndex) -> DecodeOccupancy {
+        let occupancy = self.fleet.get_worker(worker).map(|view| DecodeOccupancy {
+            capacity_tokens: view.decode.get_capacity_tokens(),
+            available_tokens: view.decode.predict_available_tokens(now.as_secs_f64()),
+            sequence_count: view.decode.get_sequence_count(),
+        });
+        occupancy.unwrap_or_default()
+    }
+
     pub fn get_headroom(&self, now: Timestamp) -> Headroom {
         let (now, fleet) = (now.as_secs_f64(), &self.fleet);
         let seconds = self.first_token_target * HEADROOM_TARGET_SHARE;

@@ -73,6 +73,10 @@ impl DemandEstimator {
         self.own_plan_margin < 0.0
     }
 
+    pub fn has_plan_majority(&self) -> bool {
+        self.own_plan_margin > 0.0
+    }
+
     pub fn is_refusing(&self) -> bool {
         self.recent_refusal_count > self.recent_request_count * MAX_REFUSED_SHARE
     }

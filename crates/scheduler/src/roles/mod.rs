@@ -5,6 +5,7 @@
 
 mod balance;
 mod controller;
+mod decode_memory;
 mod demand;
 mod estimator;
 mod feedback;
@@ -20,12 +21,14 @@ use kvfleet_config::Config;
 use kvfleet_protocol::{
     NodeId, PlanRequest, RefusalReason, Role, RoleProposal, RoleStatus, Timestamp,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::planner::control::DecodeOccupancy;
 use crate::status::RoleSummary;
 use balance::{Shortage, divide_workers, find_shortage};
 pub use controller::Observation;
 use controller::{DemandEstimate, POOLS, PerPool};
+use decode_memory::{START_MARGIN, count_removable_workers};
 pub use demand::DemandMeter;
 use estimator::DemandEstimator;
 pub use log::SwitchLog;
@@ -65,6 +68,8 @@ pub struct PoolMember<'a> {
     pub status: &'a RoleStatus,
     /// Grows with the work that it would have to finish or migrate.
     pub load: f64,
+    pub is_healthy: bool,
+    pub occupancy: DecodeOccupancy,
 }
 
 impl PoolMember<'_> {
@@ -185,6 +190,7 @@ impl RoleManager {
         let has_grown = members.len() > self.max_worker_count;
         self.max_worker_count = self.max_worker_count.max(members.len());
         proposals.extend(self.refill_empty_pool(now, members, has_grown));
+        proposals.extend(self.retain_decode_workers(now, members));
         let counts = self.predict_counts(now, members);
         if self.summary.switching_worker_count > 0 {
             // Those refusals have been acted on.
@@ -216,7 +222,8 @@ impl RoleManager {
             let worker_count = shortage
                 .worker_count
                 .min(counts[1 - pool].saturating_sub(1 + usize::from(should_keep_spare)));
-            let donors = self.select_donors(now, members, 1 - pool, worker_count);
+            let mut donors = self.select_donors(now, members, 1 - pool, worker_count);
+            self.limit_decode_donors(now, members, &mut donors);
             for member in donors {
                 proposals.push(self.create_proposal(now, member, &shortage));
             }
@@ -224,7 +231,12 @@ impl RoleManager {
         proposals
     }
 
-    /// Returns whether a pool has no serving worker, and one is switching to it.
+    /// Returns whether this scheduler has decided more of the recent requests than the others.
+    pub fn has_plan_majority(&self) -> bool {
+        self.estimator.has_plan_majority()
+    }
+
+    /// Returns whether a pool has no serving worker, and one is switching to it or is about to.
     pub fn is_refilling_pool(&self) -> bool {
         self.is_refilling_pool
     }
@@ -244,10 +256,71 @@ impl RoleManager {
         let incoming = (members.iter())
             .filter(|member| self.predict_role(now, member) == POOLS[pool])
             .max_by_key(|member| member.is_switching_engine());
-        let member = incoming.or_else(|| self.select_donors(now, members, 1 - pool, 1).pop())?;
-        self.is_refilling_pool = true;
+        let member = incoming.or_else(|| self.select_donors(now, members, 1 - pool, 1).pop());
+        // A worker whose engine is changing to the other role becomes a donor when it has finished.
+        let has_future_donor = members.iter().any(PoolMember::is_switching_engine)
+            && self.predict_counts(now, members)[1 - pool] > 1;
+        self.is_refilling_pool = member.is_some() || has_future_donor;
+        let member = member?;
         (!member.is_switching_engine() && self.find_proposal(member).is_none())
             .then(|| self.create_proposal(now, member, &Shortage::from_empty_pool(pool, 1)))
+    }
+
+    /// Returns the decode workers that are leaving their pool, and those that stay.
+    fn partition_decode_workers<'a>(
+        &self,
+        now: Timestamp,
+        members: &'a [PoolMember<'a>],
+    ) -> (Vec<&'a PoolMember<'a>>, Vec<&'a PoolMember<'a>>) {
+        (members.iter())
+            .filter(|member| member.status.role == Role::Decode && !member.is_switching_engine())
+            .partition(|member| self.predict_role(now, member) != Role::Decode)
+    }
+
+    /// Removes the decode workers from `donors` whose sequences would have no destination. The demand
+    /// estimate covers only new requests, and says nothing of the answers that already run.
+    fn limit_decode_donors<'a>(
+        &self,
+        now: Timestamp,
+        members: &'a [PoolMember<'a>],
+        donors: &mut Vec<&'a PoolMember<'a>>,
+    ) {
+        let (mut workers, mut remaining) = self.partition_decode_workers(now, members);
+        let leaving_count = workers.len();
+        let donor_ids: FxHashSet<_> = donors.iter().map(|member| member.id).collect();
+        remaining.retain(|member| !donor_ids.contains(&member.id));
+        workers.extend(donors.extract_if(.., |member| member.status.role == Role::Decode));
+        let max_count = workers.len();
+        workers.extend(remaining);
+        let count = count_removable_workers(&workers, max_count, START_MARGIN);
+        donors.extend(workers.into_iter().take(count).skip(leaving_count));
+    }
+
+    /// Cancels the switches of decode workers whose sequences no longer fit on the others, which have
+    /// admitted requests or have failed since. An empty prefill pool gets its worker at any cost.
+    fn retain_decode_workers(
+        &mut self,
+        now: Timestamp,
+        members: &[PoolMember],
+    ) -> Vec<(NodeId, RoleProposal)> {
+        if self.empty_pool == Some(0) {
+            return Vec::new();
+        }
+        let (mut workers, remaining) = self.partition_decode_workers(now, members);
+        workers.sort_by(|first, second| first.load.total_cmp(&second.load));
+        let leaving_count = workers.len();
+        workers.extend(remaining);
+        let count = count_removable_workers(&workers, leaving_count, 0.0);
+        let shortage = Shortage {
+            pool: 1,
+            worker_count: leaving_count - count,
+            demand_ratio: 1.0,
+            reason: "the other decode workers have no memory for its sequences".to_owned(),
+        };
+        (workers[count..leaving_count].iter())
+            .filter(|member| member.status.switch.is_some())
+            .map(|member| self.create_proposal(now, member, &shortage))
+            .collect()
     }
 
     fn predict_counts(&self, now: Timestamp, members: &[PoolMember]) -> PerPool<usize> {
@@ -318,10 +391,13 @@ impl RoleManager {
         let mut donors: Vec<_> = (members.iter())
             .filter(|member| self.predict_role(now, member) == POOLS[pool])
             .collect();
-        let serving_count = (donors.iter())
-            .filter(|member| member.status.role == POOLS[pool])
-            .count();
         let is_urgent = self.empty_pool == Some(1 - pool);
+        // No request starts before an empty pool is refilled, and an earlier switch ends before that.
+        let serving_count = (donors.iter())
+            .filter(|member| {
+                member.status.role == POOLS[pool] || is_urgent && member.is_switching_engine()
+            })
+            .count();
         donors.retain(|member| {
             member.status.is_elastic
                 && (member.status.accepts_after.is_zero() || is_urgent)

@@ -21,10 +21,35 @@ struct TestFleet {
     decode_overestimate: f64,
     /// The plans that other schedulers share each second, beside this one's 100 requests.
     shared_plan_count: f64,
+    /// Running sequences of 100,000 tokens, spread evenly. A decode worker holds 40.
+    sequence_count: usize,
     second: u64,
     switch_count: usize,
     last_proposal: Option<RoleProposal>,
     random: Xoshiro256PlusPlus,
+}
+
+fn create_occupancy(sequence_count: usize) -> DecodeOccupancy {
+    DecodeOccupancy {
+        capacity_tokens: 4e6,
+        available_tokens: 4e6 - 1e5 * sequence_count as f64,
+        sequence_count,
+    }
+}
+
+fn create_members(
+    workers: &[(RoleStatus, u64)],
+    occupancy: DecodeOccupancy,
+) -> Vec<PoolMember<'_>> {
+    (workers.iter().zip(0..))
+        .map(|((status, _), port)| PoolMember {
+            id: SocketAddr::from(([127, 0, 0, 1], port)).into(),
+            status,
+            load: 0.0,
+            is_healthy: true,
+            occupancy,
+        })
+        .collect()
 }
 
 impl TestFleet {
@@ -49,6 +74,7 @@ impl TestFleet {
             first_listening_index: 0,
             decode_overestimate: 1.0,
             shared_plan_count: 0.0,
+            sequence_count: 0,
             second: 0,
             switch_count: 0,
             last_proposal: None,
@@ -91,13 +117,8 @@ impl TestFleet {
                 busy_workers,
                 ..Observation::default()
             };
-            let members: Vec<_> = (self.workers.iter().zip(0..))
-                .map(|((status, _), port)| PoolMember {
-                    id: SocketAddr::from(([127, 0, 0, 1], port)).into(),
-                    status,
-                    load: 0.0,
-                })
-                .collect();
+            let occupancy = create_occupancy(self.sequence_count / counts[1].max(1));
+            let members = create_members(&self.workers, occupancy);
             let now = Timestamp::ZERO + Duration::from_secs(self.second);
             for (id, proposal) in self.manager.propose_roles(now, observation, true, &members) {
                 self.apply_proposal(id.to_address().port().into(), proposal);
@@ -290,4 +311,65 @@ fn a_pool_that_is_left_with_one_worker_gets_a_spare_before_it_is_overloaded() {
     let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
     fleet.run_seconds(60, |_| [0.6, 0.6]);
     assert_eq!((fleet.count_serving(), fleet.switch_count), ([2, 2], 1));
+}
+
+#[test]
+fn the_decode_pool_keeps_the_workers_that_its_running_sequences_need() {
+    let groups = [(2, Role::Prefill, true), (4, Role::Decode, true)];
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+    for (sequence_count, expected_counts) in [(124, [2, 4]), (84, [3, 3]), (0, [5, 1])] {
+        fleet.sequence_count = sequence_count;
+        fleet.run_seconds(60, |_| [6.0, 0.1]);
+        assert_eq!(fleet.count_serving(), expected_counts);
+    }
+}
+
+fn create_switch_to_prefill(is_empty: bool) -> Option<RoleSwitch> {
+    Some(RoleSwitch {
+        target: Role::Prefill,
+        is_empty,
+        reason: String::new(),
+    })
+}
+
+#[test]
+fn a_switch_is_cancelled_when_its_sequences_no_longer_fit_on_the_other_workers() {
+    let groups = [(1, Role::Prefill, true), (2, Role::Decode, true)];
+    for (sequence_count, is_healthy, expected_roles) in [
+        (20, true, &[][..]),
+        (21, true, &[Role::Decode]),
+        (1, false, &[Role::Decode]),
+    ] {
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+        fleet.workers[2].0.switch = create_switch_to_prefill(false);
+        let mut members = create_members(&fleet.workers, create_occupancy(sequence_count));
+        members[1].is_healthy = is_healthy;
+        let proposals =
+            (fleet.manager).propose_roles(Timestamp::ZERO, Observation::default(), true, &members);
+        assert!(proposals.iter().all(|(id, _)| *id == members[2].id));
+        let roles = Vec::from_iter(proposals.iter().map(|(_, proposal)| proposal.role));
+        assert_eq!(roles, expected_roles);
+    }
+}
+
+#[test]
+fn a_pool_that_is_lost_during_a_switch_is_refilled_while_requests_wait() {
+    for (is_prefill_elastic, refill_seconds) in [(true, 10), (false, 17)] {
+        let groups = [
+            (1, Role::Prefill, is_prefill_elastic),
+            (1, Role::Decode, true),
+        ];
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+        fleet.workers[1].0.switch = create_switch_to_prefill(true);
+        fleet.workers[1].1 = 8;
+        fleet.run_seconds(2, |_| [0.0; 2]);
+        let mut notice_count = 0;
+        for _ in 0..refill_seconds {
+            notice_count += u64::from(fleet.manager.is_refilling_pool());
+            fleet.run_seconds(1, |_| [0.0; 2]);
+        }
+        assert_eq!(fleet.count_serving(), [1, 1]);
+        // Each change of the empty pool takes one observation to confirm.
+        assert!(notice_count >= refill_seconds - 2, "{notice_count}");
+    }
 }

@@ -126,6 +126,7 @@ impl Scheduler {
             prediction_errors: planner.get_prediction_errors(),
             is_ready: self.readiness.heartbeat.is_ready,
             is_index_complete: self.readiness.heartbeat.is_index_complete,
+            are_pools_partitioned: fleet.are_pools_partitioned(),
             peer_worker_count: self.readiness.get_peer_worker_count(),
             gateway_count: self.telemetry.gateway_monitor.iter_connected().count() as u32,
             prefill_workers: count_workers(Role::Prefill),

@@ -146,7 +146,12 @@ impl Scheduler {
     pub(crate) fn start_next_request(&mut self, now: Timestamp) -> Option<Disposition> {
         let (queued, mut disposition) = self.plan_queue.pop(now)?;
         let (gateway, request) = (queued.gateway, queued.request);
-        if disposition == Disposition::Decide && !self.readiness.heartbeat.is_ready {
+        // A prompt without a full block needs no transfer between the pools.
+        let lacks_handoff = self.fleet.are_pools_partitioned()
+            && request.prompt_tokens >= self.config.model.block_tokens;
+        if disposition == Disposition::Decide
+            && (!self.readiness.heartbeat.is_ready || lacks_handoff)
+        {
             disposition = Disposition::Refuse(RefusalReason::Unavailable);
         }
         match disposition {
@@ -234,7 +239,7 @@ impl Scheduler {
     /// Returns the scope of a pool client's request that starts now.
     pub fn get_pool_scope(&self, scope: CacheScope) -> Option<PoolScope> {
         let view = self.deletions.get_log_view();
-        (self.readiness.heartbeat.is_ready).then(|| PoolScope {
+        (self.readiness.can_answer_pool_queries).then(|| PoolScope {
             salt: scope.salt,
             epoch: view.log.get_epoch(scope),
             position: view.get_position(),
@@ -242,7 +247,7 @@ impl Scheduler {
     }
 
     pub fn handle_pool_query(&mut self, tenant: TenantId, query: &PoolQuery) -> PoolAnswer {
-        if !self.readiness.heartbeat.is_ready {
+        if !self.readiness.can_answer_pool_queries {
             return None;
         }
         self.telemetry.totals.pool_query_count += 1;
@@ -458,12 +463,12 @@ impl Scheduler {
         let (fleet, readiness) = (&self.fleet, &mut self.readiness);
         let mut planner = self.planner.lock();
         planner.remove_expired_bookings(now);
-        let (demand, headroom) = (planner.get_demand_totals(), planner.get_headroom(now));
+        let headroom = planner.get_headroom(now);
         drop(planner);
         (self.roles).handle_tick(
             now,
             self.last_planned_at,
-            demand,
+            &self.planner,
             fleet,
             &self.gateways,
             &mut self.outputs,
@@ -478,10 +483,17 @@ impl Scheduler {
             ),
             active_worker_count: readiness.heartbeat.active_worker_count,
             gateway_count: self.gateways.get_count(),
+            authority: (self.roles).get_authority(
+                now,
+                self.last_planned_at,
+                readiness.heartbeat.is_ready,
+            ),
         };
         // A saturated scheduler could not place the requests that its credit admits.
-        let can_grant_credit =
-            readiness.heartbeat.is_ready && quiet_count == 0 && !self.plan_queue.is_shedding(now);
+        let can_grant_credit = readiness.heartbeat.is_ready
+            && !fleet.are_pools_partitioned()
+            && quiet_count == 0
+            && !self.plan_queue.is_shedding(now);
         self.gateways.set_headroom(match can_grant_credit {
             true => headroom,
             false => Headroom::default(),

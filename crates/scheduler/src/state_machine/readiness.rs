@@ -1,4 +1,4 @@
-//! Whether gateways should send plan requests to this scheduler.
+//! Whether gateways should send plan requests to this scheduler, and pool clients their queries.
 
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ pub(super) struct Readiness {
     /// The last time that this scheduler had nine tenths of the other schedulers' count.
     last_covered_at: Timestamp,
     pub heartbeat: SchedulerHeartbeat,
+    pub can_answer_pool_queries: bool,
 }
 
 impl Readiness {
@@ -84,6 +85,12 @@ impl Readiness {
         };
         let is_ready = self.is_fleet_known && prefill.active > 0 && decode.active > 0;
         let is_fleet_covered = self.check_coverage(now, active_worker_count);
+        // Pool clients need no particular role. They should still leave a scheduler that is cut off
+        // from a role that another one reaches.
+        self.can_answer_pool_queries = is_ready
+            || self.is_fleet_known
+                && active_worker_count > 0
+                && now - self.last_covered_at < MAX_SHORTFALL_TIME;
         let heartbeat = SchedulerHeartbeat {
             is_ready,
             is_index_complete: is_ready

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvfleet_protocol::{Message, Timestamp, WorkerReport};
+use kvfleet_protocol::{Message, RoleAuthority, Timestamp, WorkerReport};
 
 /// The time between measurements of a stream's report age.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,6 +26,7 @@ pub(super) struct StreamSettings {
     pub report_interval: Duration,
     pub active_worker_count: u32,
     pub gateway_count: usize,
+    pub authority: RoleAuthority,
 }
 
 /// Returns the shortest useful time between one worker's reports. A standby needs them only often
@@ -54,6 +55,7 @@ pub(super) struct ReportStream {
     ping_sent_at: Option<Timestamp>,
     /// The last `ReportInterval` that was sent on this stream.
     requested_interval: Duration,
+    sent_authority: RoleAuthority,
     report_age: Duration,
     is_snapshot_received: bool,
     is_indexed: bool,
@@ -65,6 +67,7 @@ impl ReportStream {
         *self = Self {
             next_sequence_number: Some(0),
             ping_sent_at: self.ping_sent_at,
+            sent_authority: self.sent_authority,
             report_age: self.report_age,
             ..Self::default()
         };
@@ -108,12 +111,18 @@ impl ReportStream {
             true => SLOW_PING_INTERVAL,
             false => PING_INTERVAL,
         };
-        if (self.ping_sent_at).is_none_or(|sent_at| now - sent_at >= interval) {
+        // Workers must know of a lost pool before the proposal that refills it arrives.
+        let has_authority_changed =
+            std::mem::replace(&mut self.sent_authority, settings.authority) != settings.authority;
+        if has_authority_changed
+            || (self.ping_sent_at).is_none_or(|sent_at| now - sent_at >= interval)
+        {
             self.ping_sent_at = Some(now);
             let StreamSettings {
                 report_interval,
                 active_worker_count: worker_count,
                 gateway_count,
+                authority,
             } = settings;
             if std::mem::replace(&mut self.requested_interval, report_interval) != report_interval {
                 send(Message::ReportInterval(report_interval));
@@ -121,6 +130,7 @@ impl ReportStream {
             send(Message::FleetSize {
                 worker_count,
                 gateway_count,
+                authority,
             });
             send(Message::Ping(now.0));
         }

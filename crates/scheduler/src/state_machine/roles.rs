@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{Message, NetworkCommand, Role, Timestamp};
+use kvfleet_protocol::{Message, NetworkCommand, Role, RoleAuthority, Timestamp};
+use parking_lot::Mutex;
 
 use super::Outputs;
 use super::gateways::GatewayTable;
 use super::tracker::FleetTracker;
-use crate::planner::control::DemandTotals;
+use crate::planner::Planner;
 use crate::roles::{DemandMeter, Observation, PoolMember, RoleManager};
 
 /// A scheduler that has planned nothing for this long is a standby, or its fleet is idle.
@@ -31,12 +32,27 @@ impl RoleObserver {
         }
     }
 
+    pub fn get_authority(
+        &self,
+        now: Timestamp,
+        last_planned_at: Timestamp,
+        is_ready: bool,
+    ) -> RoleAuthority {
+        if !is_ready {
+            RoleAuthority::Unready
+        } else if now - last_planned_at < PLANNING_TIMEOUT && self.manager.has_plan_majority() {
+            RoleAuthority::Planning
+        } else {
+            RoleAuthority::Standby
+        }
+    }
+
     /// Visits every worker when an observation is due, which is once a second.
     pub fn handle_tick(
         &mut self,
         now: Timestamp,
         last_planned_at: Timestamp,
-        totals: DemandTotals,
+        planner: &Mutex<Planner>,
         fleet: &FleetTracker,
         gateways: &GatewayTable,
         outputs: &mut Outputs,
@@ -46,6 +62,7 @@ impl RoleObserver {
         };
         let mut observation = Observation::default();
         let mut members = Vec::with_capacity(fleet.get_workers().get_count());
+        let planner = planner.lock();
         for (worker, state) in fleet.get_workers().iter() {
             let session = fleet.get_session(worker);
             let is_member = state.is_active() && !state.is_draining;
@@ -60,8 +77,12 @@ impl RoleObserver {
                 id: state.id,
                 status: &session.role_status,
                 load: utilization + queued_workers,
+                is_healthy: state.is_healthy(),
+                occupancy: planner.predict_decode_occupancy(now, worker),
             });
         }
+        let totals = planner.get_demand_totals();
+        drop(planner);
         observation.offered_workers =
             (self.demand_meter).measure_demand(totals, elapsed.as_secs_f64(), members.len());
         let is_planning = now - last_planned_at < PLANNING_TIMEOUT;

@@ -65,6 +65,10 @@ impl FleetTracker {
         &self.workers
     }
 
+    pub fn are_pools_partitioned(&self) -> bool {
+        self.health.are_pools_partitioned()
+    }
+
     pub fn get_session(&self, worker: WorkerIndex) -> &Session {
         &self.sessions[worker]
     }

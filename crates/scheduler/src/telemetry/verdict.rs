@@ -46,6 +46,9 @@ fn find_outages(status: &SchedulerStatus) -> Vec<String> {
             problems.push(format!("No {role} worker takes requests."));
         }
     }
+    if overview.are_pools_partitioned {
+        problems.push("The decode workers cannot fetch from the prefill workers.".to_owned());
+    }
     // This comes last, because a role without workers also makes every gateway unready.
     let is_pool_only = status.gateways.is_empty() && overview.totals.pool_query_count > 0;
     if !is_pool_only && !(status.gateways.iter()).any(|gateway| gateway.condition.is_serving()) {

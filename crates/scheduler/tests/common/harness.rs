@@ -30,6 +30,7 @@ pub struct FakeWorker {
     pub report_delay: Duration,
     pub rates: Option<kvfleet_protocol::RateEstimates>,
     pub counters: WorkerCounters,
+    pub peer_worker_count: u32,
     /// The pings so far, which arrive at once.
     pings: Vec<Timestamp>,
 }
@@ -136,6 +137,7 @@ impl Harness {
                 ..WorkerLoad::default()
             },
             counters: worker.counters,
+            peer_worker_count: worker.peer_worker_count,
             events,
             ..WorkerReport::default()
         };

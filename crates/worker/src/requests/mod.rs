@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AbortReason, AttemptUpdate, Message, NodeId, RejectionReason, Reservation, Role, Timestamp,
-    WorkerLoad,
+    AbortReason, AttemptUpdate, FinishReason, Message, NodeId, RejectionReason, Reservation, Role,
+    Timestamp, WorkerLoad,
 };
 
 use attempt::{Attempt, AttemptSettings};
@@ -132,6 +132,11 @@ impl Requests {
                         let message = Message::Aborted(attempt, AbortReason::Expired);
                         self.gateways.send_message(now, gateway, message);
                     }
+                }
+            }
+            Message::StopMatched(attempt) => {
+                if let Some(key @ RequestKey::Decode(_)) = self.gateways.find_attempt(attempt) {
+                    self.cancel_request(context, key, AttemptEnd::Finished(FinishReason::Stop));
                 }
             }
             Message::Release(attempt) => {

@@ -157,9 +157,33 @@ fn a_new_worker_is_healthy_once_the_gateways_have_connected_or_had_the_time_to()
         let message = Message::FleetSize {
             worker_count: 2,
             gateway_count,
+            authority: RoleAuthority::Standby,
         };
         cluster.send_message(SCHEDULER, worker, message);
     }
     assert_eq!(list_health(&mut cluster, 1000), [true, false]);
     assert_eq!(list_health(&mut cluster, 1100), [true, true]);
+}
+
+#[test]
+fn a_matched_stop_string_is_reported_as_an_end_of_sequence() {
+    let mut cluster = Cluster::new(Config::default(), 1, 1);
+    let attempt = cluster.submit_request(create_reader(0, &[], 1).with_max_tokens(500));
+    cluster.run_for(milliseconds(1000));
+    cluster.send_message(GATEWAY, 1, Message::StopMatched(attempt));
+    cluster.send_message(GATEWAY, 1, Message::Release(attempt));
+    cluster.run_for(milliseconds(100));
+    let updates = cluster.nodes[1]
+        .reports
+        .iter()
+        .flat_map(|report| &report.updates);
+    assert!(matches!(
+        updates.last(),
+        Some(AttemptUpdate::Ended {
+            is_end_of_sequence: true,
+            output_tokens: 1..500,
+            ..
+        })
+    ));
+    cluster.expect_idle();
 }

@@ -152,12 +152,17 @@ fn proposal_needs_the_epoch_and_the_minimum_time_in_the_role() {
     assert_eq!(count_accepted(&mut cluster, 1, Role::Prefill), 2);
 }
 
-#[test]
-fn standby_is_obeyed_only_while_the_higher_scheduler_is_silent() {
+fn create_cluster_with_standby() -> Cluster {
     let mut cluster = Cluster::new(Config::default(), 1, 0);
     let event = create_connection(STANDBY, Role::Scheduler, Some(1));
     (cluster.nodes[0].worker).handle_network_event(cluster.now, event);
     (cluster.nodes[0].worker).handle_network_event(cluster.now, create_empty_log(STANDBY));
+    cluster
+}
+
+#[test]
+fn standby_is_obeyed_only_while_the_higher_scheduler_is_silent() {
+    let mut cluster = create_cluster_with_standby();
     for (silence, expected_epoch) in [(2900, 0), (3100, 1)] {
         cluster.send_message(SCHEDULER, 0, Message::Ping(0));
         cluster.run_for(milliseconds(silence));
@@ -207,4 +212,33 @@ fn proposal_of_the_present_role_cancels_a_switch_that_is_still_emptying() {
     assert!(get_status(&cluster, 1).can_take_work());
     cluster.complete_request(create_reader(0, &[], 1));
     cluster.expect_answer(running);
+}
+
+#[test]
+fn authority_overrides_rank_until_a_ping_is_missed() {
+    use RoleAuthority::{Planning, Standby, Unready};
+    for (authorities, silence, proposer, expected_epoch) in [
+        ([Standby, Planning], 1000, STANDBY, 1),
+        ([Standby, Planning], 1000, SCHEDULER, 0),
+        ([Planning, Planning], 1000, STANDBY, 0),
+        ([Unready, Standby], 1000, SCHEDULER, 0),
+        ([Unready, Standby], 1400, SCHEDULER, 1),
+    ] {
+        let mut cluster = create_cluster_with_standby();
+        for (scheduler, authority) in [SCHEDULER, STANDBY].into_iter().zip(authorities) {
+            let message = Message::FleetSize {
+                worker_count: 1,
+                gateway_count: 1,
+                authority,
+            };
+            cluster.send_message(scheduler, 0, message);
+        }
+        cluster.run_for(milliseconds(silence));
+        propose_role(&mut cluster, (proposer, 0), 0, Role::Decode, NEVER);
+        assert_eq!(
+            get_status(&cluster, 0).epoch,
+            expected_epoch,
+            "{authorities:?}"
+        );
+    }
 }

@@ -91,3 +91,12 @@ fn a_stream_starts_one_token_interval_late_only_soon_after_a_pause_of_the_gatewa
 
     assert_eq!(list_tokens(&start_stream_after_pause(2000)), [0]);
 }
+
+#[test]
+fn the_decode_worker_is_told_of_a_stop_string_that_ends_a_stream() {
+    let mut harness = start_stream(5);
+    harness.manager.complete_early(harness.now, REQUEST);
+    harness.collect_outputs();
+    let is_match = |message: &Message| *message == Message::StopMatched(get_attempt(1));
+    assert_eq!(harness.find_recipients(is_match), [get_decode(0)]);
+}
