@@ -42,11 +42,12 @@ def has_changed_since(root: Path, time_ns: int) -> bool:
         for path in {part for entry in contents for part in _list_components(entry)}:
             status = path.lstat()
             # Creating an entry sets both times of a directory, and renaming the directory only one.
-            has_only_new_entries = (
-                stat.S_ISDIR(status.st_mode)
-                and status.st_ctime_ns == status.st_mtime_ns
+            # Unlike a change of its attributes, a rename also changes the directory's parent.
+            is_same_directory = stat.S_ISDIR(status.st_mode) and (
+                status.st_ctime_ns == status.st_mtime_ns
+                or (path / "..").stat().st_ctime_ns < time_ns
             )
-            if status.st_ctime_ns >= time_ns and not has_only_new_entries:
+            if status.st_ctime_ns >= time_ns and not is_same_directory:
                 return True
         return any(path.stat().st_ctime_ns >= time_ns for path in contents)
     except OSError:
