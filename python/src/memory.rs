@@ -4,7 +4,7 @@ use pyo3::buffer::PyUntypedBuffer;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyList, PyMemoryView, PyTuple};
+use pyo3::types::{PyList, PyMemoryView, PyTuple, PyType};
 
 /// Bounds the segment list of a buffer whose elements are all apart, such as `array[::2]`.
 const MAX_SEGMENTS_PER_BUFFER: usize = 1 << 16;
@@ -114,10 +114,45 @@ fn export_buffer(object: &Bound<'_, PyAny>) -> PyResult<PyUntypedBuffer> {
     // In a struct format, field names stand between colons.
     let format: String = view.getattr(intern!(object.py(), "format"))?.extract()?;
     let mut type_codes = format.split(':').step_by(2);
-    if type_codes.any(|codes| codes.contains('O')) || export.suboffsets().is_some() {
+    let exporter_type = view.getattr(intern!(object.py(), "obj"))?.get_type();
+    let is_ctypes = exporter_type.hasattr(intern!(object.py(), "_b_base_"))?;
+    if type_codes.any(|codes| codes.contains('O'))
+        || export.suboffsets().is_some()
+        || (is_ctypes && has_ctypes_pointer(&exporter_type)?)
+    {
         return Err(PyTypeError::new_err("the buffer holds pointers, not data"));
     }
     Ok(export)
+}
+
+/// The buffer format of a union or a packed structure omits its fields.
+fn has_ctypes_pointer(data_type: &Bound<'_, PyType>) -> PyResult<bool> {
+    let python = data_type.py();
+    if data_type.hasattr(intern!(python, "_fields_"))? {
+        // A structure also has the fields of its base classes.
+        for base in data_type.mro() {
+            let Some(fields) = base.getattr_opt("_fields_")? else {
+                continue;
+            };
+            for field in fields.try_iter()? {
+                if has_ctypes_pointer(field?.get_item(1)?.cast()?)? {
+                    return Ok(true);
+                }
+            }
+        }
+        return Ok(false);
+    }
+    let Some(element) = data_type.getattr_opt(intern!(python, "_type_"))? else {
+        // Only a function pointer has flags.
+        return data_type.hasattr("_flags_");
+    };
+    match element.cast::<PyType>() {
+        // An array has a length, and a pointer has none.
+        Ok(element) => {
+            Ok(!data_type.hasattr(intern!(python, "_length_"))? || has_ctypes_pointer(element)?)
+        }
+        Err(_) => Ok(matches!(element.extract()?, 'O' | 'z' | 'Z')),
+    }
 }
 
 fn is_tensor(object: &Bound<'_, PyAny>) -> PyResult<bool> {
