@@ -65,8 +65,13 @@ class PoolClient:
     ) -> PoolClient:
         """Connect to the first of `schedulers` (HOST:PORT) that answers. `timeout` is in seconds."""
 
-    def open_scope(self, cache_salt: str | int | None) -> str:
-        """Return the scope of a request that starts now. Any client of the tenant may use it."""
+    def open_scope(
+        self, cache_salt: str | int | None, *, start_time: float | None = None
+    ) -> str:
+        """Return the scope of a request. Any client of the tenant may use it.
+
+        The request starts now, or started at `start_time`, a result of `time.monotonic`.
+        """
 
     def with_scope(self, scope: str) -> PoolClient:
         """Return a client for the values of the salt of `scope`, which shares this one's threads.
@@ -87,8 +92,8 @@ class PoolClient:
         Setting `cancellation` ends a blocked call with NotStoredError.
         """
 
-    def lookup(self, keys: Sequence[bytes | str]) -> int:
-        """Return the number of leading `keys` that are cached now."""
+    def lookup(self, keys: Sequence[bytes | str], first_index: int = 0) -> int:
+        """Return the number of consecutive `keys` from `first_index` that are cached now."""
 
     def get(
         self, keys: Sequence[bytes | str], first_index: int, buffers: Iterable[_Value]

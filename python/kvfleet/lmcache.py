@@ -2,6 +2,7 @@
 
 import argparse
 import itertools
+import json
 import logging
 import os
 import re
@@ -38,11 +39,18 @@ _TEST_KEY = re.compile("bench-model@[0-9a-f]+@0@0{16}")
 # hyphen, and the request's `hash_salt` in hexadecimal.
 DERIVED_SALT_PREFIX = "kvfleet-"
 _DERIVED_SALT = re.compile(DERIVED_SALT_PREFIX + ".*-([0-9a-f]{16})")
+# A derived salt with this prefix marks an object that bypasses the pool.
+LOCAL_SALT_PREFIX = DERIVED_SALT_PREFIX + "local"
+
+
+def _extract_salt(key: str) -> str:
+    """A key's fifth field is LMCache's salt, if any."""
+    return "".join(key.split("@", 4)[4:])
 
 
 def _parse_salt(key: str) -> int:
-    """Return the hash of the request's salt. A key's fifth field is LMCache's salt, if any."""
-    salt = "".join(key.split("@", 4)[4:])
+    """Return the hash of the request's salt."""
+    salt = _extract_salt(key)
     if key.startswith(MODEL_NAME_PREFIX) and (match := _DERIVED_SALT.fullmatch(salt)):
         return int(match[1], 16)
     # Release 0.3.0 derived salts from which the request's cannot be recovered.
@@ -60,7 +68,13 @@ def _read_lock_seconds() -> float:
     parser = argparse.ArgumentParser(add_help=False)
     parser.add_argument("--l1-read-ttl-seconds", type=float, default=300)
     parser.add_argument("--l1-write-ttl-seconds", type=float, default=600)
-    return float(min(vars(parser.parse_known_args()[0]).values()) / 2)
+    parser.add_argument("--l1-manager", type=json.loads, action="append")
+    flags = vars(parser.parse_known_args()[0])
+    return min(
+        float(manager.get(name, flags[f"l1_{name}"])) / 2
+        for manager in flags["l1_manager"] or [{}]
+        for name in ["read_ttl_seconds", "write_ttl_seconds"]
+    )
 
 
 def _require_lock(deadline: float) -> None:
@@ -193,10 +207,12 @@ class KvfleetL2Adapter:
 
         def open_scope(salt: int) -> str:
             with self._use_client(submission_time) as client:
-                return client.open_scope(salt)
+                return client.open_scope(salt, start_time=submission_time)
 
         def run_call(key: str, index: int) -> bool:
             self._require_safe_key(key)
+            if _extract_salt(key).startswith(LOCAL_SALT_PREFIX):
+                return False
             scope = scopes[index] or new_scopes[salts[index]].result()
             if is_lookup:
                 self._scopes.record_scope([str(salts[index]), key], scope)

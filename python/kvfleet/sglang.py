@@ -105,7 +105,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         with _log_failure("look up", keys):
             self._scopes.record_scope(keys, self._open_scope())
             client = self._get_scoped_client(keys, extra_info)
-            count = max(0, client.lookup(chain) - (len(chain) - len(keys)))
+            count = client.lookup(chain, len(chain) - len(keys))
 
             def has_single_page(offset: int) -> bool:
                 return client.lookup(self._build_chain([keys[count + offset]])) == 1

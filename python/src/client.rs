@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kvfleet_client::{PoolClientOptions, PoolSalt};
 use pyo3::create_exception;
@@ -141,14 +141,23 @@ impl PoolClient {
         })
     }
 
-    fn open_scope(&self, python: Python<'_>, cache_salt: Option<Salt>) -> PyResult<String> {
+    #[pyo3(signature = (cache_salt, *, start_time=None))]
+    fn open_scope(
+        &self,
+        python: Python<'_>,
+        cache_salt: Option<Salt>,
+        start_time: Option<f64>,
+    ) -> PyResult<String> {
         let client = self.get_client()?;
         let salt = match cache_salt {
             Some(Salt::Hash(hash)) => PoolSalt(hash),
             Some(Salt::Text(text)) => PoolSalt::new(Some(&text)),
             None => PoolSalt::new(None),
         };
-        let scope = (python.detach(|| client.open_scope(salt))).map_err(convert_error)?;
+        let start_time =
+            start_time.map_or(Ok(Instant::now()), |time| convert_start_time(python, time))?;
+        let scope =
+            (python.detach(|| client.open_scope_since(salt, start_time))).map_err(convert_error)?;
         Ok(serde_json::to_string(&scope).expect("a scope consists of integers"))
     }
 
@@ -181,10 +190,11 @@ impl PoolClient {
         result
     }
 
-    fn lookup(&self, python: Python<'_>, keys: Vec<Key>) -> PyResult<usize> {
+    #[pyo3(signature = (keys, first_index=0))]
+    fn lookup(&self, python: Python<'_>, keys: Vec<Key>, first_index: usize) -> PyResult<usize> {
         let client = self.get_client()?;
         python
-            .detach(|| client.lookup(&keys))
+            .detach(|| client.look_up_from(&keys, first_index))
             .map_err(convert_error)
     }
 
@@ -202,6 +212,17 @@ impl PoolClient {
             .detach(|| client.get_vectored(&keys, first_index, &mut segments)))
         .map_err(convert_error)
     }
+}
+
+fn convert_start_time(python: Python<'_>, start_time: f64) -> PyResult<Instant> {
+    let (time_module, now) = (python.import("time")?, Instant::now());
+    let age = time_module.call_method0("monotonic")?.extract::<f64>()? - start_time;
+    let instant = (Duration::try_from_secs_f64(age).ok()).and_then(|age| now.checked_sub(age));
+    instant.ok_or_else(|| {
+        PyValueError::new_err(format!(
+            "start_time is {start_time}, but must be an earlier result of time.monotonic()"
+        ))
+    })
 }
 
 fn convert_timeout(seconds: f64) -> PyResult<Duration> {

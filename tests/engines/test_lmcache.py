@@ -163,10 +163,17 @@ def test_a_deletion_covers_a_running_request_beside_a_later_one(pool: Cluster) -
     assert store_values(adapter, answer) == [False]
 
 
+@pytest.mark.parametrize(
+    "flags",
+    [
+        ["--l1-read-ttl-seconds", "4", "--l1-write-ttl-seconds=4"],
+        ["--l1-manager", '{"read_ttl_seconds": 4}', "--l1-manager", "{}"],
+        ['--l1-manager={"write_ttl_seconds": 4}'],
+    ],
+)
 def test_memory_is_not_used_after_its_lock_has_expired(
-    pool: Cluster, monkeypatch: pytest.MonkeyPatch
+    pool: Cluster, monkeypatch: pytest.MonkeyPatch, flags: list[str]
 ) -> None:
-    flags = ["--l1-read-ttl-seconds", "4", "--l1-write-ttl-seconds=4"]
     monkeypatch.setattr(sys, "argv", ["lmcache", "server", *flags])
     writer, reader = (
         KvfleetL2Adapter("locks", schedulers=pool.get_schedulers(), timeout=60)

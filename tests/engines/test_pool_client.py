@@ -121,6 +121,28 @@ def test_invalid_arguments_name_the_cause(client: kvfleet.PoolClient) -> None:
         kvfleet.PoolClient("127.0.0.1:1", timeout=-1)
 
 
+def test_ctypes_pointers_are_rejected_at_any_depth(client: kvfleet.PoolClient) -> None:
+    class ObjectUnion(ctypes.Union):
+        _fields_ = (("number", ctypes.c_int64), ("reference", ctypes.py_object))
+
+    class Base(ctypes.Structure):
+        _fields_ = (("unions", ObjectUnion * 2),)
+
+    class Derived(Base):
+        _fields_ = (("number", ctypes.c_int64),)
+
+    class NumberUnion(ctypes.Union):
+        _fields_ = (("number", ctypes.c_int64), ("text", ctypes.c_char * 8))
+
+    for buffer_type in [
+        *(ctypes.c_char_p, ctypes.c_wchar_p * 2, ObjectUnion, Derived),
+        *(ctypes.POINTER(ctypes.c_char), ctypes.CFUNCTYPE(None)),
+    ]:
+        with pytest.raises(TypeError, match="pointers"):
+            client.get(["absent"], 0, [buffer_type()])
+    assert client.get(["absent"], 0, [NumberUnion()]) == [None]
+
+
 def test_a_blocked_call_releases_the_gil() -> None:
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
@@ -208,6 +230,24 @@ def test_parallel_batches_succeed_on_a_slow_link(tmp_path: Path) -> None:
         buffers = [bytearray(len(value)) for value in values]
         assert None not in client.get(keys, 0, buffers)
         assert buffers == values
+
+
+def test_a_worker_that_pauses_during_a_slow_get_is_not_retried(tmp_path: Path) -> None:
+    """Each of 16 batches times out after 3.8 s, so a retry would wait for about a minute."""
+    flags = ["--set=hardware.rate_limiters=true", "--set=hardware.link_rate=30000000"]
+    keys, values = ["key"] * 16, [os.urandom(8 << 20) for _ in range(16)]
+    with start_pool(tmp_path, "1GiB", *flags) as pool, ThreadPoolExecutor() as executor:
+        client = kvfleet.PoolClient(pool.get_schedulers(), thread_count=16, timeout=3)
+        for index, value in enumerate(values):
+            client.put(keys, index, [value])
+        buffers = [bytearray(len(value)) for value in values]
+        worker_ids = [node["pid"] for node in pool.get_nodes("prefill", "decode")]
+        call = executor.submit(client.get, keys, 0, buffers)
+        time.sleep(1)
+        with pause_processes(worker_ids):
+            lengths = call.result(timeout=20)
+        for length, buffer, value in zip(lengths, buffers, values, strict=True):
+            assert length is None or buffer == value
 
 
 def test_a_call_does_not_wait_for_the_call_of_another_thread(tmp_path: Path) -> None:

@@ -157,6 +157,24 @@ def test_a_deletion_of_any_salt_covers_pages_and_earlier_lookups(pool: Cluster) 
         assert backend.batch_set_v1(["b"], indices, after_first) == [False]
 
 
+def test_pages_after_a_deleted_prefix_are_hits(pool: Cluster) -> None:
+    writer, reader = (
+        create_backend(pool, namespace="gap", timeout=60)[0] for _ in range(2)
+    )
+    at_root, after_first = HiCacheStorageExtraInfo([]), HiCacheStorageExtraInfo(["a"])
+    assert writer.batch_set_v1(["a"], get_token_indices(0), at_root) == [True]
+    delete_salt(pool, "unrelated")
+    keys, indices = ["b", "c"], get_token_indices(1, 2)
+    assert writer.batch_exists(keys, after_first) == 0
+    assert writer.batch_set_v1(keys, indices, after_first) == [True] * 2
+    assert writer.batch_exists(keys, after_first) == 2
+    wait_until(
+        "the pages are indexed", lambda: reader.batch_exists(keys, after_first) == 2
+    )
+    assert reader.batch_get_v1(keys, indices, after_first) == [True] * 2
+    assert reader.batch_exists(["a", *keys], at_root) == 0
+
+
 def test_a_second_host_pool_is_refused(pool: Cluster) -> None:
     backend, host_pool = create_backend(pool)
     backend.register_mem_host_pool_v2(host_pool, PoolName.KV)

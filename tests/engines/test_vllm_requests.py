@@ -7,16 +7,23 @@ from concurrent import futures
 from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 import torch
 from answers import delete_salt
 from harness import Cluster, pause_processes, wait_until
 from kvfleet._paged_cache import HostCache
+from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm import KvfleetPoolConnector, connector, fingerprint
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
 from kvfleet.vllm.files import has_changed_since
-from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
+from kvfleet.vllm.lmcache import (
+    KvfleetLMCacheConnector,
+    LMCacheMPConnector,
+    _build_salt_prefix,
+)
+from test_lmcache import build_keys, store_values
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
 from vllm import PoolingParams, SamplingParams
 from vllm.config import MultiModalConfig, VllmConfig
@@ -127,6 +134,121 @@ def test_a_deletion_covers_the_stored_and_the_running_requests_of_its_salt(
     assert engine.count_loadable_blocks(build_request(cache_salt="stored")) == 3
 
 
+@pytest.mark.parametrize(
+    "id_format",
+    ["cmpl-a-0-{:016x}-beam-0-01234567", "{}-01234567", "resp_a_{}-01234567"],
+    ids=["beam search", "offline beam search", "tool calls"],
+)
+def test_a_deletion_covers_the_later_steps_of_a_request(
+    pool: Cluster, pool_config: VllmConfig, id_format: str
+) -> None:
+    def run_step(index: int) -> int:
+        request = build_request(
+            request_id=id_format.format(index),
+            prompt_token_ids=[7] * (3 * BLOCK_TOKENS + index),
+            sampling_params=SamplingParams(
+                max_tokens=1, detokenize=id_format.startswith("resp_")
+            ),
+            cache_salt="steps",
+        )
+        engine.start_request(request)
+        engine.finish_request(request)
+        return engine.count_loadable_blocks(build_request(cache_salt="steps"))
+
+    engine = MockEngine(pool_config)
+    # The second request has the id and the prompt of the first.
+    for _ in range(2):
+        assert run_step(0) == 3
+        delete_salt(pool, "steps")
+        assert [run_step(1), run_step(2)] == [0, 0]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: data-parallel ranks do not share the scopes of a request's steps",
+)
+def test_a_deletion_covers_a_beam_step_on_another_rank(
+    pool: Cluster, pool_config: VllmConfig
+) -> None:
+    parameters = SamplingParams(max_tokens=1, detokenize=False)
+    first_step, second_step = (
+        build_request(
+            prompt_token_ids=[7] * length,
+            sampling_params=parameters,
+            cache_salt="ranks",
+        )
+        for length in [48, 49]
+    )
+    MockEngine(pool_config).start_request(first_step)
+    delete_salt(pool, "ranks")
+    engine = MockEngine(pool_config)
+    engine.start_request(second_step)
+    engine.finish_request(second_step)
+    assert engine.count_loadable_blocks(build_request(cache_salt="ranks")) == 0
+
+
+def test_a_deletion_covers_a_request_whose_scope_is_still_queued(
+    pool: Cluster, pool_config: VllmConfig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("kvfleet.vllm.pool._LOOKUP_TIMEOUT_SECONDS", 60)
+    engine, is_deleted = MockEngine(pool_config), threading.Event()
+    for _ in range(connector._CONCURRENT_TRANSFERS):
+        engine.scheduler._lookup_executor.submit(is_deleted.wait, 60)
+    salts = ["deleted-after", "deleted-before", "kept"]
+    requests = [build_request(cache_salt=salt) for salt in salts]
+    delete_salt(pool, "deleted-before")
+    time.sleep(0.5)
+    for request in requests:
+        engine.scheduler.on_new_request(request)
+    delete_salt(pool, "deleted-after")
+    is_deleted.set()
+    for request in requests:
+        engine.wait_for_lookup(request)
+        engine.finish_request(request)
+    counts = [
+        engine.count_loadable_blocks(build_request(cache_salt=salt)) for salt in salts
+    ]
+    assert counts == [0, 3, 3]
+
+
+def test_lmcache_stores_no_blocks_of_a_changed_adapter_in_the_pool(
+    pool: Cluster,
+) -> None:
+    transfers = [
+        SimpleNamespace(cache_salt=f"{_build_salt_prefix(path)}{'0' * 64}-{1:016x}")
+        for path in ["changed", "unchanged"]
+    ]
+    rank = Mock()
+    rank._get_connector_metadata().requests = transfers
+    rank._adapter_guard.invalid_paths = {"changed"}
+    KvfleetLMCacheConnector._reject_invalid_adapters(rank)
+    adapter = KvfleetL2Adapter("lora", schedulers=pool.get_schedulers(), timeout=60)
+    keys = [f"{build_keys('a')[0]}@{transfer.cache_salt}" for transfer in transfers]
+    assert store_values(adapter, keys) == [False, True]
+    adapter.close()
+
+
+def test_lmcache_stores_only_the_first_step_of_a_beam_search(
+    pool_config: VllmConfig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def initialize_without_server(self, vllm_config: VllmConfig, *_) -> None:
+        self._vllm_config, self.request_trackers = vllm_config, {}
+        self.lazy_offload = False
+        self.scheduler_adapter = Mock(model_name="model")
+
+    monkeypatch.setattr(LMCacheMPConnector, "__init__", initialize_without_server)
+    scheduler = KvfleetLMCacheConnector(pool_config, KVConnectorRole.SCHEDULER, None)
+    parameters = SamplingParams(max_tokens=1, detokenize=False)
+    trackers = [
+        scheduler._get_or_create_request_tracker(
+            build_request(prompt_token_ids=[7] * length, sampling_params=parameters)
+        )
+        for length in [48, 49, 50]
+    ]
+    assert [tracker.max_offload_tokens for tracker in trackers] == [None, 0, 0]
+
+
 def build_image(identifier: str) -> dict:
     position = PlaceholderRange(BLOCK_TOKENS + 3, 4)
     return {"mm_features": [MultiModalFeatureSpec(None, "image", identifier, position)]}
@@ -231,6 +353,33 @@ def test_a_renamed_parent_with_a_new_entry_is_a_change(tmp_path: Path) -> None:
     (tmp_path / "next").rename(tmp_path / "latest")
     (tmp_path / "latest/engine.log").touch()
     assert has_changed_since(tmp_path / "latest/model", start_time)
+
+
+@pytest.mark.parametrize(
+    "subdirectory",
+    [
+        ".",
+        pytest.param(
+            "family",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="Known issue: new attributes of two nested directories look like a rename",
+            ),
+        ),
+    ],
+)
+def test_new_attributes_of_a_parent_are_no_change(
+    tmp_path: Path, subdirectory: str
+) -> None:
+    model = tmp_path / "models" / subdirectory / "served"
+    for directory in [model, tmp_path / "staging" / subdirectory / "other"]:
+        directory.mkdir(parents=True)
+    start_time = time.time_ns()
+    time.sleep(0.05)
+    # Like `cp -a`, this sets the mode and the times of each existing directory.
+    shutil.copytree(tmp_path / "staging", tmp_path / "models", dirs_exist_ok=True)
+    assert not has_changed_since(model, start_time)
 
 
 def test_lmcache_keys_cover_the_weights(

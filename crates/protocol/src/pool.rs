@@ -4,6 +4,8 @@
 //! and the authenticated tenant, so a client cannot name a block of another tenant or of the
 //! serving path.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -26,6 +28,15 @@ pub struct PoolScope {
     pub salt: u64,
     pub epoch: u64,
     pub position: LogPosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScopeAnswer {
+    /// For a request that starts at the time of the answer.
+    pub scope: PoolScope,
+    /// The scheduler has had every deletion that may cover the salt for at least this long. `None`
+    /// if there is none.
+    pub deletion_age: Option<Duration>,
 }
 
 /// A hash of one of a client's opaque keys.
@@ -81,7 +92,7 @@ pub enum PoolQuery<K = Chain> {
         blocks: BlockRange,
         byte_count: u64,
     },
-    /// Answered by an `Option<PoolScope>` for a request that starts now, if the scheduler is ready.
+    /// Answered by a [`ScopeAnswer`], if the scheduler is ready.
     Scope { salt: u64 },
 }
 

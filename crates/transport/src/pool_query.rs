@@ -4,7 +4,7 @@ use std::io;
 
 use kvfleet_protocol::{
     CacheScope, Chain, MAX_POOL_FRAME_BYTES, MAX_POOL_KEYS, PoolAnswer, PoolKey, PoolQuery,
-    PoolScope, TenantId, derive_pool_chain,
+    ScopeAnswer, TenantId, derive_pool_chain,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -17,7 +17,7 @@ const QUERY_QUEUE_CAPACITY: usize = 256;
 /// A valid query with derived keys, and the channel for its answer.
 pub enum PendingPoolQuery {
     Blocks(TenantId, PoolQuery, oneshot::Sender<PoolAnswer>),
-    Scope(CacheScope, oneshot::Sender<Option<PoolScope>>),
+    Scope(CacheScope, oneshot::Sender<Option<ScopeAnswer>>),
 }
 
 impl Endpoint {

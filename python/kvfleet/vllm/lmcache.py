@@ -17,7 +17,7 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet import hash_salt
-from kvfleet.lmcache import DERIVED_SALT_PREFIX, MODEL_NAME_PREFIX
+from kvfleet.lmcache import DERIVED_SALT_PREFIX, LOCAL_SALT_PREFIX, MODEL_NAME_PREFIX
 from kvfleet.vllm.adapters import AdapterGuard, AdapterUse, read_source
 from kvfleet.vllm.fingerprint import (
     describe_derived_settings,
@@ -26,6 +26,7 @@ from kvfleet.vllm.fingerprint import (
 )
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
+from kvfleet.vllm.steps import StepValues, is_beam_step
 
 
 class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
@@ -40,6 +41,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"
         super().__init__(vllm_config, role, kv_cache_config)
         self._adapter_uses: dict[str, AdapterUse] = {}
+        self._first_step_ids = StepValues[str]()
         self._namespaces = KeyNamespaces(vllm_config)
         if role == KVConnectorRole.SCHEDULER:
             adapter = self.scheduler_adapter
@@ -73,6 +75,13 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             or count_identified_tokens(self._vllm_config, request) < request.num_tokens
         ):
             namespace, tracker.max_offload_tokens = uuid.uuid4().hex, 0
+        # Each step's lookup opens a new scope, in which it would store a deleted prompt again.
+        if is_beam_step(request):
+            first_id = self._first_step_ids.get_or_create_value(
+                request, lambda: request.request_id
+            )
+            if first_id != request.request_id:
+                tracker.max_offload_tokens = 0
         # LMCache's quotas are by salt, so a request keeps its own unless it resembles a derived one.
         if namespace or tracker.cache_salt.startswith(DERIVED_SALT_PREFIX):
             prefix = _build_salt_prefix(source.path if source else "")
@@ -113,7 +122,9 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             for transfer in step.requests:
                 if transfer.cache_salt.startswith(prefix):
                     suffix = transfer.cache_salt.removeprefix(prefix)
-                    transfer.cache_salt = _build_salt_prefix(uuid.uuid4().hex) + suffix
+                    transfer.cache_salt = (
+                        f"{LOCAL_SALT_PREFIX}{uuid.uuid4().hex}-{suffix}"
+                    )
 
 
 def _build_salt_prefix(adapter_path: str) -> str:

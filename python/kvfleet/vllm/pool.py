@@ -26,6 +26,7 @@ from kvfleet.vllm.connector import (
 )
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
+from kvfleet.vllm.steps import StepValues
 
 # A lookup that takes longer continues in the background, while vLLM serves other requests.
 _LOOKUP_WAIT_SECONDS = 0.002
@@ -73,6 +74,7 @@ class KvfleetPoolConnector(BlockConnector):
         self._namespaces = KeyNamespaces(vllm_config)
         self._lookup_executor = create_executor("lookup")
         self._requests: dict[str, _PoolRequest] = {}
+        self._scopes = StepValues[futures.Future[str | None]]()
         if role == KVConnectorRole.WORKER:
             self._adapter_guard = AdapterGuard()
         options = self._kv_transfer_config.kv_connector_extra_config
@@ -84,11 +86,16 @@ class KvfleetPoolConnector(BlockConnector):
         return True
 
     def on_new_request(self, request: Request) -> None:
-        lora = request.lora_request
+        lora, salt = request.lora_request, request.cache_salt or None
+        start_time = time.monotonic()
+
+        def open_scope() -> futures.Future[str | None]:
+            return self._submit_lookup(
+                lambda client: client.open_scope(salt, start_time=start_time)
+            )
+
         self._requests[request.request_id] = _PoolRequest(
-            self._submit_lookup(
-                lambda client: client.open_scope(request.cache_salt or None)
-            ),
+            self._scopes.get_or_create_value(request, open_scope),
             lora and read_source(lora),
             lora.lora_int_id if lora else 0,
         )

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use kvfleet_protocol::{BlockRange, Chain, FetchStep, NodeId, PoolKey, PoolQuery, PoolScope};
+use kvfleet_protocol::{BlockRange, Chain, FetchStep, NodeId, PoolKey, PoolQuery, ScopeAnswer};
 use kvfleet_transport::{Connector, DataClient, HandshakeRequest};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -167,7 +167,7 @@ impl Directory {
         &self,
         client: &DataClient,
         salt: u64,
-    ) -> Result<PoolScope, PoolError> {
+    ) -> Result<ScopeAnswer, PoolError> {
         self.send_query(client, PoolQuery::Scope { salt }).await
     }
 

@@ -155,7 +155,7 @@ impl PoolClient {
             interactive_threads: interactive_threads.into(),
             bulk_threads: bulk_threads.into(),
             directory: directory.into(),
-            congestion: Arc::default(),
+            congestion: CongestionControl::new(connector, handshake, options.timeout).into(),
             scope: None,
             is_interrupted: options.is_interrupted,
             timeout: options.timeout,
@@ -211,7 +211,16 @@ impl PoolClient {
     /// Returns the number of leading `keys` whose values are cached. It is a hint: a value may be
     /// gone by the time of the [`get`](Self::get).
     pub fn lookup(&self, keys: &[impl AsRef<[u8]>]) -> Result<usize, PoolError> {
-        let hashed = self.hash_keys(keys, 0, keys.len())?;
+        self.look_up_from(keys, 0)
+    }
+
+    /// Like [`lookup`](Self::lookup), for the keys from `first_index`. Earlier values may be absent.
+    pub fn look_up_from(
+        &self,
+        keys: &[impl AsRef<[u8]>],
+        first_index: usize,
+    ) -> Result<usize, PoolError> {
+        let hashed = self.hash_keys(keys, first_index, keys.len().saturating_sub(first_index))?;
         let holders = self
             .interactive_threads
             .run_call(self.is_interrupted, |threads| {
@@ -219,7 +228,7 @@ impl PoolClient {
                     self.directory.locate_values(client, &hashed).await
                 })
             })?;
-        Ok(holders
+        Ok(holders[first_index..]
             .iter()
             .take_while(|holders| !holders.is_empty())
             .count())

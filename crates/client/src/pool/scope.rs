@@ -1,8 +1,13 @@
 //! Ties values to a `cache_salt`, and to the start of the request that computes them.
 
-use kvfleet_protocol::{CacheScope, NO_POOL_SALT, PoolScope};
+use std::time::Instant;
+
+use kvfleet_protocol::{CacheScope, NO_POOL_SALT, PoolScope, ScopeAnswer};
 
 use super::{PoolClient, PoolError};
+
+/// An answer's delay makes a deletion seem later than it was, so an ambiguous query is repeated.
+const MAX_SCOPE_QUERIES: usize = 3;
 
 /// The hash of a `cache_salt`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,9 +25,36 @@ impl PoolSalt {
 impl PoolClient {
     /// Asks a scheduler for the scope of a request with `salt` that starts now.
     pub fn open_scope(&self, salt: PoolSalt) -> Result<PoolScope, PoolError> {
-        (self.interactive_threads).run_call(self.is_interrupted, |threads| {
-            threads.run_operation(async |client| self.directory.fetch_scope(client, salt.0).await)
-        })
+        self.open_scope_since(salt, Instant::now())
+    }
+
+    /// Like [`open_scope`](Self::open_scope), for a request that started at `start_time`. If a
+    /// deletion of `salt` may have followed that time, every put in the scope fails.
+    pub fn open_scope_since(
+        &self,
+        salt: PoolSalt,
+        start_time: Instant,
+    ) -> Result<PoolScope, PoolError> {
+        let mut query_count = 0;
+        loop {
+            let age_at_query = start_time.elapsed();
+            let ScopeAnswer {
+                mut scope,
+                deletion_age,
+            } = (self.interactive_threads).run_call(self.is_interrupted, |threads| {
+                threads
+                    .run_operation(async |client| self.directory.fetch_scope(client, salt.0).await)
+            })?;
+            query_count += 1;
+            let Some(deletion_age) = deletion_age.filter(|&age| age < start_time.elapsed()) else {
+                return Ok(scope);
+            };
+            if deletion_age < age_at_query || query_count == MAX_SCOPE_QUERIES {
+                // A worker refuses a put whose epoch differs from that of its log.
+                scope.epoch = !scope.epoch;
+                return Ok(scope);
+            }
+        }
     }
 
     /// Returns a client for the values of the salt of `scope`, which shares this one's threads and

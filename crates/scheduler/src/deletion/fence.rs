@@ -1,6 +1,8 @@
 //! What planning and pool queries read of the log.
 
-use kvfleet_protocol::{CacheScope, LogBatch, LogVersion, LogView, NodeId, PlanRequest};
+use std::time::Duration;
+
+use kvfleet_protocol::{CacheScope, LogBatch, LogVersion, LogView, NodeId, PlanRequest, Timestamp};
 
 use super::DeletionService;
 
@@ -43,6 +45,12 @@ impl DeletionService {
         {
             accepted_log.merge(&segment);
         }
+    }
+
+    /// See [`kvfleet_protocol::ScopeAnswer::deletion_age`].
+    pub fn get_deletion_age(&self, now: Timestamp, scope: CacheScope) -> Option<Duration> {
+        let log = self.replica.storage.get_log();
+        Some(now - self.history.find_deletion_time(log, scope)?)
     }
 
     /// Returns whether a deletion that its gateway did not know at admission may cover `request`.

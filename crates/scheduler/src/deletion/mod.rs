@@ -6,6 +6,7 @@ mod directory;
 mod fence;
 mod follower;
 mod followers;
+mod history;
 mod operator;
 mod released;
 mod replica;
@@ -26,6 +27,7 @@ use kvfleet_store::{LogWrite, SavedLog};
 
 pub use directory::{LogDirectory, merge_log_directories};
 use followers::Followers;
+use history::LogHistory;
 pub use operator::{DeletionStatus, DeletionTotals, RosterState};
 use replica::Replica;
 use requests::Requests;
@@ -49,6 +51,7 @@ pub struct DeletionService {
     replica: Replica,
     followers: Followers,
     requests: Requests,
+    history: LogHistory,
     /// The accepted records at the last two multiples of [`STATUS_DELAY`], the older first.
     recent_versions: [LogVersion; 2],
     /// The latest rounds at the last four such times. The first is overdue if it is unanswered.
@@ -79,6 +82,7 @@ impl DeletionService {
             replica,
             followers: Followers::default(),
             requests: Requests::default(),
+            history: LogHistory::default(),
             recent_rounds: [0; 4],
             accepted_log: None,
             next_status_at: now,
@@ -215,6 +219,7 @@ impl DeletionService {
 
     fn advance(&mut self, now: Timestamp) {
         let (replica, outputs) = (&mut self.replica, &mut self.outputs);
+        (self.history).record_version(now, replica.storage.get_log().get_version());
         // A scheduler that is started alone, to be added to a cluster, must not bring a log.
         if replica.storage.get_state().origins.is_empty()
             && self.followers.iter().any(|(_, follower)| {
