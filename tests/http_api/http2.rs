@@ -93,3 +93,40 @@ fn stream_with_an_exhausted_window_is_reset_while_its_neighbor_completes() {
     wait_for_metric(&cluster, "connections 1");
     runtime.block_on(stalled_body).unwrap_err();
 }
+
+#[test]
+fn answers_that_share_a_slow_connection_all_arrive() {
+    let (cluster, _) = start_cluster(&["gateway.client_timeout=2s"]);
+    let url = cluster.get_gateway_url(0);
+    let body =
+        json!({"prompt": " gateway".repeat(4000), "max_tokens": 1, "return_token_ids": true});
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let socket = tokio::net::TcpStream::connect(url.trim_start_matches("http://")).await;
+        let (client, connection) = h2::client::handshake(socket.unwrap()).await.unwrap();
+        tokio::spawn(connection);
+        let link = tokio::sync::Mutex::new(());
+        let downloads = (0..40).map(async |_| {
+            let mut stream = loop {
+                let request = Request::post(format!("{url}{COMPLETIONS}"))
+                    .body(())
+                    .unwrap();
+                let (reply, mut sender) =
+                    client.clone().ready().await?.send_request(request, false)?;
+                sender.send_data(body.to_string().into(), true)?;
+                let reply = reply.await?;
+                if !matches!(reply.status().as_u16(), 429 | 503) {
+                    assert_eq!(reply.status(), 200);
+                    break reply.into_body();
+                }
+            };
+            while let Some(data) = stream.data().await.transpose()? {
+                // All streams together read 125 KB/s.
+                let _turn = link.lock().await;
+                tokio::time::sleep(std::time::Duration::from_micros(8 * data.len() as u64)).await;
+                stream.flow_control().release_capacity(data.len())?;
+            }
+            Ok::<_, h2::Error>(())
+        });
+        futures::future::try_join_all(downloads).await.unwrap();
+    });
+}

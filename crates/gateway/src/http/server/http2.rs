@@ -126,7 +126,7 @@ async fn serve_stream(
         _ if is_head => Ok(()),
         Either::Left(body) => {
             let data = body.collect().await?.to_bytes();
-            let mut send = pin!(send_last_data(sender, data, client_timeout));
+            let mut send = pin!(send_last_data(sender, data, streams, client_timeout));
             if let Poll::Ready(result) = futures::poll!(&mut send) {
                 return result;
             }

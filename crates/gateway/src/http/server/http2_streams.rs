@@ -7,7 +7,9 @@
 //! in order.
 
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -42,6 +44,8 @@ struct Stream {
 pub(super) struct StreamTable {
     streams: Mutex<Slab<Stream>>,
     mailbox: Arc<Mailbox>,
+    /// The bytes of bodies and last chunks for which the client has made room.
+    sent_bytes: AtomicUsize,
 }
 
 /// Dropping it removes the stream, which cancels an unfinished request.
@@ -80,11 +84,13 @@ fn poll_capacity(
 fn poll_last_data(
     sender: &mut SendStream<Bytes>,
     data: &mut Bytes,
+    sent_bytes: &AtomicUsize,
     context: &mut Context<'_>,
 ) -> Poll<anyhow::Result<()>> {
     loop {
         ready!(poll_capacity(sender, data.len(), context))?;
         let piece = data.split_to(sender.capacity().min(data.len()));
+        sent_bytes.fetch_add(piece.len(), Ordering::Relaxed);
         sender.send_data(piece, data.is_empty())?;
         if data.is_empty() {
             return Poll::Ready(Ok(()));
@@ -96,11 +102,13 @@ fn poll_last_data(
 pub(super) async fn send_last_data(
     mut sender: SendStream<Bytes>,
     mut data: Bytes,
+    streams: &StreamTable,
     client_timeout: Duration,
 ) -> anyhow::Result<()> {
     let read_timeout = client_timeout + get_transfer_time(data.len());
-    let send = poll_fn(|context| poll_last_data(&mut sender, &mut data, context));
-    timeout(read_timeout, send).await?
+    let send =
+        poll_fn(|context| poll_last_data(&mut sender, &mut data, &streams.sent_bytes, context));
+    streams.wait_for_reader(read_timeout, send).await
 }
 
 impl Stream {
@@ -118,6 +126,24 @@ impl Stream {
 }
 
 impl StreamTable {
+    /// Streams share the connection's rate, so what the client reads meanwhile extends `read_timeout`.
+    async fn wait_for_reader(
+        &self,
+        mut read_timeout: Duration,
+        send: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        let (mut send, initial_timeout) = (pin!(send), read_timeout);
+        loop {
+            let earlier_bytes = self.sent_bytes.load(Ordering::Relaxed);
+            if let Ok(result) = timeout(read_timeout, &mut send).await {
+                return result;
+            }
+            let byte_count = self.sent_bytes.load(Ordering::Relaxed) - earlier_bytes;
+            anyhow::ensure!(byte_count > 0, "the client has stopped reading");
+            read_timeout = get_transfer_time(byte_count).min(initial_timeout);
+        }
+    }
+
     /// Sends `events` to their end. Fails if the client resets the stream or stops reading it.
     pub async fn send_events(
         &self,
@@ -145,15 +171,15 @@ impl StreamTable {
                 let read_timeout = read_timeout + get_transfer_time(chunk.len());
                 let send = poll_fn(|context| {
                     guard.access_stream(|stream| {
-                        poll_last_data(&mut stream.sender, &mut chunk, context)
+                        poll_last_data(&mut stream.sender, &mut chunk, &self.sent_bytes, context)
                     })
                 });
-                return timeout(read_timeout, send).await?;
+                return self.wait_for_reader(read_timeout, send).await;
             }
             let capacity = poll_fn(|context| {
                 guard.access_stream(|stream| poll_capacity(&mut stream.sender, 1, context))
             });
-            timeout(read_timeout, capacity).await??;
+            self.wait_for_reader(read_timeout, capacity).await?;
             guard.access_stream(|stream| stream.sender.send_data(chunk, false))?;
         }
     }

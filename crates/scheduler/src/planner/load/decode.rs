@@ -184,8 +184,7 @@ impl DecodeLoad {
             self.get_sequence_count() as f64 / f64::from(count.max(1))
         });
         let startable_tokens = self.get_startable_tokens();
-        startable_tokens.min(self.deadline_limit_tokens)
-            - f64::from(peak_tokens).max(slot_share * startable_tokens)
+        startable_tokens - f64::from(peak_tokens).max(slot_share * startable_tokens)
     }
 
     /// Returns the first time from `time` at which the batch has a slot for one more sequence.

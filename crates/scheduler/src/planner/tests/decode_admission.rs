@@ -93,6 +93,31 @@ fn later_requests_slow_a_batch_only_as_far_as_its_deadlines_or_their_share_allow
     }
 }
 
+/// Returns 1+1 workers with one answer whose deadline allows a batch of 12 prompts of 100,000 tokens.
+fn start_tight_answer() -> Harness {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
+    request.deadline_after = Duration::from_secs(14);
+    harness.plan(&request).unwrap();
+    harness
+}
+
+#[test]
+fn interrupted_answers_do_not_yield_to_a_tight_deadline() {
+    let mut harness = start_tight_answer();
+    for index in 0..20 {
+        let mut request = create_cached_request(&mut harness, 0, 100_000, 400);
+        request.is_admitted = true;
+        assert_eq!(harness.plan(&request).err(), None, "answer {index}");
+    }
+}
+
+#[test]
+fn a_tight_deadline_does_not_make_free_memory_count_as_contended() {
+    let tokens = start_tight_answer().planner.fleet[1].available_tokens;
+    assert!(tokens > 3e6, "{tokens}");
+}
+
 #[test]
 fn cancelled_reservation_frees_its_memory_before_the_next_report() {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);

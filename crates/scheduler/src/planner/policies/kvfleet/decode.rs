@@ -204,8 +204,10 @@ impl DecodePlacer {
             work.step_count,
         );
         let delays_others = !delayed_tenants.is_empty();
-        let must_yield = delayed_tenants.contains(&request.tenant)
-            || delays_others && is_over_memory_share(context, worker);
+        // An admitted request has a deadline too, and would miss it by waiting.
+        let must_yield = !request.is_resumed()
+            && (delayed_tenants.contains(&request.tenant)
+                || delays_others && is_over_memory_share(context, worker));
         let capacity_tokens = decode.get_capacity_tokens();
         // A worker that its step time limits does not make a sequence wait for memory.
         if safe_start_time > block_time && capacity_tokens < decode.memory_tokens {
