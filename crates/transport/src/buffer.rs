@@ -231,6 +231,10 @@ impl BufferPool {
     /// instead of reusing them. After an aborted zero-copy send they may still be queued in the
     /// reader's socket, which must never see the bytes of their next owner.
     pub fn retire_pages(&self, bytes: &[u8]) {
+        // A send copies shorter buffers, and their slots share pages with others.
+        if bytes.len() < MIN_SLOT_BYTES {
+            return;
+        }
         let address = bytes.as_ptr().addr();
         for (_, slab) in &mut self.0.lock().slabs {
             if slab.region.contains(&address) {
@@ -534,6 +538,34 @@ mod tests {
             (pool.get_mapped_bytes(), pool.get_fragmented_bytes()),
             (0, 0)
         );
+    }
+
+    #[test]
+    fn a_retired_small_value_is_freed_and_leaves_its_neighbors_unchanged() {
+        // Only the first slot starts on a page boundary.
+        for (length, retired_index) in [(2048, 0), (2048, 1), (5000, 0), (5000, 1)] {
+            let pool = BufferPool::for_storage(HUGE_PAGE_BYTES);
+            let mut buffers = pool.allocate_run(&[length; 4]);
+            (buffers.iter_mut()).for_each(|buffer| buffer.as_mut().fill(1));
+            let retired = buffers.remove(retired_index);
+            let address = retired.as_ref().as_ptr().addr();
+            pool.retire_pages(retired.as_ref());
+            drop(retired);
+            pool.wipe_free_memory();
+            let reused = pool.allocate_run(&[length]).remove(0);
+            assert_eq!(reused.as_ref().as_ptr().addr(), address);
+            assert!(!reused.as_ref().contains(&1));
+            assert!(buffers.iter().all(|buffer| !buffer.as_ref().contains(&0)));
+        }
+    }
+
+    #[test]
+    fn a_partial_page_is_not_discarded() {
+        let mut buffer = BufferPool::new(0).allocate(MIN_SLOT_BYTES);
+        buffer.as_mut().fill(1);
+        let result = discard_pages(&mut buffer.as_mut()[..2048]);
+        assert!(!buffer.as_ref().contains(&0));
+        assert!(result.is_err());
     }
 
     #[test]

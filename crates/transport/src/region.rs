@@ -158,8 +158,12 @@ pub(crate) fn get_bytes(addresses: &Range<usize>) -> *mut [u8] {
     std::ptr::slice_from_raw_parts_mut(start, addresses.len())
 }
 
-/// Returns the whole pages of `bytes` to the kernel. The next access gets new ones.
+/// Returns `bytes` to the kernel, or fails if they are not whole pages. The next access gets new ones.
 pub(crate) fn discard_pages(bytes: &mut [u8]) -> std::io::Result<()> {
+    // The kernel rejects an unaligned start, but rounds the length up.
+    if !bytes.len().is_multiple_of(get_page_bytes()) {
+        return Err(std::io::ErrorKind::InvalidInput.into());
+    }
     let advice = rustix::mm::Advice::LinuxDontNeed;
     // SAFETY: for anonymous memory this equals writing zeros, which the reference allows.
     Ok(unsafe { rustix::mm::madvise(bytes.as_mut_ptr().cast(), bytes.len(), advice) }?)
