@@ -16,3 +16,5 @@ There is no cost.
 
 **Tests.** In `buffer.rs`: `a_retired_small_value_is_freed_and_leaves_its_neighbors_unchanged` and
 `a_partial_page_is_not_discarded`. Both fail without the fix.
+
+**Result.** The script and its control exit 0.

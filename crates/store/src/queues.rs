@@ -24,14 +24,17 @@ pub(crate) enum Queue {
     Demotion,
     /// Unpinned SSD copies.
     Ssd,
+    /// Those of them that are neither model blocks nor in DRAM.
+    SsdOnlyValue,
 }
 
-const QUEUES: [Queue; 5] = [
+const QUEUES: [Queue; 6] = [
     Queue::Surplus,
     Queue::CleanHome,
     Queue::DirtyHome,
     Queue::Demotion,
     Queue::Ssd,
+    Queue::SsdOnlyValue,
 ];
 
 const NOT_QUEUED: Timestamp = Timestamp::MAX;
@@ -58,6 +61,12 @@ impl Queue {
                     )) <= options.ssd_bytes
             }
             Self::Ssd => is_unpinned && span.is_on_ssd(),
+            Self::SsdOnlyValue => {
+                is_unpinned
+                    && span.is_on_ssd()
+                    && !span.is_in_dram()
+                    && u64::from(span.block_bytes) != options.block_bytes
+            }
         };
         if is_member { span.last_use } else { NOT_QUEUED }
     }

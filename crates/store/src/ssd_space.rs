@@ -34,6 +34,8 @@ struct SlotClass {
     slot_bytes: u32,
     free_slots: SlotSet,
     quarantined_slots: SlotSet,
+    /// The unoccupied slots beyond the capacity.
+    excess_slots: SlotSet,
     /// The free and quarantined slots that may still hold bytes of an earlier block.
     unerased_slots: SlotSet,
 }
@@ -46,7 +48,13 @@ impl SlotClass {
             return slots;
         }
         let find_range = |slot| {
-            (self.free_slots.find_range(slot)).or_else(|| self.quarantined_slots.find_range(slot))
+            [
+                &self.free_slots,
+                &self.quarantined_slots,
+                &self.excess_slots,
+            ]
+            .iter()
+            .find_map(|set| set.find_range(slot))
         };
         let margin = PAGE_BYTES.div_ceil(self.slot_bytes);
         let before = slots.start.checked_sub(1).and_then(find_range);
@@ -108,6 +116,7 @@ impl SsdSpace {
         let class = self.get_or_create_class(slot_bytes);
         let unerased_count = class.unerased_slots.get_slot_count();
         class.free_slots.remove(slots);
+        class.excess_slots.remove(slots);
         class.unerased_slots.remove(slots);
         let overwritten_count = unerased_count - class.unerased_slots.get_slot_count();
         let class_index = self.find_class_index(slot_bytes).unwrap_or_default();
@@ -125,6 +134,9 @@ impl SsdSpace {
         let end = (slots.end).min(count_slots(self.options.ssd_bytes, class.slot_bytes));
         if slots.start < end {
             class.free_slots.insert(slots.start..end);
+        }
+        if end < slots.end {
+            class.excess_slots.insert(slots.start.max(end)..slots.end);
         }
         class.unerased_slots.insert(slots);
     }
@@ -184,11 +196,14 @@ impl SsdSpace {
 
     fn get_or_create_class(&mut self, slot_bytes: u32) -> &mut SlotClass {
         let class_index = self.find_class_index(slot_bytes).unwrap_or_else(|| {
-            let mut free_slots = SlotSet::default();
-            free_slots.insert(0..count_slots(self.options.ssd_bytes, slot_bytes));
+            let slot_count = count_slots(self.options.ssd_bytes, slot_bytes);
+            let (mut free_slots, mut excess_slots) = (SlotSet::default(), SlotSet::default());
+            free_slots.insert(0..slot_count);
+            excess_slots.insert(slot_count..u32::MAX);
             self.classes.push(SlotClass {
                 slot_bytes,
                 free_slots,
+                excess_slots,
                 quarantined_slots: SlotSet::default(),
                 unerased_slots: SlotSet::default(),
             });

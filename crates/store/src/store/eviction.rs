@@ -2,7 +2,7 @@
 
 use kvfleet_protocol::{MARGINAL_AGE_SHARE, Payload, Timestamp};
 
-use super::{Store, StoreFull};
+use super::{Store, StoreFull, UnindexedSlots};
 use crate::extent::{DramState, SsdState, count_blocks};
 use crate::queues::{Candidate, Queue};
 use crate::table::ExtentRange;
@@ -102,18 +102,29 @@ impl<P: Payload> Store<P> {
 
     /// Evicts until the SSD tier is within its capacity, and its bookkeeping within its share of DRAM.
     pub(super) fn enforce_ssd_limits(&mut self) {
+        for unindexed in std::mem::take(&mut self.unindexed_slots) {
+            self.ssd_space.free(unindexed.class_index, unindexed.slots);
+        }
         self.evict_ssd(Timestamp::MAX, 0, 0);
-        self.limit_ssd_bookkeeping(0);
+        while self.evict_excess_value(0).is_some() {}
     }
 
-    /// Evicts until the bookkeeping of SSD-only values is within its share of DRAM, or `min_bytes`.
-    pub(super) fn limit_ssd_bookkeeping(&mut self, min_bytes: u64) {
+    /// Evicts one SSD-only value if their bookkeeping exceeds both its share of DRAM and
+    /// `min_bytes`, and returns the freed slot.
+    pub(super) fn evict_excess_value(&mut self, min_bytes: u64) -> Option<UnindexedSlots> {
         let max_bytes = min_bytes.max(self.options.dram_bytes * SSD_BOOKKEEPING_PERCENT / 100);
-        while self.accounting.bookkeeping.ssd_only_bytes > max_bytes
-            && self.peek_queue(Queue::Ssd).is_some()
-        {
-            self.evict_ssd(Timestamp::MAX, self.ssd_space.get_free_bytes() + 1, 0);
+        if self.accounting.bookkeeping.ssd_only_bytes <= max_bytes {
+            return None;
         }
+        let victim = self.peek_queue(Queue::SsdOnlyValue)?;
+        let span = victim.span;
+        let slot = span.get_slot(victim.extent_range.blocks.end - 1);
+        self.evict_ssd_tail(victim, 1);
+        Some(UnindexedSlots {
+            class_index: span.slot_class_index,
+            slots: slot..slot + 1,
+            last_use: span.last_use,
+        })
     }
 
     /// Evicts copies that rank before `ranked_before` until `byte_count` bytes are free, if it can.
@@ -131,11 +142,15 @@ impl<P: Payload> Store<P> {
         {
             let victim_bytes = required_bytes - self.ssd_space.get_usable_bytes() + overshoot_bytes;
             let slot_bytes = self.ssd_space.get_slot_bytes(victim.span.slot_class_index);
-            self.evicted_last_use = Some(victim.time);
-            let extent_range = victim.take_tail(victim_bytes.div_ceil(slot_bytes.into()));
-            self.accounting.counters.evicted_ssd_blocks +=
-                u64::from(count_blocks(&extent_range.blocks));
-            self.update_spans(&extent_range, |span| span.ssd = SsdState::Absent);
+            self.evict_ssd_tail(victim, victim_bytes.div_ceil(slot_bytes.into()));
         }
+    }
+
+    fn evict_ssd_tail(&mut self, victim: Candidate, block_count: u64) {
+        self.evicted_last_use = Some(victim.time);
+        let extent_range = victim.take_tail(block_count);
+        self.accounting.counters.evicted_ssd_blocks +=
+            u64::from(count_blocks(&extent_range.blocks));
+        self.update_spans(&extent_range, |span| span.ssd = SsdState::Absent);
     }
 }

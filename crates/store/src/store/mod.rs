@@ -30,7 +30,8 @@ use crate::options::StoreOptions;
 use crate::pin::Pin;
 use crate::purge::PurgeState;
 use crate::queues::{Queue, Queues};
-use crate::ssd_space::SsdSpace;
+use crate::slots::SlotRange;
+use crate::ssd_space::{SlotClassIndex, SsdSpace};
 use crate::table::{ExtentId, ExtentRange, ExtentRanges, ExtentTable};
 
 /// Recovery keeps this much whatever the DRAM capacity, which may be a mistake.
@@ -66,6 +67,14 @@ pub struct StoreFull {
     pub available_bytes: u64,
 }
 
+/// The slots of values that recovery had no DRAM to index. They stay occupied until they expire or
+/// the store is verified, so that a start with wrong options does not erase them.
+struct UnindexedSlots {
+    class_index: SlotClassIndex,
+    slots: SlotRange,
+    last_use: Timestamp,
+}
+
 /// The blocks of one worker, in DRAM and on SSD.
 ///
 /// `chain` parameters hold keys from block 0; indices beyond their end are not held. Using a
@@ -82,6 +91,7 @@ pub struct Store<P> {
     is_verified: bool,
     /// Recovered blocks for which the scrub has begun no read. Their extents may be gone.
     unscrubbed_ranges: Vec<ExtentRange>,
+    unindexed_slots: Vec<UnindexedSlots>,
     /// The round of `purge` that erases the last block of a worker that leaves.
     emptying_round: Option<u64>,
     directory: DataDirectory,
@@ -108,6 +118,7 @@ impl<P: Payload> Store<P> {
             coverage: Coverage::new(recovered.saved),
             is_verified: true,
             unscrubbed_ranges: Vec::new(),
+            unindexed_slots: Vec::new(),
             emptying_round: None,
             directory: recovered.directory,
             write_backoff: WriteBackoff::default(),
@@ -119,7 +130,11 @@ impl<P: Payload> Store<P> {
             .for_each(|slots| store.ssd_space.mark_unerased(slots));
         for extent in recovered.extents {
             store.restore_extent(extent, needs_scrub);
-            store.limit_ssd_bookkeeping(MIN_RECOVERED_BOOKKEEPING_BYTES);
+            while let Some(evicted) = store.evict_excess_value(MIN_RECOVERED_BOOKKEEPING_BYTES) {
+                let slot_bytes = store.ssd_space.get_slot_bytes(evicted.class_index);
+                store.ssd_space.occupy(slot_bytes, &evicted.slots);
+                store.unindexed_slots.push(evicted);
+            }
         }
         store.take_events();
         store

@@ -3,7 +3,6 @@
 use kvfleet_protocol::{Payload, Timestamp};
 
 use super::Store;
-use crate::extent::Span;
 use crate::jobs::SsdErasure;
 use crate::ssd_space::SizedSlots;
 use crate::table::ExtentId;
@@ -21,21 +20,30 @@ impl<P: Payload> Store<P> {
         }
         let max_idle_age = self.options.max_idle_age;
         // A time that far ahead is damaged, and would otherwise be renewed by every restart.
-        let is_expired =
-            |span: &Span| (now - span.last_use).max(span.last_use - now) >= max_idle_age;
+        let is_expired = |last_use: Timestamp| (now - last_use).max(last_use - now) >= max_idle_age;
         let mut oldest_use = now;
+        self.unindexed_slots.retain_mut(|unindexed| {
+            if is_expired(unindexed.last_use) {
+                (self.ssd_space).free(unindexed.class_index, unindexed.slots.clone());
+                self.purge.request_erasure();
+                return false;
+            }
+            unindexed.last_use = unindexed.last_use.min(now);
+            oldest_use = oldest_use.min(unindexed.last_use);
+            true
+        });
         let mut changed_ids = Vec::new();
         for (id, extent) in &self.table.extents {
             let mut is_changed = false;
             for span in extent.spans.iter().filter(|span| !span.is_vacant()) {
-                is_changed |= is_expired(span) || span.last_use > now;
+                is_changed |= is_expired(span.last_use) || span.last_use > now;
                 oldest_use = oldest_use.min(span.last_use);
             }
             changed_ids.extend(is_changed.then_some(id as ExtentId));
         }
         for id in changed_ids {
             self.update_spans(&self.table.get_whole_range(id), |span| {
-                if is_expired(span) {
+                if is_expired(span.last_use) {
                     span.remove_unless_pinned();
                 }
                 span.last_use = span.last_use.min(now);

@@ -329,6 +329,46 @@ fn files_are_sparse_and_stay_within_the_capacity() {
     assert_eq!(tiers.store.get_digest().ssd.block_count, 10);
 }
 
+/// Returns tiers that were filled with 500 chains of one block, and reopened with room for 64.
+fn open_with_lowered_capacity(directory: &Path, block_bytes: u64) -> Tiers {
+    let [old_options, new_options] = [512, 64].map(|slot_count| StoreOptions {
+        block_bytes,
+        dram_bytes: 10 * block_bytes,
+        ssd_bytes: slot_count * block_bytes,
+        max_idle_age: std::time::Duration::from_secs(100),
+        ..create_options(0, 0)
+    });
+    let mut tiers = Tiers::open(directory, old_options);
+    (0..500).for_each(|seed| tiers.write_chain(&extend_chain(&[], seed, 1)));
+    let now = tiers.now;
+    drop(tiers);
+    Tiers::open_at(directory, new_options, now)
+}
+
+#[test]
+fn a_lowered_capacity_frees_the_allocated_space() {
+    for block_bytes in [1024, 4096, 65_536] {
+        let directory = tempdir().unwrap();
+        let path = (directory.path()).join(format!("kvfleet-v2-{block_bytes}.blocks"));
+        let assert_allocated_slots = |slot_count: u64| {
+            let allocated_bytes = fs::metadata(&path).unwrap().blocks() * 512;
+            // A partial page at each end, and one for the file system's metadata.
+            let max_bytes = slot_count * block_bytes + 3 * 4096;
+            assert!(
+                allocated_bytes <= max_bytes,
+                "{allocated_bytes} > {max_bytes}"
+            );
+        };
+        let mut tiers = open_with_lowered_capacity(directory.path(), block_bytes);
+        tiers.purge();
+        assert_eq!(tiers.store.get_digest().ssd.block_count, 64);
+        assert_allocated_slots(64);
+        // The remaining blocks are in slots beyond the capacity, and expire one in each erasure.
+        (0..100).for_each(|_| tiers.purge());
+        assert_allocated_slots(0);
+    }
+}
+
 #[test]
 fn faulty_files_cost_only_their_blocks() {
     type Fault = fn(&Path);

@@ -1,6 +1,8 @@
 //! What a pool client's values are charged.
 
-use kvfleet_protocol::{Block, Retention, WorkerLoad};
+use std::time::Duration;
+
+use kvfleet_protocol::{Block, Retention, Timestamp, WorkerLoad};
 use kvfleet_store::{Insertion, MAX_JOB_BYTES, MemoryDisk, ReservedBytes, Store, StoreOptions};
 use tempfile::tempdir;
 
@@ -96,4 +98,58 @@ fn recovery_bounds_the_bookkeeping_that_an_earlier_release_left() {
     options.charges_bookkeeping = true;
     let store = Store::<Block>::new(options, disk.recover());
     assert_eq!(store.get_bookkeeping_bytes().div_ceil(1 << 20), 128);
+}
+
+fn run_erasure(store: &mut Store<Block>, disk: &mut MemoryDisk<Block>, now: Timestamp) {
+    store.apply_deletions();
+    store.expire_blocks(now);
+    if let Some(job) = store.begin_erasure(now) {
+        disk.erase(&job);
+        store.finish_erasure(now, job, true);
+    }
+}
+
+#[test]
+fn values_that_recovery_evicts_stay_on_disk_until_their_expiry_or_the_verification() {
+    let mut options = create_options(100, 1 << 20);
+    let mut disk = write_small_values(options, 200_000);
+    options.charges_bookkeeping = true;
+    options.max_idle_age = Duration::from_secs(300_000);
+    let mut store = Store::new(options, disk.recover());
+    store.mark_unverified();
+    assert!(store.get_digest().ssd.block_count < 180_000);
+    for (seconds, expected_count) in [(200_000, 200_000), (310_000, 190_000)] {
+        run_erasure(&mut store, &mut disk, convert_seconds(seconds));
+        assert_eq!(disk.list_keys().count(), expected_count);
+    }
+    store.mark_verified();
+    run_erasure(&mut store, &mut disk, convert_seconds(310_001));
+    let block_count = store.get_digest().ssd.block_count;
+    assert_eq!(disk.list_keys().count() as u64, block_count);
+}
+
+#[test]
+fn a_full_tier_of_model_blocks_from_an_earlier_release_opens_whole() {
+    let mut options = create_options(100, 4 * 220_000);
+    options.block_bytes = 256;
+    let disk = write_small_values(options, 219_000);
+    options.charges_bookkeeping = true;
+    let mut store = Store::<Block>::new(options, disk.recover());
+    store.mark_verified();
+    assert_eq!(store.get_digest().ssd.block_count, 219_000);
+}
+
+#[test]
+fn the_bookkeeping_of_small_values_evicts_no_model_block_from_ssd() {
+    let (directory, mut options) = (tempdir().unwrap(), create_options(1000, 1 << 20));
+    options.charges_bookkeeping = true;
+    let mut tiers = Tiers::open(directory.path(), options);
+    let chain = extend_chain(&[], 2, 10);
+    tiers.write_chain(&chain);
+    for key in extend_chain(&[], 1, 200) {
+        tiers.write_values(&[key], &[create_block(key, 256)]);
+        tiers.purge();
+    }
+    assert!(tiers.store.get_counters().evicted_ssd_blocks > 0);
+    assert_eq!(tiers.read_chain(&chain), 10);
 }

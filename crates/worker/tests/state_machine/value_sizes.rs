@@ -1,6 +1,7 @@
 //! Pool values whose size is far from that of a model block.
 
 use kvfleet_config::Config;
+use kvfleet_protocol::{Block, CacheScope};
 
 use crate::cluster::*;
 use crate::handover::*;
@@ -34,6 +35,31 @@ fn concurrent_gets_from_ssd_reserve_their_real_bytes_and_all_hit() {
         cluster.expect_idle();
         assert_eq!(cluster.get_counters(0).sent_bytes, total_bytes);
     }
+}
+
+/// Known issue: a get reserves the buffers of up to five SSD reads at once, or misses.
+#[test]
+#[should_panic(expected = "the get missed values on SSD")]
+fn a_get_from_ssd_hits_if_each_value_fits_in_dram() {
+    const VALUE_BYTES: usize = 8 << 20;
+    let mut cluster = create_cluster(4, 4 * VALUE_BYTES as u64, 1 << 30);
+    let (chain, value) = (create_chain(1, 5), bytes::Bytes::from(vec![1; VALUE_BYTES]));
+    for (&key, index) in chain.iter().zip(0..) {
+        let worker = &mut cluster.nodes[0].worker;
+        let put = worker.begin_put(cluster.now, CacheScope::default(), VALUE_BYTES as u64);
+        let blocks = vec![Block::seal(key, value.clone())];
+        (worker.handle_put(cluster.now, put.unwrap(), &chain, index, blocks)).unwrap();
+        demote_and_restart(&mut cluster, 0);
+    }
+    assert_eq!(cluster.nodes[0].disk.list_keys().count(), 5);
+    cluster.start_get(0, chain);
+    cluster.expect_idle();
+    let sent_bytes = cluster.get_counters(0).sent_bytes;
+    assert_eq!(
+        sent_bytes,
+        5 * VALUE_BYTES as u64,
+        "the get missed values on SSD"
+    );
 }
 
 #[test]
