@@ -25,3 +25,6 @@ must not disagree.
 `test_lmcache_keys_cover_the_weights` in `tests/engines/test_vllm_requests.py`.
 
 **Cost.** With LMCache, the scheduler and each rank hash a local model's files at start.
+
+**Open.** The two tests in `tests/engines/test_trusted_namespace.py` are expected to fail: an adapter that starts after the
+weights file was replaced reads the earlier adapter's blocks. They run no engine.

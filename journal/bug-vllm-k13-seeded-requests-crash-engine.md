@@ -16,3 +16,5 @@ cover a preemption or a failed load, which divide prompts too.
 
 **Limit.** A request that meets an unknown bug of vLLM can still crash two engines. A gateway cannot tell it from the
 other requests on the first engine, and failing those would drop answers at each engine's crash.
+
+**Open.** `test_a_request_crashes_at_most_one_engine` is expected to fail.

@@ -17,3 +17,5 @@ keywords. The gateway follows that order.
 
 **Cost.** A formatted request is validated by two engines. What only vLLM can judge, such as a regular expression, is
 still admitted before its 400, because no engine answers within the 30 ms of admission.
+
+**Open.** `test_an_invalid_grammar_is_rejected_before_admission` is expected to fail.

@@ -27,3 +27,5 @@ worker may use an engine.
 `test_an_engine_continues_an_answer_after_any_token` in `tests/engines/test_vllm_sidecar.py` tries every split.
 
 **Cost.** The package patches a class of vLLM 0.33 at run time. A CPU engine repeats one draw for each earlier token.
+
+**Open.** `test_a_continuation_keeps_the_sampling_state` is expected to fail with a `seed` and with either penalty.

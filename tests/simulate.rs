@@ -209,3 +209,75 @@ fn the_cleanup_check_waits_for_a_slow_ssd_job_that_pins_deleted_blocks() {
          --set model.block_tokens=8192 --set hardware.ssd_write_rate=10MB",
     );
 }
+
+/// Known issue: a fetch costs each request more than its wait for the holder's memory, and no
+/// document is hot enough for a background copy.
+#[test]
+#[should_panic(expected = "requests wait for one decode worker, and 0 bytes were copied")]
+fn documents_spread_to_an_idle_decode_worker() {
+    // 12 uploads, then bursts of 8 readers. A decode worker runs 4 at a time, for 1.2 s.
+    let uploads = (0..12).map(|index| index * 4000);
+    let reads = (0..240).map(|index| 70_000 + index / 8 * 3200);
+    let format_row = |(index, timestamp): (usize, u32)| {
+        let row = serde_json::json!({
+            "timestamp": timestamp,
+            "input_length": 102_500,
+            "output_length": 20,
+            "hash_ids": Vec::from_iter((index % 12 * 201..).take(201)),
+        });
+        row.to_string()
+    };
+    let rows = Vec::from_iter(uploads.chain(reads).enumerate().map(format_row));
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("trace.jsonl");
+    std::fs::write(&path, rows.join("\n")).unwrap();
+    // A link moves one document in 2.4 s.
+    let arguments = format!(
+        "--threads 1 --prefill 2 --decode 2 --trace {} --trace-time-unit ms --warm-up 100s \
+         --real-payloads=false --set hardware.link_rate=1500MB \
+         --set hardware.decode_memory_tokens=480000 --set hardware.decode_step_base=60ms \
+         --set requests.first_token_target=6s --set requests.token_interval_target=250ms",
+        path.display()
+    );
+    let has_waits = |report: &serde_json::Value| {
+        report["total"]["completed_ttft"]["p99"].as_f64().unwrap() > 1.0
+    };
+    assert!(!has_waits(&read_report(&arguments)));
+    let report = read_report(&format!("{arguments} --fault 0s:kill:decode-1:55s"));
+    assert!(
+        !has_waits(&report),
+        "requests wait for one decode worker, and {} bytes were copied",
+        report["usage"]["sent_bytes"]
+    );
+}
+
+/// Known issue: without a fault, an admitted request fails at its deadline on a full decode worker.
+#[test]
+#[should_panic(expected = "admitted requests exceeded their deadline")]
+fn no_admitted_request_of_random_seed_5042_exceeds_its_deadline() {
+    let report = read_report(
+        "--threads 1 --workload random --seed 5042 --load 2 --warm-up 0s --duration 300s",
+    );
+    let failed_count = report["figures"]["error_deadline_exceeded"].as_f64();
+    assert_eq!(
+        failed_count.unwrap_or(0.0),
+        0.0,
+        "admitted requests exceeded their deadline"
+    );
+}
+
+/// Known issue: while reads saturate the SSDs, admitted requests miss the first-token target.
+#[test]
+#[should_panic(expected = "of the admitted requests are good")]
+fn admitted_requests_of_random_seed_5152_meet_their_targets() {
+    // This fleet saturates its SSDs sooner than the seed's own 25+18 workers.
+    let report = read_report(
+        "--threads 1 --workload random --seed 5152 --prefill 6 --decode 4 --rate 24 \
+         --dram-capacity 128GB --warm-up 90s --duration 60s",
+    );
+    let good_share = report["admitted_good_share"].as_f64().unwrap();
+    assert!(
+        good_share >= 0.995,
+        "only {good_share} of the admitted requests are good"
+    );
+}

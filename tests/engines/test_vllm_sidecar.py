@@ -272,6 +272,53 @@ def test_an_invalid_format_costs_no_prefill(
     assert read_metric(engine_url, "vllm:prompt_tokens_total") == initial_count
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: only an engine validates a regular expression or a grammar",
+)
+@pytest.mark.parametrize("constraint", [{"regex": "(a"}, {"grammar": 'root ::= ("a"'}])
+def test_an_invalid_grammar_is_rejected_before_admission(
+    cluster: Cluster, constraint
+) -> None:
+    body = {"prompt": "a", "structured_outputs": constraint}
+    with pytest.raises(urllib.error.HTTPError, match="HTTP Error 400") as failure:
+        request_answer(cluster.get_url(), body)
+    assert "x-admitted-after-ms" not in failure.value.headers
+
+
+SAMPLING_STATE_XFAIL = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: a client's continuation restarts `seed` and the penalties",
+)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        pytest.param({"seed": 7, "temperature": 2}, marks=SAMPLING_STATE_XFAIL),
+        pytest.param({"presence_penalty": -2}, marks=SAMPLING_STATE_XFAIL),
+        pytest.param({"frequency_penalty": -2}, marks=SAMPLING_STATE_XFAIL),
+    ],
+)
+def test_a_continuation_keeps_the_sampling_state(cluster: Cluster, options) -> None:
+    url, prompt, token_count = cluster.get_url(), PROMPT[:5], 16
+    # With few allowed tokens, the answer has repetitions for the penalties to act on.
+    body = {"allowed_token_ids": list(range(2000, 2016))} | options
+
+    def continue_answer(prefix: list[int]) -> list[int]:
+        fields = {"prompt": prompt + prefix, "max_tokens": token_count - len(prefix)}
+        return prefix + request_answer(url, body | fields)["token_ids"]
+
+    expected = continue_answer([])
+    if continue_answer([]) != expected:
+        pytest.fail("the uninterrupted answer is not deterministic")
+    for prefix_length in range(1, token_count):
+        assert continue_answer(expected[:prefix_length]) == expected
+
+
 def test_an_engine_that_compiles_a_grammar_is_not_hung(cluster: Cluster) -> None:
     body = {
         "prompt": "a",

@@ -161,31 +161,45 @@ def test_a_cluster_with_two_ranks_answers_like_one_rank(
             assert len(re.findall(rf"TP{rank}.* Loaded 2 of 2 blocks", log)) == 10
 
 
-@pytest.mark.parametrize(
-    ("role", "prompt"),
+@pytest.fixture(scope="module", params=["prefill", "decode"])
+def crash_outcome(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> tuple[str, int, int]:
+    """Return a fatal request's error code, its crash count and the next answer's token count."""
+    role, directory = request.param, tmp_path_factory.mktemp("crash")
     # Only the decode engine gets the tokens after the last full block.
-    [("prefill", [FATAL_TOKEN, *PROMPT]), ("decode", [*PROMPT, FATAL_TOKEN])],
+    prompt = [FATAL_TOKEN, *PROMPT] if role == "prefill" else [*PROMPT, FATAL_TOKEN]
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
+        with start_vllm_cluster(
+            directory,
+            *(f"--{role}", 3, *CLUSTER_FLAGS),
+            cache_blocks=4,
+            engine_flags=["--worker-cls", "crashing_worker.CrashingWorker"],
+            model=create_model(directory),
+        ) as cluster:
+            # The client keeps its default retries, which would crash the third engine.
+            client = openai.OpenAI(base_url=f"{cluster.get_url()}/v1", api_key="unused")
+            with pytest.raises(openai.APIStatusError) as failure:
+                client.completions.create(model=MODEL, prompt=prompt)
+            engines = cluster.read_manifest()["engines"]
+            crash_count = sum(not is_healthy(engine["url"]) for engine in engines)
+            answer = client.completions.create(model=MODEL, prompt=PROMPT, max_tokens=1)
+            return failure.value.code, crash_count, answer.usage.completion_tokens
+
+
+def test_a_request_stops_after_it_has_crashed_two_engines(crash_outcome) -> None:
+    assert crash_outcome == ("engine_failed", 2, 1)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: a request that has crashed an engine is retried on a second one",
 )
-def test_a_request_stops_after_it_has_crashed_two_engines(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, role: str, prompt: list[int]
-) -> None:
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=os.pathsep)
-    with start_vllm_cluster(
-        tmp_path,
-        *(f"--{role}", 3, *CLUSTER_FLAGS),
-        cache_blocks=4,
-        engine_flags=["--worker-cls", "crashing_worker.CrashingWorker"],
-        model=create_model(tmp_path),
-    ) as cluster:
-        # The client keeps its default retries, which would crash the third engine.
-        client = openai.OpenAI(base_url=f"{cluster.get_url()}/v1", api_key="unused")
-        with pytest.raises(openai.APIStatusError) as failure:
-            client.completions.create(model=MODEL, prompt=prompt)
-        engines = cluster.read_manifest()["engines"]
-        crash_count = sum(not is_healthy(engine["url"]) for engine in engines)
-        assert (failure.value.code, crash_count) == ("engine_failed", 2)
-        answer = client.completions.create(model=MODEL, prompt=PROMPT, max_tokens=1)
-        assert answer.usage.completion_tokens == 1
+def test_a_request_crashes_at_most_one_engine(crash_outcome) -> None:
+    _, crash_count, _ = crash_outcome
+    assert crash_count <= 1
 
 
 def start_lora_engines(

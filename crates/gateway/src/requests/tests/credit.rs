@@ -143,3 +143,21 @@ fn a_request_is_not_admitted_when_every_scheduler_has_just_died() {
     harness.advance_milliseconds(12_000);
     assert_eq!(harness.events, [REFUSED]);
 }
+
+/// Known issue: a request that arrives while its gateway is paused is decided only after the pause.
+#[test]
+#[should_panic(expected = "refused after 200ms")]
+fn a_paused_gateway_without_credit_refuses_nothing_after_50_milliseconds() {
+    let mut harness = Harness::new();
+    let submission = harness.create_submission(REQUEST);
+    let arrived_at = submission.arrived_at;
+    harness.now += Duration::from_millis(200);
+    harness.manager.submit(harness.now, submission, ());
+    harness.collect_outputs();
+    let is_refused = matches!(harness.events[..], [Observed::Refused(_)]);
+    let latency = harness.last_event_at - arrived_at;
+    assert!(
+        !is_refused || latency <= Duration::from_millis(50),
+        "refused after {latency:?}"
+    );
+}

@@ -108,3 +108,22 @@ fn hedges_stop_when_their_budget_is_spent() {
     harness.advance_milliseconds(40);
     assert_eq!(harness.manager.get_counters().hedge_count, 50);
 }
+
+/// Known issue: a gateway cannot tell a worker that lacks CPU from a failed one.
+#[test]
+#[should_panic(expected = "a stall of 350 ms moved the requests")]
+fn a_worker_that_stalls_for_350_milliseconds_keeps_its_requests() {
+    for stall_milliseconds in [250, 350] {
+        let mut harness = load_every_worker();
+        harness.live_workers.retain(|id| *id != get_decode(0));
+        // The stall starts 40 ms after the worker's last heartbeat.
+        harness.advance_milliseconds(40 + stall_milliseconds);
+        harness.live_workers = list_workers();
+        harness.advance_milliseconds(10);
+        assert_eq!(
+            harness.manager.get_counters().migration_count,
+            0,
+            "a stall of {stall_milliseconds} ms moved the requests"
+        );
+    }
+}

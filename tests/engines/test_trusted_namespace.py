@@ -1,0 +1,69 @@
+"""Adapters that start with an unchanged `namespace` after their model's weights were replaced."""
+
+from contextlib import closing, suppress
+from pathlib import Path
+
+import pytest
+import torch
+from harness import Cluster, wait_until
+from kvfleet.lmcache import KvfleetL2Adapter
+from safetensors.torch import save_file
+from test_lmcache import build_keys, read_values, store_values
+from test_sglang import create_backend, get_token_indices
+
+pytestmark = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: `namespace` is trusted to identify the weights",
+)
+
+# Engines name a model by its path. This is the name that `create_backend` passes.
+MODEL_PATH = Path("model")
+INDEX_TIMEOUT_SECONDS = 20
+
+
+@pytest.fixture(autouse=True)
+def model_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    MODEL_PATH.mkdir()
+    write_weights(1.0)
+
+
+def write_weights(value: float) -> None:
+    save_file({"weight": torch.full([4], value)}, MODEL_PATH / "model.safetensors")
+
+
+def test_sglang_misses_the_pages_of_other_weights(pool: Cluster) -> None:
+    writer, _ = create_backend(pool, timeout=60)
+    writer.batch_set_v1(["a"], get_token_indices(0))
+    wait_until("the page is stored", lambda: writer.batch_exists(["a"]))
+    write_weights(2.0)
+    reader, _ = create_backend(pool, timeout=60)
+    # Unlike the writer, a reader finds a value only after the scheduler has indexed it.
+    with suppress(TimeoutError):
+        wait_until(
+            "the reader finds the page",
+            lambda: reader.batch_exists(["a"]),
+            INDEX_TIMEOUT_SECONDS,
+        )
+    assert reader.batch_get_v1(["a"], get_token_indices(0)) == [False]
+
+
+def test_lmcache_misses_the_objects_of_other_weights(pool: Cluster) -> None:
+    options = {
+        "schedulers": pool.get_schedulers(),
+        "assume_fixed_weights": True,
+        "timeout": 60,
+    }
+    keys = build_keys("a", str(MODEL_PATH))
+    with closing(KvfleetL2Adapter("fixed", **options)) as writer:
+        wait_until("the object is stored", lambda: store_values(writer, keys)[0])
+    write_weights(2.0)
+    with closing(KvfleetL2Adapter("fixed", **options)) as reader:
+        with suppress(TimeoutError):
+            wait_until(
+                "the reader finds the object",
+                lambda: read_values(reader, keys)[0],
+                INDEX_TIMEOUT_SECONDS,
+            )
+        assert read_values(reader, keys) == [None]
