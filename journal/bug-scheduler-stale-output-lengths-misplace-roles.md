@@ -12,6 +12,7 @@ bucket, and counts that they contradict lose at least 80% of their weight. A buc
 
 A first version halved all counts. It passed the script with 11 and 15 refusals, but still made four needless switches. On reading, it could
 also have kept the ends of long answers that finish together while forgetting their tokens, so an end now brings its tokens with it.
+A second version also discounted the counts since the last refresh. Answers of 18 tokens then always contradicted the prior of 500, and were never learned.
 
 **Tests.** Those in `planner/load/output_lengths.rs`.
 

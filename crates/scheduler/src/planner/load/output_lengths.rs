@@ -27,6 +27,8 @@ const PRIOR_MEAN_TOKENS: f64 = 500.0;
 const PRIOR_END_COUNT: f64 = 4.0;
 /// Estimates are refreshed after this many ends, or the tokens of this many mean sequences.
 const SEQUENCES_PER_REFRESH: f64 = 32.0;
+/// Bounds that number of tokens, because the mean grows without limit while no answer ends.
+const MAX_TOKENS_PER_REFRESH: f64 = 32_000.0;
 /// Estimates from few ends are refreshed when those have doubled, but not before this many more.
 const MIN_ENDS_PER_REFRESH: f64 = 8.0;
 /// The weight that the counts keep at each refresh, so that about the last 4,000 sequences count.
@@ -37,6 +39,8 @@ const RECENT_RETAINED_WEIGHT: f64 = 0.9;
 const CHANGE_DEVIATIONS: f64 = 4.0;
 /// The most weight that the counts then keep, so that the new traffic outweighs any history in seconds.
 const MAX_CHANGE_RETAINED_WEIGHT: f64 = 0.2;
+/// The history that a change leaves, as a number of ends. With less, the prior causes any error.
+const MIN_HISTORY_WEIGHT: f64 = 2.0 * PRIOR_END_COUNT;
 /// A bucket whose own recent ends are within this many standard deviations keeps its counts.
 const CONFIRMED_DEVIATIONS: f64 = 1.5;
 
@@ -50,6 +54,9 @@ struct Bucket {
     /// The exposed tokens of the sequences that ended naturally, counted at their ends. It keeps an
     /// end from outliving the tokens before it when the counts are discounted.
     ended_tokens: f64,
+    /// `end_count`, `exposed_tokens` and `ended_tokens` at the last refresh. Only these are discounted,
+    /// or traffic that contradicts the prior would never accumulate.
+    previous_counts: [f64; 3],
     recent: RecentEnds,
 }
 
@@ -210,15 +217,27 @@ impl OutputLengths {
             observed_count: self.sum_buckets(|bucket| bucket.recent.observed_count),
             predicted_count: self.sum_buckets(|bucket| bucket.recent.predicted_count),
         };
+        // Old tokens cause too few predicted ends, and old ends cause too many.
+        let history_weight = match recent.observed_count > recent.predicted_count {
+            true => self.sum_buckets(|bucket| bucket.previous_counts[1]) / PRIOR_MEAN_TOKENS,
+            false => self.sum_buckets(|bucket| bucket.previous_counts[0]),
+        };
+        let min_weight = (MIN_HISTORY_WEIGHT / history_weight.max(1.0)).min(RETAINED_WEIGHT);
         for bucket in &mut self.buckets {
             let own_weight = bucket.recent.compute_retained_weight();
             let weight = match bucket.recent.is_prediction_confirmed() {
                 true => own_weight,
                 false => own_weight.min(recent.compute_retained_weight()),
             };
-            bucket.end_count *= weight;
-            bucket.exposed_tokens *= weight;
-            bucket.ended_tokens *= weight;
+            let counts = [
+                &mut bucket.end_count,
+                &mut bucket.exposed_tokens,
+                &mut bucket.ended_tokens,
+            ];
+            for (count, previous) in counts.into_iter().zip(&mut bucket.previous_counts) {
+                *count -= (1.0 - weight.max(min_weight)) * *previous;
+                *previous = *count;
+            }
             bucket.recent.observed_count *= weight.min(RECENT_RETAINED_WEIGHT);
             bucket.recent.predicted_count *= weight.min(RECENT_RETAINED_WEIGHT);
         }
@@ -231,7 +250,8 @@ impl OutputLengths {
         let exposed_tokens = self.sum_buckets(get_exposure);
         let mean_tokens =
             (exposed_tokens + PRIOR_END_COUNT * PRIOR_MEAN_TOKENS) / (end_count + PRIOR_END_COUNT);
-        self.tokens_until_refresh = SEQUENCES_PER_REFRESH * mean_tokens;
+        self.tokens_until_refresh =
+            (SEQUENCES_PER_REFRESH * mean_tokens).min(MAX_TOKENS_PER_REFRESH);
         self.ends_until_refresh = end_count.clamp(MIN_ENDS_PER_REFRESH, SEQUENCES_PER_REFRESH);
         for bucket in &mut self.buckets {
             bucket.hazard = (bucket.end_count + PRIOR_END_COUNT)
@@ -288,10 +308,23 @@ mod tests {
     }
 
     #[test]
-    fn a_history_without_ends_is_replaced_within_50_answers() {
+    fn traffic_that_is_far_from_the_prior_is_learned() {
+        for (mean_tokens, expected) in [(2.0, 2.0..5.0), (18.0, 15.0..25.0), (1e9, 2000.0..2049.0)]
+        {
+            for old_count in [0, 4000] {
+                let mut lengths = OutputLengths::default();
+                record_answers(&mut lengths, 1, old_count, 400.0);
+                let mean = record_answers(&mut lengths, 2, 2000, mean_tokens);
+                assert!(expected.contains(&mean), "after {old_count}: {mean}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_history_without_ends_is_replaced_within_120_answers() {
         let mut lengths = OutputLengths::default();
         record_answers(&mut lengths, 1, 400, 1e9);
-        let mean = record_answers(&mut lengths, 2, 50, 400.0);
+        let mean = record_answers(&mut lengths, 2, 120, 400.0);
         assert!((250.0..650.0).contains(&mean), "{mean}");
     }
 
