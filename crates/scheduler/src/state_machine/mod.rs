@@ -146,8 +146,10 @@ impl Scheduler {
     pub(crate) fn start_next_request(&mut self, now: Timestamp) -> Option<Disposition> {
         let (queued, mut disposition) = self.plan_queue.pop(now)?;
         let (gateway, request) = (queued.gateway, queued.request);
-        // A prompt without a full block needs no transfer between the pools.
+        // A prompt without a full block needs no transfer between the pools. An admitted request
+        // goes on, so that its prefill does not compete with new requests when the partition ends.
         let lacks_handoff = self.fleet.are_pools_partitioned()
+            && !request.is_admitted
             && request.prompt_tokens >= self.config.model.block_tokens;
         if disposition == Disposition::Decide
             && (!self.readiness.heartbeat.is_ready || lacks_handoff)
