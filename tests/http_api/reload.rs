@@ -87,7 +87,7 @@ pub fn edit_config(cluster: &TestCluster, edit: impl FnOnce(&mut Config)) {
 }
 
 /// Signals `names` together, and waits until each has counted a reload with `result`.
-fn reload_nodes(cluster: &TestCluster, names: &[&str], result: &str) {
+pub fn reload_nodes(cluster: &TestCluster, names: &[&str], result: &str) {
     let read_sample = |name: &str| {
         let prefix = format!("kvfleet_config_reloads_total{{result=\"{result}\"}}");
         let text = fetch_admin_page(cluster, name, "/metrics");

@@ -8,6 +8,7 @@ use ureq::http::Request;
 
 use crate::client::*;
 use crate::common::{TestCluster, wait_until};
+use crate::reload::{edit_config, reload_nodes};
 use crate::start_cluster;
 
 /// Returns the client of the tenant `light`.
@@ -103,4 +104,25 @@ fn the_prompt_ids_of_a_response_count_toward_the_share_of_memory() {
     body["return_token_ids"] = true.into();
     let reply = client.send("POST", COMPLETIONS, body.to_string()).unwrap();
     assert_eq!(reply.status, 429);
+}
+
+/// Known issue: a tenant that a reload adds has a reserved share only from its first charge.
+#[test]
+#[should_panic(expected = "gateway.max_connections")]
+fn connections_of_one_tenant_leave_a_share_for_a_tenant_that_a_reload_adds() {
+    let (cluster, mut client) = start_cluster(&[
+        r#"security.api_keys=[{key = "heavy", tenant = "heavy"}]"#,
+        "gateway.max_connections=8",
+        "gateway.client_timeout=100s",
+    ]);
+    edit_config(&cluster, |config| {
+        config.security.api_keys.push(kvfleet_config::ApiKey {
+            key: "light".into(),
+            tenant: "light".into(),
+        });
+    });
+    reload_nodes(&cluster, &["gateway-0"], "applied");
+    let _idle_connections = [(); 8].map(|()| open_idle_connection(&client, "heavy"));
+    client.headers = vec![("authorization", "Bearer light".to_owned())];
+    assert_served(&client);
 }

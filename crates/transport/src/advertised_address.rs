@@ -81,4 +81,17 @@ mod tests {
             assert_eq!(address.await.unwrap().to_string(), expected);
         }
     }
+
+    /// Known issue: on the only scheduler's host, no route shows the node's own network address.
+    #[tokio::test]
+    #[should_panic(expected = "the node advertises loopback")]
+    async fn a_node_on_the_only_schedulers_host_does_not_advertise_loopback() {
+        // `localhost` represents a host name that /etc/hosts maps to loopback.
+        let schedulers = ["localhost:7000".to_owned()];
+        let result = resolve_advertised_address("localhost:7001", [0; 4].into(), &schedulers).await;
+        assert!(
+            !result.is_ok_and(|address| is_loopback(address.ip())),
+            "the node advertises loopback"
+        );
+    }
 }

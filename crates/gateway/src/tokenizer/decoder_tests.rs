@@ -213,3 +213,13 @@ fn a_real_engines_stream_holds_back_the_ids_of_an_incomplete_character() {
         1
     );
 }
+
+/// Known issue: after a prompt without text, the library strips a leading space, and the gateway does not.
+#[test]
+#[should_panic(expected = "left: \" b b\"")]
+fn an_answer_to_only_special_tokens_has_no_leading_space() {
+    let fixture = create_byte_fallback_fixture();
+    let word_id = fixture.reference.token_to_id("▁b").unwrap();
+    let actual = fixture.decode_answer(EngineKind::Vllm, &[0, word_id, word_id], 1);
+    assert_eq!(actual, "b b");
+}

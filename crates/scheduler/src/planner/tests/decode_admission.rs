@@ -131,20 +131,32 @@ fn cancelled_reservation_frees_its_memory_before_the_next_report() {
 /// Runs three decode workers for 135 s under four times their load, beside one request a second of
 /// `tenant` and `priority`. Returns the refused share of the latter, and the final share of memory in use.
 fn measure_light_demand(tenant: u64, priority: i64) -> (f64, f64) {
+    measure_light_prompts(tenant, priority, 60_000, 0.028)
+}
+
+/// A light request of `light_tokens` arrives with `light_probability` in each step of 28 ms.
+fn measure_light_prompts(
+    tenant: u64,
+    priority: i64,
+    light_tokens: u32,
+    light_probability: f64,
+) -> (f64, f64) {
     let mut harness = Harness::new(PolicyName::Kvfleet, 1, 3);
     let mut rng = PlannerRng::seed_from_u64(1);
     let (mut running, mut outcomes) = (Vec::new(), Vec::new());
     for step in 1..4800 {
         harness.advance_time(Duration::from_millis(28));
         let mut reports = [(); 3].map(|()| create_batch_report(0, 0, 0, 0, step));
-        for (probability, output_tokens, is_light) in
-            [(0.42, 1400..1600, false), (0.028, 50..150, true)]
-        {
+        for (probability, output_tokens, is_light) in [
+            (0.42, 1400..1600, false),
+            (light_probability, 50..150, true),
+        ] {
             if !rng.random_bool(probability) {
                 continue;
             }
             let output_tokens = rng.random_range(output_tokens);
-            let mut request = create_cached_request(&mut harness, 0, 60_000, output_tokens);
+            let prompt_tokens = if is_light { light_tokens } else { 60_000 };
+            let mut request = create_cached_request(&mut harness, 0, prompt_tokens, output_tokens);
             if is_light {
                 (request.tenant, request.priority) = (TenantId(tenant), priority);
             }
@@ -194,5 +206,20 @@ fn decode_overload_leaves_memory_to_a_light_tenant_and_to_a_better_priority() {
             refused_share < 0.02 && memory_share > 0.85,
             "tenant {tenant}: {refused_share} refused, {memory_share} of the memory in use"
         );
+    }
+}
+
+/// Known issue: in a decode overload, a light tenant's long prompts can find no free memory.
+#[test]
+#[should_panic(expected = "light prompts of 300000 tokens were refused")]
+fn a_light_tenant_with_long_prompts_is_served_in_decode_overload() {
+    for prompt_tokens in [60_000, 300_000] {
+        for probability in [0.0028, 0.0056, 0.014] {
+            let (refused_share, _) = measure_light_prompts(1, 0, prompt_tokens, probability);
+            assert_eq!(
+                refused_share, 0.0,
+                "light prompts of {prompt_tokens} tokens were refused at probability {probability}"
+            );
+        }
     }
 }
