@@ -1,11 +1,11 @@
-# The gateway rejects some malformed schemas that vLLM serves (open)
+# The gateway rejected malformed schemas that vLLM serves
 
-Found by an independent tester (a model), area: engine. Script: `engine-gateway-rejects-schema-that-vllm-serves.py`.
+Found by an independent tester (a model), area: vLLM. Script: `engine-gateway-rejects-schema-that-vllm-serves.py`.
 
-**Symptom.** The schema `{"properties": {"a": {"type": "integer"}}, "items": null}` gets 400 `invalid_value`. vLLM and
-0.3.0 serve it.
+Trigger: a schema without `type` that has `properties` and a null `items`. It was a regression that no release had.
 
-**Cause.** Without `type`, `validate_schema` checks both the object and the array keywords. This is a regression from
-the fix of K23.
+Cause: the check before admission visited the array keywords of a schema that vLLM compiles as an object.
 
-**Test.** `test_a_schema_that_the_engine_serves_is_accepted` is expected to fail. No fix was tried.
+Fix: it infers the type as vLLM does, and leaves a null `additionalProperties` to the engine.
+
+Test: `test_a_schema_that_the_engine_serves_is_accepted`, whose request fails without the fix. No cost.

@@ -1,10 +1,12 @@
-# A schema's large integer ends with `engine_failed` (open)
+# A schema's integer of 2^64 or more ended with `engine_failed`
 
-Found by an independent tester (a model), area: engine. Script: `engine-large-schema-integer-fails-request.py`.
+Found by an independent tester (a model), area: vLLM. Script: `engine-large-schema-integer-fails-request.py`.
 
-**Symptom.** A schema with an integer of 2^64 or more, as in `maximum`, gets 502 `engine_failed` from healthy engines.
-0.3.0 rounded the integer to a float, and served the request.
+Trigger: such an integer in `maximum`, `const`, `enum` or `default`. It was a regression that no release had: 0.3.0
+rounded the integer.
 
-**Cause.** `build_answer_format` now forwards the literal. vLLM answers 500, and each 500 counts as an engine failure.
+Cause: vLLM sends a schema to its core as MessagePack, which has no such integers. Its own route answers 500.
 
-**Test.** `test_a_large_schema_integer_is_served_or_rejected` is expected to fail. No fix was tried.
+Fix: the schema is passed on as JSON text. What a grammar back end makes of such a number is its own matter.
+
+Test: `test_a_large_schema_integer_is_served`, which fails without the fix. No cost.

@@ -1,11 +1,11 @@
-# An answer to only special tokens has an extra leading space (open)
+# The answer to a prompt of only special tokens had a leading space
 
-Found by an independent tester (a model), area: engine. Script: `engine-leading-space-after-special-prompt.py`.
+Found by an independent tester (a model), area: vLLM. Script: `engine-leading-space-after-special-prompt.py`.
 
-**Symptom.** With Llama 2's decoder and a prompt of only the start token, the text is `' t t'` where vLLM's is `'t t'`.
-The token ids are right. 0.3.0 has it too.
+Trigger: a tokenizer like Llama 2's, and the prompt `[1]`.
 
-**Cause.** The gateway's table holds each token's text after an anchor token, and `create_state` has no state for a
-prompt without text.
+Cause: the library strips the first space of a text, and the gateway assumed that the prompt had text.
 
-**Test.** `an_answer_to_only_special_tokens_has_no_leading_space` is expected to fail. No fix was tried.
+Fix: after a prompt of up to seven ids that have no text, the decoder strips that space too.
+
+Test: `an_answer_to_only_special_tokens_has_no_leading_space`, which fails without the fix. No cost.

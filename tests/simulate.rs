@@ -281,3 +281,19 @@ fn admitted_requests_of_random_seed_5152_meet_their_targets() {
         "only {good_share} of the admitted requests are good"
     );
 }
+
+/// Known issue: after a partition between the pools, an overloaded fleet refuses new requests for a time.
+#[test]
+#[should_panic(expected = "after healing")]
+fn an_overloaded_fleet_recovers_from_a_partition_between_the_pools() {
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kvfleet"));
+    let output = command
+        .args(["simulate", "--seeds", "4350043"])
+        .output()
+        .unwrap();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+}

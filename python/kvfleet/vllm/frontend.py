@@ -148,6 +148,10 @@ async def _generate_steps(
         fields |= json.loads(answer_format)
         formatter = await create_formatter(state, fields, prompt_ids, answer_ids)
         parameters = formatter.parameters.clone()
+        constraint = parameters.structured_outputs
+        # As text, a schema reaches the engine's core with integers that MessagePack cannot hold.
+        if constraint is not None and isinstance(constraint.json, dict):
+            constraint.json = json.dumps(constraint.json)
         reasoning_options = formatter.get_reasoning_options()
     else:
         parameters = CompletionRequest(prompt=[0], **fields).to_sampling_params(

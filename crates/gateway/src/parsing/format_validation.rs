@@ -128,9 +128,22 @@ fn validate_schema(root: &Value) -> Result<(), String> {
                     );
                 }
                 if allows_type("object") {
-                    pending.extend(schema.get("additionalProperties"));
+                    pending.extend(
+                        schema
+                            .get("additionalProperties")
+                            .filter(|value| !value.is_null()),
+                    );
                 }
-                if allows_type("array") {
+                // Without `type`, an object's keywords make the schema one of an object.
+                let is_inferred_object = types.is_empty()
+                    && [
+                        "properties",
+                        "additionalProperties",
+                        "unevaluatedProperties",
+                    ]
+                    .iter()
+                    .any(has_keyword);
+                if allows_type("array") && !is_inferred_object {
                     pending.extend(get_array("prefixItems")?);
                     pending.extend(schema.get("items").filter(|items| !items.is_array()));
                 }

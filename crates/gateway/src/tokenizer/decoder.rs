@@ -35,6 +35,8 @@ impl TokenText {
 pub(crate) struct Decoder {
     /// By id.
     texts: Vec<TokenText>,
+    /// The first token of a text loses its leading space.
+    strips_first_space: bool,
 }
 
 /// The state of decoding one answer.
@@ -46,6 +48,7 @@ pub(crate) struct DecoderState {
     prompt_byte_count: usize,
     fallback_run: FallbackRun,
     is_after_word_end: bool,
+    strips_next_space: bool,
 }
 
 /// The latest consecutive `FallbackByte` tokens. The library writes U+FFFD for every byte of a run
@@ -151,8 +154,13 @@ impl Decoder {
                 TokenText::Whole(text)
             }
         });
+        let texts: Vec<_> = texts.collect();
+        let first_text = (texts.iter().zip(0..))
+            .find(|(text, _)| matches!(text.as_bytes(), [b' ', next, ..] if next.is_ascii_alphabetic()))
+            .and_then(|(_, id)| tokenizer.decode(&[id], &DecodeOptions::default()).ok());
         Ok(Self {
-            texts: texts.collect(),
+            strips_first_space: first_text.is_some_and(|text| !text.starts_with(' ')),
+            texts,
         })
     }
 
@@ -181,6 +189,10 @@ impl Decoder {
             pending_bytes: pending_bytes.into(),
             prompt_byte_count: pending_bytes.len(),
             fallback_run: FallbackRun::Empty,
+            // With fewer ids than the context has, these are the whole prompt.
+            strips_next_space: self.strips_first_space
+                && (1..PROMPT_CONTEXT_TOKENS).contains(&last_ids.len())
+                && bytes.is_empty(),
             is_after_word_end: matches!(texts().next_back(), Some(TokenText::WordEnd(_))),
         }
     }
@@ -196,12 +208,16 @@ impl Decoder {
         let Some(token) = self.texts.get(id as usize) else {
             return;
         };
+        let strips_space = std::mem::take(&mut state.strips_next_space);
         match token {
-            TokenText::Special(text) if skips_special_tokens || text.is_empty() => {}
+            TokenText::Special(text) if skips_special_tokens || text.is_empty() => {
+                state.strips_next_space = strips_space
+            }
             TokenText::Whole(text) | TokenText::WordEnd(text) | TokenText::Special(text) => {
                 self.flush_pending(state, output);
                 output.extend(state.is_after_word_end.then_some(' '));
-                output.push_str(text);
+                let stripped_text = text.strip_prefix(' ').filter(|_| strips_space);
+                output.push_str(stripped_text.unwrap_or(text));
                 state.is_after_word_end = matches!(token, TokenText::WordEnd(_));
             }
             TokenText::Partial(bytes) => {

@@ -214,9 +214,7 @@ fn a_real_engines_stream_holds_back_the_ids_of_an_incomplete_character() {
     );
 }
 
-/// Known issue: after a prompt without text, the library strips a leading space, and the gateway does not.
 #[test]
-#[should_panic(expected = "left: \" b b\"")]
 fn an_answer_to_only_special_tokens_has_no_leading_space() {
     let fixture = create_byte_fallback_fixture();
     let word_id = fixture.reference.token_to_id("▁b").unwrap();
