@@ -375,11 +375,7 @@ impl<E: PayloadMode> Simulation<E> {
 
     fn unblock_traffic(&mut self) {
         for node in 0..self.setup.shard_indices.len() {
-            let shard = self.get_shard(node);
-            shard.schedule_held_packets(node);
-            if shard.get_node(node).get_worker().is_some() {
-                shard.ready_inputs.push_back((node, Input::FlushOutbound));
-            }
+            self.get_shard(node).unblock_node(node);
         }
     }
 

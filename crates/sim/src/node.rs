@@ -132,6 +132,8 @@ impl<E: PayloadMode> Shard<E> {
         self.stop_node(node);
         let host = self.get_node_mut(node);
         host.incarnation += 1;
+        // A paused node without a process collects the results of its last process's jobs.
+        host.deferred_inputs.clear();
         host.next_torn_write = None;
         host.drain_phase = DrainPhase::Serving;
         let seed = host.random.random();
@@ -264,6 +266,14 @@ impl<E: PayloadMode> Shard<E> {
         self.set_timeout(node, timeout);
         if has_exited {
             self.stop_node(node);
+        }
+    }
+
+    /// Lets the traffic of `node` move that an ended fault has held.
+    pub(crate) fn unblock_node(&mut self, node: NodeIndex) {
+        self.schedule_held_packets(node);
+        if self.get_node(node).get_worker().is_some() {
+            self.ready_inputs.push_back((node, Input::FlushOutbound));
         }
     }
 

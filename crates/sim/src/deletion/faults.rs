@@ -238,8 +238,7 @@ impl Faults {
                     .partitions
                     .retain(|partition| partition.fault_index != index),
             }
-            (0..self.topology.get_node_count())
-                .for_each(|node| cluster.schedule_held_packets(node));
+            (0..self.topology.get_node_count()).for_each(|node| cluster.unblock_node(node));
         }
         self.recovering_schedulers.retain(|&node| {
             get_service(cluster, node).is_none_or(|service| service.get_status().obstacle.is_some())
