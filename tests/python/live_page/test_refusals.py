@@ -25,6 +25,8 @@ from playwright.sync_api import expect
 REFUSAL_SAMPLE = r'requests_total\{outcome="refused",reason="(\w+)"\} (\d+)'
 MANY_CONNECTIONS = "--set=gateway.max_connections=100"
 CLIENT_COUNT = 8
+PREAMBLE_SIZE = 8
+CHECKSUM_SIZE = 8
 
 
 def count_refusals(cluster):
@@ -122,6 +124,20 @@ def tighten_worker_target(start_cluster, reason):
     return cluster
 
 
+def receive_exactly(source, size):
+    data = source.recv(size, socket.MSG_WAITALL)
+    if len(data) < size:
+        raise ConnectionResetError
+    return data
+
+
+def receive_without_checksum(source):
+    """Returns the next frame in the form of 0.3.0, whose value a proxy may edit."""
+    length = int.from_bytes(receive_exactly(source, 4), "little")
+    value = receive_exactly(source, length)[:-CHECKSUM_SIZE]
+    return len(value).to_bytes(4, "little") + value
+
+
 def rewrite_scheduler_refusals(start_cluster, reason):
     """Saturating a scheduler takes more load than two cores can send, so a proxy
     replaces another reason in its replies. The two names have the same length."""
@@ -135,11 +151,15 @@ def rewrite_scheduler_refusals(start_cluster, reason):
                 peers = {self.request: scheduler, scheduler: self.request}
                 for peer in peers:
                     peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                unstarted = set(peers)
                 while True:
                     for source in select.select(peers, [], [])[0]:
-                        if not (data := source.recv(65536)):
-                            return
-                        peers[source].sendall(data.replace(*names))
+                        if source in unstarted:
+                            unstarted.remove(source)
+                            data = receive_exactly(source, PREAMBLE_SIZE)
+                        else:
+                            data = receive_without_checksum(source).replace(*names)
+                        peers[source].sendall(data)
 
     server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Proxy)
     cluster.stack.enter_context(server)
