@@ -18,6 +18,8 @@ const MAX_SLICE_BYTES: u64 = 4 << 20;
 pub struct WorkerConfig {
     /// The time between the chunks of a stream, apart from its first and last. Zero sends each decode
     /// step at once, which takes about four times the chunks and turns `requests.stream_reserve` off.
+    /// If it exceeds the interval of the periodic checks, 50 ms by default, it is rounded down to a
+    /// multiple of that.
     #[serde(with = "kvfleet_model::duration")]
     pub stream_interval: Duration,
     /// The time between reports to a scheduler, which may ask for a longer one in a large fleet.
