@@ -18,5 +18,4 @@ its own estimate. The script now has 2 admitted and none failed.
 **Tests.** `requests::tests::estimates` and `urgent_steps_measure_the_token_density_of_a_text`. An older test asserted
 that an estimate releases its workers at admission. It now asserts that the prompt releases them.
 
-**Cost.** Capacity is booked, as if nothing were cached, for as long as tokenizing takes. The estimate still
-extrapolates from the start of the text, and a body over 4 MiB may still count as 4 bytes a token.
+**Cost.** Capacity is booked, as if nothing were cached, for as long as tokenizing takes. A body over 4 MiB may still count as 4 bytes a token.

@@ -1,4 +1,4 @@
-# Simultaneous readers of one new text are refused (open)
+# Simultaneous readers of one new text are refused
 
 Found by an independent tester (a model), area: planner. Script: `planner-text-readers-refused.py`.
 
@@ -9,4 +9,20 @@ tester's runs, 26 and 29 of 48 got 429 `prefill_overload`. With token ids, or wi
 tokenized, so each reader books a cold prefill. This is a regression from the fix in
 `bug-gateway-estimate-admits-too-much.md`.
 
-**Test.** `an_idle_cluster_admits_simultaneous_readers_of_one_new_text` is expected to fail. No fix was tried.
+**Fix.** The first urgent step on a long text hashes it in chunks of 4 KiB, and tokenizes 64 bytes of each. The
+estimate's block keys derive from the namespace and those hashes, so the scheduler sees later readers' blocks as in
+flight, from any gateway. The keys never equal a prompt's, because an estimate computes nothing. The script now admits 48
+of 48, and `gateway-estimate-admits-too-much` still admits 2 of 12.
+
+**A text that is sparse at its start.** The length used to be extrapolated from the first 40 KB, so such a text was
+admitted as a much shorter one. The samples now cover all of it.
+
+**Tests.** `an_idle_cluster_admits_simultaneous_readers_of_one_new_text`, which was an expected failure;
+`estimates_share_the_keys_of_a_common_prefix_within_a_namespace`; a second text in
+`urgent_steps_measure_the_token_density_of_a_text`.
+
+**Cost.** A text with over 40 KB that are not cached is hashed once more, and 2.3% of it is tokenized twice.
+
+**What remains.** An estimate shares nothing with a tokenized prompt, or before it is sampled. With 4 readers of 464,000
+tokens, 100 ms apart, 2 of 12 were refused, as in 0.3.0. When the first estimate is renewed or cancelled while others
+wait for it, its compute time is not booked again until a prompt arrives.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kvfleet_config::Config;
 use kvfleet_model::{EngineKind, derive_namespace};
-use kvfleet_protocol::{EngineInput, Namespace, OutputLimits, Prompt};
+use kvfleet_protocol::{Chain, EngineInput, Namespace, OutputLimits, Prompt};
 use serde_json::Value;
 
 use crate::error::ApiError;
@@ -16,7 +16,7 @@ use crate::parsing::{
     Api, BodyScanner, ParsedRequest, PromptInput, RequestOptions, ScannedBody, check_token_ids,
     parse_request, reject_empty,
 };
-use crate::tokenizer::{ChatContext, TextKind, TextPrompt, Tokenizer};
+use crate::tokenizer::{ChatContext, TYPICAL_BYTES_PER_TOKEN, TextKind, TextPrompt, Tokenizer};
 
 /// An HTTP thread parses this much JSON in under 0.5 ms.
 const SHORT_STRUCTURE_BYTES: usize = 64 << 10;
@@ -30,8 +30,6 @@ const BUSY_UNCACHED_TEXT_BYTES: usize = 1 << 10;
 const LONG_SEGMENT_BYTES: usize = 1 << 20;
 /// Decoding and rendering a larger body takes tens of megabytes.
 const LONG_BODY_BYTES: usize = 4 << 20;
-/// Predicts the length of a text before any of it is tokenized.
-const TYPICAL_BYTES_PER_TOKEN: usize = 4;
 
 /// What is known of a request whose prompt is not hashed yet.
 #[derive(Clone)]
@@ -39,6 +37,8 @@ pub(crate) struct Estimate {
     pub options: Arc<RequestOptions>,
     /// At least 1, and within the context limit.
     pub prompt_tokens: u32,
+    /// Keys that texts with a common prefix share. Empty until the text is sampled.
+    pub chain: Chain,
 }
 
 pub(crate) struct PreparedRequest {
@@ -100,18 +100,21 @@ impl Stage {
             Self::RenderChat(text, context) => {
                 text.body_bytes > LONG_BODY_BYTES || context.is_long()
             }
+            Self::Tokenize(_, text) if needs_sampling(text) => {
+                text.get_total_bytes() > LONG_BODY_BYTES
+            }
             Self::Tokenize(_, text) => text.get_next_segment().len() > LONG_SEGMENT_BYTES,
         }
     }
 
-    /// Returns whether the next step is quick and improves the estimate. Until a part of a text is
-    /// tokenized, its estimate can be a third of its length.
+    /// Returns whether the next step is quick and improves the estimate. Until a text is
+    /// sampled, its estimate can be a third of its length.
     pub fn is_urgent(&self) -> bool {
         !self.is_long()
             && match self {
                 Self::Parse(_) | Self::Render(_) => true,
                 Self::RenderChat(..) => false,
-                Self::Tokenize(_, text) => text.extrapolate_id_count().is_none(),
+                Self::Tokenize(_, text) => text.estimate.is_none(),
             }
     }
 
@@ -127,20 +130,33 @@ impl Stage {
     /// Returns `None` until the options are parsed.
     pub fn get_estimate(&self) -> Option<Estimate> {
         let typical_tokens = self.get_remaining_bytes() / TYPICAL_BYTES_PER_TOKEN;
+        let mut chain = Chain::default();
         let (options, token_count) = match self {
             Self::Parse(_) => return None,
             Self::Render(request) => (&request.options, typical_tokens),
             Self::RenderChat(text, _) => (&text.options, typical_tokens),
-            Self::Tokenize(options, text) => (
-                options,
-                text.extrapolate_id_count().unwrap_or(typical_tokens),
-            ),
+            Self::Tokenize(options, text) => match &text.estimate {
+                Some(estimate) => {
+                    chain = estimate.chain.clone();
+                    (options, estimate.token_count)
+                }
+                None => (
+                    options,
+                    text.extrapolate_id_count().unwrap_or(typical_tokens),
+                ),
+            },
         };
         Some(Estimate {
             options: options.clone(),
             prompt_tokens: token_count.clamp(1, options.get_max_prompt_tokens()) as u32,
+            chain,
         })
     }
+}
+
+/// A text that one step finishes needs no estimate.
+fn needs_sampling(text: &TextPrompt) -> bool {
+    text.estimate.is_none() && text.get_remaining_bytes() > STEP_BYTES
 }
 
 type Step = Result<ControlFlow<PreparedRequest, Stage>, ApiError>;
@@ -235,6 +251,11 @@ impl Preparer<'_> {
     }
 
     fn tokenize_text(&self, options: Arc<RequestOptions>, mut text: TextPrompt) -> Step {
+        if needs_sampling(&text) {
+            (self.tokenizer.prompt_builder)
+                .estimate_prompt(&mut text, options.get_max_prompt_tokens());
+            return Ok(ControlFlow::Continue(Stage::Tokenize(options, text)));
+        }
         let Some(prompt) = self
             .tokenizer
             .prompt_builder
@@ -378,19 +399,45 @@ mod tests {
         assert_eq!(run_short_steps(&follow_up, false), None);
     }
 
+    fn estimate_request(body: Value) -> Estimate {
+        let step = run_steps(&ModelConfig::default(), body, Stage::is_urgent).unwrap();
+        step.continue_value().unwrap().get_estimate().unwrap()
+    }
+
     #[test]
     fn urgent_steps_measure_the_token_density_of_a_text() {
         let model = ModelConfig::default();
-        let body = json!({"prompt": "缓存调度 and 预填充。\n".repeat(30_000)});
-        let step = run_steps(&model, body.clone(), Stage::is_urgent).unwrap();
-        let estimate = step.continue_value().unwrap().get_estimate().unwrap();
-        let prompt = prepare_request(&model, body).unwrap().prompt;
-        let expected = prompt.get_token_count(model.block_tokens);
-        let actual = estimate.prompt_tokens;
-        assert!(
-            actual.abs_diff(expected) < expected / 20,
-            "{actual} for {expected}"
-        );
+        let dense = "缓存调度 and 预填充。\n".repeat(30_000);
+        let sparse = " information".repeat(10_000);
+        for text in [dense.clone(), sparse + &dense] {
+            let body = json!({"prompt": text});
+            let actual = estimate_request(body.clone()).prompt_tokens;
+            let prompt = prepare_request(&model, body).unwrap().prompt;
+            let expected = prompt.get_token_count(model.block_tokens);
+            assert!(
+                actual.abs_diff(expected) < expected / 20,
+                "{actual} for {expected}"
+            );
+        }
+    }
+
+    #[test]
+    fn estimates_share_the_keys_of_a_common_prefix_within_a_namespace() {
+        let half = "one more line\n".repeat(20_000);
+        let get_chain = |middle: &str, question: &str, salt: &str| {
+            let text = format!("{half}{middle}{half}{question}");
+            estimate_request(json!({"prompt": text, "cache_salt": salt})).chain
+        };
+        let first = get_chain("a", "Why?", "salt");
+        for (other, expected_percent) in [
+            (get_chain("a", &"How?".repeat(900), "salt"), 98..=100),
+            (get_chain("b", "Why?", "salt"), 48..=51),
+            (get_chain("a", "Why?", "other"), 0..=0),
+        ] {
+            let common_count = first.iter().filter(|key| other.contains(key)).count();
+            let percent = (100 * common_count).div_ceil(first.len());
+            assert!(expected_percent.contains(&percent), "{percent}");
+        }
     }
 
     #[test]

@@ -4,9 +4,7 @@ mod common;
 
 use common::{create_scenario, run_scenario};
 
-/// Known issue: each estimate has its own block keys, so each reader books a whole prefill.
 #[test]
-#[should_panic(expected = "readers were refused with estimate_share 1")]
 fn an_idle_cluster_admits_simultaneous_readers_of_one_new_text() {
     for estimate_share in [0.0, 1.0] {
         let mut scenario = create_scenario(2, 5, &[]);

@@ -119,8 +119,8 @@ impl<C> RequestManager<C> {
     }
 
     /// Opens a request whose prompt is still being tokenized. It is admitted or refused as an
-    /// uncached prompt of `token_count` tokens; `submission.prompt` is ignored. No work starts
-    /// before [`Self::provide_prompt`].
+    /// uncached prompt of `token_count` tokens, except that estimates share the blocks for which
+    /// `submission.prompt.chain` has equal keys. No work starts before [`Self::provide_prompt`].
     pub fn submit_estimate(
         &mut self,
         now: Timestamp,
@@ -129,7 +129,12 @@ impl<C> RequestManager<C> {
         context: C,
     ) {
         let block_count = token_count / self.block_tokens;
-        let keys = (0..block_count).map(|_| BlockKey::from_bits(self.random.random()));
+        // An estimate computes nothing. Its keys are inverted, so that no prompt waits for its blocks.
+        let keys = (submission.prompt.chain.iter())
+            .map(|key| !u128::from_le_bytes(key.0))
+            .chain(std::iter::repeat_with(|| self.random.random()))
+            .take(block_count as usize)
+            .map(BlockKey::from_bits);
         submission.prompt = Arc::new(Prompt {
             namespace: Namespace::default(),
             owner: Default::default(),

@@ -12,6 +12,7 @@ mod length_bound;
 mod normal_form;
 #[cfg(test)]
 pub(crate) mod tests;
+mod text_estimate;
 mod text_prompt;
 
 use anyhow::{Context, anyhow};
@@ -27,6 +28,7 @@ pub(crate) use self::encoder::TextKind;
 use self::files::TokenizerFiles;
 use self::length_bound::LengthBound;
 use self::normal_form::NormalForm;
+pub(crate) use self::text_estimate::TYPICAL_BYTES_PER_TOKEN;
 pub(crate) use self::text_prompt::TextPrompt;
 use self::text_prompt::TextPromptBuilder;
 use crate::error::ApiError;

@@ -13,6 +13,7 @@ use twox_hash::XxHash3_128;
 
 use super::deletion_history::DeletionHistory;
 use super::encoder::{Encoder, SEGMENT_BYTES, TextKind};
+use super::text_estimate::{TextEstimate, estimate_text};
 use crate::error::ApiError;
 
 /// The share of the cache for segments that were used again. The rest holds new ones until their first
@@ -75,6 +76,8 @@ pub(crate) struct TextPrompt {
     key: PrefixKey,
     /// [`TextPromptBuilder::count_deletion_batches`] when the request arrived.
     pub deletion_batch_count: u64,
+    /// Set by [`TextPromptBuilder::estimate_prompt`].
+    pub estimate: Option<Box<TextEstimate>>,
 }
 
 impl TextPrompt {
@@ -185,6 +188,7 @@ impl TextPromptBuilder {
             encoded_bytes: 0,
             id_count: prefix.len(),
             suffix,
+            estimate: None,
             deletion_batch_count: self.count_deletion_batches(),
             key: PrefixKey {
                 namespace,
@@ -205,6 +209,19 @@ impl TextPromptBuilder {
             prompt.key = key;
         }
         prompt
+    }
+
+    /// Samples the text of `prompt`, up to about `max_tokens` tokens.
+    pub fn estimate_prompt(&self, prompt: &mut TextPrompt, max_tokens: usize) {
+        let (text, namespace) = (&prompt.text, prompt.key.namespace);
+        let estimate = estimate_text(
+            &self.encoder,
+            text,
+            namespace,
+            self.block_tokens,
+            max_tokens,
+        );
+        prompt.estimate = Some(estimate.into());
     }
 
     /// Tokenizes the next segment of `prompt`, and further ones up to `max_bytes` in all. Returns

@@ -232,7 +232,10 @@ impl CompletionHandler {
         };
 
         self.metrics.estimated_requests.inc();
-        let placeholder = build_prompt(Namespace::default(), &[], self.config.model.block_tokens);
+        let placeholder = Prompt {
+            chain: estimate.chain,
+            ..build_prompt(Namespace::default(), &[], self.config.model.block_tokens)
+        };
         let request = submit(
             &estimate.options,
             estimate.options.get_limits(estimate.prompt_tokens),
