@@ -13,6 +13,8 @@ const MIN_SLOT_BYTES: u32 = 256;
 const SLOT_SIZE_BITS: u32 = 4;
 /// The unit in which file systems allocate space.
 pub(crate) const PAGE_BYTES: u32 = 4096;
+/// The erasure of a range that ends here truncates the files.
+pub(crate) const FILE_END_SLOT: u32 = u32::MAX;
 
 /// Returns the size of the slots that hold values of `value_bytes`.
 pub(crate) fn compute_slot_bytes(value_bytes: u32, model_block_bytes: u64) -> u32 {
@@ -60,7 +62,7 @@ impl SlotClass {
         let before = slots.start.checked_sub(1).and_then(find_range);
         let start = before.map_or(slots.start, |range| range.start);
         let end = find_range(slots.end).map_or(slots.end, |range| range.end);
-        start.max(slots.start.saturating_sub(margin))..end.min(slots.end + margin)
+        start.max(slots.start.saturating_sub(margin))..end.min(slots.end.saturating_add(margin))
     }
 }
 
@@ -183,9 +185,16 @@ impl SsdSpace {
         let mut ranges = Vec::new();
         for class in &mut self.classes {
             let slot_bytes = class.slot_bytes;
-            let slots = std::mem::take(&mut class.unerased_slots).into_ranges();
-            let slots = slots.map(|slots| class.extend_to_pages(slots));
-            ranges.extend(slots.map(|slots| SizedSlots { slot_bytes, slots }));
+            let slots = Vec::from_iter(std::mem::take(&mut class.unerased_slots).into_ranges());
+            // The files shrink as the blocks beyond a lowered capacity leave.
+            let tail = (class.excess_slots.find_range(FILE_END_SLOT - 1))
+                .filter(|tail| slots.last().is_some_and(|last| last.end > tail.start));
+            let slots = slots.into_iter().map(|slots| class.extend_to_pages(slots));
+            ranges.extend(
+                slots
+                    .chain(tail)
+                    .map(|slots| SizedSlots { slot_bytes, slots }),
+            );
         }
         ranges
     }
@@ -199,7 +208,7 @@ impl SsdSpace {
             let slot_count = count_slots(self.options.ssd_bytes, slot_bytes);
             let (mut free_slots, mut excess_slots) = (SlotSet::default(), SlotSet::default());
             free_slots.insert(0..slot_count);
-            excess_slots.insert(slot_count..u32::MAX);
+            excess_slots.insert(slot_count..FILE_END_SLOT);
             self.classes.push(SlotClass {
                 slot_bytes,
                 free_slots,

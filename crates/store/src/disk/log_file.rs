@@ -57,6 +57,10 @@ impl<M> LogWrite<M> {
             metadata,
         }
     }
+
+    pub fn get_metadata(&self) -> &M {
+        &self.metadata
+    }
 }
 
 impl<M: LogMetadata> SavedLog<M> {

@@ -23,7 +23,7 @@ use super::open::{build_open_options, open_regular_file, read_records};
 use super::recovery::{WrittenSlot, link_records};
 use super::reserve::VolumeSpace;
 use crate::slots::SlotRange;
-use crate::ssd_space::{PAGE_BYTES, count_slots};
+use crate::ssd_space::{FILE_END_SLOT, PAGE_BYTES, count_slots};
 use crate::{SsdRead, SsdWrite, StoreOptions};
 
 /// Blocks of at least this size bypass the page cache.
@@ -257,7 +257,11 @@ impl SlotFiles {
             (&self.data_file, self.slot_bytes as u64),
         ] {
             let offset = u64::from(slots.start) * bytes_per_slot;
-            fallocate(file, flags, offset, slots.len() as u64 * bytes_per_slot)?;
+            match slots.end {
+                FILE_END_SLOT if offset < file.metadata()?.len() => file.set_len(offset)?,
+                FILE_END_SLOT => {}
+                _ => fallocate(file, flags, offset, slots.len() as u64 * bytes_per_slot)?,
+            }
         }
         Ok(())
     }

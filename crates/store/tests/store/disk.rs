@@ -322,10 +322,21 @@ fn files_are_sparse_and_stay_within_the_capacity() {
     drop(tiers);
 
     let mut tiers = Tiers::open(directory.path(), create_options(10, 10));
-    tiers.purge();
+    tiers.run_erasure();
     let bytes = fs::read(directory.path().join(DATA_FILE_NAME)).unwrap();
     let slots = bytes.chunks(BLOCK_BYTES as usize);
     assert_eq!(slots.filter(|slot| *slot != [0; 64]).count(), 10);
+    assert!(
+        !bytes.ends_with(&[0; 64]),
+        "the file ends after its last block"
+    );
+    assert_eq!(tiers.store.get_digest().ssd.block_count, 10);
+
+    // The most recently used blocks have stayed in their slots, until new ones displace them.
+    (20..23).for_each(|seed| tiers.write_chain(&extend_chain(&[], seed, 7)));
+    tiers.run_erasure();
+    assert_eq!(get_metadata(DATA_FILE_NAME).len(), 10 * BLOCK_BYTES);
+    assert_eq!(get_metadata(RECORD_FILE_NAME).len(), 10 * 96);
     assert_eq!(tiers.store.get_digest().ssd.block_count, 10);
 }
 
@@ -360,12 +371,14 @@ fn a_lowered_capacity_frees_the_allocated_space() {
             );
         };
         let mut tiers = open_with_lowered_capacity(directory.path(), block_bytes);
-        tiers.purge();
+        // The first job after the start frees the space, without waiting for the scrub.
+        tiers.run_erasure();
         assert_eq!(tiers.store.get_digest().ssd.block_count, 64);
         assert_allocated_slots(64);
         // The remaining blocks are in slots beyond the capacity, and expire one in each erasure.
         (0..100).for_each(|_| tiers.purge());
         assert_allocated_slots(0);
+        assert_eq!(fs::metadata(&path).unwrap().len(), 64 * block_bytes);
     }
 }
 

@@ -140,6 +140,14 @@ impl Model {
             return false;
         }
         let evicted_keys = self.list_missing_keys(Tier::Dram, copies);
+        if self.options.charges_bookkeeping {
+            self.update_blocks(&evicted_keys, |block| {
+                assert_eq!(block.pin_count, 0);
+                block.dram = None;
+            });
+            self.reserved_bytes += byte_count;
+            return true;
+        }
         let largest_bytes = evicted_keys.iter().map(|&key| get_block_bytes(key)).max();
         assert!(
             self.evict_in_permitted_order(now, &evicted_keys),
@@ -168,7 +176,8 @@ impl Model {
                 let shortfall = new_bytes.saturating_sub(self.reserved_bytes);
                 assert_eq!(
                     is_accepted,
-                    shortfall == 0 || self.reserve_bytes(now, shortfall, copies)
+                    (shortfall == 0 && !self.options.charges_bookkeeping)
+                        || self.reserve_bytes(now, shortfall, copies)
                 );
                 self.update_blocks(keys, |block| block.pin_count -= 1);
                 if is_accepted {
@@ -319,6 +328,20 @@ fn generate_steps() -> impl Strategy<Value = Vec<(u64, Operation, u8)>> {
     prop::collection::vec((0..3u64, generate_operation(), any::<u8>()), 1..200)
 }
 
+/// Returns options with and without `charges_bookkeeping`. A worker has it, and then needs more DRAM
+/// for the same blocks.
+fn generate_options(
+    dram_blocks: u64,
+    charged_dram_blocks: std::ops::Range<u64>,
+) -> impl Strategy<Value = [StoreOptions; 2]> {
+    charged_dram_blocks.prop_map(move |charged| {
+        [
+            create_options(dram_blocks, 30),
+            create_charged_options(charged, 30),
+        ]
+    })
+}
+
 proptest! {
     #![proptest_config(create_proptest_config(500))]
 
@@ -346,62 +369,94 @@ proptest! {
         prop_assert_eq!(driver.store.get_counters().pin_violation_count, 0);
     }
 
+    /// Bookkeeping evicts more than the model predicts, so the model takes the victims from the store.
+    #[test]
+    fn charged_bookkeeping_keeps_pins_and_capacities(dram_blocks in 16..200u64, ssd_blocks in 0..60u64, steps in generate_steps()) {
+        let options = create_charged_options(dram_blocks, ssd_blocks);
+        let mut driver = Driver::new(options, MemoryDisk::default());
+        let (mut model, mut mirror, mut now) = (Model::new(options), Mirror::default(), Timestamp::ZERO);
+        for (seconds, operation, _) in steps {
+            now += Duration::from_secs(seconds);
+            let outcome = driver.apply_operation(now, &operation);
+            let is_reserved = matches!((&operation, &outcome), (Operation::Reserve(1..), Outcome::IsAccepted(true)));
+            mirror.apply_events(&driver.store.take_events());
+            let copies = mirror.list_copies();
+            model.apply_operation(now, &operation, outcome, &copies);
+            prop_assert_eq!(copies, model.list_copies());
+            prop_assert_eq!(driver.store.get_digest(), mirror.compute_digest());
+            let (mut load, bookkeeping_bytes) = (WorkerLoad::default(), driver.store.get_bookkeeping_bytes());
+            driver.store.fill_load(now, &mut load);
+            let has_evictable_block = model.sum_dram_bytes(|block| block.pin_count == 0) > 0;
+            prop_assert!(!(is_reserved && has_evictable_block) || load.dram_used_bytes <= options.dram_bytes);
+            let has_value = (model.blocks.iter()).any(|(&key, block)| get_block_bytes(key) != BLOCK_BYTES && block.get_tier().is_some());
+            let is_empty = model.list_copies().is_empty() && driver.store.get_pin_count() == 0;
+            prop_assert!(!has_value || bookkeeping_bytes > 0);
+            prop_assert!(!is_empty || bookkeeping_bytes == 0);
+            load.dram_used_bytes -= bookkeeping_bytes;
+            model.check_load(&load);
+        }
+        prop_assert_eq!(driver.store.get_counters().pin_violation_count, 0);
+    }
+
     /// One store reports after every operation. Its twin reports seldom, and a second mirror of the
     /// twin resyncs in slices.
     #[test]
-    fn coalesced_events_and_snapshots_give_the_same_mirror(steps in generate_steps()) {
-        let [mut eager, mut lazy] = [(); 2].map(|()| Driver::new(create_options(30, 30), MemoryDisk::default()));
-        let [mut expected, mut live, mut resynced] = [(); 3].map(|()| Mirror::default());
-        let (mut cursor, mut now) = (SnapshotCursor::default(), Timestamp::ZERO);
-        for (seconds, operation, choice) in steps {
-            now += Duration::from_secs(seconds);
-            eager.apply_operation(now, &operation);
-            lazy.apply_operation(now, &operation);
-            expected.apply_events(&eager.store.take_events());
-            let mut events = Vec::new();
-            if choice % 4 == 0 {
-                events = lazy.store.take_events();
-                live.apply_events(&events);
-                prop_assert_eq!(live.list_copies(), expected.list_copies());
-            }
-            if choice < 8 {
-                (cursor, resynced) = Default::default();
-                resynced.is_partial = true;
-            }
-            let is_complete = lazy.store.read_snapshot(&mut cursor, 1, &mut events);
-            resynced.apply_events(&events);
-            if is_complete {
-                resynced.is_partial = false;
-                prop_assert_eq!(resynced.list_copies(), live.list_copies());
+    fn coalesced_events_and_snapshots_give_the_same_mirror(settings in generate_options(30, 30..200), steps in generate_steps()) {
+        for options in settings {
+            let [mut eager, mut lazy] = [(); 2].map(|()| Driver::new(options, MemoryDisk::default()));
+            let [mut expected, mut live, mut resynced] = [(); 3].map(|()| Mirror::default());
+            let (mut cursor, mut now) = (SnapshotCursor::default(), Timestamp::ZERO);
+            for (seconds, operation, choice) in steps.clone() {
+                now += Duration::from_secs(seconds);
+                eager.apply_operation(now, &operation);
+                lazy.apply_operation(now, &operation);
+                expected.apply_events(&eager.store.take_events());
+                let mut events = Vec::new();
+                if choice % 4 == 0 {
+                    events = lazy.store.take_events();
+                    live.apply_events(&events);
+                    prop_assert_eq!(live.list_copies(), expected.list_copies());
+                }
+                if choice < 8 {
+                    (cursor, resynced) = Default::default();
+                    resynced.is_partial = true;
+                }
+                let is_complete = lazy.store.read_snapshot(&mut cursor, 1, &mut events);
+                resynced.apply_events(&events);
+                if is_complete {
+                    resynced.is_partial = false;
+                    prop_assert_eq!(resynced.list_copies(), live.list_copies());
+                }
             }
         }
     }
 
     #[test]
-    fn restart_recovers_every_ssd_copy(steps in generate_steps(), later_steps in generate_steps()) {
-        let options = create_options(24, 30);
-        let mut driver = Driver::new(options, MemoryDisk::default());
-        let (mut before, mut after, mut now) = (Mirror::default(), Mirror::default(), Timestamp::ZERO);
-        for (seconds, operation, _) in steps {
-            now += Duration::from_secs(seconds);
-            driver.apply_operation(now, &operation);
-        }
-        before.apply_events(&driver.store.take_events());
-        // Evicted values of one size would otherwise return, and displace those of another.
-        driver.apply_operation(now + Duration::from_mins(1), &Operation::Erase);
+    fn restart_recovers_every_ssd_copy(settings in generate_options(24, 500..600), steps in generate_steps(), later_steps in generate_steps()) {
+        for options in settings {
+            let mut driver = Driver::new(options, MemoryDisk::default());
+            let (mut before, mut after, mut now) = (Mirror::default(), Mirror::default(), Timestamp::ZERO);
+            for (seconds, operation, _) in steps.clone() {
+                now += Duration::from_secs(seconds);
+                driver.apply_operation(now, &operation);
+            }
+            before.apply_events(&driver.store.take_events());
+            // Evicted values of one size would otherwise return, and displace those of another.
+            driver.apply_operation(now + Duration::from_mins(1), &Operation::Erase);
 
-        let mut driver = Driver::new(options, driver.disk);
-        let mut events = driver.store.take_events();
-        prop_assert!(events.is_empty());
-        prop_assert!(driver.store.read_snapshot(&mut SnapshotCursor::default(), u32::MAX, &mut events));
-        after.apply_events(&events);
-        let recovered = after.list_copies();
-        prop_assert!(before.list_copies().keys().all(|copy| copy.0 == Tier::Dram || recovered.contains_key(copy)));
-        for (seconds, operation, _) in later_steps {
-            now += Duration::from_secs(seconds);
-            driver.apply_operation(now, &operation);
+            let mut driver = Driver::new(options, driver.disk);
+            let mut events = driver.store.take_events();
+            prop_assert!(events.is_empty());
+            prop_assert!(driver.store.read_snapshot(&mut SnapshotCursor::default(), u32::MAX, &mut events));
+            after.apply_events(&events);
+            let recovered = after.list_copies();
+            prop_assert!(before.list_copies().keys().all(|copy| copy.0 == Tier::Dram || recovered.contains_key(copy)));
+            for (seconds, operation, _) in later_steps.clone() {
+                now += Duration::from_secs(seconds);
+                driver.apply_operation(now, &operation);
+            }
+            after.apply_events(&driver.store.take_events());
+            prop_assert_eq!(driver.store.get_digest(), after.compute_digest());
         }
-        after.apply_events(&driver.store.take_events());
-        prop_assert_eq!(driver.store.get_digest(), after.compute_digest());
     }
 }

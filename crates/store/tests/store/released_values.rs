@@ -77,3 +77,34 @@ fn an_upgrade_applies_the_new_schedulers_records_that_the_old_worker_has_saved()
         );
     }
 }
+
+/// Deletes a salt through a scheduler of release 0.3.0 after the worker's upgrade. Returns whether
+/// the disk has an old model-sized value, an old value of another size, and a new value of the salt.
+fn delete_through_released_scheduler() -> [bool; 3] {
+    let (directory, mut log) = (tempdir().unwrap(), DeletionLog::default());
+    let [blocks, value, _] = create_released_directory(directory.path(), &log);
+    let (mut tiers, scope) = (
+        open_tiers(directory.path()),
+        CacheScope::new("a", Some("x")),
+    );
+    let new_blocks = write_scope(&mut tiers, &log, scope, 4);
+    log.append(1, scope);
+    send_log(&mut tiers, &log, 1);
+    [blocks, value, new_blocks].map(|chain| is_on_disk(directory.path(), &chain))
+}
+
+#[test]
+fn a_released_schedulers_deletion_covers_new_values_and_old_ones_of_other_sizes() {
+    assert_eq!(delete_through_released_scheduler()[1..], [false; 2]);
+}
+
+/// Known issue: a salt's record from a scheduler of release 0.3.0 does not cover that release's
+/// values of the model's size.
+#[test]
+#[should_panic(expected = "a model-sized value has survived")]
+fn a_released_schedulers_deletion_covers_old_values_of_the_models_size() {
+    assert!(
+        !delete_through_released_scheduler()[0],
+        "a model-sized value has survived"
+    );
+}

@@ -13,6 +13,14 @@ use twox_hash::XxHash3_64;
 
 pub const BLOCK_BYTES: u64 = 64;
 
+/// Like [`create_options`], with the setting of a worker.
+pub fn create_charged_options(dram_blocks: u64, ssd_blocks: u64) -> StoreOptions {
+    StoreOptions {
+        charges_bookkeeping: true,
+        ..create_options(dram_blocks, ssd_blocks)
+    }
+}
+
 pub fn create_options(dram_blocks: u64, ssd_blocks: u64) -> StoreOptions {
     StoreOptions {
         block_bytes: BLOCK_BYTES,

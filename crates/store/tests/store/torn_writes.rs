@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use kvfleet_protocol::{Block, BlockKey, CacheScope, DeletionLog, LogBatch, Retention};
 use kvfleet_store::{MemoryDisk, Store, TornWrite};
@@ -116,6 +117,55 @@ fn only_a_closed_and_unchanged_disk_confirms_a_deletion_without_a_scrub() {
         assert_eq!(tiers.store.get_confirmed_version(), log.get_version());
         assert!(tiers.store.is_disk_consistent());
         assert_eq!(tiers.read_chain(&kept_chain), 5);
+    }
+}
+
+#[test]
+fn deletion_expiry_and_eviction_erase_blocks_at_every_stage_of_a_scrub() {
+    type Removal = fn(&mut Tiers, &[BlockKey]);
+    let removals: [Removal; 3] = [
+        |tiers, _| {
+            tiers.store.merge_log_batch(&LogBatch {
+                segments: vec![DeletionLog::default().append(1, create_scopes()[0])],
+                ..LogBatch::default()
+            });
+        },
+        |tiers, _| tiers.now += Duration::from_hours(13),
+        |tiers, chain| {
+            tiers.store.remove(chain, 0..5, true);
+            tiers.now += Duration::from_mins(1);
+        },
+    ];
+    for (removal_index, remove_chain) in removals.into_iter().enumerate() {
+        for scrubbed_count in 0..10 {
+            let (directory, log) = (tempdir().unwrap(), DeletionLog::default());
+            let (directory, options) = (directory.path(), create_options(20, 20));
+            let mut tiers = Tiers::open(directory, options);
+            let removed_chain = write_scope(&mut tiers, &log, create_scopes()[0], 1);
+            tiers.now += Duration::from_hours(12);
+            let kept_chain = write_scope(&mut tiers, &log, create_scopes()[1], 2);
+            let now = tiers.now;
+            drop(tiers);
+
+            let mut tiers = Tiers::open_at(directory, options, now);
+            for _ in 0..scrubbed_count {
+                let job = tiers.store.begin_scrub_read(now, 1).unwrap();
+                tiers.store.finish_ssd_read(job, 1);
+            }
+            tiers.run_erasure();
+            assert!(
+                tiers.store.get_unscrubbed_bytes() > 0 && is_on_disk(directory, &removed_chain)
+            );
+            remove_chain(&mut tiers, &removed_chain);
+            tiers.run_erasure();
+            assert!(
+                !is_on_disk(directory, &removed_chain),
+                "{removal_index}, {scrubbed_count}"
+            );
+            tiers.purge();
+            assert!(tiers.store.is_disk_consistent());
+            assert_eq!(tiers.read_chain(&kept_chain), 5);
+        }
     }
 }
 
