@@ -106,7 +106,7 @@ impl BlockMemory {
         }
         let (mut hasher, mut scratch) = (ChecksumHasher::default(), ScratchBuffer::default());
         for (index, output) in buffer.as_mut().chunks_mut(CIPHER_CHUNK_BYTES).enumerate() {
-            let chunk = &mut scratch[..output.len()];
+            let chunk = scratch.get_prefix_mut(output.len());
             fill_chunk(index * CIPHER_CHUNK_BYTES, chunk);
             hasher.update(chunk);
             output.copy_from_slice(chunk);

@@ -52,7 +52,7 @@ pub(crate) fn verify_chunk(encryption: &BlockEncryption, chunk_index: usize, chu
     let (cipher, associated_data) = prepare_chunk(encryption, chunk_index);
     // AEGIS verifies only while it decrypts.
     let mut scratch = ScratchBuffer::default();
-    let mut decryptor = cipher.decryptor(&associated_data, &mut scratch[..chunk.len()]);
+    let mut decryptor = cipher.decryptor(&associated_data, scratch.get_prefix_mut(chunk.len()));
     decryptor.update(chunk).is_ok() && decryptor.finalize(&encryption.tags[chunk_index]).is_ok()
 }
 
@@ -71,7 +71,7 @@ pub(crate) fn encrypt_chunks(
         .chunks_mut(CIPHER_CHUNK_BYTES)
         .enumerate()
     {
-        let chunk = &mut scratch[..output.len()];
+        let chunk = scratch.get_prefix_mut(output.len());
         fill_chunk(index * CIPHER_CHUNK_BYTES, chunk);
         let (cipher, associated_data) = prepare_chunk(&encryption, index);
         encryption.tags[index] = cipher.encrypt_in_place(chunk, &associated_data);
@@ -144,7 +144,7 @@ impl<'a> PlaintextReader<'a> {
         let index = start / CIPHER_CHUNK_BYTES;
         let chunk =
             index * CIPHER_CHUNK_BYTES..self.bytes.len().min((index + 1) * CIPHER_CHUNK_BYTES);
-        let plaintext = &mut scratch[..chunk.len()];
+        let plaintext = scratch.get_prefix_mut(chunk.len());
         plaintext.copy_from_slice(&self.bytes[chunk.clone()]);
         assert!(
             decrypt_chunk(encryption, index, plaintext),

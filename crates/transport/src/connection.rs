@@ -1,4 +1,6 @@
 //! A buffered TCP or TLS connection that holds no buffer while it is idle.
+//!
+//! Its buffers keep no byte that has been read or sent, because no deletion would reach it.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -130,8 +132,18 @@ impl Connection {
             self.read_buffer = SPARE_READ_BUFFER.take();
         }
         if self.read_buffer.capacity() - self.read_buffer.len() < MIN_DIRECT_BYTES {
-            self.read_buffer.reserve(READ_BUFFER_BYTES);
+            // `reserve` would leave a copy of the unread bytes that it moves.
+            let unread = self.read_buffer.to_vec();
+            self.consume_input(unread.len());
+            self.read_buffer
+                .reserve(READ_BUFFER_BYTES.max(2 * unread.len()));
+            self.read_buffer.extend_from_slice(&unread);
         }
+    }
+
+    fn consume_input(&mut self, byte_count: usize) {
+        self.read_buffer[..byte_count].fill(0);
+        self.read_buffer.advance(byte_count);
     }
 
     pub(crate) fn release_read_buffer(&mut self) {
@@ -152,8 +164,8 @@ impl Connection {
             poll_fn(|context| self.poll_fill(context)).await?;
         }
         let byte_count = self.read_buffer.len().min(destination.len());
-        self.read_buffer
-            .copy_to_slice(&mut destination[..byte_count]);
+        destination[..byte_count].copy_from_slice(&self.read_buffer[..byte_count]);
+        self.consume_input(byte_count);
         Ok(byte_count)
     }
 
@@ -169,10 +181,10 @@ impl Connection {
     pub(crate) async fn discard(&mut self, mut byte_count: usize) -> io::Result<()> {
         while byte_count > self.read_buffer.len() {
             byte_count -= self.read_buffer.len();
-            self.read_buffer.clear();
+            self.consume_input(self.read_buffer.len());
             poll_fn(|context| self.poll_fill(context)).await?;
         }
-        self.read_buffer.advance(byte_count);
+        self.consume_input(byte_count);
         Ok(())
     }
 
@@ -211,7 +223,7 @@ impl Connection {
         while !decode_preamble(&self.read_buffer)? {
             poll_fn(|context| self.poll_fill(context)).await?;
         }
-        self.read_buffer.advance(PREAMBLE_BYTES);
+        self.consume_input(PREAMBLE_BYTES);
         Ok(())
     }
 
@@ -227,7 +239,7 @@ impl Connection {
                     byte_count,
                 }) => {
                     tracing::debug!(message, "skipped a frame");
-                    self.read_buffer.advance(byte_count);
+                    self.consume_input(byte_count);
                 }
                 result => return Ok(result?),
             }
@@ -246,7 +258,7 @@ impl Connection {
         }
         let frame = decode_frame(&self.read_buffer, max_bytes)?;
         Ok(frame.map(|(value, byte_count)| {
-            self.read_buffer.advance(byte_count);
+            self.consume_input(byte_count);
             value
         }))
     }
@@ -319,9 +331,17 @@ impl Connection {
             let byte_count = self.stream.as_writer().write_vectored(remaining).await?;
             IoSlice::advance_slices(&mut remaining, byte_count);
         }
-        self.write_buffer.clear();
-        self.write_offset = 0;
+        self.write_offset = self.write_buffer.len();
+        self.remove_sent_bytes();
         Ok(())
+    }
+
+    fn remove_sent_bytes(&mut self) {
+        let queued_bytes = self.get_queued_byte_count();
+        self.write_buffer.copy_within(self.write_offset.., 0);
+        self.write_buffer[queued_bytes..].fill(0);
+        self.write_buffer.truncate(queued_bytes);
+        self.write_offset = 0;
     }
 
     pub(crate) fn get_queued_byte_count(&self) -> usize {
@@ -331,8 +351,7 @@ impl Connection {
     pub(crate) fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         // A peer that always lags must not make the buffer grow with the total sent.
         if self.write_offset > self.get_queued_byte_count() {
-            self.write_buffer.drain(..self.write_offset);
-            self.write_offset = 0;
+            self.remove_sent_bytes();
         }
         while self.get_queued_byte_count() > 0 {
             let bytes = &self.write_buffer[self.write_offset..];
@@ -350,9 +369,8 @@ impl Connection {
             self.write_offset +=
                 ready!(Pin::new(self.stream.as_writer()).poll_write(context, bytes))?;
         }
-        self.write_buffer.clear();
+        self.remove_sent_bytes();
         self.write_buffer.shrink_to(RETAINED_WRITE_BYTES);
-        self.write_offset = 0;
         Pin::new(self.stream.as_writer()).poll_flush(context)
     }
 
@@ -367,7 +385,7 @@ impl Connection {
         self.flush().await?;
         self.stream.as_writer().shutdown().await?;
         while poll_fn(|context| self.poll_fill(context)).await.is_ok() {
-            self.read_buffer.clear();
+            self.consume_input(self.read_buffer.len());
         }
         Ok(())
     }

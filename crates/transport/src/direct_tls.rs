@@ -71,7 +71,9 @@ impl Direction {
         let nonce = self.take_nonce()?;
         let [high, low] = ((content.len() + TRAILER_BYTES) as u16).to_be_bytes();
         let header = [APPLICATION_DATA_TYPE, 3, 3, high, low];
-        let output = &mut self.buffer.get_or_insert_default()[self.records.end..];
+        let end = self.records.end + RECORD_HEADER_BYTES + content.len() + TRAILER_BYTES;
+        let output =
+            &mut self.buffer.get_or_insert_default().get_prefix_mut(end)[self.records.end..];
         output[..RECORD_HEADER_BYTES].copy_from_slice(&header);
         let (ciphertext, rest) = output[RECORD_HEADER_BYTES..].split_at_mut(content.len());
         let result = self.key.seal_out_of_place_scatter(
@@ -83,7 +85,7 @@ impl Direction {
             &mut rest[..TRAILER_BYTES],
         );
         result.map_err(io::Error::other)?;
-        self.records.end += RECORD_HEADER_BYTES + content.len() + TRAILER_BYTES;
+        self.records.end = end;
         Ok(())
     }
 
@@ -103,7 +105,8 @@ impl Direction {
         let (nonce, associated_data) = (self.take_nonce()?, Aad::from(header));
         let start = self.records.start + RECORD_HEADER_BYTES;
         self.records.start = start + parse_body_length(&header);
-        let body = &mut self.buffer.get_or_insert_default()[start..self.records.start];
+        let buffer = self.buffer.get_or_insert_default();
+        let body = &mut buffer.get_prefix_mut(self.records.start)[start..];
         let content_bytes = (body.len().checked_sub(TRAILER_BYTES))
             .ok_or_else(|| create_record_error("is too short"))?;
         let (ciphertext, tag) = body.split_at_mut(content_bytes + 1);
@@ -196,10 +199,10 @@ impl AsyncRead for DirectTlsStream {
                 break;
             } else {
                 let buffer = input.buffer.get_or_insert_default();
-                buffer.copy_within(input.records.clone(), 0);
-                let mut free_space = ReadBuf::new(&mut buffer[input.records.len()..]);
-                let status = Pin::new(&mut *socket).poll_read(context, &mut free_space);
-                let byte_count = free_space.filled().len();
+                (buffer.get_prefix_mut(input.records.end)).copy_within(input.records.clone(), 0);
+                let (status, byte_count) = buffer.read_at(input.records.len(), |free_space| {
+                    Pin::new(&mut *socket).poll_read(context, free_space)
+                });
                 input.records = 0..input.records.len() + byte_count;
                 if byte_count == 0 {
                     input.release_empty_buffer();

@@ -99,7 +99,7 @@ impl Connection {
         let mut is_authentic = true;
         for first_index in (0..block.encryption.tags.len()).step_by(CHUNKS_PER_READ) {
             let unread_bytes = block.encryption.length - first_index * CIPHER_CHUNK_BYTES;
-            let part = &mut received[..unread_bytes.min(SCRATCH_BYTES)];
+            let part = received.get_prefix_mut(unread_bytes.min(SCRATCH_BYTES));
             self.read_payload(part, PayloadKind::Ciphertext, &mut |_| {})
                 .await?;
             for (index, chunk) in (first_index..).zip(part.chunks_mut(CIPHER_CHUNK_BYTES)) {

@@ -64,6 +64,10 @@ impl AsyncRead for RecordSocket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
+        if this.record_offset == 0 {
+            // rustls has decrypted the earlier records in this buffer, where no deletion reaches them.
+            buffer.initialize_unfilled().fill(0);
+        }
         if this.read_mode == ReadMode::Unrestricted {
             return Pin::new(&mut this.socket).poll_read(context, buffer);
         }
