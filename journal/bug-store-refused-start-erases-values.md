@@ -27,7 +27,4 @@ Each such value takes 24 bytes of DRAM until then.
 - **Pages beyond a lowered capacity stayed allocated** if their slots were erased one at a time, because
   `extend_to_pages` did not count those slots as unoccupied. Each slot size now tracks them.
   `a_lowered_capacity_frees_the_allocated_space` fails without that.
-- **Open: a get reserves the buffers of up to five SSD reads at once**, and misses if they exceed DRAM, although each value
-  would fit. A smaller reservation alone would let the reads exceed the DRAM capacity, as a stream limits its reads and
-  queued replies by fixed counts. The fix is a limit in bytes for each stream, which was not attempted.
-  `a_get_from_ssd_hits_if_each_value_fits_in_dram` in the worker's `value_sizes.rs` is its expected failure.
+- **A get reserved the buffers of up to five SSD reads at once.** See `bug-large-ssd-get-misses.md`.

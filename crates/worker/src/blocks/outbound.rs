@@ -535,11 +535,19 @@ fn claim_ssd_blocks<P: Payload>(
         max_slot_bytes,
     );
     let buffer_blocks = (MAX_OUTSTANDING_READS + MAX_WAITING_READS) * read_blocks;
-    let shortfall = (total_bytes.min(u64::from(buffer_blocks) * max_slot_bytes))
-        .saturating_sub(stream.reserved_bytes.get_byte_count());
-    storage
-        .store
-        .reserve(now, shortfall, &mut stream.reserved_bytes)?;
+    let mut reserve_buffers = |block_count: u32| {
+        let shortfall = (total_bytes.min(u64::from(block_count) * max_slot_bytes))
+            .saturating_sub(stream.reserved_bytes.get_byte_count());
+        (storage.store).reserve(now, shortfall, &mut stream.reserved_bytes)
+    };
+    match reserve_buffers(buffer_blocks) {
+        // A get has no other source, so it reads one value at a time.
+        Err(_) if stream.flow.is_none() => {
+            reserve_buffers(1)?;
+            (stream.ssd_reads.is_serial, stream.ssd_reads.max_read_blocks) = (true, Some(1));
+        }
+        result => result?,
+    }
     if total_bytes > 0 && max_slot_bytes != settings.block_bytes {
         let limit = stream.ssd_reads.max_read_blocks.get_or_insert(read_blocks);
         *limit = read_blocks.min(*limit);

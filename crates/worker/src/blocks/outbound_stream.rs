@@ -225,7 +225,10 @@ impl<P: Payload> OutboundStream<P> {
     }
 
     pub fn can_begin_reads(&self) -> bool {
-        self.waiting.len() + self.unflushed.len() <= MAX_WAITING_READS as usize
+        match self.ssd_reads.is_serial {
+            true => !self.has_unsent_bytes(),
+            false => self.waiting.len() + self.unflushed.len() <= MAX_WAITING_READS as usize,
+        }
     }
 
     fn has_unsent_bytes(&self) -> bool {

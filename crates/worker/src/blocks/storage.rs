@@ -24,6 +24,8 @@ pub(super) struct SsdReads {
     pub outstanding_count: u32,
     /// The most blocks of one read, if they are not model blocks.
     pub max_read_blocks: Option<u32>,
+    /// The reader has DRAM for only one read at a time.
+    pub is_serial: bool,
 }
 
 impl SsdReads {
@@ -119,7 +121,12 @@ impl<P: Payload> Storage<P> {
     ) -> RangeSet {
         let mut unreadable = RangeSet::default();
         let read_blocks = reads.max_read_blocks.unwrap_or(self.get_read_blocks());
-        while reads.outstanding_count < MAX_OUTSTANDING_READS
+        let max_count = if reads.is_serial {
+            1
+        } else {
+            MAX_OUTSTANDING_READS
+        };
+        while reads.outstanding_count < max_count
             && let Some(range) = reads.pending.get_front(read_blocks)
         {
             if let Some(read) = self.store.begin_ssd_read(used_at, chain, range.clone()) {

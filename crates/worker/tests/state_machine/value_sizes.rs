@@ -37,9 +37,7 @@ fn concurrent_gets_from_ssd_reserve_their_real_bytes_and_all_hit() {
     }
 }
 
-/// Known issue: a get reserves the buffers of up to five SSD reads at once, or misses.
 #[test]
-#[should_panic(expected = "the get missed values on SSD")]
 fn a_get_from_ssd_hits_if_each_value_fits_in_dram() {
     const VALUE_BYTES: usize = 8 << 20;
     let mut cluster = create_cluster(4, 4 * VALUE_BYTES as u64, 1 << 30);
@@ -53,6 +51,12 @@ fn a_get_from_ssd_hits_if_each_value_fits_in_dram() {
     }
     assert_eq!(cluster.nodes[0].disk.list_keys().count(), 5);
     cluster.start_get(0, chain);
+    // The stream and its only read each have a pin, and the reservation covers that read.
+    let store = cluster.nodes[0].worker.get_store();
+    assert_eq!(
+        (store.get_pin_count(), store.get_reserved_bytes()),
+        (2, VALUE_BYTES as u64)
+    );
     cluster.expect_idle();
     let sent_bytes = cluster.get_counters(0).sent_bytes;
     assert_eq!(
