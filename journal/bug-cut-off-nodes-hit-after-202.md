@@ -14,6 +14,7 @@ messages, none, whether the majority is down or is accepting deletions. Any rule
 a lease, stops all hits in the first. That would break the promise that running workers keep their hits without a majority, and
 at a hit ratio of 70% it would more than triple the prefill work. Workers also pass no records to each other, so such a worker
 can fetch a covered block that a running request still pins elsewhere.
+The majority cannot close it either: it could only refuse a deletion while a node is unreachable, which is the case that a 202 is for.
 
 **Tests.** `a_worker_pulls_from_a_gateway_the_record_that_its_scheduler_lacks` in the worker and `workers_learn_of_new_records_and_can_pull_them`
 in the gateway. `nodes_that_are_cut_off_together_hit_no_deleted_block` in `crates/sim/src/deletion/tests.rs` shows the open part, and is expected to fail.

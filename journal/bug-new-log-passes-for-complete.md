@@ -15,6 +15,10 @@ every worker directory of its state directory, so it cannot confirm a real loss 
 after a total loss then gives the same false 200. A `--new-cluster` flag would stay in the unit file, and confirm the
 next loss as well. Neither was built.
 
+**Scripts.** A script that starts a cluster by hand and waits for a 200 therefore needs that step. Its nodes have the same
+state as new workers beside schedulers that have lost their disks, while the old workers are stopped. So any rule that gave
+the script its 200 would give a false one there.
+
 **Test.** `tests/http_api/deletion_log/`: `a_new_log_stays_unconfirmed_although_no_running_node_knew_the_lost_one`.
 Fails on release 0.3.0.
 

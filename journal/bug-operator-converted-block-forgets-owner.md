@@ -11,6 +11,10 @@ records.
 **Fix.** The next erasure job writes the owner into the records, before it saves the log. A lock keeps concurrent reads
 from seeing a partly rewritten record.
 
-**Tests.** `purge::a_revealed_owner_survives_a_restart`, which fails without the fix. The script and its control exit 0.
+**Tests.** `purge::a_revealed_owner_survives_a_restart`, which fails without the fix.
+
+**Script.** Its set-up requires a 200, so the original exits 2. Release 0.1.0 kept no roster, so nothing shows whether
+another of its workers is stopped, and a 200 could be false (`bug-new-log-passes-for-complete.md`). A copy accepts a 202 too
+if both workers have confirmed, and runs no `confirm-roster`. It exits 1 on 0.3.0, and 0 now, also with `--control`.
 
 **Cost.** One write of each such record, and a shared lock for each SSD read.

@@ -17,6 +17,7 @@ The script and its control exit 0.
 **Cost.** If all receivers are unavailable for over 25 s, the remaining blocks are lost from the cache.
 
 **Ruled out.** K24, a decommission of 37 s after a receiver's crash, is the 35 s timeout that `handover-failures.md`
-fixed and measured. Testers could not reproduce it on 0.3.0.
+fixed and measured. With 2+3 workers and 30 prompts, one receiver was paused just before the command, and then killed or
+left paused. The command took 36.8 and 36.7 s on 0.2.0, and 1.8 s both times on 0.3.0.
 
 **Result.** The script's command now ends after 27.3 s.

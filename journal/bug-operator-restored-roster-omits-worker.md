@@ -25,9 +25,7 @@ at once. Sending the whole roster to each follower is quadratic. Neither was bui
 six random orders of the nine nodes. Each had 189 to 227 accepted deletions. No deleted prompt hit, no answer had
 `is_roster_unconfirmed`, and all 8 kept documents hit.
 
-**Still open.** If no running node knew the join, every running node has the state that it would have after a plain
-restart, so no rule can tell the two apart. Only a confirmation after every full restart would close that.
-`a_restore_is_noticed_although_only_stopped_workers_knew_the_later_roster` is its expected failure.
+**If no running node knew the join**, see `bug-restore-known-only-to-stopped-workers.md`.
 
 **Cost.** A new worker's join costs each follower a batch, and each worker a log write. Joins within one push interval
 share them.

@@ -65,7 +65,13 @@ impl StateDirectory {
         let paths = Vec::from_iter(names.iter().map(|name| self.path.join(name)));
         let (kept, removed) = paths.split_at(scheduler_count as usize);
         let kept_names = names[..kept.len()].iter().map(|name| name.as_str().into());
-        Ok(merge_log_directories(kept, removed, kept_names.collect())?)
+        let worker_names = self.list_worker_names()?;
+        Ok(merge_log_directories(
+            kept,
+            removed,
+            kept_names.collect(),
+            &worker_names,
+        )?)
     }
 
     /// Returns the workers of this and earlier runs whose directories have SSD files.

@@ -130,8 +130,8 @@ impl NamedWorker<'_> {
                 );
                 ensure!(
                     method != Method::PUT,
-                    "worker {name:?} was sent the command, but was disconnected before it had finished. \
-                     If it is paused or cut off, it may still hand over its blocks and erase its disk. \
+                    "worker {name:?} was disconnected before it had finished. If it had begun to hand \
+                     over its blocks, it goes on when it runs again. \
                      Repeat this command once it is connected, or erase its disk and pass --absent"
                 );
                 bail!(
@@ -146,7 +146,7 @@ impl NamedWorker<'_> {
     /// A scheduler removes every directory of the name that is not connected to it. So with a
     /// running worker, only the schedulers that have its connection are asked.
     async fn forget_absent_disks(&self, has_running_worker: bool) -> anyhow::Result<()> {
-        let (Schedulers { urls, client }, started_at) = (&self.schedulers, Instant::now());
+        let (Schedulers { urls, client, .. }, started_at) = (&self.schedulers, Instant::now());
         loop {
             let states = self.query_states(Method::GET).await?;
             let requests = (urls.iter().zip(states))
@@ -182,7 +182,7 @@ impl NamedWorker<'_> {
 
     /// Fails if the worker is the only available one of its role.
     async fn require_other_worker(&self) -> anyhow::Result<()> {
-        let (Schedulers { urls, client }, name) = (&self.schedulers, self.name);
+        let (Schedulers { urls, client, .. }, name) = (&self.schedulers, self.name);
         let statuses = (self.schedulers)
             .query::<SchedulerStatus>(Method::GET, "/status")
             .await?;

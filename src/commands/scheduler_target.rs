@@ -1,14 +1,20 @@
 //! The flags that name a cluster's schedulers, and requests to all of their admin ports.
 
+use std::cell::Cell;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use futures::future::join_all;
 use http::Method;
 use kvfleet_admin::AdminClient;
 use kvfleet_protocol::Role;
+use serde::de::IgnoredAny;
 
 use crate::cluster::{ClusterManifest, DEFAULT_STATE_DIRECTORY};
+
+/// The wait for a scheduler that has failed the previous query, while another has answered it.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct SchedulerTarget {
@@ -36,6 +42,8 @@ pub struct SchedulerTarget {
 pub struct Schedulers {
     pub urls: Vec<String>,
     pub client: AdminClient,
+    /// For each of `urls`, whether the previous query has failed.
+    failures: Vec<Cell<bool>>,
 }
 
 impl SchedulerTarget {
@@ -47,7 +55,12 @@ impl SchedulerTarget {
             urls.extend(schedulers.map(|process| process.admin_url.clone()));
         }
         let client = AdminClient::new(self.admin_token.clone());
-        Ok(Schedulers { urls, client })
+        let failures = vec![Cell::new(false); urls.len()];
+        Ok(Schedulers {
+            urls,
+            client,
+            failures,
+        })
     }
 }
 
@@ -58,8 +71,18 @@ impl Schedulers {
         method: Method,
         path: &str,
     ) -> anyhow::Result<Vec<anyhow::Result<T>>> {
-        let requests =
-            (self.urls.iter()).map(|url| self.client.request_json(method.clone(), url, path));
+        let has_answer = !self.failures.iter().all(Cell::get);
+        let requests = (self.urls.iter().zip(&self.failures)).map(async |(url, has_failed)| {
+            // A paused scheduler would delay every query, and execute a change when it resumes.
+            if has_failed.get() && has_answer {
+                let probe = self.client.get_json::<IgnoredAny>(url, "/deletions");
+                (tokio::time::timeout(PROBE_TIMEOUT, probe).await)
+                    .with_context(|| format!("no answer from {url}"))??;
+            }
+            let result = self.client.request_json(method.clone(), url, path).await;
+            has_failed.set(result.is_err());
+            result
+        });
         let results = join_all(requests).await;
         if results.iter().all(Result::is_err) {
             let errors = results.iter().filter_map(|result| result.as_ref().err());

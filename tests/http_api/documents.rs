@@ -136,6 +136,10 @@ pub fn restart_node_with(
 
 pub fn kill_node(cluster: &TestCluster, name: &str) {
     cluster.send_signal(name, Signal::SIGKILL);
+    wait_for_exit(cluster, name);
+}
+
+pub fn wait_for_exit(cluster: &TestCluster, name: &str) {
     let path = format!("/proc/{}", cluster.get_process(name)["pid"]);
     wait_until("the node has exited", || {
         (!Path::new(&path).exists()).then_some(())

@@ -172,7 +172,7 @@ pub struct ReplicaProgress {
     pub round: u64,
     /// The sender has saved all that the receiver had when it started this round.
     pub answered_round: u64,
-    /// Since it started, the sender has merged the logs of all members.
+    /// Since it started, the sender has merged the logs of all members, or has proof that its disk is current.
     pub is_vouched: bool,
     /// The records that a majority has saved.
     pub accepted_version: LogVersion,
@@ -181,8 +181,10 @@ pub struct ReplicaProgress {
     /// The [`ClusterState::roster_version`] that a majority has saved. `None` from release 0.3.0,
     /// which does not save that field.
     pub accepted_roster_version: Option<LogVersion>,
-    /// The sender started without the log that it should have had, and is not vouched yet.
+    /// The sender's disk was empty, restored or copied, and it has not merged all logs since.
     pub has_lost_disk: bool,
+    /// The last process of the receiver's name that the sender had met before the receiver.
+    pub previous_incarnation: Option<u64>,
     /// The schedulers in the sender's configuration, if it reaches them all.
     pub listed_names: Option<SchedulerNames>,
 }

@@ -51,7 +51,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 /// Any scheduler asks the others, so the first answer suffices.
 async fn describe_request(schedulers: &Schedulers, id: &str) -> anyhow::Result<String> {
     let path = format!("/lookup/{}", utf8_percent_encode(id, NON_ALPHANUMERIC));
-    let Schedulers { urls, client } = schedulers;
+    let Schedulers { urls, client, .. } = schedulers;
     let queries = urls.iter().map(|url| Box::pin(client.get_text(url, &path)));
     let mut errors = Vec::new();
     let mut results: FuturesUnordered<_> = queries.collect();

@@ -68,3 +68,20 @@ fn a_restarted_scheduler_says_how_to_go_on_without_a_removed_member() {
     require_success(&cluster, &["confirm-roster"]);
     wait_for_answer(&client, "DELETE", |answer| answer["pending"] == false);
 }
+
+#[test]
+fn a_dead_member_is_removed_after_another_has_been_stopped_and_started() {
+    let (cluster, client) = start_with_documents("--schedulers 3");
+    kill_node(&cluster, "scheduler-2");
+    delete_cache(&client, QUERY, 202);
+    cluster.send_signal("scheduler-1", Signal::SIGTERM);
+    wait_for_exit(&cluster, "scheduler-1");
+    let scheduler = restart_node(&cluster, "scheduler-1");
+    wait_for_answer(&client, "DELETE", |answer| {
+        answer["unconfirmed_schedulers"] == json!(["scheduler-2"])
+    });
+    set_scheduler_list(&cluster, &SCHEDULERS[..2]);
+    cluster.send_signal("scheduler-0", Signal::SIGHUP);
+    scheduler.send_signal(Signal::SIGHUP);
+    wait_for_answer(&client, "DELETE", |answer| answer["pending"] == false);
+}

@@ -29,19 +29,72 @@ fn workers_remember_a_join_that_the_restored_schedulers_lack() {
     delete_cache(&client, QUERY, 200);
 }
 
-/// Known issue: no running node knows of the join, so the restore looks like a restart.
-#[test]
-#[should_panic(expected = "the restored roster passes for a complete one")]
-fn a_restore_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
-    let (mut cluster, _) = start_with_documents("--schedulers 1");
+/// Takes a backup, lets two more workers join, restores the schedulers, and deletes without those
+/// workers. `save` and `restore` get the name of each scheduler.
+fn check_deletion_after_restore(
+    scheduler_count: usize,
+    save: fn(&TestCluster, &str),
+    restore: fn(&TestCluster, &str),
+) {
+    let (names, flag) = (
+        &SCHEDULERS[..scheduler_count],
+        format!("--schedulers {scheduler_count}"),
+    );
+    let (mut cluster, _) = start_with_documents(&flag);
     cluster.stop();
-    save_disk(&cluster, "scheduler-0");
-    list_hits(&restart_cluster(&mut cluster, "--workers 2 --schedulers 1"));
+    names.iter().for_each(|name| save(&cluster, name));
+    list_hits(&restart_cluster(
+        &mut cluster,
+        &format!("--workers 2 {flag}"),
+    ));
     cluster.stop();
-    restore_disk(&cluster, "scheduler-0");
-    let client = restart_cluster(&mut cluster, "--prefill 1 --decode 1 --schedulers 1");
+    names.iter().for_each(|name| restore(&cluster, name));
+    let client = restart_cluster(&mut cluster, &format!("--prefill 1 --decode 1 {flag}"));
     let status = client.send("DELETE", "/v1/cache", "").unwrap().status;
     assert_ne!(status, 200, "the restored roster passes for a complete one");
+    require_success(&cluster, &["confirm-roster"]);
+    delete_cache(&client, QUERY, 200);
+}
+
+#[test]
+fn a_restore_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
+    for scheduler_count in [1, 3] {
+        check_deletion_after_restore(scheduler_count, save_disk, restore_disk);
+    }
+}
+
+/// Known issue: a volume's snapshot keeps the inodes, so its rollback looks like a restart.
+#[test]
+#[should_panic(expected = "the restored roster passes for a complete one")]
+fn a_snapshot_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
+    let save_snapshot = |cluster: &TestCluster, name: &str| {
+        save_disk(cluster, name);
+        let directory = get_directory(cluster, name);
+        for entry in std::fs::read_dir(&directory).unwrap().map(Result::unwrap) {
+            if entry.metadata().unwrap().len() == 0 {
+                let path = directory.with_extension("old").join(entry.file_name());
+                std::fs::remove_file(&path).unwrap();
+                std::fs::hard_link(entry.path(), path).unwrap();
+            }
+        }
+    };
+    check_deletion_after_restore(1, save_snapshot, |cluster, name| {
+        let directory = get_directory(cluster, name);
+        std::fs::remove_dir_all(&directory).unwrap();
+        std::fs::rename(directory.with_extension("old"), directory).unwrap();
+    });
+}
+
+#[test]
+fn up_needs_no_confirmation_for_copied_logs_that_have_all_of_its_workers() {
+    let (mut cluster, _) = start_with_documents("--schedulers 3");
+    cluster.stop();
+    for name in SCHEDULERS {
+        save_disk(&cluster, name);
+        restore_disk(&cluster, name);
+    }
+    let client = restart_cluster(&mut cluster, "--prefill 1 --decode 1");
+    delete_cache(&client, QUERY, 200);
 }
 
 #[test]
@@ -117,15 +170,30 @@ fn decommission_refuses_a_name_that_several_directories_have() {
 }
 
 #[test]
-fn a_failed_decommission_of_a_paused_worker_says_that_it_may_still_take_effect() {
-    let flags = "--prefill 1 --decode 2 --schedulers 1 --set scheduler.worker_removal_timeout=5s";
-    let cluster = TestCluster::start(&list_flags(flags));
-    cluster.send_signal("decode-1", Signal::SIGSTOP);
+fn a_failed_decommission_of_a_paused_worker_has_no_effect() {
+    let (cluster, client) =
+        start_with_documents("--schedulers 1 --set scheduler.worker_removal_timeout=5s");
+    cluster.send_signal("decode-0", Signal::SIGSTOP);
     require_failure(
         &cluster,
-        &["decommission", "decode-1", "--force"],
-        "may still hand over",
+        &["decommission", "decode-0", "--force"],
+        "connected",
     );
+    cluster.send_signal("decode-0", Signal::SIGCONT);
+    wait_for_roster_state(&cluster, "connected");
+    wait_for_health(&client);
+    wait_for_hit(&client, 1);
+}
+
+#[test]
+fn decommission_waits_for_a_paused_scheduler_only_once() {
+    let cluster = TestCluster::start(&list_flags("--prefill 1 --decode 2"));
+    cluster.send_signal("scheduler-0", Signal::SIGSTOP);
+    let start_time = std::time::Instant::now();
+    require_success(&cluster, &["decommission", "decode-1"]);
+    // It sends at least six queries, each with a timeout of 5 s.
+    assert!(start_time.elapsed().as_secs() < 25);
+    cluster.send_signal("scheduler-0", Signal::SIGCONT);
 }
 
 #[test]

@@ -66,6 +66,8 @@ pub(super) struct Follower {
     pub is_verified: bool,
     /// Its last batch was not complete.
     pub is_behind: bool,
+    /// The worker gets the order to decommission in reply to its next state.
+    pub is_decommission_requested: bool,
     has_first_batch: bool,
     /// The joins in the roster version of its last batch.
     sent_join_count: u64,

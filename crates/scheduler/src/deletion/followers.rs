@@ -144,6 +144,26 @@ impl Followers {
         }
     }
 
+    /// Asks the worker for its state. An order in a paused worker's socket would take effect after
+    /// the command has failed, so only an answer on this connection releases it.
+    ///
+    /// Returns false for release 0.2.0, which cannot be asked.
+    pub fn request_decommission(&mut self, id: NodeId) -> bool {
+        let follower = self.followers.get_mut(&id);
+        let Some(follower) = follower.filter(|entry| !entry.is_previous_release()) else {
+            return false;
+        };
+        follower.is_decommission_requested = true;
+        follower.request_state();
+        self.due_ids.push_back(id);
+        true
+    }
+
+    pub fn take_decommission_request(&mut self, id: NodeId) -> bool {
+        (self.followers.get_mut(&id))
+            .is_some_and(|follower| std::mem::take(&mut follower.is_decommission_requested))
+    }
+
     pub fn save_confirmed_count(&self, id: NodeId, storage: &mut LogStorage) {
         if let Some(follower) = self.followers.get(&id) {
             follower.save_confirmed_count(storage, false);

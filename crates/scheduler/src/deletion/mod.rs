@@ -7,6 +7,7 @@ mod fence;
 mod follower;
 mod followers;
 mod history;
+mod marker;
 mod operator;
 mod released;
 mod replica;
@@ -14,6 +15,7 @@ mod requests;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -101,6 +103,17 @@ impl DeletionService {
         self.replica.poll_write()
     }
 
+    /// Returns whether a write waits for [`Self::finish_write`].
+    pub fn is_writing(&self) -> bool {
+        self.replica.is_writing()
+    }
+
+    /// Returns the write that lets the next process count toward a majority while a member is down.
+    /// There is none during another write. No further output or write of this service may be used.
+    pub fn take_final_write(&mut self) -> Option<LogWrite<SchedulerMetadata>> {
+        self.replica.take_final_write()
+    }
+
     /// The last write is durable.
     pub fn finish_write(&mut self, now: Timestamp) {
         self.replica.finish_write();
@@ -168,6 +181,9 @@ impl DeletionService {
                 if accepted_count <= self.recent_versions[0].count_records() + MAX_IDLE_DELETIONS {
                     self.followers
                         .save_confirmed_count(sender, &mut replica.storage);
+                }
+                if self.followers.take_decommission_request(sender) {
+                    self.send_decommission_order(sender);
                 }
             }
             DeletionMessage::Records(batch) => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kvfleet_protocol::{NodeId, RosterEntry};
+use kvfleet_protocol::{HandoverMessage, Message, NetworkCommand, NodeId, RosterEntry};
 use serde::{Deserialize, Serialize};
 
 use super::DeletionService;
@@ -170,6 +170,21 @@ impl DeletionService {
             [(id, worker)] if !worker.has_unusable_directory() => Some(id),
             _ => None,
         }
+    }
+
+    /// Has a connected worker hand over its blocks and leave, once it has shown that it runs.
+    pub(crate) fn decommission_worker(&mut self, worker_name: &str) {
+        if let Some(worker) = self.find_connected_worker(worker_name)
+            && !self.followers.request_decommission(worker)
+        {
+            self.send_decommission_order(worker);
+        }
+    }
+
+    pub(super) fn send_decommission_order(&mut self, worker: NodeId) {
+        let message = Message::Handover(HandoverMessage::Decommission.into());
+        self.outputs
+            .push_back(NetworkCommand::Send(worker, message));
     }
 
     /// Stops deletions from waiting for the absent directories of this name. If one returns, it

@@ -14,6 +14,7 @@ use kvfleet_protocol::{
 use kvfleet_store::LogWrite;
 
 use super::storage::{LogStorage, SchedulerMetadata, compute_loss_key};
+use super::witness::{CleanStop, PeerIncarnations};
 
 /// The rounds of one scheduler, on their way through this one's disk.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +28,7 @@ struct RoundProgress {
 #[derive(Default)]
 struct Peer {
     name: Arc<str>,
+    incarnation: u64,
     /// The records that the peer has or has been sent. `None` before its first message.
     bounds: Option<LogBounds>,
     progress: ReplicaProgress,
@@ -48,8 +50,7 @@ pub(super) struct Replica {
     listed_peers: BTreeMap<NodeId, Arc<str>>,
     listed_count: usize,
     is_vouched: bool,
-    /// [`ReplicaProgress::has_lost_disk`].
-    has_lost_disk: bool,
+    incarnations: PeerIncarnations,
     is_writing: bool,
     is_round_requested: bool,
     rounds: RoundProgress,
@@ -72,7 +73,6 @@ pub(super) struct Replica {
 impl Replica {
     pub fn new(storage: LogStorage, name: Arc<str>, incarnation: u64, has_disk: bool) -> Self {
         Self {
-            has_lost_disk: storage.get_state().origins.is_empty(),
             storage,
             name,
             incarnation,
@@ -81,6 +81,7 @@ impl Replica {
             listed_peers: BTreeMap::new(),
             listed_count: 0,
             is_vouched: false,
+            incarnations: PeerIncarnations::default(),
             is_writing: false,
             is_round_requested: true,
             rounds: RoundProgress::default(),
@@ -127,8 +128,10 @@ impl Replica {
             self.listed_peers.insert(info.id, name.clone());
         }
         if !is_self {
+            (self.incarnations).record_connection(name.clone(), info.incarnation);
             let peer = Peer {
                 name,
+                incarnation: info.incarnation,
                 ..Peer::default()
             };
             self.peers.insert(info.id, peer);
@@ -151,7 +154,9 @@ impl Replica {
         if let Some(progress) = &sync.progress {
             (peer.progress, peer.rounds.requested) = (progress.clone(), progress.round);
             self.storage.accept_records(&progress.accepted_version);
-            self.has_lost_disk &= !(progress.is_vouched && peer.name == self.name);
+            if progress.is_vouched && peer.name == self.name {
+                self.storage.clear_lost_disk();
+            }
             self.replicated_version.merge(&progress.replicated_version);
             if let Some(version) = &progress.accepted_roster_version {
                 self.accepted_roster_version.merge(version);
@@ -252,7 +257,29 @@ impl Replica {
         }
         self.is_writing = true;
         self.update_rounds(|rounds| rounds.saving = rounds.requested);
-        Some(self.storage.take_write())
+        Some(self.storage.take_write(None))
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.is_writing
+    }
+
+    pub fn take_final_write(&mut self) -> Option<LogWrite<SchedulerMetadata>> {
+        let membership = (self.get_only_membership()).filter(|entry| {
+            self.is_vouched && !self.is_writing && entry.names.contains(&self.name)
+        })?;
+        // The connection of a dead peer can stay open, but its answers fall behind.
+        let witness = (self.peers.values())
+            .filter(|peer| peer.name != self.name && membership.names.contains(&peer.name))
+            .max_by_key(|peer| (peer.progress.is_vouched, peer.progress.answered_round))?;
+        let clean_stop = CleanStop {
+            incarnation: self.incarnation,
+            membership: membership.clone(),
+            witness_name: witness.name.clone(),
+            witness_incarnation: witness.incarnation,
+        };
+        self.is_writing = true;
+        Some(self.storage.take_write(Some(clean_stop)))
     }
 
     pub fn finish_write(&mut self) {
@@ -330,8 +357,15 @@ impl Replica {
         }
         if !self.is_vouched && self.can_vouch(round) {
             self.record_majority_loss(round);
-            (self.is_vouched, self.has_lost_disk) = (true, false);
+            if self.storage.has_lost_disk() {
+                // Saved first, so that a restart does not count this loss together with a later one.
+                self.storage.clear_lost_disk();
+                self.start_round();
+                return false;
+            }
+            self.is_vouched = true;
         }
+        self.is_vouched = self.is_vouched || self.is_clean_stop_witnessed(round);
         if self.has_disk && !(self.is_vouched && self.has_majorities(round)) {
             return false;
         }
@@ -357,11 +391,14 @@ impl Replica {
             (self.peers.values()).filter(|peer| peer.progress.answered_round >= round);
         let lost_names: SchedulerNames = answering_peers
             .filter_map(|peer| peer.progress.has_lost_disk.then_some(&peer.name))
-            .chain(self.has_lost_disk.then_some(&self.name))
+            .chain(self.storage.has_lost_disk().then_some(&self.name))
             .filter_map(|name| names.get(name).cloned())
             .collect();
         if 2 * lost_names.len() > names.len() {
-            tracing::warn!(?lost_names, "most schedulers have lost their deletion logs");
+            tracing::warn!(
+                ?lost_names,
+                "most schedulers have empty, restored or copied deletion logs"
+            );
             let loss = compute_loss_key(self.storage.get_issuer());
             self.storage.record_loss(loss, false);
         }
@@ -406,6 +443,28 @@ impl Replica {
                 !names.contains(&self.name) && self.has_majority(names, round)
                     || self.have_all_answered(names, round)
             })
+    }
+
+    /// See [`super::witness`]. The majority would reveal a change of the members.
+    fn is_clean_stop_witnessed(&self, round: u64) -> bool {
+        let Some(stop) = self.storage.get_clean_stop() else {
+            return false;
+        };
+        let names = &stop.membership.names;
+        let vouched_peers =
+            (names.iter()).filter(|name| self.find_answer(name, round) == Some(true));
+        !self.storage.has_lost_disk()
+            && self.get_only_membership() == Some(&stop.membership)
+            && 2 * (vouched_peers.count() + 1) > names.len()
+            && self.peers.values().any(|peer| {
+                (&peer.name, peer.incarnation) == (&stop.witness_name, stop.witness_incarnation)
+                    && peer.progress.previous_incarnation == Some(stop.incarnation)
+            })
+    }
+
+    fn get_only_membership(&self) -> Option<&LogMembership> {
+        let memberships = &self.storage.get_state().memberships;
+        memberships.first().filter(|_| memberships.len() == 1)
     }
 
     fn find_listed_names(&self) -> Option<SchedulerNames> {
@@ -478,9 +537,11 @@ impl Replica {
         if previous != self.storage.get_state().memberships {
             // The first members of a log, and those that are added later, start with empty disks.
             let state = self.storage.get_state();
-            self.has_lost_disk &= state.list_unconfirmed_creations().is_empty()
-                && (state.memberships.first())
-                    .is_some_and(|first| first.names.contains(&self.name));
+            if !state.list_unconfirmed_creations().is_empty()
+                || (state.memberships.first()).is_none_or(|first| !first.names.contains(&self.name))
+            {
+                self.storage.clear_lost_disk();
+            }
             self.stable_round_count = 0;
             self.start_round();
         }
@@ -503,7 +564,11 @@ impl Replica {
                     accepted_version: storage.get_accepted_version().clone(),
                     replicated_version: self.replicated_version.clone(),
                     accepted_roster_version: Some(self.accepted_roster_version.clone()),
-                    has_lost_disk: self.has_lost_disk,
+                    has_lost_disk: storage.has_lost_disk(),
+                    // A namesake may have answered other processes in this one's place.
+                    previous_incarnation: (self.incarnations)
+                        .find_predecessor(&peer.name, peer.incarnation)
+                        .filter(|_| !self.incarnations.has_name(&self.name)),
                     listed_names: listed_names.clone(),
                 });
             }

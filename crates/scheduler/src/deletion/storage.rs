@@ -12,6 +12,8 @@ use kvfleet_store::{LogMetadata, LogWrite, SavedLog};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
+use super::witness::CleanStop;
+
 /// A record outlives the retention time by at most one in this many parts of it.
 const CHECKPOINT_COUNT: u32 = 16;
 /// Spreads a truncation over ticks, so that it delays no decision here or on a follower.
@@ -23,6 +25,13 @@ pub struct SchedulerMetadata {
     accepted_version: LogVersion,
     /// `None` in a write that leaves them as they are.
     checkpoints: Option<VecDeque<LogVersion>>,
+    /// [`kvfleet_protocol::ReplicaProgress::has_lost_disk`]. `None` from release 0.3.0, whose
+    /// directories have no [`super::marker::Marker`].
+    #[serde(default)]
+    pub(super) has_lost_disk: Option<bool>,
+    /// The latest one, which later processes may have outdated.
+    #[serde(default)]
+    clean_stop: Option<CleanStop>,
 }
 
 impl SchedulerMetadata {
@@ -30,8 +39,8 @@ impl SchedulerMetadata {
         !self.state.origins.is_empty()
     }
 
-    pub fn has_unconfirmed_loss(&self) -> bool {
-        self.state.has_unconfirmed_loss()
+    pub fn get_state(&self) -> &ClusterState {
+        &self.state
     }
 }
 
@@ -46,6 +55,10 @@ impl LogMetadata for SchedulerMetadata {
         self.accepted_version.merge(&change.accepted_version);
         if change.checkpoints.is_some() {
             self.checkpoints.clone_from(&change.checkpoints);
+        }
+        self.has_lost_disk = change.has_lost_disk.or(self.has_lost_disk);
+        if change.clean_stop.is_some() {
+            self.clean_stop.clone_from(&change.clean_stop);
         }
         true
     }
@@ -73,6 +86,9 @@ pub(super) struct LogStorage {
     written_bounds: LogBounds,
     written_revision: u64,
     has_new_checkpoint: bool,
+    has_lost_disk: bool,
+    /// The one on the disk at the start.
+    clean_stop: Option<CleanStop>,
     is_dirty: bool,
 }
 
@@ -91,6 +107,9 @@ impl LogStorage {
             log,
             accepted_version: metadata.accepted_version,
             revision: 1,
+            has_lost_disk: metadata.has_lost_disk == Some(true)
+                || metadata.state.origins.is_empty(),
+            clean_stop: metadata.clean_stop,
             entry_revisions: metadata.state.roster.keys().map(|&id| (id, 1)).collect(),
             changed_entries: metadata.state.roster.keys().map(|&id| (1, id)).collect(),
             state: metadata.state,
@@ -127,6 +146,19 @@ impl LogStorage {
     /// Returns whether there are changes that no write has taken.
     pub fn is_dirty(&self) -> bool {
         self.is_dirty
+    }
+
+    /// [`kvfleet_protocol::ReplicaProgress::has_lost_disk`].
+    pub fn has_lost_disk(&self) -> bool {
+        self.has_lost_disk
+    }
+
+    pub fn clear_lost_disk(&mut self) {
+        self.is_dirty |= std::mem::take(&mut self.has_lost_disk);
+    }
+
+    pub fn get_clean_stop(&self) -> Option<&CleanStop> {
+        self.clean_stop.as_ref()
     }
 
     pub fn append_record(&mut self, scope: CacheScope) {
@@ -239,12 +271,14 @@ impl LogStorage {
         }
     }
 
-    pub fn take_write(&mut self) -> LogWrite<SchedulerMetadata> {
+    pub fn take_write(&mut self, clean_stop: Option<CleanStop>) -> LogWrite<SchedulerMetadata> {
         let has_new_checkpoint = std::mem::take(&mut self.has_new_checkpoint);
         let metadata = SchedulerMetadata {
             state: self.get_state_change(self.written_revision),
             accepted_version: self.accepted_version.clone(),
             checkpoints: has_new_checkpoint.then(|| self.checkpoints.clone()),
+            has_lost_disk: Some(self.has_lost_disk),
+            clean_stop,
         };
         let write = LogWrite::new(&self.log, &self.written_bounds, metadata);
         self.written_bounds = self.log.get_bounds().clone();

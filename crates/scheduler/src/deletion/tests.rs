@@ -2,6 +2,7 @@
 
 mod epochs;
 mod released;
+mod restarts;
 mod roster;
 
 use std::collections::BTreeMap;
@@ -22,10 +23,12 @@ fn to_node_id(node: usize) -> NodeId {
 /// Schedulers whose messages to each other wait until a test delivers them.
 struct Schedulers {
     services: Vec<DeletionService>,
+    disks: Vec<SavedLog<SchedulerMetadata>>,
     /// By sender and receiver.
     messages: BTreeMap<(usize, usize), Vec<Message>>,
     /// The peers whose connections a scheduler has closed.
     reset_ids: Vec<NodeId>,
+    incarnations: BTreeMap<usize, u64>,
     next_issuer: u64,
 }
 
@@ -34,8 +37,10 @@ impl Schedulers {
         let create_service = |_| DeletionService::new(&Config::default(), 0, Timestamp::ZERO, None);
         let mut schedulers = Self {
             services: (0..count).map(create_service).collect(),
+            disks: vec![SavedLog::default(); count],
             messages: BTreeMap::new(),
             reset_ids: Vec::new(),
+            incarnations: BTreeMap::new(),
             next_issuer: 0,
         };
         for node in 0..count {
@@ -47,12 +52,14 @@ impl Schedulers {
     }
 
     fn restart_scheduler(&mut self, node: usize, saved: SavedLog<SchedulerMetadata>) {
+        self.next_issuer += 1;
+        self.incarnations.insert(node, self.next_issuer);
+        self.disks[node] = saved.clone();
         let log = DurableLog {
             name: node.to_string(),
-            incarnation: 0,
+            incarnation: self.next_issuer,
             saved,
         };
-        self.next_issuer += 1;
         let mut service = DeletionService::new(
             &Config::default(),
             self.next_issuer,
@@ -79,7 +86,7 @@ impl Schedulers {
             id: to_node_id(peer),
             role,
             name: peer.to_string(),
-            incarnation: 0,
+            incarnation: self.incarnations.get(&peer).copied().unwrap_or(0),
         };
         self.apply_event(node, NetworkEvent::Disconnected(info.id));
         self.messages.remove(&(node, peer));
@@ -105,7 +112,8 @@ impl Schedulers {
 
     fn flush_outputs(&mut self, node: usize) {
         let service = &mut self.services[node];
-        while service.poll_write().is_some() {
+        while let Some(write) = service.poll_write() {
+            self.disks[node].apply_write(&write);
             service.finish_write(Timestamp::ZERO);
         }
         while let Some(command) = service.poll_command() {

@@ -7,7 +7,7 @@ use kvfleet_transport::{Endpoint, PendingPoolQuery};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::log_writer::LogWriter;
+use super::log_writer::{LogWriter, close_log};
 use super::metrics::DecisionMetrics;
 use super::planner_thread::PlannerThread;
 use super::relay::{EventBatch, Relay};
@@ -60,7 +60,7 @@ pub(super) struct LoopState {
 }
 
 impl DecisionLoop {
-    pub async fn run(mut self, shutdown: CancellationToken) -> Endpoint {
+    pub async fn run(mut self, shutdown: CancellationToken) {
         let mut pool_queries = self.gateways.accept_pool_queries();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut cancellation = std::pin::pin!(shutdown.cancelled());
@@ -76,7 +76,7 @@ impl DecisionLoop {
             let has_capacity = self.has_planner_capacity();
             tokio::select! {
                 biased;
-                () = &mut cancellation => return self.gateways,
+                () = &mut cancellation => break,
                 Some(inspect) = self.inspections.recv() => inspect(&mut self.scheduler, self.clock.now()),
                 tasks = self.planner.completions.recv() => {
                     self.state.submitted_count -= 1;
@@ -98,6 +98,17 @@ impl DecisionLoop {
                 self.state.submitted_count -= 1;
                 self.complete_tasks(tasks);
             }
+        }
+        // Gateways change to the next scheduler without waiting for the disk.
+        drop(self.gateways);
+        if let Some(writer) = self.log_writer {
+            close_log(
+                writer,
+                &mut self.scheduler,
+                &mut self.inspections,
+                self.clock,
+            )
+            .await;
         }
     }
 

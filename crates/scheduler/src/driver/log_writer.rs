@@ -3,12 +3,17 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
+use kvfleet_protocol::Clock;
 use kvfleet_store::LogWrite;
 
+use super::decision_loop::Inspection;
 use super::inspector::Inspector;
+use crate::Scheduler;
 use crate::deletion::{LogDirectory, SchedulerMetadata};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A stop whose last write takes longer is equivalent to a crash.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Unbounded, but the state machine has one write outstanding at most.
 pub(super) type LogWriter = mpsc::Sender<LogWrite<SchedulerMetadata>>;
@@ -36,4 +41,28 @@ pub(super) fn spawn_log_writer(
     };
     (std::thread::Builder::new().name("log".to_owned())).spawn(save_writes)?;
     Ok(writer)
+}
+
+/// Saves the outstanding write, and then the final one.
+pub(super) async fn close_log(
+    writer: LogWriter,
+    scheduler: &mut Scheduler,
+    inspections: &mut tokio::sync::mpsc::Receiver<Inspection>,
+    clock: Clock,
+) {
+    let mut wait_for_write = async |scheduler: &mut Scheduler| {
+        while scheduler.get_deletions().is_writing()
+            && let Some(inspect) = inspections.recv().await
+        {
+            inspect(scheduler, clock.now());
+        }
+    };
+    let save_writes = async {
+        wait_for_write(scheduler).await;
+        if let Some(write) = scheduler.get_deletions_mut().take_final_write() {
+            _ = writer.send(write);
+            wait_for_write(scheduler).await;
+        }
+    };
+    _ = tokio::time::timeout(CLOSE_TIMEOUT, save_writes).await;
 }

@@ -39,7 +39,8 @@ use socket_threads::SocketThreads;
 /// Admin requests beyond this number wait in their HTTP handlers.
 const INSPECTION_QUEUE_CAPACITY: usize = 16;
 
-/// Runs until `shutdown` is cancelled. A scheduler holds nothing to hand over, so it stops at once.
+/// Runs until `shutdown` is cancelled. A scheduler holds nothing to hand over, so it stops after
+/// a last write to its log.
 ///
 /// Without `data_directory`, it keeps no deletion log and accepts no deletion.
 pub async fn run_scheduler(
@@ -105,7 +106,8 @@ pub async fn run_scheduler(
     std::thread::Builder::new()
         .name("decisions".to_owned())
         .spawn(move || {
-            let _ = end_sender.send(runtime.block_on(decision_loop.run(shutdown)));
+            runtime.block_on(decision_loop.run(shutdown));
+            let _ = end_sender.send(());
         })?;
 
     let is_healthy = move || overview.borrow().is_ready;
@@ -113,7 +115,7 @@ pub async fn run_scheduler(
         () = admin.serve(is_healthy, registry, routes::create_router(inspector)) => {
             anyhow::bail!("the admin server stopped")
         }
-        gateways = end_receiver => drop(gateways.context("the decision thread panicked")?),
+        result = end_receiver => result.context("the decision thread panicked")?,
     }
     relay_task.await?.close().await;
     Ok(())

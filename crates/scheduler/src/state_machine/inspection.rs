@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use kvfleet_protocol::{
-    HandoverMessage, LookupBody, LookupFinding, Message, RequestId, Role, SchedulerState, Tier,
-    Timestamp,
+    LookupBody, LookupFinding, RequestId, Role, SchedulerState, Tier, Timestamp,
 };
 
 use super::Scheduler;
@@ -108,10 +107,7 @@ impl Scheduler {
 
     /// Asks a connected worker to hand over its blocks and leave. Repeating this has no effect.
     pub fn decommission_worker(&mut self, worker_name: &str) {
-        if let Some(worker) = self.deletions.find_connected_worker(worker_name) {
-            let message = HandoverMessage::Decommission;
-            self.send(worker, Message::Handover(message.into()));
-        }
+        self.deletions.decommission_worker(worker_name);
     }
 
     pub fn get_overview(&self) -> Overview {

@@ -80,6 +80,17 @@ fn get_content_id(key: BlockKey) -> u64 {
     (bits ^ bits >> 64) as u64
 }
 
+/// The documented rule: a deletion without a salt covers its tenant, and any other only its salt.
+pub(super) fn is_scope_covered(deleted: CacheScope, stored: CacheScope) -> bool {
+    deleted == stored || deleted == CacheScope { salt: 0, ..stored }
+}
+
+/// Returns whether the disk has a sign of a loss, confirmed or not, beyond one for each log's creation.
+fn has_recorded_loss(cluster: &Cluster, scheduler: NodeIndex) -> bool {
+    let state = cluster.get_node(scheduler).saved_log.metadata.get_state();
+    state.losses.len() > state.origins.len()
+}
+
 fn is_served(worker: &SimulatedWorker<PlaceholderBlock>, key: BlockKey) -> bool {
     !worker.get_store().locate(&[key], 0..1).is_empty()
 }
@@ -121,7 +132,7 @@ impl Checker {
 
     pub fn record_deletion(&mut self, cluster: &Cluster, id: usize, deleted: CacheScope) {
         let keys = (self.documents.iter())
-            .filter_map(|(&key, &scope)| deleted.covers(scope).then_some(key))
+            .filter_map(|(&key, &scope)| is_scope_covered(deleted, scope).then_some(key))
             .collect();
         let schedulers = self.permanent_schedulers.iter();
         let deletion = OpenDeletion {
@@ -170,14 +181,8 @@ impl Checker {
         self.counts.completed_request_count += self.requests.check_responses(cluster)?;
         self.check_stores(cluster)?;
         let mut schedulers = cluster.setup.scenario.topology.get_nodes(Role::Scheduler);
-        self.has_lost_record |= !self.is_log_lost
-            && schedulers.any(|node| {
-                cluster
-                    .get_node(node)
-                    .saved_log
-                    .metadata
-                    .has_unconfirmed_loss()
-            });
+        self.has_lost_record |=
+            !self.is_log_lost && schedulers.any(|node| has_recorded_loss(cluster, node));
         (self.permanent_schedulers).retain(|node| !cluster.unlisted_schedulers.contains(node));
         for deletion in self.open_deletions.values_mut() {
             (deletion.unchanged_logs).retain(|&node, version| {

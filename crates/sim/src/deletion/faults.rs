@@ -148,7 +148,16 @@ impl Faults {
         tracing::debug!(time = cluster.now.as_secs_f64(), ?action, node);
         checker.counts.fault_count += 1;
         match action {
-            Action::Kill => self.kill_node(cluster, node),
+            Action::Kill => {
+                // Every second one is a scheduler's SIGTERM, whose last write a backup can keep.
+                if checker.counts.fault_count.is_multiple_of(2)
+                    && let Some(write) =
+                        get_service(cluster, node).and_then(DeletionService::take_final_write)
+                {
+                    cluster.get_node_mut(node).saved_log.apply_write(&write);
+                }
+                self.kill_node(cluster, node);
+            }
             Action::KillAll => all_nodes.for_each(|node| self.kill_node(cluster, node)),
             Action::Pause if cluster.get_node(node).process.is_some() => {
                 cluster.faults.paused_nodes.push(node);

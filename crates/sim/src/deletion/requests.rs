@@ -16,6 +16,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::Cluster;
+use super::checker::is_scope_covered;
 use crate::event::{ClientInput, Input};
 use crate::{NodeIndex, PlantedBug};
 
@@ -143,7 +144,7 @@ impl Requests {
     /// Returns the requests that a deletion of `scope` covers if it is sent now.
     pub fn list_covered_requests(&self, cluster: &Cluster, scope: CacheScope) -> Vec<usize> {
         let is_covered = |&index: &usize| {
-            cluster.responses[index].is_admitted && scope.covers(self.0[index].scope)
+            cluster.responses[index].is_admitted && is_scope_covered(scope, self.0[index].scope)
         };
         (0..self.0.len()).filter(is_covered).collect()
     }

@@ -91,11 +91,11 @@ impl Schedulers {
         }
     }
 
-    fn request_deletion(&mut self) -> Confirmations {
+    pub(super) fn request_deletion(&mut self) -> Confirmations {
         self.request_confirmations(DeletionRequest::Delete(CacheScope::default()))
     }
 
-    fn disconnect_scheduler(&mut self, node: usize) {
+    pub(super) fn disconnect_scheduler(&mut self, node: usize) {
         for peer in (0..self.services.len()).filter(|&peer| peer != node) {
             self.apply_event(peer, NetworkEvent::Disconnected(to_node_id(node)));
         }

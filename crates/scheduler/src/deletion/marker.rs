@@ -1,0 +1,82 @@
+//! An empty file beside the log, which reveals that the directory was copied or restored.
+//!
+//! Its name has its own birth time, which no copy keeps, and the number of joins in the log. A
+//! restore over the existing files thus creates an earlier marker again, or leaves a later one.
+//! A change time would not do, because `chown` sets it, which Kubernetes runs at each mount.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use kvfleet_store::open_regular_file;
+
+const FILE_PREFIX: &str = "kvfleet-v3.marker-";
+const TEMPORARY_FILE_NAME: &str = "kvfleet-v3.marker.tmp";
+
+pub(super) struct Marker {
+    path: PathBuf,
+    /// At most the joins that the log has saved.
+    join_count: u64,
+}
+
+impl Marker {
+    pub fn list_markers(directory: &Path) -> io::Result<Vec<Self>> {
+        let mut markers = Vec::new();
+        for entry in fs::read_dir(directory)? {
+            let path = entry?.path();
+            let join_count = (path.file_name().and_then(|name| name.to_str()))
+                .and_then(|name| name.strip_prefix(FILE_PREFIX)?.split_once('.'))
+                .and_then(|(_, digits)| digits.parse().ok());
+            markers.extend(join_count.map(|join_count| Self { path, join_count }));
+        }
+        Ok(markers)
+    }
+
+    /// Durably replaces all markers in `directory`.
+    pub fn create(directory: &Path, join_count: u64) -> io::Result<Self> {
+        for marker in Self::list_markers(directory)? {
+            fs::remove_file(marker.path)?;
+        }
+        let temporary_path = directory.join(TEMPORARY_FILE_NAME);
+        open_regular_file(&temporary_path)?.sync_all()?;
+        let path = compute_path(&temporary_path, join_count)?;
+        fs::rename(temporary_path, &path)?;
+        File::open(directory)?.sync_all()?;
+        Ok(Self { path, join_count })
+    }
+
+    /// Returns whether the file is no copy, and a log with `join_count` joins is not behind it.
+    pub fn is_valid(&self, join_count: u64) -> io::Result<bool> {
+        Ok(
+            self.join_count <= join_count
+                && compute_path(&self.path, self.join_count)? == self.path,
+        )
+    }
+
+    /// The log must have saved `join_count` joins, so that a crash leaves a valid marker.
+    pub fn raise_join_count(&mut self, join_count: u64) -> io::Result<()> {
+        self.join_count = self.join_count.max(join_count);
+        let path = self.path.with_extension(self.join_count.to_string());
+        match fs::rename(&self.path, &path) {
+            Ok(()) => self.path = path,
+            // Like the log, a marker that was removed from a running scheduler is written again.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                *self = Self::create(&path.with_file_name("."), self.join_count)?;
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+/// Returns the path that makes the file at `path` a valid marker.
+fn compute_path(path: &Path, join_count: u64) -> io::Result<PathBuf> {
+    let metadata = fs::symlink_metadata(path)?;
+    // An inode number can be reused or change at a mount, but some file systems have no birth time.
+    let identity = metadata.created().map_or(metadata.ino().into(), |time| {
+        (time.duration_since(UNIX_EPOCH).unwrap_or_default()).as_nanos()
+    });
+    Ok(path.with_file_name(format!("{FILE_PREFIX}{identity:x}.{join_count}")))
+}

@@ -1,0 +1,122 @@
+//! Which disks count as current after a restart.
+
+use std::path::Path;
+use std::process::Command;
+
+use super::*;
+
+impl Schedulers {
+    /// Returns the disk of a scheduler after SIGTERM.
+    fn stop_scheduler(&mut self, node: usize) -> SavedLog<SchedulerMetadata> {
+        let write = self.services[node].take_final_write().unwrap();
+        self.disks[node].apply_write(&write);
+        self.disconnect_scheduler(node);
+        self.disks[node].clone()
+    }
+
+    /// Restarts scheduler 1, lets it reach only `peers`, and returns whether it accepts deletions.
+    fn restart_with_peers(&mut self, disk: SavedLog<SchedulerMetadata>, peers: &[usize]) -> bool {
+        self.disconnect_scheduler(1);
+        (self.messages).retain(|&(sender, receiver), _| sender != 1 && receiver != 1);
+        self.restart_scheduler(1, disk);
+        peers.iter().for_each(|&peer| self.connect_pair(1, peer));
+        self.run_ticks();
+        self.services[1].get_status().obstacle.is_none()
+    }
+
+    /// Returns three schedulers, of which the last is cut off.
+    fn start_without_third() -> Self {
+        let mut schedulers = Self::start_confirmed(3);
+        schedulers.disconnect_scheduler(2);
+        schedulers
+    }
+}
+
+#[test]
+fn a_stopped_scheduler_counts_again_while_another_is_down_and_a_crashed_one_does_not() {
+    let mut schedulers = Schedulers::start_without_third();
+    for _ in 0..2 {
+        let disk = schedulers.stop_scheduler(1);
+        assert!(schedulers.restart_with_peers(disk, &[0]));
+        assert_eq!(schedulers.request_deletion().unconfirmed_schedulers, ["2"]);
+    }
+    assert!(!schedulers.restart_with_peers(schedulers.disks[1].clone(), &[0]));
+}
+
+#[test]
+fn a_snapshot_of_an_earlier_stop_does_not_count() {
+    // Scheduler 2 has met no process since that stop, and lacks the deletion.
+    for peer in [0, 2] {
+        let mut schedulers = Schedulers::start_without_third();
+        let snapshot = schedulers.stop_scheduler(1);
+        assert!(schedulers.restart_with_peers(snapshot.clone(), &[0]));
+        schedulers.request_deletion();
+        schedulers.stop_scheduler(1);
+        assert!(!schedulers.restart_with_peers(snapshot, &[peer]), "{peer}");
+    }
+}
+
+#[test]
+fn an_empty_disk_counts_as_lost_after_a_second_restart() {
+    let mut schedulers = Schedulers::start_without_third();
+    schedulers.restart_with_peers(SavedLog::default(), &[0]);
+    assert!(schedulers.disks[1].metadata.has_cluster());
+    schedulers.restart_with_peers(schedulers.disks[1].clone(), &[0]);
+    schedulers.restart_scheduler(2, SavedLog::default());
+    (0..2).for_each(|peer| schedulers.connect_pair(2, peer));
+    schedulers.run_ticks();
+    assert!(schedulers.request_deletion().is_roster_unconfirmed);
+}
+
+/// Saves a join in `directory`, and returns whether its log counted as lost.
+fn save_join(directory: &Path) -> bool {
+    let (mut directory, saved) = LogDirectory::open(directory).unwrap();
+    let mut storage = LogStorage::new(1, Timestamp::ZERO, Duration::from_secs(1), saved);
+    storage.raise_roster_version();
+    directory.save_write(&storage.take_write(None)).unwrap();
+    storage.has_lost_disk()
+}
+
+#[test]
+fn a_restore_counts_as_a_lost_disk_and_other_file_operations_do_not() {
+    for (command, is_lost) in [
+        ("true", false),
+        (
+            "chmod -R g+rw data && chown -R $(id -u) data && touch data/*",
+            false,
+        ),
+        ("cp -al data links && mv data moved && mv moved data", false),
+        ("rm -r data && cp -a backup data", true),
+        ("rm -r data && mv backup data", true),
+        ("cp -a backup/. data", true),
+        ("cp -a backup/*.log data", true),
+        ("rm data/* && cp -a backup/*.log data", true),
+        ("truncate --size=-1 data/*.log", true),
+    ] {
+        let root = tempfile::TempDir::new().unwrap();
+        let directory = root.path().join("data");
+        let run_command = |command| {
+            let status = Command::new("sh")
+                .args(["-c", command])
+                .current_dir(&root)
+                .status();
+            assert!(status.unwrap().success(), "{command}");
+        };
+        let write = Schedulers::start_confirmed(1).disks.remove(0).into_write();
+        LogDirectory::open(&directory)
+            .unwrap()
+            .0
+            .save_write(&write)
+            .unwrap();
+        assert!(!save_join(&directory));
+        // File times advance in steps of up to 10 ms.
+        run_command("sleep 0.05 && cp -a data backup");
+        assert!(!save_join(&directory));
+        run_command(command);
+        assert_eq!(
+            [(); 2].map(|()| save_join(&directory)),
+            [is_lost; 2],
+            "{command}"
+        );
+    }
+}
