@@ -12,3 +12,5 @@ pause of the schedulers, 272 of 381 hits on a second engine gave wrong answers.
 **Test.** `tests/engines/test_lmcache.py`: two new cases of `test_memory_is_not_used_after_its_lock_has_expired`.
 
 **Cost.** None.
+
+The tester's script is `adapters-lmcache-json-ttl-stale-store.py`.

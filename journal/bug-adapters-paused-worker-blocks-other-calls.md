@@ -20,3 +20,5 @@ a second worker would explain the run; that was not confirmed.
 
 **Cost.** A worker that stops during a slow batch is abandoned one `timeout` later than in 0.3.0. Each waiting retry opens
 at most 4 connections a second.
+
+The tester's script is `adapters-paused-worker-blocks-other-calls.py`.

@@ -13,3 +13,5 @@ them. The lookup counted from the chain's first key, and stopped at that gap. An
 **Test.** `tests/engines/test_sglang.py`: `test_pages_after_a_deleted_prefix_are_hits`.
 
 **Cost.** None.
+
+The tester's script is `adapters-sglang-misses-after-any-deletion.py`.

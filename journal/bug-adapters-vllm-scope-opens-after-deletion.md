@@ -19,3 +19,5 @@ deletion would store nothing.
 
 **Cost.** A new answer to the scope query, which no release has. A request that follows a deletion by less than the
 answer's delay stores nothing.
+
+The tester's script is `adapters-vllm-scope-opens-after-deletion.py`.

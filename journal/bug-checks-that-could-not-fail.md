@@ -9,6 +9,7 @@ Found by a review (a model) of the checkers' code and history (K26 to K29, K31, 
 | K28: two tests ignored a kind that covered three violations | Each has its own kind, so only the timing is ignored | `late_decisions_and_work_for_refused_requests_break_p3` |
 | K29: a worker's exit erased its P4 count | `chaos` reads it before a kill and during a drain | `a_count_above_zero_fails_the_check` |
 | K29: no fault touched a scheduler's disk | Seeded runs include old, empty and damaged ones, so each seed has another schedule than before | |
+| K29: CI ran `chaos` at load 0.5 | It runs the documented 0.8 | |
 | K31: the test client retried every refusal | It retries only the three codes that a lack of CPU time causes | |
 
 K32, first limit: the old crash test bounded, at 250 ms, the time from the fault to the first token of requests that

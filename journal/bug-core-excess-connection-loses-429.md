@@ -14,3 +14,5 @@ hyper has no hook for its own responses. A higher limit in hyper with a check in
 writes its 431 into an HPACK stream, which cannot be rewritten, so that one still has no body; `docs/api.md` says so.
 
 Test: `connections::a_client_that_reads_only_after_a_slow_upload_gets_its_error`, which fails on 0.3.0.
+
+The tester's script is `core-excess-connection-loses-429.py`.

@@ -12,3 +12,5 @@ A client without a key does not extend that, and an HTTP/2 client that ignores `
 
 Tests: `connections::a_drain_waits_for_an_upload`, which fails on 0.3.0, and `an_http2_client_that_ignores_the_shutdown_does_not_hold_a_drain`.
 Cost: the slowest valid upload, 32 MiB at 16 KiB/s, holds a drain for 34 minutes.
+
+The tester's script is `core-gateway-drain-drops-upload.py`.

@@ -13,3 +13,5 @@ work, so the rule that keeps extended budgets out of long queues does not apply 
 **Test.** `simultaneous_readers_of_a_long_document_share_its_computation`.
 
 **Cost.** None measured.
+
+The tester's script is `core-long-document-readers-refused.py`.

@@ -14,3 +14,5 @@ The tester also saw such streams count as not good once. By the code, a stop at 
 against a budget of 0 intervals. It is now judged by the time of its last delivery. That case was not rerun.
 
 Test: `stop::a_stop_token_ends_a_stream_while_it_is_in_the_playout_buffer`, which fails on 0.3.0.
+
+The tester's script is `core-playout-delays-stop.py`.

@@ -13,3 +13,5 @@ the gateways are told to wait for it. The outage now takes 21.7 s, and the strea
 **Tests.** `a_pool_that_is_lost_during_a_switch_is_refilled_while_requests_wait`.
 
 **Cost.** If the lost worker returns at once, the other pool is empty until the earlier switch ends.
+
+The tester's script is `core-pool-loss-during-switch-fails-requests.py`.

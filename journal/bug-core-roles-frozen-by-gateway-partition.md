@@ -13,3 +13,5 @@ prefer them in that order, then by rank. The fleet now goes to 4+2 and refuses n
 **Tests.** `crates/sim/tests/roles.rs`, `authority_overrides_rank_until_a_ping_is_missed`.
 
 **Cost.** `FleetSize` has a new field. A scheduler of 0.3.0 counts as a standby, and a worker of 0.3.0 still goes by rank.
+
+The tester's script is `core-roles-frozen-by-gateway-partition.py`.

@@ -14,3 +14,7 @@ counts as censored, so that a mass disconnection does not teach the scheduler th
 `traffic_that_is_far_from_the_prior_is_learned`.
 
 **Cost.** One more message for each such answer, which a worker of 0.3.0 skips.
+
+The tester's script is `core-stop-strings-inflate-decode-demand.py`.
+
+`the_decode_worker_is_told_of_a_stop_string_that_ends_a_stream` fails if the gateway does not send the message.

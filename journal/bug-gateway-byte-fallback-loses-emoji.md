@@ -15,3 +15,5 @@ stream has already sent.
 
 Tests: `tokenizer/decoder_tests.rs` compares seeded ids with `tokenizers` at every split, for six kinds of decoder. No
 cost.
+
+With the decoder of 0.3.0, `an_answer_has_the_rest_of_the_text_wherever_its_prompt_ends` and four more of those tests fail.

@@ -12,3 +12,5 @@ pause all other workers for 6 s, or kill the schedulers and start them 6 s apart
 **Tests.** `handover::a_decommission_loses_no_run_in_a_short_outage`, which fails without the fix.
 
 **Result.** The tester's script exits 0 with either fault and as a control, and loses 0 of 7,200 values.
+
+The tester's script is `operator-decommission-drops-blocks-in-outage.py`.

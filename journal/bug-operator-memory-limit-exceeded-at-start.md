@@ -15,3 +15,5 @@ control exit 0.
 
 **Cost.** Under that limit the capacity falls from 410 to 205 MiB with certificates, and to 401 MiB without. From about
 6 GiB it is unchanged.
+
+The tester's script is `operator-memory-limit-exceeded-at-start.py`.

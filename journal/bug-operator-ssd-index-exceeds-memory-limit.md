@@ -19,3 +19,5 @@ SSD capacity.
 evicts.
 
 **Result.** The tester's script and its control exit 0. The peak is now 85 MiB during the puts and 80 MiB at the next start.
+
+The tester's script is `operator-ssd-index-exceeds-memory-limit.py`.

@@ -13,3 +13,5 @@ A single step still cannot be interrupted, and reading and decompressing bodies 
 
 Test: `inline_budget::tests`, which fails with the budget turned off. Only the script checks the whole path, since that needs a speed.
 Cost: two clock reads for each step, and a change of thread for a busy tenant.
+
+The tester's script is `text-marked-text-stalls-http-thread.py`.

@@ -11,3 +11,5 @@ Fix: it runs two, at most one for each tenant, on at least three threads. Each c
 together can still delay a third by one step.
 
 Test: `long_steps_of_one_tenant_do_not_delay_that_of_another`, which fails with one long step.
+
+The tester's script is `text-quadratic-template-delays-long-chats.py`.

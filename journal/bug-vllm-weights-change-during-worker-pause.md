@@ -21,7 +21,7 @@ body that is unread, so a completion hung if it was the first request of an API 
 `test_a_completion_can_be_the_first_request_of_an_api_server` covers that.
 
 **Test.** `test_a_replaced_engine_computes_nothing_for_its_worker` in `tests/engines/test_vllm_sidecar.py` fails on
-0.3.0. `crates/model/tests/model.rs` checks the keys.
+0.3.0. `keys_differ_by_model_geometry_tenant_and_salt` fails with the earlier keys.
 
 **Cost.** The cache of a vLLM cluster is cold after the upgrade. The protocol between a worker and its engine is now
 version 3.
