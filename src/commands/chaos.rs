@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use humantime::parse_duration;
 use kvfleet_bench::{
     HistoryWriter, LoadJob, Recorder, Report, ReportOptions, WorkloadOptions, read_audit_log,
     run_load,
 };
 use kvfleet_config::ConfigArgs;
+use kvfleet_model::duration::parse_duration;
 use kvfleet_protocol::Role;
 use kvfleet_sim::{ScriptedFault, Topology};
 

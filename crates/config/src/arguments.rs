@@ -31,7 +31,7 @@ pub struct ConfigArgs {
     #[arg(long, value_name = "NAME")]
     pub policy: Option<PolicyName>,
     /// Coalesce the stream chunks after the first; 0s sends each decode step [default: 100ms]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = kvfleet_model::duration::parse_duration)]
     pub stream_interval: Option<Duration>,
     /// Hugging Face tokenizer: a file, a directory or a hub name [default: built in]
     #[arg(long, value_name = "NAME")]
@@ -278,5 +278,35 @@ mod tests {
             (0.1, ByteSize::gb(1))
         );
         assert!(apply_assignment(&config, "worker.jiter=0.1").is_err());
+    }
+
+    #[test]
+    fn a_rate_that_could_be_in_bits_is_an_error() {
+        for key in ["link_rate", "ssd_read_rate", "ssd_write_rate"] {
+            let format_config = |value| format!("[hardware]\n{key} = {value}");
+            for value in ["'100Gb'", "'100 gb'", "'100G'", "'100Gbit'", "'100Gbps'"] {
+                let error = get_error(&format_config(value));
+                assert!(
+                    ["line 2", key, "bits"]
+                        .iter()
+                        .all(|part| error.contains(part)),
+                    "{error}"
+                );
+            }
+            let expected = parse_config(&format_config("12_500_000_000")).unwrap();
+            for value in ["'12.5GB'", "'12500 mB'", "'12500000000'"] {
+                assert_eq!(parse_config(&format_config(value)).unwrap(), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn the_unit_of_a_duration_flag_ignores_letter_case() {
+        for (text, expected_milliseconds) in [("200MS", 200), ("5M", 300_000)] {
+            let command = <ConfigArgs as clap::Args>::augment_args(clap::Command::new("test"));
+            let matches = command.try_get_matches_from(["test", "--stream-interval", text]);
+            let expected = Duration::from_millis(expected_milliseconds);
+            assert_eq!(matches.unwrap().get_one("stream_interval"), Some(&expected));
+        }
     }
 }

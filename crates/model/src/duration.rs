@@ -1,4 +1,4 @@
-//! Durations in the config file, for `#[serde(with)]`.
+//! Durations in flags and, with `#[serde(with)]`, in the config file.
 
 use std::time::Duration;
 
@@ -9,8 +9,12 @@ pub fn serialize<S: Serializer>(duration: &Duration, serializer: S) -> Result<S:
 }
 
 /// Units ignore letter case. `humantime` alone rejects `100MS`, and reads `5M` as five months.
+pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
+    humantime::parse_duration(&text.to_lowercase())
+}
+
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
     let text = String::deserialize(deserializer)?;
-    humantime::parse_duration(&text.to_lowercase())
+    parse_duration(&text)
         .map_err(|error| de::Error::custom(format_args!("invalid duration {text:?}: {error}")))
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use kvfleet_protocol::{EngineCapabilities, WorkerProfile};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::ModelConfig;
 
@@ -39,13 +39,22 @@ pub struct HardwareProfile {
     #[serde(serialize_with = "serialize_exact_size")]
     pub ssd_capacity: ByteSize,
     /// Link bytes per second, in each direction.
-    #[serde(serialize_with = "serialize_exact_size")]
+    #[serde(
+        serialize_with = "serialize_exact_size",
+        deserialize_with = "deserialize_rate"
+    )]
     pub link_rate: ByteSize,
     /// SSD bytes read per second.
-    #[serde(serialize_with = "serialize_exact_size")]
+    #[serde(
+        serialize_with = "serialize_exact_size",
+        deserialize_with = "deserialize_rate"
+    )]
     pub ssd_read_rate: ByteSize,
     /// SSD bytes written per second.
-    #[serde(serialize_with = "serialize_exact_size")]
+    #[serde(
+        serialize_with = "serialize_exact_size",
+        deserialize_with = "deserialize_rate"
+    )]
     pub ssd_write_rate: ByteSize,
     /// Emulates a link and an SSD of these rates. Turn it off on real servers. Either way, workers
     /// start from these rates and then measure their own.
@@ -58,6 +67,29 @@ pub fn serialize_exact_size<S: Serializer>(
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     serializer.serialize_u64(size.as_u64())
+}
+
+/// `ByteSize` reads `100Gb` and `100G` as bytes, but on a data sheet such a rate is in bits.
+fn deserialize_rate<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ByteSize, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(
+        untagged,
+        expecting = "expected bytes per second, as an integer or as text such as \"50GB\""
+    )]
+    enum Rate {
+        Bytes(u64),
+        Text(String),
+    }
+    match Rate::deserialize(deserializer)? {
+        Rate::Bytes(byte_count) => Ok(ByteSize(byte_count)),
+        Rate::Text(text) if text.contains(char::is_alphabetic) && !text.contains('B') => {
+            Err(de::Error::custom(format_args!(
+                "the unit of {text:?} could mean bits; write bytes per second with a capital B, \
+                 such as \"12.5GB\" for 100 Gbit/s"
+            )))
+        }
+        Rate::Text(text) => text.parse().map_err(de::Error::custom),
+    }
 }
 
 impl Default for HardwareProfile {

@@ -5,7 +5,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use humantime::{format_duration, parse_duration};
+use humantime::format_duration;
+use kvfleet_model::duration::parse_duration;
 use kvfleet_protocol::Role;
 
 use crate::parse_share;

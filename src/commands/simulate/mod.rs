@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::value_parser;
-use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 use kvfleet_bench::{FleetSize, Report, ReportOptions, WorkloadOptions};
 use kvfleet_config::{ConfigArgs, PolicyName};
+use kvfleet_model::duration::parse_duration;
 use kvfleet_sim::{
     FaultTarget, Objective, Scenario, ScriptedFault, Search, Topology, add_random_faults,
     check_fault_run, choose_thread_count, estimate_busy_workers, generate_scenario, parse_share,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use humantime::parse_duration;
 use kvfleet_config::Config;
+use kvfleet_model::duration::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use super::random::RandomWorkload;

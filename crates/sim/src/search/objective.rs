@@ -15,7 +15,7 @@ pub struct Objective {
     #[arg(long, value_name = "SHARE", default_value_t = 0.97, value_parser = crate::parse_share)]
     pub min_good_by_length: f64,
     /// Highest p99 time to first token
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = kvfleet_model::duration::parse_duration)]
     pub max_ttft: Option<Duration>,
 }
 
