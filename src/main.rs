@@ -7,6 +7,7 @@ mod commands;
 mod log_output;
 mod process;
 mod reload;
+mod usage_error;
 
 use std::process::ExitCode;
 
@@ -75,7 +76,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let cli = Cli::try_parse().unwrap_or_else(|error| usage_error::redact_secrets(error).exit());
     process::initialize_logging(cli.log_format);
     allocator::allow_requested_huge_pages();
     process::raise_descriptor_limit();

@@ -212,3 +212,31 @@ fn an_edited_api_key_lasts_until_the_given_keys_change() {
     cluster.restart(&build_flags(2));
     assert!(is_accepted(&cluster, "third-key") && !is_accepted(&cluster, "second-key"));
 }
+
+#[test]
+fn a_usage_error_quotes_no_secret() {
+    for (arguments, expected) in [
+        ("up --set security.admin_token 7654321", "argument 4"),
+        (
+            "gateway --set security.admin_token= --7654321",
+            "argument 4",
+        ),
+        ("worker security.admin_token=7654321", "argument 2"),
+        ("security.admin_token=7654321 up", "argument 1"),
+        (
+            "up --set security.api_keys=[{tenant='a', key='7654321'}]",
+            "argument 4",
+        ),
+        (
+            "up --prefil 1 --set security.admin_token=7654321",
+            "'--prefil'",
+        ),
+    ] {
+        let output = Command::new(BINARY).args(arguments.split(' ')).output();
+        let error = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert!(
+            error.contains(expected) && !error.contains("7654321"),
+            "{error}"
+        );
+    }
+}
