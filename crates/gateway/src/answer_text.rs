@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::parsing::TextOptions;
-use crate::tokenizer::{DecoderState, Tokenizer};
+use crate::tokenizer::{DecoderState, PROMPT_CONTEXT_TOKENS, Tokenizer};
 
 /// Which of the client's conditions ended an answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub(crate) struct AnswerText {
     /// Follows `text`. See [`TextOptions::waits_for_complete_text`].
     incomplete_text: String,
     token_count: u32,
+    /// At least the number of tokens since the start of an incomplete character.
+    incomplete_token_count: usize,
     /// The latest `token_count`, with the length of `text`, at which no text was held back.
     continuation_point: (u32, usize),
     stop_reason: Option<StopReason>,
@@ -31,7 +33,8 @@ pub(crate) struct AnswerText {
 impl AnswerText {
     pub fn new(tokenizer: Arc<Tokenizer>, options: Arc<TextOptions>) -> Self {
         Self {
-            decoder_state: tokenizer.decoder.create_state(&options.last_prompt_ids),
+            decoder_state: tokenizer.decoder.create_state(&options),
+            incomplete_token_count: options.last_prompt_ids.len(),
             tokenizer,
             options,
             text: String::new(),
@@ -53,13 +56,27 @@ impl AnswerText {
                 return index;
             }
             self.stop_reason = self.append_token(token);
-            let is_waiting = self.options.waits_for_complete_text
-                && self.decoder_state.has_incomplete_character();
-            if !is_waiting && self.incomplete_text.is_empty() && self.find_stop_prefix().is_none() {
+            self.incomplete_token_count = match self.decoder_state.has_incomplete_character() {
+                true => self.incomplete_token_count + 1,
+                false => 0,
+            };
+            if self.is_continuable() {
                 self.continuation_point = (self.token_count, self.text.len());
             }
         }
         tokens.len()
+    }
+
+    /// Returns whether a request with the tokens so far in its prompt would write the same further text.
+    fn is_continuable(&self) -> bool {
+        let max_incomplete_count = match self.options.waits_for_complete_text {
+            true => 0,
+            false => PROMPT_CONTEXT_TOKENS,
+        };
+        self.incomplete_token_count <= max_incomplete_count
+            && !self.decoder_state.has_invalid_run()
+            && self.incomplete_text.is_empty()
+            && self.find_stop_prefix().is_none()
     }
 
     fn append_token(&mut self, token: u32) -> Option<StopReason> {

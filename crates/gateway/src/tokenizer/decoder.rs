@@ -6,6 +6,8 @@ use anyhow::{Context, ensure};
 use smallvec::SmallVec;
 use tokenizers::{DecodeOptions, decoders};
 
+use crate::parsing::TextOptions;
+
 /// The tokens at the end of a prompt that can affect the answer's text: those of an incomplete
 /// character or the end of a word, and special tokens among them.
 pub(crate) const PROMPT_CONTEXT_TOKENS: usize = 8;
@@ -23,6 +25,10 @@ enum TokenText {
 }
 
 impl TokenText {
+    fn is_skipped(&self, skips_special_tokens: bool) -> bool {
+        matches!(self, Self::Special(text) if skips_special_tokens || text.is_empty())
+    }
+
     fn as_bytes(&self) -> &[u8] {
         match self {
             Self::Whole(text) | Self::WordEnd(text) | Self::Special(text) => text.as_bytes(),
@@ -44,7 +50,7 @@ pub(crate) struct Decoder {
 pub(crate) struct DecoderState {
     /// The start of an incomplete character.
     pending_bytes: SmallVec<[u8; 4]>,
-    /// How many of them are the prompt's. These have no text unless the answer completes them.
+    /// How many of them have no text unless the answer completes them: a real engine's prompt bytes.
     prompt_byte_count: usize,
     fallback_run: FallbackRun,
     is_after_word_end: bool,
@@ -64,6 +70,11 @@ enum FallbackRun {
 impl DecoderState {
     pub fn has_incomplete_character(&self) -> bool {
         !self.pending_bytes.is_empty()
+    }
+
+    /// Returns whether every further `FallbackByte` becomes U+FFFD.
+    pub fn has_invalid_run(&self) -> bool {
+        self.fallback_run == FallbackRun::Invalid
     }
 
     fn append_byte(&mut self, byte: u8, output: &mut String) {
@@ -172,14 +183,15 @@ impl Decoder {
             .collect()
     }
 
-    /// Returns the state after a prompt that ends with `last_ids`, perhaps inside a character.
-    pub fn create_state(&self, last_ids: &[u32]) -> DecoderState {
+    /// Returns the state after a prompt that ends with `last_prompt_ids`, perhaps inside a character.
+    pub fn create_state(&self, options: &TextOptions) -> DecoderState {
+        let last_ids = &options.last_prompt_ids;
         let texts = || {
             last_ids
                 .iter()
                 .filter_map(|&id| self.texts.get(id as usize))
         };
-        let texts = || texts().filter(|text| !matches!(text, TokenText::Special(_)));
+        let texts = || texts().filter(|text| !text.is_skipped(options.skips_special_tokens));
         let bytes: SmallVec<[u8; 64]> = texts().flat_map(TokenText::as_bytes).copied().collect();
         let pending_bytes = (bytes.len().saturating_sub(MAX_INCOMPLETE_BYTES)..bytes.len())
             .map(|start| &bytes[start..])
@@ -187,8 +199,15 @@ impl Decoder {
             .unwrap_or_default();
         DecoderState {
             pending_bytes: pending_bytes.into(),
-            prompt_byte_count: pending_bytes.len(),
-            fallback_run: FallbackRun::Empty,
+            // The simulated engine's stream can end with these bytes, before it has their text.
+            prompt_byte_count: match options.waits_for_complete_text {
+                true => pending_bytes.len(),
+                false => 0,
+            },
+            fallback_run: match texts().next_back() {
+                Some(TokenText::FallbackByte(_)) => FallbackRun::Valid,
+                _ => FallbackRun::Empty,
+            },
             // With fewer ids than the context has, these are the whole prompt.
             strips_next_space: self.strips_first_space
                 && (1..PROMPT_CONTEXT_TOKENS).contains(&last_ids.len())
@@ -210,9 +229,7 @@ impl Decoder {
         };
         let strips_space = std::mem::take(&mut state.strips_next_space);
         match token {
-            TokenText::Special(text) if skips_special_tokens || text.is_empty() => {
-                state.strips_next_space = strips_space
-            }
+            _ if token.is_skipped(skips_special_tokens) => state.strips_next_space = strips_space,
             TokenText::Whole(text) | TokenText::WordEnd(text) | TokenText::Special(text) => {
                 self.flush_pending(state, output);
                 output.extend(state.is_after_word_end.then_some(' '));

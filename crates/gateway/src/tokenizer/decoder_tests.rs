@@ -10,7 +10,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value, json};
 use tokenizers::DecodeOptions;
 
-use super::{Tokenizer, TokenizerFiles};
+use super::{PROMPT_CONTEXT_TOKENS, Tokenizer, TokenizerFiles};
 use crate::answer_text::AnswerText;
 use crate::parsing::{Api, BodyScanner, TextOptions, parse_request};
 
@@ -188,9 +188,7 @@ fn each_byte_of_an_invalid_fallback_run_is_one_replacement_character() {
     }
 }
 
-/// Known issue: the simulated engine's continuation has no text for invalid bytes of its prompt.
 #[test]
-#[should_panic(expected = "the continuation differs")]
 fn a_continuation_keeps_the_replacement_of_an_invalid_sequence() {
     let fixture = create_byte_fallback_fixture();
     let ids = [fixture.first_id, 0xF0 + 1, fixture.first_id];
@@ -220,4 +218,48 @@ fn an_answer_to_only_special_tokens_has_no_leading_space() {
     let word_id = fixture.reference.token_to_id("▁b").unwrap();
     let actual = fixture.decode_answer(EngineKind::Vllm, &[0, word_id, word_id], 1);
     assert_eq!(actual, "b b");
+}
+
+#[test]
+fn arbitrary_bytes_continue_to_the_same_text_after_every_chunk() {
+    for fixture in [create_byte_fallback_fixture(), create_byte_level_fixture()] {
+        let vocabulary = fixture.pieces.concat();
+        for seed in 0..10 * CASE_COUNT {
+            let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+            // An id that the tokenizer lacks lengthens an incomplete character.
+            let unknown_share = *[0.0, 0.8].choose(random).unwrap();
+            let mut ids = vec![fixture.first_id];
+            ids.extend((0..24).map(|_| match random.random_bool(unknown_share) {
+                true => u32::MAX,
+                false => *vocabulary.choose(random).unwrap(),
+            }));
+            let (skips_special_tokens, waits_for_complete_text) = random.random();
+            let start_answer = |split: usize| {
+                let options = TextOptions {
+                    skips_special_tokens,
+                    waits_for_complete_text,
+                    last_prompt_ids: ids[split.saturating_sub(PROMPT_CONTEXT_TOKENS)..split].into(),
+                    ..TextOptions::default()
+                };
+                AnswerText::new(fixture.tokenizer.clone(), options.into())
+            };
+            let continue_text = |split: usize, mut text: String| {
+                let mut answer = start_answer(split);
+                answer.append_tokens(&ids[split..]);
+                answer.take_text(true, |new_text| text += new_text);
+                text
+            };
+            let expected = continue_text(1, String::new());
+            let (mut answer, mut text) = (start_answer(1), String::new());
+            for end in 2..ids.len() {
+                answer.append_tokens(&ids[end - 1..end]);
+                let split = end - answer.take_continuable_text(|new_text| text += new_text);
+                assert_eq!(
+                    continue_text(split, text.clone()),
+                    expected,
+                    "seed {seed} at {split}"
+                );
+            }
+        }
+    }
 }
