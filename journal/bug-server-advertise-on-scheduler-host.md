@@ -1,4 +1,4 @@
-# A worker on the only scheduler's host advertises loopback (open)
+# A worker on the only scheduler's host advertised loopback
 
 Found by an independent tester (a model), area: server. Script: `server-advertise-on-scheduler-host.py`.
 
@@ -7,4 +7,12 @@ Found by an independent tester (a model), area: server. Script: `server-advertis
 
 **Cause.** `find_source_ip` finds no scheduler beyond loopback.
 
-**Test.** `a_node_on_the_only_schedulers_host_does_not_advertise_loopback` is expected to fail. No fix was tried.
+**Fix.** The node then advertises the host's only address. Of several, it takes that of the default route's interface and warns; without
+a default route, it refuses to start and lists them. `localhost` stays loopback, and so does any name on a host without a network.
+Refusing whenever there are several addresses would stop a cluster on one host that has a container bridge.
+
+**Cost.** Such a node, the scheduler included, has another address after the upgrade. If the cluster's network is not that of the
+default route, the choice is wrong, and only the warning and the worker's health say so.
+
+**Tests.** `a_node_on_the_only_schedulers_host_does_not_advertise_loopback`, which was an expected failure, and
+`several_addresses_need_a_default_route`. The first now uses `127.1` as the name, because another test requires that `localhost` stays loopback.
