@@ -107,6 +107,7 @@ pub async fn run_gateway(
         log,
         metrics,
     );
+    router.add_reload_hooks(&options.reloader)?;
     // The accept loop runs on the first HTTP thread.
     let server = http_threads.handles[0].spawn(serve_connections(
         listener,

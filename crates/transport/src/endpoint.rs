@@ -129,9 +129,11 @@ impl Endpoint {
             ),
             control: control.clone(),
             max_fetch_connections: limits.max_fetch_connections,
+            handshake_rate: Default::default(),
             mesh: Default::default(),
             data_handler: Default::default(),
         });
+        (listener_context.acceptor.pool_permits).add_reload_hook(&options.reloader)?;
         let dialer_context = Arc::new(DialerContext {
             connector,
             pacer: Default::default(),

@@ -229,7 +229,7 @@ pub(crate) struct Acceptor {
     info: NodeInfo,
     model: ModelIdentity,
     is_loopback: bool,
-    pool_permits: TenantQuota,
+    pub pool_permits: TenantQuota,
 }
 
 impl Acceptor {

@@ -18,6 +18,7 @@ mod encrypted_run;
 mod endpoint;
 mod fetch;
 mod handshake;
+mod handshake_rate;
 mod listener;
 mod mesh;
 mod metrics;

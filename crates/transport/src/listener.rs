@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::resource::{Resource, getrlimit};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -13,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::connection::Connection;
 use crate::control::{ControlContext, Origin, spawn_control_task};
 use crate::handshake::{Acceptor, MAX_HANDSHAKE_BYTES, Peer, is_mismatch};
+use crate::handshake_rate::HandshakeRateLimiter;
 use crate::mesh::FetchMesh;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -101,6 +104,7 @@ pub(crate) struct ListenerContext {
     pub acceptor: Acceptor,
     pub control: Arc<ControlContext>,
     pub max_fetch_connections: usize,
+    pub handshake_rate: Mutex<HandshakeRateLimiter>,
     pub mesh: OnceLock<Arc<FetchMesh>>,
     pub data_handler: OnceLock<Box<dyn Fn(DataConnection) + Send + Sync>>,
 }
@@ -111,7 +115,7 @@ pub(crate) async fn run_listener(
     max_pending_handshakes: usize,
 ) {
     let mut handshakes = PendingHandshakes::new(max_pending_handshakes);
-    let mut aborted_count = 0u64;
+    let (mut aborted_count, mut refused_count) = (0u64, 0u64);
     loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -122,9 +126,24 @@ pub(crate) async fn run_listener(
                 continue;
             }
         };
+        let ip = address.ip();
+        let Some(delay) = shared
+            .handshake_rate
+            .lock()
+            .reserve_handshake(Instant::now(), ip)
+        else {
+            refused_count += 1;
+            if refused_count.is_power_of_two() {
+                tracing::warn!(%ip, refused_count, "an address exceeds the rate limit of handshakes");
+            }
+            continue;
+        };
         let shared = shared.clone();
         let has_aborted = handshakes.spawn_handshake(async move {
-            let result = timeout(HANDSHAKE_TIMEOUT, dispatch_connection(socket, &shared)).await;
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            let result = timeout(HANDSHAKE_TIMEOUT, dispatch_connection(socket, ip, &shared)).await;
             if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 if is_mismatch(&error) {
                     let failure_count = shared.control.metrics.handshake_failures.inc() + 1;
@@ -147,8 +166,15 @@ pub(crate) async fn run_listener(
     }
 }
 
-async fn dispatch_connection(socket: TcpStream, shared: &ListenerContext) -> io::Result<()> {
+async fn dispatch_connection(
+    socket: TcpStream,
+    ip: IpAddr,
+    shared: &ListenerContext,
+) -> io::Result<()> {
     let (mut connection, peer) = shared.acceptor.accept(socket).await?;
+    if !matches!(peer, Peer::Pool { .. }) {
+        shared.handshake_rate.lock().exempt_address(ip);
+    }
     let data_connection = match peer {
         Peer::Control(node) => {
             // The dialer confirms, so an attempt that it abandoned in the accept queue of a paused

@@ -231,3 +231,19 @@ fn certificates_are_private_and_never_overwritten() {
     assert!(write("*.kvfleet.invalid").contains("not a usable"));
     assert_eq!(std::fs::read(&key_path).unwrap(), key);
 }
+
+#[tokio::test]
+async fn handshakes_beyond_the_burst_of_an_address_are_paced() {
+    let listener = bind_endpoint(&Config::default(), Role::Decode, &[]).await;
+    let started_at = std::time::Instant::now();
+    let mut other = Config::default();
+    other.model.block_tokens = 16;
+    for _ in 0..1024 + 500 {
+        let handshake = HandshakeRequest::Fetch {
+            model: (&other.model).into(),
+        };
+        let result = perform_handshake(listener.get_connector(), &listener, handshake).await;
+        assert!(result.is_err());
+    }
+    assert!(started_at.elapsed() >= Duration::from_secs(2));
+}

@@ -21,10 +21,15 @@ thread_local! {
 }
 
 /// Returns whether to refuse a request whose headers have waited `wait` for the calling thread. Call it
-/// for every request.
-pub(super) fn should_shed_request(now: Instant, wait: Duration, has_credit: bool) -> bool {
+/// for every request. `is_exempt` says whether another tenant has caused a standing queue.
+pub(super) fn should_shed_request(
+    now: Instant,
+    wait: Duration,
+    has_credit: bool,
+    is_exempt: impl FnOnce() -> bool,
+) -> bool {
     // Credit can admit a request after the cutoff.
-    BACKLOG.with_borrow_mut(|backlog| backlog.record_wait(now, wait))
+    BACKLOG.with_borrow_mut(|backlog| backlog.record_wait(now, wait)) && !is_exempt()
         || wait >= MAX_BURST_TIME && !has_credit
 }
 
@@ -75,7 +80,7 @@ mod tests {
         BACKLOG.set(Backlog::new(start));
         let is_shed = |&&(time, wait): &&(u64, u64)| {
             let [time, wait] = [time, wait].map(Duration::from_millis);
-            should_shed_request(start + time, wait, has_credit)
+            should_shed_request(start + time, wait, has_credit, || false)
         };
         requests
             .iter()
@@ -112,6 +117,18 @@ mod tests {
         ];
         for has_credit in [false, true] {
             assert_eq!(list_shed_times(&requests, has_credit), [30, 45, 60, 150]);
+        }
+    }
+
+    #[test]
+    fn a_standing_queue_sheds_no_exempt_request() {
+        list_shed_times(&[(15, 8), (30, 8)], false);
+        let now = BACKLOG.with_borrow(|backlog| backlog.last_request_at);
+        for is_exempt in [true, false] {
+            assert_eq!(
+                should_shed_request(now, MIN_QUEUE_WAIT, false, || is_exempt),
+                !is_exempt
+            );
         }
     }
 }

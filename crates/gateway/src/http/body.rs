@@ -16,7 +16,9 @@ use tokio::time::timeout;
 use super::connection_state::ConnectionState;
 use super::gzip::{DECODER_BYTES, GzipDecoder};
 use super::pace::discard_input;
+use super::read_share::ReadShare;
 use crate::error::ApiError;
+use crate::monitoring::CountGuard;
 
 /// How long a request's own task discards its body before a background task takes over.
 const INLINE_DISCARD_TIME: Duration = Duration::from_millis(2);
@@ -32,6 +34,10 @@ pub(super) struct RequestBody {
     /// The further compressed bytes that the client may send. They can decompress to nothing.
     remaining_gzip_bytes: u64,
     is_yield_due: bool,
+    /// Counts the body in its socket's `decoding_bodies`.
+    decoding_guard: Option<CountGuard>,
+    /// Present if the body belongs to one of several tenants.
+    pub share: Option<ReadShare>,
 }
 
 impl RequestBody {
@@ -42,6 +48,8 @@ impl RequestBody {
             gzip: None,
             remaining_gzip_bytes: 0,
             is_yield_due: false,
+            decoding_guard: None,
+            share: None,
         }
     }
 
@@ -70,6 +78,16 @@ impl RequestBody {
         self.gzip.as_ref().map_or(0, |_| DECODER_BYTES)
     }
 
+    /// Call it after a frame of `byte_count`. See [`ReadShare::wait_for_turn`].
+    pub async fn wait_for_turn(&mut self, byte_count: usize) -> Duration {
+        let is_end_stream = self.is_end_stream();
+        let Some(share) = self.share.as_mut().filter(|_| !is_end_stream) else {
+            return Duration::ZERO;
+        };
+        let _counted = self.connection.socket.decoding_bodies.create_guard();
+        share.wait_for_turn(byte_count).await
+    }
+
     fn poll_data(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, ApiError>> {
         // One compressed frame can hold megabytes, so other tasks run between its steps.
         if std::mem::take(&mut self.is_yield_due) {
@@ -77,6 +95,7 @@ impl RequestBody {
             return Poll::Pending;
         }
         if !self.gzip.as_ref().is_some_and(|gzip| gzip.has_input()) {
+            self.decoding_guard = None;
             let frame = ready!(Pin::new(&mut self.encoded).poll_frame(context));
             let frame = frame.transpose().map_err(reject_incomplete_body)?;
             let Some(data) = frame.map(|frame| frame.into_data().unwrap_or_default()) else {
@@ -89,6 +108,7 @@ impl RequestBody {
             self.remaining_gzip_bytes = (self.remaining_gzip_bytes.checked_sub(data.len() as u64))
                 .ok_or_else(reject_gzip_size)?;
             gzip.set_input(data);
+            self.decoding_guard = Some(self.connection.socket.decoding_bodies.create_guard());
         }
         let output = self.gzip.as_mut().map(|gzip| gzip.decode_step());
         self.is_yield_due = self.gzip.as_ref().is_some_and(|gzip| gzip.has_input());
@@ -178,25 +198,29 @@ impl Body for Http2Body {
 /// Reads and drops the rest of a body. Most clients read the response only after their upload, and
 /// would otherwise get a connection reset in place of the error. What has already arrived is read
 /// here, which costs less than from another task, and the rest in the background.
-pub(super) async fn discard_body(body: RequestBody, config: &GatewayConfig) {
+pub(super) async fn discard_body(mut body: RequestBody, config: &GatewayConfig) {
     if body.encoded.is_end_stream() {
         return;
     }
     let is_http2 = matches!(body.encoded, Either::Right(_));
-    let byte_counts = futures::stream::unfold(body.encoded, |mut incoming| async {
-        let frame = incoming.frame().await?.ok()?;
-        Some((frame.data_ref().map_or(0, Bytes::len), incoming))
+    let connection = body.connection.clone();
+    (body.gzip, body.decoding_guard) = (None, None);
+    let byte_counts = futures::stream::unfold(body, |mut body| async move {
+        let frame = body.encoded.frame().await?.ok()?;
+        let byte_count = frame.into_data().map_or(0, |data| data.len());
+        body.wait_for_turn(byte_count).await;
+        Some((byte_count, body))
     });
     let mut discard = Box::pin(discard_input(byte_counts, config));
     if timeout(INLINE_DISCARD_TIME, &mut discard).await.is_ok() {
         return;
     }
     // Without a permit, the stream is reset after its response, as RFC 9113, section 8.1 allows.
-    let permit = match is_http2.then(|| body.connection.acquire_linger_permit()) {
+    let permit = match is_http2.then(|| connection.acquire_linger_permit()) {
         Some(None) => return,
         permit => permit,
     };
-    let counted = body.connection.discarded_bodies.create_guard();
+    let counted = connection.discarded_bodies.create_guard();
     tokio::spawn(async move {
         discard.await;
         drop((permit, counted));

@@ -52,6 +52,17 @@ impl ConnectionState {
         Ok(())
     }
 
+    /// A client whose tenant is removed could otherwise keep its permit with requests that need no key.
+    pub fn close_if_tenant_removed(&self) {
+        if self
+            .permit
+            .get()
+            .is_some_and(QuotaCharge::is_tenant_removed)
+        {
+            self.closing.cancel();
+        }
+    }
+
     pub fn has_permit(&self) -> bool {
         self.permit.get().is_some()
     }

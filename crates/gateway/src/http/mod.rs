@@ -10,6 +10,7 @@ mod connection_state;
 mod deletion;
 mod gzip;
 mod pace;
+mod read_share;
 mod record;
 mod response;
 mod resumption;

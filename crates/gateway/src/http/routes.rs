@@ -6,22 +6,24 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use http::request::Parts;
-use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Version, header};
 use http_body_util::Either;
-use kvfleet_config::Config;
-use kvfleet_protocol::RequestId;
+use kvfleet_config::{Config, Reloader};
+use kvfleet_protocol::{RequestId, TenantId};
 use kvfleet_transport::{QuotaCharge, TenantQuota};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
 use super::backlog::should_shed_request;
 use super::body::{EncodedBody, RequestBody, discard_body};
-use super::completion::{CompletionHandler, RequestHead, Response};
+use super::completion::{CompletionHandler, RequestHead, Response, is_light_tenant};
 use super::connection_state::ConnectionState;
 use super::deletion::{answer_cache_request, read_deletion_body};
+use super::read_share::ReadShare;
 use super::record::RequestRecord;
 use super::response::{JsonResponse, build_error_response, build_json_response, get_unix_time};
 use super::resumption::parse_resumption;
+use super::socket::BUFFER_BYTES;
 use crate::credentials::CurrentCredentials;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
@@ -80,6 +82,13 @@ impl Router {
         }
     }
 
+    /// Makes the tenants' shares follow the API keys of each reloaded configuration.
+    pub fn add_reload_hooks(&self, reloader: &Reloader) -> anyhow::Result<()> {
+        self.connection_quota.add_reload_hook(reloader)?;
+        self.request_quota.add_reload_hook(reloader)?;
+        self.completions.body_memory.quota.add_reload_hook(reloader)
+    }
+
     pub(super) fn create_request_id(&self) -> RequestId {
         RequestId(self.next_request_id.fetch_add(1, Ordering::Relaxed))
     }
@@ -99,10 +108,19 @@ impl Router {
         connection: &Arc<ConnectionState>,
     ) -> Response {
         let _counted = connection.count_request();
+        connection.close_if_tenant_removed();
         let id = self.create_request_id();
         let (head, incoming) = request.into_parts();
         let incoming = RequestBody::new(incoming, connection.clone());
         let mut response = match find_route(&head.method, head.uri.path()) {
+            _ if head.version == Version::HTTP_2 && count_header_bytes(&head) > BUFFER_BYTES => {
+                drop(head);
+                discard_body(incoming, &self.config.gateway).await;
+                let status = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
+                let message = format!("the headers exceed the limit of {BUFFER_BYTES} bytes");
+                let error = ApiError::reject(status, "headers_too_large", message);
+                build_error_response(&error).map(Either::Left)
+            }
             Ok(Route::Completion(api)) => {
                 self.serve_completion(id, api, head.headers, incoming, connection)
                     .await
@@ -184,13 +202,17 @@ impl Router {
     ) -> Result<RequestHead, ApiError> {
         let tenant = self.authenticate_tenant(&headers)?;
         record.set_tenant(&tenant);
+        let has_several_tenants = self.completions.body_memory.has_several_tenants();
+        let tenant_id = has_several_tenants.then(|| TenantId::from_name(&tenant));
+        incoming.share = tenant_id.map(ReadShare::new);
         let timeout = headers.get(TIMEOUT_HEADER).map(parse_timeout).transpose()?;
         let resumption = parse_resumption(&headers)?;
         incoming.select_decoder(&headers, self.config.gateway.max_body_size.as_u64())?;
         record.permit = Some(self.acquire_request_permit(connection, &tenant)?);
         let now = Instant::now();
         let has_credit = self.status.get_manager_status().has_credit;
-        if should_shed_request(now, connection.socket.get_wait(now), has_credit) {
+        let is_exempt = || tenant_id.is_some_and(|tenant| is_light_tenant(now, tenant));
+        if should_shed_request(now, connection.socket.get_wait(now), has_credit, is_exempt) {
             return Err(ApiError::refuse_for_cpu());
         }
         Ok(RequestHead {
@@ -325,6 +347,19 @@ fn find_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, RouteErro
         _ => (method == Method::GET || method == Method::HEAD, "GET, HEAD"),
     };
     (is_allowed.then_some(route)).ok_or(RouteError::WrongMethod { allowed_methods })
+}
+
+fn count_header_bytes(head: &Parts) -> usize {
+    /// From RFC 9113, section 6.5.2.
+    const FIELD_OVERHEAD_BYTES: usize = 32;
+    let field_bytes = (head.headers.iter())
+        .map(|(name, value)| name.as_str().len() + value.len() + FIELD_OVERHEAD_BYTES);
+    field_bytes.sum::<usize>()
+        + head.uri.authority().map_or(0, |host| host.as_str().len())
+        + head
+            .uri
+            .path_and_query()
+            .map_or(0, |path| path.as_str().len())
 }
 
 fn list_caller_ids(headers: &HeaderMap) -> Vec<&str> {

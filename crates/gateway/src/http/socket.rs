@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::monitoring::GuardCount;
+
 /// The most that a connection buffers in each direction. It keeps its read buffer for life. See
 /// `journal/gateway-cpu-and-memory.md`.
 pub(super) const BUFFER_BYTES: usize = 32 << 10;
@@ -33,6 +35,8 @@ pub(super) struct SocketActivity {
     is_http2: AtomicBool,
     /// The bytes read since `start_http2_turn`.
     turn_bytes: AtomicUsize,
+    /// The bodies that wait for their tenant's turn, or have not yet decompressed their last frame.
+    pub decoding_bodies: GuardCount,
 }
 
 impl SocketActivity {
@@ -49,10 +53,13 @@ impl SocketActivity {
         self.get_read_wait() + read_at.map_or(Duration::ZERO, |read_at| now - read_at)
     }
 
-    /// Call it at each poll of an HTTP/2 connection's task.
+    /// Call it at each poll of an HTTP/2 connection's task. A turn starts only once the input of the last
+    /// one is consumed: in `h2`'s buffers, input would take uncharged memory, and hide its wait.
     pub fn start_http2_turn(&self) {
         self.is_http2.store(true, Ordering::Relaxed);
-        self.turn_bytes.store(0, Ordering::Relaxed);
+        if self.decoding_bodies.get_count() == 0 {
+            self.turn_bytes.store(0, Ordering::Relaxed);
+        }
     }
 
     fn is_turn_over(&self) -> bool {

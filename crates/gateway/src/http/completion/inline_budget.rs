@@ -1,5 +1,6 @@
 //! Bounds the part of an HTTP thread's time in which it prepares the requests of one tenant. The size
-//! of a text only predicts that time: marking and templates can take far longer.
+//! of a text only predicts that time: marking and templates can take far longer. Reading its bodies
+//! counts against the same budget.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -11,21 +12,30 @@ use kvfleet_protocol::TenantId;
 const SHARE_DIVISOR: u32 = 8;
 /// An idle tenant saves its share of at most this time.
 const BURST_WINDOW: Duration = Duration::from_millis(32);
+/// Reading goes on beyond the budget while the thread has time, which counts for at most this long.
+const MAX_DEFICIT_TIME: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// When each tenant is within its share again. API keys bound the number of entries.
     static AVAILABLE_AT: RefCell<BTreeMap<TenantId, Instant>> = RefCell::default();
 }
 
-pub(super) fn has_inline_budget(now: Instant, tenant: TenantId) -> bool {
+pub(crate) fn has_inline_budget(now: Instant, tenant: TenantId) -> bool {
     AVAILABLE_AT.with_borrow(|times| times.get(&tenant).is_none_or(|&at| at <= now))
 }
 
-pub(super) fn record_inline_step(started_at: Instant, tenant: TenantId, duration: Duration) {
+/// Returns whether `tenant` is within its budget while another one is not.
+pub(crate) fn is_light_tenant(now: Instant, tenant: TenantId) -> bool {
+    has_inline_budget(now, tenant)
+        && AVAILABLE_AT.with_borrow(|times| times.values().any(|&at| at > now))
+}
+
+pub(crate) fn record_inline_step(started_at: Instant, tenant: TenantId, duration: Duration) {
     let earliest = started_at - BURST_WINDOW;
     AVAILABLE_AT.with_borrow_mut(|times| {
         let available_at = times.entry(tenant).or_insert(earliest);
-        *available_at = earliest.max(*available_at) + duration * SHARE_DIVISOR;
+        *available_at = (*available_at).clamp(earliest, started_at + MAX_DEFICIT_TIME)
+            + duration * SHARE_DIVISOR;
     });
 }
 
@@ -44,6 +54,7 @@ mod tests {
                 step_count += 1;
             }
             assert!(has_inline_budget(now, light));
+            assert!(is_light_tenant(now, light) && !is_light_tenant(now, heavy));
             record_inline_step(now, light, step / 10);
         }
         assert_eq!(step_count, 101);

@@ -16,7 +16,7 @@ pub(super) const LARGE_BODY_BYTES: usize = 1 << 20;
 pub(crate) type MemoryCharge = QuotaCharge;
 
 pub(crate) struct BodyMemory {
-    quota: TenantQuota,
+    pub quota: TenantQuota,
     limit_bytes: i64,
     /// One of several tenants may hold more than this only while half of the memory stays free.
     guaranteed_bytes: i64,
@@ -70,15 +70,19 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn one_tenant_leaves_memory_for_the_largest_body_of_another() {
+    fn create_memory(tenants: &[&str]) -> BodyMemory {
         let mut config = Config::default();
-        let keys = ["heavy", "light"].map(|name| ApiKey {
+        let keys = tenants.iter().map(|&name| ApiKey {
             key: name.into(),
             tenant: name.into(),
         });
-        config.security.api_keys = keys.into();
-        let memory = BodyMemory::new(&config, Arc::default());
+        config.security.api_keys = keys.collect();
+        BodyMemory::new(&config, Arc::default())
+    }
+
+    #[test]
+    fn one_tenant_leaves_memory_for_the_largest_body_of_another() {
+        let memory = create_memory(&["heavy", "light"]);
         let charge_bytes = |tenant, byte_count| {
             let mut charge = memory.create_charge(tenant);
             memory.grow_charge(&mut charge, byte_count).map(|()| charge)
@@ -89,14 +93,14 @@ mod tests {
             charge_bytes("heavy", 1).err().unwrap().code,
             "over_fair_share"
         );
-        assert!(charge_bytes("light", config.gateway.max_body_size.as_u64() as usize).is_ok());
+        assert!(charge_bytes("light", memory.guaranteed_bytes as usize).is_ok());
         drop(charges);
         assert_eq!(memory.create_charge("heavy").resize(0), (0, 0));
     }
 
     #[test]
     fn two_tenants_leave_memory_for_the_largest_body_of_a_third() {
-        let memory = BodyMemory::new(&Config::default(), Arc::default());
+        let memory = create_memory(&["light", "first", "second"]);
         let (mut light_charge, mut charges) = (memory.create_charge("light"), Vec::new());
         for tenant in ["first", "second"] {
             charges.extend(std::iter::from_fn(|| {

@@ -20,7 +20,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::sleep_until;
 
 use self::answer::AnswerWriter;
-use self::inline_budget::{has_inline_budget, record_inline_step};
+pub(super) use self::inline_budget::{has_inline_budget, is_light_tenant, record_inline_step};
 pub(super) use self::memory::{BodyMemory, MemoryCharge};
 pub(super) use self::stream::EventStream;
 use self::stream::build_stream_response;
@@ -130,13 +130,17 @@ impl CompletionHandler {
             true => backlog_result.clone(),
             false => Ok(()),
         };
-        let (body, decoding_time) = measure_poll_time(read_body(
-            &mut incoming,
-            config,
-            &self.body_memory,
-            &mut charge,
-            check_text,
-        ))
+        let charged_tenant = incoming.share.as_ref().map(|share| share.tenant);
+        let (body, decoding_time) = measure_poll_time(
+            charged_tenant,
+            read_body(
+                &mut incoming,
+                config,
+                &self.body_memory,
+                &mut charge,
+                check_text,
+            ),
+        )
         .await;
         discard_body(incoming, &config.gateway).await;
         let now = Instant::now();

@@ -8,8 +8,10 @@ use http::StatusCode;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use kvfleet_config::Config;
+use kvfleet_protocol::TenantId;
 use tokio::time::{Instant, sleep_until};
 
+use super::inline_budget::record_inline_step;
 use super::memory::{BodyMemory, LARGE_BODY_BYTES, MemoryCharge};
 use crate::error::ApiError;
 use crate::http::body::RequestBody;
@@ -68,16 +70,27 @@ pub(super) async fn read_body(
             return Ok(scanner.finish());
         }
         deadline = extend_deadline(deadline, data.len(), config.client_timeout);
+        if let Some(share) = &mut incoming.share {
+            deadline += share.wait_for_turn(data.len()).await;
+        }
     }
 }
 
-/// Returns the output of `future`, and the time for which it ran without waiting.
-pub(super) async fn measure_poll_time<F: Future>(future: F) -> (F::Output, Duration) {
+/// Returns the output of `future`, and the time for which it ran without waiting. That time counts
+/// against the budget of `tenant`.
+pub(super) async fn measure_poll_time<F: Future>(
+    tenant: Option<TenantId>,
+    future: F,
+) -> (F::Output, Duration) {
     let (mut future, mut poll_time) = (pin!(future), Duration::ZERO);
     let output = poll_fn(|context| {
         let started_at = std::time::Instant::now();
         let result = future.as_mut().poll(context);
-        poll_time += started_at.elapsed();
+        let duration = started_at.elapsed();
+        poll_time += duration;
+        if let Some(tenant) = tenant {
+            record_inline_step(started_at, tenant, duration);
+        }
         result
     })
     .await;

@@ -27,6 +27,9 @@ use crate::http::socket::BUFFER_BYTES;
 
 const MAX_STREAM_COUNT: u32 = 4096;
 const MAX_FRAME_BYTES: u32 = 64 << 10;
+/// Above the router's limit, because the 431 of `h2` has neither a body nor a request id. A client
+/// without an API key can make each connection hold this much.
+const MAX_DECODED_HEADER_BYTES: u32 = 2 * BUFFER_BYTES as u32;
 /// Bodies are read as they arrive, so the windows bound bytes in flight, not memory.
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
@@ -47,7 +50,7 @@ pub(super) async fn serve_http2(
         .max_frame_size(MAX_FRAME_BYTES)
         .initial_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-        .max_header_list_size(BUFFER_BYTES as u32)
+        .max_header_list_size(MAX_DECODED_HEADER_BYTES)
         .max_send_buffer_size(BUFFER_BYTES)
         .handshake(socket)
         .await?;

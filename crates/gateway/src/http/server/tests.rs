@@ -5,9 +5,10 @@ use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use bytes::Bytes;
+use flate2::write::GzEncoder;
 use h2::client::SendRequest;
 use http::{Method, Request, Response, header};
-use kvfleet_config::{Config, NodeOptions};
+use kvfleet_config::{ApiKey, Config, NodeOptions};
 use kvfleet_protocol::{Role, TenantId};
 use kvfleet_transport::Endpoint;
 use prometheus_client::registry::Registry;
@@ -27,7 +28,11 @@ use crate::tokenizer::Tokenizer;
 
 /// Returns the client's end of the connection.
 async fn start_server(cpu_pool: CpuPool) -> DuplexStream {
-    let config = Arc::new(Config::default());
+    start_configured_server(cpu_pool, Config::default()).await
+}
+
+async fn start_configured_server(cpu_pool: CpuPool, config: Config) -> DuplexStream {
+    let config = Arc::new(config);
     let options = NodeOptions {
         reloader: Default::default(),
         name: None,
@@ -213,14 +218,63 @@ async fn many_cancellations_in_one_read_leave_the_connection_open() {
     }
 }
 
-/// Known issue: the `h2` crate answers oversized headers by itself.
-#[tokio::test]
-#[should_panic(expected = "x-request-id")]
-async fn an_http2_431_has_a_request_id() {
-    let request = Request::get("http://gateway/health").header("x-padding", "a".repeat(33_000));
+async fn assert_complete_431(header_bytes: usize) {
+    let request =
+        Request::get("http://gateway/health").header("x-padding", "a".repeat(header_bytes));
     let mut client = connect_client(start_pool()).await.ready().await.unwrap();
     let (response, _) = (client.send_request(request.body(()).unwrap(), true)).unwrap();
     let response = response.await.unwrap();
     assert_eq!(response.status(), 431);
     assert!(response.headers().contains_key("x-request-id"));
+    let body = response.into_body().data().await.unwrap().unwrap();
+    assert!(str::from_utf8(&body).unwrap().contains("headers_too_large"));
+}
+
+#[tokio::test]
+async fn an_http2_431_has_a_request_id() {
+    assert_complete_431(33_000).await;
+    assert_complete_431(65_000).await;
+}
+
+/// Known issue: the `h2` crate answers by itself beyond the size that its SETTINGS frame announces.
+#[tokio::test]
+#[should_panic(expected = "x-request-id")]
+async fn an_http2_431_beyond_the_announced_size_has_a_request_id() {
+    assert_complete_431(66_000).await;
+}
+
+#[tokio::test]
+async fn a_body_does_not_wait_for_the_earlier_bodies_of_another_tenant() {
+    const HEAVY_COUNT: usize = 200;
+    let mut config = Config::default();
+    config.security.api_keys = Vec::from(["heavy", "light"].map(|name| ApiKey {
+        key: name.into(),
+        tenant: name.into(),
+    }));
+    let server = start_configured_server(start_pool(), config).await;
+    let (mut client, connection) = h2::client::handshake(server).await.unwrap();
+    tokio::spawn(connection);
+    // Only its end shows that this body is invalid.
+    let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::best());
+    std::io::Write::write_all(&mut encoder, &vec![b' '; 512 << 10]).unwrap();
+    let body = Bytes::from(encoder.finish().unwrap());
+    let mut responses = tokio::task::JoinSet::new();
+    for tenant in std::iter::repeat_n("heavy", HEAVY_COUNT).chain(["light"]) {
+        let request = Request::post("http://gateway/v1/completions")
+            .header(header::AUTHORIZATION, format!("Bearer {tenant}"))
+            .header(header::CONTENT_ENCODING, "gzip");
+        client = client.ready().await.unwrap();
+        let (response, mut upload) = client
+            .send_request(request.body(()).unwrap(), false)
+            .unwrap();
+        upload.send_data(body.clone(), true).unwrap();
+        responses.spawn(async move { (tenant, response.await.unwrap().status().as_u16()) });
+    }
+    let outcomes = responses.join_all().await;
+    assert!(outcomes.iter().all(|&(_, status)| status == 400));
+    let index = outcomes.iter().position(|&(tenant, _)| tenant == "light");
+    assert!(
+        index.unwrap() < HEAVY_COUNT / 2,
+        "{index:?} bodies ended earlier"
+    );
 }

@@ -1,0 +1,72 @@
+//! Limits the rate of the handshakes from one address.
+
+use std::collections::{HashMap, HashSet};
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+/// The time between two handshakes from an address that has used its burst.
+const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(4);
+/// The handshakes that an idle address may start at once.
+const BURST_COUNT: u32 = 1024;
+/// A handshake that would wait longer for its start is refused.
+const MAX_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct HandshakeRateLimiter {
+    /// When each address has its whole burst again.
+    refilled_at: HashMap<IpAddr, Instant>,
+    /// These have no limit, with which a client could exclude the nodes of its own host.
+    node_ips: HashSet<IpAddr>,
+}
+
+impl HandshakeRateLimiter {
+    /// Returns the delay before a handshake from `ip` may start, or `None` if it is refused.
+    pub fn reserve_handshake(&mut self, now: Instant, ip: IpAddr) -> Option<Duration> {
+        if self.node_ips.contains(&ip) {
+            return Some(Duration::ZERO);
+        }
+        if self.refilled_at.len() == self.refilled_at.capacity() {
+            self.refilled_at.retain(|_, refilled_at| *refilled_at > now);
+            // Amortizes the scan.
+            self.refilled_at.reserve(self.refilled_at.len());
+        }
+        let refilled_at = self.refilled_at.entry(ip).or_insert(now);
+        let refill_time = refilled_at.saturating_duration_since(now) + HANDSHAKE_INTERVAL;
+        let delay = refill_time.saturating_sub(HANDSHAKE_INTERVAL * BURST_COUNT);
+        (delay <= MAX_DELAY).then(|| {
+            *refilled_at = now + refill_time;
+            delay
+        })
+    }
+
+    /// Call it when a node has authenticated from `ip`.
+    pub fn exempt_address(&mut self, ip: IpAddr) {
+        self.node_ips.insert(ip);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_is_delayed_and_then_refused_unless_its_address_has_a_node() {
+        let (mut limiter, start) = (HandshakeRateLimiter::default(), Instant::now());
+        let [flooding_ip, other_ip] = [1, 2].map(|host| IpAddr::from([192, 0, 2, host]));
+        let mut list_delays = |seconds, ip| {
+            let now = start + Duration::from_secs(seconds);
+            Vec::from_iter((0..10_000).filter_map(|_| limiter.reserve_handshake(now, ip)))
+        };
+        let delays = list_delays(0, flooding_ip);
+        assert_eq!(delays.partition_point(Duration::is_zero), 1024);
+        assert_eq!((delays.len(), delays.last()), (1274, Some(&MAX_DELAY)));
+        assert_eq!(list_delays(1, flooding_ip).len(), 250);
+        assert_eq!(list_delays(1, other_ip), delays);
+        assert_eq!(list_delays(7, flooding_ip), delays);
+        limiter.exempt_address(flooding_ip);
+        assert_eq!(
+            limiter.reserve_handshake(start, flooding_ip),
+            Some(Duration::ZERO)
+        );
+    }
+}
