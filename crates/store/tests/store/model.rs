@@ -342,60 +342,69 @@ fn generate_options(
     })
 }
 
+fn compare_with_model(
+    options: StoreOptions,
+    steps: Vec<(u64, Operation, u8)>,
+) -> Result<(), TestCaseError> {
+    let mut driver = Driver::new(options, MemoryDisk::default());
+    let (mut model, mut mirror, mut now) =
+        (Model::new(options), Mirror::default(), Timestamp::ZERO);
+    for (seconds, operation, _) in steps {
+        now += Duration::from_secs(seconds);
+        let outcome = driver.apply_operation(now, &operation);
+        let is_reserved = matches!(
+            (&operation, &outcome),
+            (Operation::Reserve(1..), Outcome::IsAccepted(true))
+        );
+        mirror.apply_events(&driver.store.take_events());
+        let copies = mirror.list_copies();
+        model.apply_operation(now, &operation, outcome, &copies);
+        prop_assert_eq!(&copies, &model.list_copies());
+        prop_assert_eq!(driver.store.get_digest(), mirror.compute_digest());
+        for chain_index in 0..CHAINS.len() {
+            let target = Target {
+                chain_index,
+                blocks: 0..CHAIN_BLOCKS,
+            };
+            model.check_locations(
+                &target,
+                &driver.store.locate(target.get_chain(), 0..CHAIN_BLOCKS),
+            );
+        }
+        let mut load = WorkerLoad::default();
+        driver.store.fill_load(now, &mut load);
+        if options.charges_bookkeeping {
+            let has_evictable_block = model.sum_dram_bytes(|block| block.pin_count == 0) > 0;
+            prop_assert!(
+                !(is_reserved && has_evictable_block) || load.dram_used_bytes <= options.dram_bytes
+            );
+            let bookkeeping_bytes = driver.store.get_bookkeeping_bytes();
+            let has_value = (model.blocks.iter()).any(|(&key, block)| {
+                get_block_bytes(key) != BLOCK_BYTES && block.get_tier().is_some()
+            });
+            let is_empty = copies.is_empty() && driver.store.get_pin_count() == 0;
+            prop_assert!(!has_value || bookkeeping_bytes > 0);
+            prop_assert!(!is_empty || bookkeeping_bytes == 0);
+            load.dram_used_bytes -= bookkeeping_bytes;
+        }
+        model.check_load(&load);
+    }
+    prop_assert_eq!(driver.store.get_counters().pin_violation_count, 0);
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(create_proptest_config(500))]
 
     #[test]
     fn store_agrees_with_the_block_model(dram_blocks in 4..48u64, ssd_blocks in 0..40u64, steps in generate_steps()) {
-        let options = create_options(dram_blocks, ssd_blocks);
-        let mut driver = Driver::new(options, MemoryDisk::default());
-        let (mut model, mut mirror, mut now) = (Model::new(options), Mirror::default(), Timestamp::ZERO);
-        for (seconds, operation, _) in steps {
-            now += Duration::from_secs(seconds);
-            let outcome = driver.apply_operation(now, &operation);
-            mirror.apply_events(&driver.store.take_events());
-            let copies = mirror.list_copies();
-            model.apply_operation(now, &operation, outcome, &copies);
-            prop_assert_eq!(copies, model.list_copies());
-            prop_assert_eq!(driver.store.get_digest(), mirror.compute_digest());
-            for chain_index in 0..CHAINS.len() {
-                let target = Target { chain_index, blocks: 0..CHAIN_BLOCKS };
-                model.check_locations(&target, &driver.store.locate(target.get_chain(), 0..CHAIN_BLOCKS));
-            }
-            let mut load = WorkerLoad::default();
-            driver.store.fill_load(now, &mut load);
-            model.check_load(&load);
-        }
-        prop_assert_eq!(driver.store.get_counters().pin_violation_count, 0);
+        compare_with_model(create_options(dram_blocks, ssd_blocks), steps)?;
     }
 
     /// Bookkeeping evicts more than the model predicts, so the model takes the victims from the store.
     #[test]
     fn charged_bookkeeping_keeps_pins_and_capacities(dram_blocks in 16..200u64, ssd_blocks in 0..60u64, steps in generate_steps()) {
-        let options = create_charged_options(dram_blocks, ssd_blocks);
-        let mut driver = Driver::new(options, MemoryDisk::default());
-        let (mut model, mut mirror, mut now) = (Model::new(options), Mirror::default(), Timestamp::ZERO);
-        for (seconds, operation, _) in steps {
-            now += Duration::from_secs(seconds);
-            let outcome = driver.apply_operation(now, &operation);
-            let is_reserved = matches!((&operation, &outcome), (Operation::Reserve(1..), Outcome::IsAccepted(true)));
-            mirror.apply_events(&driver.store.take_events());
-            let copies = mirror.list_copies();
-            model.apply_operation(now, &operation, outcome, &copies);
-            prop_assert_eq!(copies, model.list_copies());
-            prop_assert_eq!(driver.store.get_digest(), mirror.compute_digest());
-            let (mut load, bookkeeping_bytes) = (WorkerLoad::default(), driver.store.get_bookkeeping_bytes());
-            driver.store.fill_load(now, &mut load);
-            let has_evictable_block = model.sum_dram_bytes(|block| block.pin_count == 0) > 0;
-            prop_assert!(!(is_reserved && has_evictable_block) || load.dram_used_bytes <= options.dram_bytes);
-            let has_value = (model.blocks.iter()).any(|(&key, block)| get_block_bytes(key) != BLOCK_BYTES && block.get_tier().is_some());
-            let is_empty = model.list_copies().is_empty() && driver.store.get_pin_count() == 0;
-            prop_assert!(!has_value || bookkeeping_bytes > 0);
-            prop_assert!(!is_empty || bookkeeping_bytes == 0);
-            load.dram_used_bytes -= bookkeeping_bytes;
-            model.check_load(&load);
-        }
-        prop_assert_eq!(driver.store.get_counters().pin_violation_count, 0);
+        compare_with_model(create_charged_options(dram_blocks, ssd_blocks), steps)?;
     }
 
     /// One store reports after every operation. Its twin reports seldom, and a second mirror of the
