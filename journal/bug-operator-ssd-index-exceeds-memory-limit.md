@@ -12,11 +12,10 @@ applies the same bound, but keeps at least 128 MiB until the worker is verified.
 SSD capacity.
 
 **Tests.** In the store's `value_sizes.rs`: `the_bookkeeping_of_small_values_in_both_tiers_fits_in_dram`,
-`recovery_bounds_the_bookkeeping_that_an_earlier_release_left` and
+`recovery_bounds_the_bookkeeping_that_a_larger_capacity_left` and
 `the_records_of_small_values_count_toward_the_ssd_capacity`. Each fails without its part of the fix.
 
-**Limit.** The first start on a directory that 0.3.0 overfilled still reads all of its records into memory before it
-evicts.
+**Limit.** The values that 0.3.0 stored are exempt (`bug-upgrade-small-values-lost-at-first-start.md`).
 
 **Result.** The tester's script and its control exit 0. The peak is now 85 MiB during the puts and 80 MiB at the next start.
 

@@ -2,6 +2,8 @@
 //!
 //! It exceeds the bytes of a small value several times over. For model blocks it is negligible at
 //! full size, and a scaled model must hold as many blocks as a full-size one, so they are exempt.
+//! So are an earlier release's values while they are only on SSD. That release had the same memory
+//! for them beyond its capacity, and its directory must open whole.
 
 use kvfleet_protocol::BlockKey;
 
@@ -31,6 +33,9 @@ impl Bookkeeping {
             .filter(|(_, span)| span.is_in_dram())
             .map(|(blocks, _)| count_blocks(&blocks))
             .sum();
+        if extent.is_released && buffer_count == 0 {
+            return Self::default();
+        }
         let vector_bytes = extent.keys.capacity() * size_of::<BlockKey>()
             + extent.spans.len() * size_of::<Span>()
             + extent.payloads.capacity() * size_of::<Option<P>>();

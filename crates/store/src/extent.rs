@@ -136,6 +136,8 @@ pub(crate) struct Extent<P> {
     pub is_covered: bool,
     /// The keys came from a disk, which is not trusted to have chained them correctly.
     pub is_recovered: bool,
+    /// Release 0.3.0 or an earlier one wrote its records.
+    pub is_released: bool,
     /// Parallel to a prefix of `keys`, and empty when no block is in DRAM.
     pub payloads: Vec<Option<P>>,
     pub spans: SmallVec<[Span; 2]>,
@@ -158,6 +160,7 @@ impl<P> Extent<P> {
             owner: None,
             is_covered: false,
             is_recovered: false,
+            is_released: false,
             payloads: Vec::new(),
             spans: SmallVec::new(),
             queue_positions: QueuePositions::default(),

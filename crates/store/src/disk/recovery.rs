@@ -90,6 +90,8 @@ pub(crate) struct RecoveredExtent {
     pub owner: Option<BlockOwner>,
     /// The slots of `keys` in order, with their last use, which is never before that of later keys.
     pub runs: Vec<(SizedSlots, Timestamp)>,
+    /// [`crate::extent::Extent::is_released`].
+    pub is_released: bool,
     sequence_number: u64,
 }
 
@@ -104,7 +106,8 @@ impl RecoveredExtent {
     ) {
         let has_values =
             (self.runs.iter()).any(|(run, _)| u64::from(run.slot_bytes) != block_bytes);
-        if has_values || first_sequence_number.is_none_or(|first| self.sequence_number < first) {
+        self.is_released = first_sequence_number.is_none_or(|first| self.sequence_number < first);
+        if has_values || self.is_released {
             let is_log_applied = first_sequence_number.is_some();
             self.owner = (self.owner)
                 .map(|owner| log.convert_released_owner(owner, has_values, is_log_applied));
@@ -148,6 +151,7 @@ pub(super) fn rebuild_extents(mut records: Vec<WrittenSlot>) -> Vec<RecoveredExt
                 keys: Vec::new(),
                 owner: record.owner,
                 runs: Vec::new(),
+                is_released: false,
                 sequence_number: 0,
             });
             extents.len() - 1

@@ -105,7 +105,7 @@ impl<P: Payload> Store<P> {
         for unindexed in std::mem::take(&mut self.unindexed_slots) {
             self.ssd_space.free(unindexed.class_index, unindexed.slots);
         }
-        self.evict_ssd(Timestamp::MAX, 0, 0);
+        self.evict_ssd(Timestamp::MAX, self.ssd_space.get_usable_bytes(), 0);
         while self.evict_excess_value(0).is_some() {}
     }
 
@@ -127,20 +127,22 @@ impl<P: Payload> Store<P> {
         })
     }
 
-    /// Evicts copies that rank before `ranked_before` until `byte_count` bytes are free, if it can.
+    /// Evicts copies that rank before `ranked_before` until at most `max_used_bytes` are used, if it can.
     /// It frees up to `overshoot_bytes` more where that takes a span whole.
     pub(super) fn evict_ssd(
         &mut self,
         ranked_before: Timestamp,
-        byte_count: u64,
+        max_used_bytes: u64,
         overshoot_bytes: u64,
     ) {
-        while let required_bytes = self.ssd_space.get_used_bytes() + byte_count
-            && required_bytes > self.ssd_space.get_usable_bytes()
+        while let excess_bytes @ 1.. = self
+            .ssd_space
+            .get_used_bytes()
+            .saturating_sub(max_used_bytes)
             && let Some(victim) = self.peek_queue(Queue::Ssd)
             && (ranked_before == Timestamp::MAX || victim.time + victim.protection < ranked_before)
         {
-            let victim_bytes = required_bytes - self.ssd_space.get_usable_bytes() + overshoot_bytes;
+            let victim_bytes = excess_bytes + overshoot_bytes;
             let slot_bytes = self.ssd_space.get_slot_bytes(victim.span.slot_class_index);
             self.evict_ssd_tail(victim, victim_bytes.div_ceil(slot_bytes.into()));
         }

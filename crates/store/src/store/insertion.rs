@@ -115,6 +115,7 @@ impl<P: Payload> Store<P> {
         let id = (self.table).create_extent(recovered.root, start, &recovered.keys);
         let extent = self.table.get_mut(id);
         (extent.is_recovered, extent.owner) = (true, recovered.owner);
+        extent.is_released = recovered.is_released;
         self.coverage.add_extent(id, extent.get_scope());
         for (run, last_use) in recovered.runs {
             let blocks = start..start + count_blocks(&run.slots);

@@ -198,7 +198,9 @@ impl<P: Payload> Store<P> {
         let required_bytes = block_count * charged_bytes + spare_bytes;
         self.evict_ssd(
             candidate.time + candidate.protection,
-            required_bytes,
+            self.ssd_space
+                .get_usable_bytes()
+                .saturating_sub(required_bytes),
             spare_bytes,
         );
         let slots = self
@@ -254,11 +256,9 @@ impl<P: Payload> Store<P> {
     /// volume. Does nothing during an erasure, which may already be freeing that space.
     pub fn shrink_ssd_tier(&mut self, now: Timestamp, byte_count: u64) {
         if !self.purge.is_erasing() {
-            self.evict_ssd(
-                Timestamp::MAX,
-                self.ssd_space.get_free_bytes() + byte_count,
-                0,
-            );
+            // Not relative to the capacity, which may be a mistake until the worker is verified.
+            let max_used_bytes = self.ssd_space.get_used_bytes().saturating_sub(byte_count);
+            self.evict_ssd(Timestamp::MAX, max_used_bytes, 0);
             self.quarantine_free_slots(now);
         }
     }
@@ -274,20 +274,32 @@ impl<P: Payload> Store<P> {
         self.get_committed_bytes() > self.options.dram_bytes
     }
 
-    /// Returns the DRAM that cannot be freed without loss, plus the headroom.
-    pub(super) fn get_committed_bytes(&self) -> u64 {
+    /// Returns whether a sender that can wait should let demotion catch up. The headroom of a small
+    /// DRAM tier can be all of it, and is then always low.
+    pub fn is_demotion_behind(&self) -> bool {
+        self.is_headroom_low()
+            && self.accounting.dirty_bytes > 0
+            && self.get_unevictable_bytes() > self.options.dram_bytes / 2
+    }
+
+    /// Returns the DRAM that cannot be freed without loss.
+    fn get_unevictable_bytes(&self) -> u64 {
         let accounting = &self.accounting;
-        let committed_bytes = accounting.dirty_bytes
+        accounting.dirty_bytes
             + accounting.pinned_bytes
             + accounting.reserved_bytes
-            + accounting.get_overhead_bytes();
+            + accounting.get_overhead_bytes()
+    }
+
+    /// Returns [`Self::get_unevictable_bytes`] plus the headroom.
+    pub(super) fn get_committed_bytes(&self) -> u64 {
         let headroom_bytes = (self.options.dram_bytes as f64 * HEADROOM_SHARE) as u64;
         let mut headroom_bytes = headroom_bytes.max(MIN_HEADROOM_BLOCKS * self.options.block_bytes);
-        if accounting.counters.unwritten_evicted_bytes > 0 {
+        if self.accounting.counters.unwritten_evicted_bytes > 0 {
             headroom_bytes *= OVERFLOW_HEADROOM_FACTOR;
         }
         let headroom_bytes =
             headroom_bytes.min(self.options.ssd_bytes / SSD_BYTES_PER_HEADROOM_BYTE);
-        committed_bytes + headroom_bytes
+        self.get_unevictable_bytes() + headroom_bytes
     }
 }

@@ -520,6 +520,15 @@ fn a_start_with_wrong_options_loses_no_block_before_the_verification() {
 }
 
 #[test]
+fn a_full_volume_costs_a_start_with_a_wrong_capacity_only_the_shortfall() {
+    let directory = tempdir().unwrap();
+    let mut tiers = open_with_lowered_capacity(directory.path(), 4096);
+    tiers.store.mark_unverified();
+    tiers.store.shrink_ssd_tier(tiers.now, 3 * 4096);
+    assert_eq!(tiers.store.get_counters().evicted_ssd_blocks, 3);
+}
+
+#[test]
 fn each_block_of_a_read_has_its_own_buffer() {
     let directory = tempdir().unwrap();
     let mut tiers = Tiers::open(directory.path(), create_options(20, 20));

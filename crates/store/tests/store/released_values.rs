@@ -25,13 +25,42 @@ fn create_released_directory(directory: &Path, log: &DeletionLog) -> [Vec<BlockK
     let value = extend_chain(&[], 2, 1);
     tiers.write_values(&value, &[create_block(value[0], 5000)]);
     let other_blocks = write_scope(&mut tiers, log, CacheScope::new("b", None), 3);
+    save_released_log(directory, log);
+    [blocks, value, other_blocks]
+}
+
+fn save_released_log(directory: &Path, log: &DeletionLog) {
     let identity = LogIdentity {
         cluster: Some(ClusterId(1)),
         ..LogIdentity::default()
     };
     let (mut file, _) = LogFile::open(directory.join(LOG_FILE_NAME)).unwrap();
     (file.append(&LogWrite::new(log, &LogBounds::default(), identity))).unwrap();
-    [blocks, value, other_blocks]
+}
+
+#[test]
+fn small_values_open_whole_although_their_bookkeeping_exceeds_dram() {
+    let (directory, keys) = (tempdir().unwrap(), extend_chain(&[], 1, 200));
+    let mut tiers = Tiers::open(directory.path(), create_options(1000, 10_000));
+    for &key in &keys {
+        tiers.write_values(&[key], &[create_block(key, 256)]);
+    }
+    save_released_log(directory.path(), &DeletionLog::default());
+    drop(tiers);
+    for start_count in 1..3 {
+        let mut tiers = Tiers::open(directory.path(), create_charged_options(1000, 10_000));
+        tiers.store.mark_verified();
+        tiers.purge();
+        for key in extend_chain(&[], 1 + start_count, 5) {
+            tiers.write_values(&[key], &[create_block(key, 256)]);
+        }
+        tiers.purge();
+        let digest = tiers.store.get_digest();
+        assert_eq!(
+            (digest.dram.block_count, digest.ssd.block_count),
+            (5, 200 + 5 * start_count)
+        );
+    }
 }
 
 #[test]

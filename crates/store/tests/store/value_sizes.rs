@@ -92,7 +92,7 @@ fn the_records_of_small_values_count_toward_the_ssd_capacity() {
 }
 
 #[test]
-fn recovery_bounds_the_bookkeeping_that_an_earlier_release_left() {
+fn recovery_bounds_the_bookkeeping_that_a_larger_capacity_left() {
     let mut options = create_options(100, 1 << 20);
     let disk = write_small_values(options, 200_000);
     options.charges_bookkeeping = true;

@@ -85,7 +85,7 @@ impl AdoptionReplies {
     #[inline]
     pub fn release_replies<P: Payload>(&mut self, now: Timestamp, store: &Store<P>) {
         for (due_at, _) in &mut self.0 {
-            if *due_at <= now || !store.is_headroom_low() {
+            if *due_at <= now || !store.is_demotion_behind() {
                 *due_at = Timestamp::ZERO;
             }
         }

@@ -72,6 +72,7 @@ pub struct Cluster {
     pub timer_lateness: Duration,
     /// Of the workers that start from now on.
     pub speed_factor: f64,
+    pub handover_message_count: usize,
     model: RealBlocks,
     prefill_count: usize,
     requests: BTreeMap<AttemptId, (Request, Record)>,
@@ -94,6 +95,7 @@ impl Cluster {
             drops_fetch_replies: false,
             timer_lateness: Duration::ZERO,
             speed_factor: 1.0,
+            handover_message_count: 0,
             prefill_count,
             requests: BTreeMap::new(),
             streams: Vec::new(),
@@ -473,6 +475,9 @@ impl Cluster {
         match output {
             Output::Network(NetworkCommand::Send(_, Message::Report(report))) => {
                 node.reports.push(*report)
+            }
+            Output::Network(NetworkCommand::Send(_, Message::Handover(_))) => {
+                self.handover_message_count += 1
             }
             Output::Network(NetworkCommand::Send(receiver, Message::Deletion(message))) => {
                 node.deletion_messages.push((to_index(receiver), *message))

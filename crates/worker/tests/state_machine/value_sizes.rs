@@ -94,3 +94,12 @@ fn large_values_are_offered_one_at_a_time() {
         3
     );
 }
+
+#[test]
+fn a_nearly_empty_receiver_replies_at_once_although_its_headroom_is_all_of_dram() {
+    let mut cluster = create_cluster(35_840, 2 << 30, 8 << 30);
+    put_values(&mut cluster, 0, &create_chain(1, 1), vec![1; 100_000]);
+    offer_blocks(&mut cluster);
+    cluster.run_for(milliseconds(500));
+    assert_eq!(cluster.handover_message_count, 1);
+}
