@@ -8,11 +8,8 @@
 
 **Fix.** The health monitor also follows all fetches of decode workers from prefill workers. When 90% fail it probes random pairs,
 and after a second refuses prompts of a block or more, grants no credit and says so in its verdict. Probes end the state. The script now
-sees 92 of 92 refused, and 0.3 million prefill tokens in place of 4.8 million. A partition that leaves over a tenth of the pairs working is still left to outlier detection and retries.
-
-Seed 4350043, which passes on 0.3.0, now fails its recovery check: after such a partition in overload, 36 of 61 requests complete,
-against 57 without faults. Planning admitted requests during the partition did not cure it. An untested explanation is that the
-planner no longer sees the refused requests, and so lets resumed answers fill the prefill queues.
+sees 92 of 92 refused, and 0.3 million prefill tokens in place of 4.8 million. [Partial partitions](bug-partial-partition-fails-requests.md) and
+[seed 4350043](bug-backlog-refuses-requests-after-faults.md) have their own entries.
 
 **Tests.** `requests_are_refused_while_the_pools_are_cut_off_from_each_other`,
 `probes_follow_a_partition_between_the_pools_while_no_request_runs`, `a_pause_or_a_broken_pair_is_no_partition_between_the_pools`.

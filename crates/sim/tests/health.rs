@@ -37,3 +37,23 @@ fn requests_are_refused_while_the_pools_are_cut_off_from_each_other() {
         assert_eq!(counts.refused + counts.get_failed_count(), 0, "{counts:?}");
     }
 }
+
+#[test]
+fn plans_use_the_pairs_that_a_partial_partition_has_left() {
+    let racks = [
+        "5s:partition-workers:prefill-0..2+decode-0..3:25s",
+        "5s:partition-workers:prefill-2..4+decode-3..6:25s",
+        "5s:partition-workers:prefill-4..6+decode-6..9:25s",
+    ];
+    for faults in [&racks[..], &["5s:partition-workers:decode-0..10:25s"]] {
+        let mut scenario = create_scenario(8, 45, faults);
+        (scenario.has_real_payloads, scenario.workload.load) = (false, 0.3);
+        let report = run_scenario(&scenario);
+        report.require_no_violations().unwrap();
+        assert_eq!(report.total.counts.get_failed_count(), 0, "{faults:?}");
+        assert!(report.total.good_share > 0.8, "{:?}", report.total);
+        for counts in report.by_second[36..].iter().map(|second| &second.counts) {
+            assert_eq!(counts.refused, 0, "{faults:?}");
+        }
+    }
+}

@@ -5,6 +5,7 @@
 //! none. The worst outlier goes first, and then explains the bad fetches of its peers. A degraded
 //! worker returns when probes show that it has recovered (journal/peer-health.md).
 
+mod components;
 mod evidence;
 mod handoffs;
 mod outliers;
@@ -14,7 +15,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kvfleet_protocol::{FetchSample, Role, Timestamp};
+use kvfleet_protocol::{FetchSample, NodeId, PlanRequest, Role, Timestamp};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -133,7 +134,7 @@ impl HealthMonitor {
         if is_usable_in_role(workers, source, Role::Prefill)
             && is_usable_in_role(workers, reader, Role::Decode)
         {
-            self.handoffs.record_fetch(slot, source, outcome);
+            self.handoffs.record_fetch(slot, [source, reader], outcome);
         }
         for (worker, peer, end) in [
             (source, reader, FetchEnd::Source),
@@ -178,7 +179,7 @@ impl HealthMonitor {
         let mut probed = self.review_degraded_workers(now, &baseline, workers);
         probed.extend(&self.suspects);
         self.probe_workers(&probed, workers);
-        if self.handoffs.evaluate_slot(self.slot) {
+        if self.handoffs.evaluate_slot(self.slot, workers) {
             self.probe_handoff(workers);
         }
         std::mem::take(&mut self.actions)
@@ -187,6 +188,11 @@ impl HealthMonitor {
     /// Returns whether nearly all fetches of decode workers from prefill workers fail.
     pub fn are_pools_partitioned(&self) -> bool {
         self.handoffs.is_partitioned
+    }
+
+    /// Returns the workers that a partial partition keeps out of the plan for `request`.
+    pub fn list_excluded_workers(&self, request: &PlanRequest) -> Vec<NodeId> {
+        self.handoffs.list_excluded_workers(request)
     }
 
     fn probe_handoff(&mut self, workers: &WorkerTable) {

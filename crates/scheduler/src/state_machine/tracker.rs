@@ -111,7 +111,8 @@ impl FleetTracker {
         received_at: Timestamp,
         request: Arc<PlanRequest>,
     ) -> LocatedRequest {
-        let excluded = (self.workers).record_exclusions(received_at, &request.excluded_workers);
+        let mut excluded = (self.workers).record_exclusions(received_at, &request.excluded_workers);
+        excluded.add_workers(self.health.list_excluded_workers(&request));
         LocatedRequest::new(request, received_at, excluded, &self.get_index().read())
     }
 

@@ -24,6 +24,13 @@ impl ExcludedWorkers {
     pub fn contains(&self, worker: NodeId) -> bool {
         self.0.contains_key(&worker)
     }
+
+    /// Excludes `workers` for this request only.
+    pub fn add_workers(&mut self, workers: Vec<NodeId>) {
+        for worker in workers {
+            Arc::make_mut(&mut self.0).insert(worker, Timestamp::MAX);
+        }
+    }
 }
 
 #[derive(Default)]
