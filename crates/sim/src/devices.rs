@@ -43,12 +43,35 @@ impl<E: PayloadMode> Shard<E> {
     pub(crate) fn queue_on_egress(
         &mut self,
         sender: NodeIndex,
+        receiver: NodeIndex,
         packet: &Packet<E::Payload>,
     ) -> Timestamp {
         let (now, duration) = (self.now, self.compute_link_time(sender, packet));
         let deadline = self.get_fault_end(sender, FaultKind::SlowLink);
         let egress = &mut self.get_node_mut(sender).devices.egress;
-        egress.queue_egress(now, duration.min(egress.get_spare_time(now, deadline)))
+        let ends_at = egress.queue_egress(now, duration.min(egress.get_spare_time(now, deadline)));
+        now + self.scale_queue_time(ends_at - now, [sender, receiver])
+    }
+
+    /// Returns how long a packet between `ends` waits for a link that is busy for `queue_time`.
+    ///
+    /// A worker cuts full-size blocks into slices of one `worker.transfer_quantum`, and keeps a few
+    /// slices in flight. Simulated blocks are indivisible, so where one takes longer than a quantum,
+    /// the queue is too long by that ratio. Fetches keep their order in it, but packets of gateways and
+    /// schedulers wait only as long as they would behind slices.
+    #[inline]
+    fn scale_queue_time(&self, queue_time: Duration, ends: [NodeIndex; 2]) -> Duration {
+        let (config, topology) = (&self.setup.config, &self.setup.scenario.topology);
+        if queue_time.is_zero() || ends.iter().all(|end| topology.get_workers().contains(end)) {
+            return queue_time;
+        }
+        let block_time = self.compute_block_time();
+        match config.worker.transfer_quantum {
+            quantum if quantum < block_time => {
+                queue_time.mul_f64(quantum.div_duration_f64(block_time))
+            }
+            _ => queue_time,
+        }
     }
 
     /// Delivers `packet` once it has passed the link of `receiver`.
@@ -62,6 +85,8 @@ impl<E: PayloadMode> Shard<E> {
         let now = self.now;
         let [duration, sender_duration] =
             [receiver, sender].map(|node| self.compute_link_time(node, &packet));
+        // A small packet must not use up the time in which a block is still arriving.
+        let sender_duration = sender_duration.max(self.compute_block_time());
         let deadline = self.get_fault_end(receiver, FaultKind::SlowLink);
         let devices = &mut self.get_node_mut(receiver).devices;
         let duration = duration.min(devices.ingress.get_spare_time(now, deadline));
@@ -75,7 +100,8 @@ impl<E: PayloadMode> Shard<E> {
             receiver: receiver as u16,
             packet,
         };
-        self.schedule_event(receiver, ends_at - now, event);
+        let delay = self.scale_queue_time(ends_at - now, [sender, receiver]);
+        self.schedule_event(receiver, delay, event);
     }
 
     pub(crate) fn finish_ingress(
@@ -130,6 +156,14 @@ impl<E: PayloadMode> Shard<E> {
             config.hardware.link_rate.as_u64(),
             fault.map(|fault| fault.share),
         )
+    }
+
+    /// Returns the time of one block on a link without a fault.
+    #[inline]
+    fn compute_block_time(&self) -> Duration {
+        let config = &self.setup.config;
+        let rate = config.hardware.link_rate.as_u64();
+        self.compute_device_time(config.model.get_block_bytes(), rate, None)
     }
 
     /// Without `hardware.rate_limiters`, only a device with a `fault_share` takes time.

@@ -170,7 +170,7 @@ impl<E: PayloadMode> Shard<E> {
         packet: Packet<E::Payload>,
     ) {
         let (conditions, topology) = (self.setup.scenario.network, self.setup.scenario.topology);
-        let sent_at = self.queue_on_egress(sender, &packet);
+        let sent_at = self.queue_on_egress(sender, receiver, &packet);
         let mut at = sent_at + conditions.get_least_delay(topology, sender, receiver);
         let host = self.get_node_mut(sender);
         if !conditions.latency_jitter.is_zero() {

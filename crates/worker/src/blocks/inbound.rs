@@ -22,15 +22,17 @@ use crate::range_set::RangeSet;
 const SOURCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The silence after which a decode request's last source has failed, which costs a new plan.
 const LAST_SOURCE_TIMEOUT: Duration = Duration::from_millis(400);
-/// On a very slow link, that silence is at least the link time of this many units. A source's messages
-/// wait behind a window of up to three.
-const LAST_SOURCE_TIMEOUT_UNITS: u32 = 4;
 /// The silence after which the source of a copy has failed. A live one sends every 600 ms at least.
 const BACKGROUND_SOURCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// A probe takes this long on its reader's link, so that probes never saturate a link.
 const PROBE_TIME: Duration = Duration::from_millis(8);
 /// A probe that is unanswered for this long has failed.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(400);
+/// These timeouts allow for this network delay. On a slower network, they grow by the rest of it.
+const INCLUDED_DELAY: Duration = Duration::from_millis(80);
+/// The longest network delay is taken as this multiple of the mean, and as at most the limit.
+const MEAN_DELAY_FACTOR: u32 = 3;
+const MAX_MEASURED_DELAY: Duration = Duration::from_secs(1);
 
 /// What it would take to compute blocks instead of fetching them.
 #[derive(Clone, Copy)]
@@ -74,6 +76,8 @@ struct Probe {
     flow: FlowId,
     byte_count: u64,
     received_bytes: u64,
+    /// The source has sent a part, or has announced that the probe waits for its link.
+    is_answered: bool,
     expires_at: Timestamp,
 }
 
@@ -110,7 +114,7 @@ impl<P: Payload> InboundStreams<P> {
         Self {
             streams: SecondaryMap::new(),
             probes: Vec::new(),
-            meters: FetchMeters::default(),
+            meters: FetchMeters::new(settings.link),
             link: Ingress::new(settings.link, settings.id, seed),
             received_slices: VecDeque::new(),
             commands: VecDeque::new(),
@@ -131,6 +135,13 @@ impl<P: Payload> InboundStreams<P> {
 
     pub fn get_link_rate(&self) -> f64 {
         self.link.get_rate()
+    }
+
+    fn compute_timeout_extension(&self) -> Duration {
+        (MEAN_DELAY_FACTOR * self.meters.get_mean_delay())
+            .min(MAX_MEASURED_DELAY)
+            .saturating_add(self.link.compute_queue_time())
+            .saturating_sub(INCLUDED_DELAY)
     }
 
     pub fn raise_priority(&mut self, id: FetchId, priority: Priority) {
@@ -191,7 +202,8 @@ impl<P: Payload> InboundStreams<P> {
             flow: opening.flow,
             byte_count,
             received_bytes: 0,
-            expires_at: now + PROBE_TIMEOUT,
+            is_answered: false,
+            expires_at: now + PROBE_TIMEOUT + self.compute_timeout_extension(),
         };
         self.probes.push((fetch, probe));
         let request = FetchRequest {
@@ -215,6 +227,7 @@ impl<P: Payload> InboundStreams<P> {
             && let Some((_, probe)) = self.probes.iter_mut().find(|entry| entry.0 == id)
         {
             probe.received_bytes += u64::from(byte_count);
+            probe.is_answered = true;
             self.meters
                 .record_bytes(now, id, byte_count.into(), elapsed);
             self.link
@@ -235,12 +248,15 @@ impl<P: Payload> InboundStreams<P> {
 
     pub fn run_tick(&mut self, now: Timestamp, pause: Duration) {
         self.link.run_tick(now, pause);
-        while let Some(&(id, _)) = self
-            .probes
-            .first()
-            .filter(|entry| entry.1.expires_at <= now)
+        while let Some(&(id, Probe { is_answered, .. })) =
+            (self.probes.iter()).find(|entry| entry.1.expires_at <= now)
         {
-            self.close_probe(id, true);
+            // Failures are evidence of a partition. A source that answers is only slow, so the whole
+            // time counts as the delay of a last byte.
+            if is_answered {
+                self.meters.record_bytes(now, id, 1, Duration::ZERO);
+            }
+            self.close_probe(id, !is_answered);
             self.commands.push_back(BlockCommand::CloseFetch(id));
         }
     }
@@ -278,10 +294,13 @@ impl<P: Payload> InboundStreams<P> {
     }
 
     pub fn handle_demand(&mut self, now: Timestamp, demand: FlowDemand) {
-        if let Some(id) = self.link.handle_demand(now, demand)
-            && let Some(stream) = self.streams.get_mut(id)
-        {
+        let Some(id) = self.link.handle_demand(now, demand) else {
+            return;
+        };
+        if let Some(stream) = self.streams.get_mut(id) {
             stream.last_received_at = now;
+        } else if let Some((_, probe)) = self.probes.iter_mut().find(|entry| entry.0 == id) {
+            probe.is_answered |= demand.sent_bytes == 0;
         }
     }
 
@@ -354,19 +373,19 @@ impl<P: Payload> InboundStreams<P> {
         recompute: RecomputeTime,
         get_urgency: impl Fn(&InboundStream) -> StreamUrgency,
     ) -> Vec<FetchId> {
-        let mut failed = Vec::new();
+        let (mut failed, extension) = (Vec::new(), self.compute_timeout_extension());
         for (id, stream) in &mut self.streams {
             stream.last_received_at = now.min(stream.last_received_at + pause);
             stream.measured_since = now.min(stream.measured_since + pause);
             let urgency = get_urgency(stream);
             let timeout = if urgency.is_last_source {
-                LAST_SOURCE_TIMEOUT.max(LAST_SOURCE_TIMEOUT_UNITS * self.link.get_unit_time())
+                LAST_SOURCE_TIMEOUT
             } else if urgency.priority.is_background {
                 BACKGROUND_SOURCE_TIMEOUT
             } else {
                 SOURCE_TIMEOUT
             };
-            if now - stream.last_received_at >= timeout {
+            if now - stream.last_received_at >= timeout + extension {
                 self.meters.close_meter(id, true);
                 failed.push(id);
                 continue;

@@ -425,11 +425,12 @@ impl<P: Payload> OutboundStreams<P> {
     ) {
         self.link.run_tick(now, pause, get_pending_interval);
         let stream_count = self.streams.len();
+        let queue_time = settings.link.compute_queue_time(self.link.get_rate());
         for (id, stream) in self.streams.iter_mut().take(stream_count) {
             if stream.is_aborted {
                 continue;
             }
-            if stream.check_reader_stall(now, pause) {
+            if stream.check_reader_stall(now, pause, queue_time) {
                 stream.is_aborted = true;
                 stream.awaited = RangeSet::default();
                 self.awaiting.remove(id);

@@ -262,12 +262,19 @@ impl<P: Payload> OutboundStream<P> {
     }
 
     /// `pause` is the time for which this process has not run, which does not count against the reader.
-    pub fn check_reader_stall(&mut self, now: Timestamp, pause: Duration) -> bool {
+    /// Neither does `queue_time`, for which a flow's messages may wait behind blocks.
+    pub fn check_reader_stall(
+        &mut self,
+        now: Timestamp,
+        pause: Duration,
+        queue_time: Duration,
+    ) -> bool {
         self.reader_active_at = now.min(self.reader_active_at + pause);
         let reply_bytes = self.unflushed.front().unwrap_or(&0);
         self.has_unsent_bytes()
             && now - self.reader_active_at
                 > READER_TIMEOUT
+                    + self.flow.map_or(Duration::ZERO, |_| queue_time)
                     + Duration::from_millis(reply_bytes * 1000 / MIN_READER_BYTES_PER_SECOND)
     }
 }

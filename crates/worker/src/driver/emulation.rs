@@ -9,6 +9,7 @@ use kvfleet_model::FifoDevice;
 use kvfleet_protocol::{Block, Timestamp};
 use slotmap::SecondaryMap;
 
+use crate::link::LinkSettings;
 use crate::{BlockCommand, OutboundId};
 
 struct DeviceQueue<T> {
@@ -61,6 +62,8 @@ impl SendPosition {
 /// `I` is an input of the state machine that has come from the network.
 pub(super) struct EmulatedDevices<I> {
     block_bytes: u64,
+    /// The smallest part of a transfer.
+    unit_bytes: u64,
     egress: DeviceQueue<BlockCommand<Block>>,
     ingress: DeviceQueue<I>,
     ssd_reads: DeviceQueue<BlockCommand<Block>>,
@@ -74,6 +77,7 @@ impl<I> EmulatedDevices<I> {
         let profile = config.hardware.scale_to(&config.model);
         Self {
             block_bytes: config.model.get_block_bytes(),
+            unit_bytes: LinkSettings::new(config).unit_bytes,
             egress: DeviceQueue::new(profile.link_bytes_per_second),
             ingress: DeviceQueue::new(profile.link_bytes_per_second),
             ssd_reads: DeviceQueue::new(profile.ssd_read_bytes_per_second),
@@ -130,7 +134,12 @@ impl<I> EmulatedDevices<I> {
     /// The caller then passes it to [`Self::delay_input`].
     pub fn queue_arrival(&mut self, now: Timestamp, byte_count: u64) -> Option<Timestamp> {
         let duration = self.ingress.compute_duration(byte_count);
-        let ends_at = self.ingress.device.queue_ingress(now, duration, duration);
+        // A small message must not use up the time in which a unit is still arriving.
+        let sender_duration = (self.ingress).compute_duration(byte_count.max(self.unit_bytes));
+        let ends_at = self
+            .ingress
+            .device
+            .queue_ingress(now, duration, sender_duration);
         (ends_at > now || !self.ingress.items.is_empty()).then_some(ends_at)
     }
 

@@ -85,9 +85,9 @@ impl<S: Copy> Ingress<S> {
         self.window.get_rate()
     }
 
-    /// Returns the link time of the smallest part of a transfer.
-    pub fn get_unit_time(&self) -> Duration {
-        self.window.compute_paced_time(self.window.get_unit_bytes())
+    /// See [`LinkSettings::compute_queue_time`].
+    pub fn compute_queue_time(&self) -> Duration {
+        self.window.compute_queue_time()
     }
 
     /// Returns the foreground bytes that holders have announced and that have not arrived.

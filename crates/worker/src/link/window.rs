@@ -52,6 +52,8 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_ERROR: f64 = 0.15;
 /// Stalled bytes are forgotten after this time.
 const STALLED_RETENTION: Duration = Duration::from_secs(2);
+/// A message and its reply may each wait behind a window of three units, and then a unit must arrive.
+const MAX_QUEUED_UNITS: u64 = 7;
 
 #[derive(Clone, Copy)]
 pub(crate) struct LinkSettings {
@@ -71,6 +73,12 @@ impl LinkSettings {
             unit_bytes: model.get_block_bytes().min(MAX_UNIT_BYTES),
             quantum: config.worker.transfer_quantum,
         }
+    }
+
+    /// Returns the most that indivisible units add to a round trip at `bytes_per_second`.
+    pub fn compute_queue_time(&self, bytes_per_second: f64) -> Duration {
+        let byte_count = MAX_QUEUED_UNITS * self.unit_bytes;
+        Duration::from_nanos((1e9 * byte_count as f64 / bytes_per_second) as u64)
     }
 }
 
@@ -139,6 +147,10 @@ impl Window {
 
     pub fn get_rate(&self) -> f64 {
         self.rate.get_rate()
+    }
+
+    pub fn compute_queue_time(&self) -> Duration {
+        self.settings.compute_queue_time(self.get_rate())
     }
 
     pub fn get_byte_count(&self) -> u64 {
