@@ -282,9 +282,7 @@ fn admitted_requests_of_random_seed_5152_meet_their_targets() {
     );
 }
 
-/// Known issue: after a partition between the pools, an overloaded fleet refuses new requests for a time.
 #[test]
-#[should_panic(expected = "after healing")]
 fn an_overloaded_fleet_recovers_from_a_partition_between_the_pools() {
     let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kvfleet"));
     let output = command
@@ -298,13 +296,34 @@ fn an_overloaded_fleet_recovers_from_a_partition_between_the_pools() {
     );
 }
 
-/// Known issue: with very high jitter, fetches and probes keep timing out after the faults have ended.
 #[test]
-#[should_panic(expected = "the healed cluster does not cache")]
 fn a_fleet_on_a_network_with_high_jitter_serves_again_after_faults() {
     let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kvfleet"));
     command.args(["simulate", "--deletion-seeds", "912273"]);
     let output = command.output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success(), "{text}");
+}
+
+fn check_seed_1540(decode_step: &str) {
+    read_report(&format!(
+        "--threads 1 --seed 1540 --duration 60s --warm-up 0s --workers 12 --workload tight-deadlines \
+         --load 0.1 --burst 1 --burst-tokens 600 --burst-at 10s --schedulers 3 --gateways 2 --faults \
+         --set model.block_tokens=65536 --set hardware.decode_step_base={decode_step} \
+         --set roles.migrate_after=0s --set hardware.ssd_read_rate=10MB --set pool.stripe_blocks=33 \
+         --set scheduler.worker_removal_timeout=400ms"
+    ));
+}
+
+#[test]
+fn a_fleet_with_huge_blocks_and_slow_ssds_recovers_from_faults() {
+    check_seed_1540("25ms");
+}
+
+/// Known issue: a request is admitted although `max_tokens` steps would outlast its deadline, because
+/// most answers end sooner. Here about a tenth do not, with or without faults.
+#[test]
+#[should_panic(expected = "after healing")]
+fn no_admitted_answer_is_too_long_for_its_deadline() {
+    check_seed_1540("30ms");
 }

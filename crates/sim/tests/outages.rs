@@ -5,6 +5,12 @@ mod common;
 use common::{create_scenario, run_scenario};
 use kvfleet_sim::{check_fault_run, generate_scenario};
 
+fn check_seed(seed: u64) {
+    let scenario = generate_scenario(seed);
+    let result = check_fault_run(&scenario, &run_scenario(&scenario));
+    assert!(result.is_ok(), "seed {seed}: {result:?}");
+}
+
 /// One seed for each cause: a pause of the whole fleet, a backlog of stalled streams, an empty pool, a
 /// restarted scheduler's estimate of output lengths, a slow link, a queue at the deadline, and
 /// (the last three) a prefill pool that cold prompts saturate.
@@ -13,10 +19,24 @@ fn the_fleet_recovers_from_the_seeds_with_known_causes_of_a_slow_recovery() {
     for seed in [
         700_527, 702_193, 305_533, 306_933, 803_672, 919_519, 919_264, 800_247, 1_000_275,
     ] {
-        let scenario = generate_scenario(seed);
-        let result = check_fault_run(&scenario, &run_scenario(&scenario));
-        assert!(result.is_ok(), "seed {seed}: {result:?}");
+        check_seed(seed);
     }
+}
+
+/// A backlog of resumed requests in FIFO queues (the first two), a switch that waited for such a
+/// queue, and a refill that was not reversed.
+#[test]
+fn the_fleet_recovers_from_a_backlog_and_from_a_refill() {
+    for seed in [5_105_515, 5_105_587, 5_101_514, 5_101_275] {
+        check_seed(seed);
+    }
+}
+
+/// Known issue: under a baseline policy, resumed requests with short deadlines keep new ones out.
+#[test]
+#[should_panic(expected = "after healing")]
+fn a_baseline_recovers_from_a_backlog_with_short_deadlines() {
+    check_seed(5_101_154);
 }
 
 #[test]

@@ -126,14 +126,11 @@ impl Planner {
         let mut rng = PlannerRng::seed_from_u64(seed);
         let policy: Box<dyn Policy> = match config.policy.name {
             PolicyName::Kvfleet => Box::new(KvfleetPolicy::new(config)),
-            PolicyName::Mooncake => Box::new(CacheAwarePolicy {
-                balancing_threshold: config.policy.balancing_threshold,
-                deduplicate_ssd_writes: config.policy.deduplicate_ssd_writes,
-            }),
-            PolicyName::LocalCache => Box::new(CacheAwarePolicy {
-                balancing_threshold: f64::INFINITY,
-                deduplicate_ssd_writes: false,
-            }),
+            PolicyName::Mooncake => Box::new(CacheAwarePolicy::new(
+                config.policy.balancing_threshold,
+                config.policy.deduplicate_ssd_writes,
+            )),
+            PolicyName::LocalCache => Box::new(CacheAwarePolicy::new(f64::INFINITY, false)),
             PolicyName::LeastLoaded => Box::new(LeastLoadedPolicy),
         };
         Self {

@@ -50,6 +50,7 @@ pub fn find_shortage(
     estimate: Option<DemandEstimate>,
     is_refusing: bool,
     empty_pool: Option<usize>,
+    refilled_pool: Option<usize>,
     counts: PerPool<usize>,
     targets: PerPool<usize>,
 ) -> Option<Shortage> {
@@ -75,7 +76,7 @@ pub fn find_shortage(
     let min_share = needed[pool] / (needed[0] + needed[1]) - estimate.share_tolerance;
     let is_short = is_refusing || min_count > count as f64;
     let max_count = (needed[pool] * MAX_NEED_MULTIPLE).max(count as f64 * REFUSAL_GROWTH_FACTOR);
-    let lacks_spare = count == 1 && other_count > 2;
+    let lacks_spare = count == 1 && (other_count > 2 || refilled_pool == Some(1 - pool));
     (lacks_spare || is_short && is_move_useful(min_share, count, other_count)).then(|| Shortage {
         pool,
         worker_count: targets[pool].min(max_count.ceil() as usize) - count,

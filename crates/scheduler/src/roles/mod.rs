@@ -99,6 +99,8 @@ pub struct RoleManager {
     /// The pool that had no serving worker at the last observation.
     empty_pool: Option<usize>,
     is_refilling_pool: bool,
+    /// The pool that last lost all of its workers, until it gives a worker back.
+    refilled_pool: Option<usize>,
     pub summary: RoleSummary,
 }
 
@@ -125,6 +127,7 @@ impl RoleManager {
             max_worker_count: 0,
             empty_pool: None,
             is_refilling_pool: false,
+            refilled_pool: None,
             summary: RoleSummary::default(),
         }
     }
@@ -200,6 +203,7 @@ impl RoleManager {
             estimate.filter(|_| is_planning && !is_standby),
             self.estimator.is_refusing(),
             self.empty_pool,
+            self.refilled_pool,
             counts,
             targets,
         );
@@ -217,13 +221,18 @@ impl RoleManager {
             .map_or(now, |(_, since)| since);
         self.shortage = Some((pool, since));
         if now > since && now - since >= self.hold_time {
-            let should_keep_spare =
-                self.empty_pool != Some(pool) && now - since < LAST_SPARE_HOLD_TIME;
+            // A worker that refilled a pool is no spare of it, if it has left its own pool without one.
+            let reverses_refill = self.refilled_pool == Some(1 - pool) && counts[pool] == 1;
+            let should_keep_spare = self.empty_pool != Some(pool)
+                && !reverses_refill
+                && now - since < LAST_SPARE_HOLD_TIME;
             let worker_count = shortage
                 .worker_count
                 .min(counts[1 - pool].saturating_sub(1 + usize::from(should_keep_spare)));
             let mut donors = self.select_donors(now, members, 1 - pool, worker_count);
             self.limit_decode_donors(now, members, &mut donors);
+            self.refilled_pool
+                .take_if(|refilled| *refilled != pool && !donors.is_empty());
             for member in donors {
                 proposals.push(self.create_proposal(now, member, &shortage));
             }
@@ -253,6 +262,7 @@ impl RoleManager {
         self.empty_pool = (0..2).find(|&pool| count_serving_workers(members, pool) == 0);
         self.is_refilling_pool = false;
         let pool = (self.empty_pool).filter(|&pool| previous_pool == Some(pool) && !has_grown)?;
+        self.refilled_pool = Some(pool);
         let incoming = (members.iter())
             .filter(|member| self.predict_role(now, member) == POOLS[pool])
             .max_by_key(|member| member.is_switching_engine());
@@ -262,8 +272,24 @@ impl RoleManager {
             && self.predict_counts(now, members)[1 - pool] > 1;
         self.is_refilling_pool = member.is_some() || has_future_donor;
         let member = member?;
-        (!member.is_switching_engine() && self.find_proposal(member).is_none())
-            .then(|| self.create_proposal(now, member, &Shortage::from_empty_pool(pool, 1)))
+        (!member.is_switching_engine()
+            && self.find_proposal(member).is_none()
+            && self.can_move_sequences(now, members, member))
+        .then(|| self.create_proposal(now, member, &Shortage::from_empty_pool(pool, 1)))
+    }
+
+    /// Returns whether the decode workers that stay have memory for the sequences of `donor`. Without
+    /// a prefill worker no sequence starts, so the memory becomes free as answers end.
+    fn can_move_sequences(
+        &self,
+        now: Timestamp,
+        members: &[PoolMember],
+        donor: &PoolMember,
+    ) -> bool {
+        let (_, mut workers) = self.partition_decode_workers(now, members);
+        workers.retain(|member| member.id != donor.id);
+        workers.insert(0, donor);
+        donor.status.role != Role::Decode || count_removable_workers(&workers, 1, 0.0) == 1
     }
 
     /// Returns the decode workers that are leaving their pool, and those that stay.
@@ -297,15 +323,12 @@ impl RoleManager {
     }
 
     /// Cancels the switches of decode workers whose sequences no longer fit on the others, which have
-    /// admitted requests or have failed since. An empty prefill pool gets its worker at any cost.
+    /// admitted requests or have failed since.
     fn retain_decode_workers(
         &mut self,
         now: Timestamp,
         members: &[PoolMember],
     ) -> Vec<(NodeId, RoleProposal)> {
-        if self.empty_pool == Some(0) {
-            return Vec::new();
-        }
         let (mut workers, remaining) = self.partition_decode_workers(now, members);
         workers.sort_by(|first, second| first.load.total_cmp(&second.load));
         let leaving_count = workers.len();

@@ -373,3 +373,15 @@ fn a_pool_that_is_lost_during_a_switch_is_refilled_while_requests_wait() {
         assert!(notice_count >= refill_seconds - 2, "{notice_count}");
     }
 }
+
+#[test]
+fn an_empty_prefill_pool_is_refilled_once_the_donors_sequences_fit_elsewhere() {
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(4, Role::Decode, true)]);
+    fleet.sequence_count = 124;
+    fleet.run_seconds(20, |_| [0.0; 2]);
+    assert_eq!(fleet.count_serving(), [0, 4]);
+    assert!(fleet.manager.is_refilling_pool());
+    fleet.sequence_count = 120;
+    fleet.run_seconds(SWITCH_SECONDS + 2, |_| [0.0; 2]);
+    assert_eq!(fleet.count_serving(), [1, 3]);
+}

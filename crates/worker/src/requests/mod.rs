@@ -209,16 +209,24 @@ impl Requests {
         self.settings.role = role;
     }
 
-    /// Hands a few running sequences back to their gateways, which resume them elsewhere.
+    /// Hands a few running sequences back to their gateways, which resume them elsewhere. Attempts
+    /// whose first token is still seconds away go too, or a long prefill queue would delay the switch
+    /// that relieves it.
     pub fn migrate_sequences<E: Engine>(&mut self, context: &mut Context<E>) {
+        let wait_limit_at = context.now + 2 * self.settings.first_token_target;
+        let queued = Vec::from_iter(
+            (self.decode.iter_waiting_attempts_mut())
+                .filter_map(|(id, attempt)| (attempt.late_at > wait_limit_at).then_some(id)),
+        );
         let sequences = self
             .decode
             .list_sequences(context.engine.get_load().decode_steps, true);
-        for id in self.migration_pacer.select_sequences(
+        let running = self.migration_pacer.select_sequences(
             context.now,
             context.blocks.get_rates().egress,
             sequences,
-        ) {
+        );
+        for id in queued.into_iter().chain(running) {
             let end = AttemptEnd::Aborted(AbortReason::Draining);
             self.cancel_request(context, RequestKey::Decode(id), end);
         }

@@ -13,6 +13,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::WorkerIndex;
 use crate::planner::context::{PlanContext, Source};
+use crate::planner::load::DecayingRate;
 use crate::planner::{Explanation, PlannerRng, Policy, convert_to_duration};
 
 /// The first entries of the ranking that are compared, because their speeds may differ.
@@ -21,12 +22,23 @@ const LEAST_LOADED_CANDIDATES: usize = 4;
 const LONG_PROMPT_TARGET_SHARE: f64 = 0.85;
 /// How long a copy that is not a home stays in DRAM before homes may displace it.
 const REPLICA_RETENTION_TIME: Duration = Duration::from_secs(1);
+/// Resumed requests may always take this share of the prefill pool, averaged over the window.
+const RESUMED_SHARE: f64 = 0.1;
+const RESUMED_WINDOW_SECONDS: f64 = 30.0;
+/// Beyond that share, they join only a queue that is shorter than this share of the first-token target.
+const RESUMED_QUEUE_TARGET_SHARE: f64 = 0.05;
+/// A resumed request is deferred only while a long answer would end this long before its deadline.
+const MIN_DEFERRAL_SLACK_SECONDS: f64 = 15.0;
+/// The length of that answer, as a multiple of the mean.
+const LONG_ANSWER_FACTOR: f64 = 3.0;
 
 /// Mooncake's Algorithm 1: the least predicted sum of queue, transfer and compute time, with
 /// prediction-based early rejection. An infinite threshold never fetches, which is `local-cache`.
 pub struct CacheAwarePolicy {
-    pub balancing_threshold: f64,
-    pub deduplicate_ssd_writes: bool,
+    balancing_threshold: f64,
+    deduplicate_ssd_writes: bool,
+    /// The share of the prefill pool that resumed requests have recently taken.
+    resumed_share: DecayingRate,
 }
 
 /// The shortest prefill queue, with no cache awareness and no admission control.
@@ -85,6 +97,40 @@ fn predict_fetch_seconds(context: &PlanContext, holder: Prefix, block_count: u32
 }
 
 impl CacheAwarePolicy {
+    pub fn new(balancing_threshold: f64, deduplicate_ssd_writes: bool) -> Self {
+        Self {
+            balancing_threshold,
+            deduplicate_ssd_writes,
+            resumed_share: DecayingRate::new(RESUMED_WINDOW_SECONDS),
+        }
+    }
+
+    /// Defers a resumed request of a large backlog. In FIFO queues, that backlog would keep every new
+    /// request out until all of it is computed.
+    fn check_resumed_request(
+        &mut self,
+        context: &PlanContext,
+        prefill: &PrefillChoice,
+    ) -> Result<(), RefusalReason> {
+        let (now, fleet, request) = (context.now, context.fleet, context.request);
+        let queue_seconds = fleet[prefill.worker].prefill.get_free_time(now) - now;
+        let mean_tokens = fleet.output_lengths.predict_mean_tokens(request.limits);
+        let decode_seconds = (LONG_ANSWER_FACTOR * mean_tokens)
+            .min(request.limits.max_tokens.into())
+            * (fleet[select_decode(context)?].decode).predict_full_step_seconds();
+        let slack_seconds = request.deadline_after.as_secs_f64() - prefill.seconds - decode_seconds;
+        if self.resumed_share.predict_rate(now, 0.0) > RESUMED_SHARE
+            && queue_seconds > context.first_token_target * RESUMED_QUEUE_TARGET_SHARE
+            && slack_seconds > MIN_DEFERRAL_SLACK_SECONDS
+        {
+            return Err(RefusalReason::PrefillOverload);
+        }
+        let pool_seconds = context.predict_compute_seconds(prefill.worker, prefill.cached_blocks)
+            / fleet.count_workers(Role::Prefill);
+        self.resumed_share.add_amount(now, pool_seconds);
+        Ok(())
+    }
+
     fn evaluate_prefill(
         &self,
         context: &PlanContext,
@@ -178,6 +224,9 @@ impl Policy for CacheAwarePolicy {
             keep_one_home(context, &mut plan, rng);
         }
         let request = context.request;
+        if request.is_resumed() {
+            self.check_resumed_request(context, &prefill)?;
+        }
         if request.is_admitted {
             return Ok(plan);
         }

@@ -1,0 +1,27 @@
+# Healed fleets refused requests for over 10 s
+
+**Found by** `simulate --seeds`: 4350043, and five seeds of an unfinished run of 5100000..5110000. Each missed the recovery check.
+
+| Seed | 0.3.0 | Cause | Fix | Good after healing, before and after |
+| --- | --- | --- | --- | --- |
+| 4350043 | Passes | A backlog under `mooncake` | Deferral | 59%, 84% |
+| 5105587 | Passes | The same under `local-cache` | Deferral | 23 of 35 completed, 100% |
+| 5105515 | Fails | The same. The queue also pinned all DRAM, so 9 new requests failed | Deferral | 23 of 47 completed, 98% |
+| 5101514 | Passes | A decode worker took 11 s to switch, because its reservations waited in the queue that the switch was to relieve | Requests whose first token is seconds away move when the migration starts | 73%, 86% |
+| 5101275 | Passes | A refill during a partition left 2+1 workers, and the rule that keeps a spare held that split for 30 s | A pool that gave its second worker to a refill gets it back | 57%, 93% |
+| 5101154 | Fails | A backlog with 30 s deadlines under `local-cache` | Open | 72% |
+
+**The backlog.** The partition between the pools in 4350043 was not the cause, as first assumed. The three seeds all have a deletion.
+Since 0.3.0, a request that a deletion covers resumes under a random epoch, and shares no blocks. About 90 such requests then need their
+whole prompts computed, and the baselines put all of them into FIFO queues, which refused every new request for 12 s.
+
+`mooncake` and `local-cache` now defer a resumed request while such requests have taken over 10% of the pool in the last 30 s, its queue is
+over 5% of the first-token target, and its deadline has room. With 20%, 25% and room for `max_tokens`, 4350043 barely passed (80.3%), and
+5105587 failed. In 5101275, lifting only the 30 s hold gave 75%.
+
+**Open.** In 5101154 no resumed request has room in its deadline. Deferring them would make admitted requests fail in order to admit new ones, so that
+was not built. `a_baseline_recovers_from_a_backlog_with_short_deadlines` is expected to fail.
+
+**Tests.** `an_overloaded_fleet_recovers_from_a_partition_between_the_pools`, `the_fleet_recovers_from_a_backlog_and_from_a_refill`.
+
+**Cost.** Under the two baselines, the last answers of a large backlog pause for longer.
