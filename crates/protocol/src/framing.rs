@@ -18,6 +18,8 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 const MAGIC: [u8; 4] = *b"KVFL";
 const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 8;
+/// A longer incomplete frame is parsed again only when it has doubled, which keeps the work linear.
+const MAX_RECHECKED_BYTES: usize = 16 << 10;
 /// Bounds the decoder's recursion in unknown fields. Messages nest about 10 deep.
 const MAX_NESTING_DEPTH: usize = 32;
 
@@ -33,6 +35,8 @@ pub enum FrameError {
     TooLarge { byte_count: usize, max_bytes: usize },
     #[error("a frame failed its checksum")]
     ChecksumMismatch,
+    #[error("a frame has the length {length}, but its value ends after {value_length} bytes")]
+    LengthMismatch { length: usize, value_length: usize },
     #[error("malformed frame: {0}")]
     Malformed(String),
     /// The frame, of `byte_count` bytes, names an enum variant that has no fallback in this build.
@@ -90,12 +94,62 @@ fn compute_checksum(value_bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
     twox_hash::XxHash3_64::oneshot(value_bytes).to_le_bytes()
 }
 
-/// Returns whether the first frame of `input` ends with its checksum, or `None` if it is incomplete.
-pub fn has_frame_checksum(input: &[u8]) -> Option<bool> {
-    let (length, rest) = input.split_first_chunk()?;
-    let payload = rest.get(..u32::from_le_bytes(*length) as usize)?;
-    let parts = payload.split_last_chunk();
-    Some(parts.is_some_and(|(value_bytes, checksum)| compute_checksum(value_bytes) == *checksum))
+/// Returns the length of the MessagePack value at the start of `input`, if it is complete.
+fn measure_value_length(input: &[u8]) -> Option<usize> {
+    let mut rest = input;
+    let mut deserializer = rmp_serde::Deserializer::new(&mut rest);
+    deserializer.set_max_depth(MAX_NESTING_DEPTH);
+    IgnoredAny::deserialize(&mut deserializer).ok()?;
+    Some(input.len() - rest.len())
+}
+
+/// Detects corrupt frames in one direction of a connection.
+#[derive(Default)]
+pub struct FrameValidator {
+    /// Set by the first frame. Either all frames of a peer have a checksum, or none has.
+    has_checksums: Option<bool>,
+    /// The bytes of the incomplete frame at its last check.
+    checked_byte_count: usize,
+}
+
+impl FrameValidator {
+    /// Checks the first frame of `input`, which may be incomplete.
+    pub fn validate_frame(&mut self, input: &[u8]) -> Result<(), FrameError> {
+        let Some((length, rest)) = input.split_first_chunk() else {
+            return Ok(());
+        };
+        let length = u32::from_le_bytes(*length) as usize;
+        let Some(payload) = rest.get(..length) else {
+            return self.validate_length(length, rest);
+        };
+        self.checked_byte_count = 0;
+        let has_checksum = (payload.split_last_chunk())
+            .is_some_and(|(value_bytes, checksum)| compute_checksum(value_bytes) == *checksum);
+        // Without a checksum, the value fills its frame.
+        let needs_checksum = || has_checksum || measure_value_length(payload) != Some(length);
+        match *self.has_checksums.get_or_insert_with(needs_checksum) == has_checksum {
+            true => Ok(()),
+            false => Err(FrameError::ChecksumMismatch),
+        }
+    }
+
+    /// A corrupt `length` can exceed all that the peer will send, so the checksum would never be
+    /// reached. The value delimits itself.
+    fn validate_length(&mut self, length: usize, received: &[u8]) -> Result<(), FrameError> {
+        if (MAX_RECHECKED_BYTES..2 * self.checked_byte_count).contains(&received.len()) {
+            return Ok(());
+        }
+        self.checked_byte_count = received.len();
+        match measure_value_length(received) {
+            Some(value_length) if value_length + CHECKSUM_BYTES != length => {
+                Err(FrameError::LengthMismatch {
+                    length,
+                    value_length,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Returns the first frame of `input` and the number of bytes that it occupies, or `None` if it

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use kvfleet_protocol::{
-    FrameError, PREAMBLE_BYTES, decode_frame, decode_preamble, encode_frame, encode_preamble,
-    has_frame_checksum,
+    FrameError, FrameValidator, PREAMBLE_BYTES, decode_frame, decode_preamble, encode_frame,
+    encode_preamble,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -49,8 +49,7 @@ pub struct Connection {
     pub tenant: Option<String>,
     pub(crate) stream: Stream,
     read_buffer: BytesMut,
-    /// The peer has sent a frame with a checksum, so each later frame needs one.
-    requires_checksums: bool,
+    frame_validator: FrameValidator,
     write_buffer: Vec<u8>,
     /// The bytes of `write_buffer` that the stream has accepted.
     write_offset: usize,
@@ -74,7 +73,7 @@ impl Connection {
         Self {
             stream,
             read_buffer: BytesMut::new(),
-            requires_checksums: false,
+            frame_validator: FrameValidator::default(),
             write_buffer,
             write_offset: 0,
             is_zero_copy: false,
@@ -250,12 +249,7 @@ impl Connection {
         &mut self,
         max_bytes: usize,
     ) -> Result<Option<T>, FrameError> {
-        if let Some(has_checksum) = has_frame_checksum(&self.read_buffer) {
-            if self.requires_checksums && !has_checksum {
-                return Err(FrameError::ChecksumMismatch);
-            }
-            self.requires_checksums = has_checksum;
-        }
+        self.frame_validator.validate_frame(&self.read_buffer)?;
         let frame = decode_frame(&self.read_buffer, max_bytes)?;
         Ok(frame.map(|(value, byte_count)| {
             self.consume_input(byte_count);
@@ -395,23 +389,61 @@ impl Connection {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn a_flipped_bit_is_never_a_message_and_a_released_peer_needs_no_checksum() {
+    async fn open_connection() -> Connection {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
-        let mut connection = Connection::new(Stream::Plain(socket.unwrap()));
-        let mut take_tokens = |bytes: &[u8]| {
-            connection.read_buffer = bytes.into();
-            connection.take_frame::<Vec<u32>>(usize::MAX).ok().flatten()
-        };
-        assert_eq!(take_tokens(&[3, 0, 0, 0, 0x92, 7, 8]), Some(vec![7, 8]));
+        Connection::new(Stream::Plain(socket.unwrap()))
+    }
+
+    fn receive_tokens(connection: &mut Connection, bytes: &[u8]) -> io::Result<Option<Vec<u32>>> {
+        connection.read_buffer.extend_from_slice(bytes);
+        connection.take_frame(usize::MAX)
+    }
+
+    fn encode_tokens(tokens: &[u32]) -> Vec<u8> {
         let mut frame = Vec::new();
-        encode_frame(&[7, 40_000], &mut frame).unwrap();
-        assert_eq!(take_tokens(&frame), Some(vec![7, 40_000]));
-        for bit_index in 0..8 * frame.len() {
-            let mut damaged = frame.clone();
-            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
-            assert_eq!(take_tokens(&damaged), None, "bit {bit_index}");
+        encode_frame(&tokens, &mut frame).unwrap();
+        frame
+    }
+
+    #[tokio::test]
+    async fn a_flipped_bit_is_an_error_in_the_first_frame_and_in_a_later_one() {
+        let frame = encode_tokens(&[7, 40_000, 1 << 20]);
+        for earlier_frame_count in 0..2 {
+            for bit_index in 0..8 * frame.len() {
+                let connection = &mut open_connection().await;
+                for _ in 0..earlier_frame_count {
+                    let tokens = receive_tokens(connection, &frame).unwrap();
+                    assert_eq!(tokens, Some(vec![7, 40_000, 1 << 20]));
+                }
+                let mut damaged = frame.clone();
+                damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+                let result = receive_tokens(connection, &damaged);
+                assert!(result.is_err(), "bit {bit_index}: {result:?}");
+            }
         }
+    }
+
+    #[tokio::test]
+    async fn a_released_peer_needs_no_checksum_but_cannot_start_to_send_one() {
+        let connection = &mut open_connection().await;
+        for _ in 0..2 {
+            let tokens = receive_tokens(connection, &[3, 0, 0, 0, 0x92, 7, 8]).unwrap();
+            assert_eq!(tokens, Some(vec![7, 8]));
+        }
+        assert!(receive_tokens(connection, &encode_tokens(&[7])).is_err());
+    }
+
+    #[tokio::test]
+    async fn a_frame_that_arrives_byte_by_byte_fails_only_if_its_length_is_wrong() {
+        let tokens: Vec<u32> = (0..300).collect();
+        let mut frame = encode_tokens(&tokens);
+        let connection = &mut open_connection().await;
+        let mut receive_bytewise = |bytes: &[u8]| {
+            (bytes.iter()).find_map(|&byte| receive_tokens(connection, &[byte]).transpose())
+        };
+        assert_eq!(receive_bytewise(&frame).unwrap().unwrap(), tokens);
+        frame[2] ^= 0x80;
+        assert!(matches!(receive_bytewise(&frame), Some(Err(_))));
     }
 }
