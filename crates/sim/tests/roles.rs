@@ -34,3 +34,11 @@ fn a_scheduler_that_is_cut_off_from_one_pool_does_not_shrink_the_other() {
     let faults = ["20s:partition:scheduler-0/worker-8..20:100s"];
     assert_eq!(count_refusals(&run_elastic_fleet(0.7, &faults), 25), 0);
 }
+
+#[test]
+fn a_pool_that_only_standby_schedulers_reach_is_refilled() {
+    let faults = ["20s:partition:scheduler-0+gateways/worker-8..20:100s"];
+    let report = run_elastic_fleet(0.05, &faults);
+    assert_eq!(count_refusals(&report, 40), 0);
+    assert_eq!(report.total.counts.get_failed_count(), 0);
+}

@@ -37,6 +37,7 @@ pub struct DecodeOccupancy {
     pub available_tokens: f64,
     /// Running and booked.
     pub sequence_count: usize,
+    pub max_sequence_tokens: u32,
 }
 
 impl Planner {
@@ -45,6 +46,7 @@ impl Planner {
             capacity_tokens: view.decode.get_capacity_tokens(),
             available_tokens: view.decode.predict_available_tokens(now.as_secs_f64()),
             sequence_count: view.decode.get_sequence_count(),
+            max_sequence_tokens: view.decode.find_max_sequence_tokens(),
         });
         occupancy.unwrap_or_default()
     }

@@ -1,5 +1,7 @@
 //! How many workers the decode pool can lose without leaving a sequence with no memory.
 
+use std::collections::BinaryHeap;
+
 use super::PoolMember;
 
 /// A switch starts only if the remaining workers keep this share of their capacity free. It is
@@ -16,23 +18,30 @@ pub fn count_removable_workers(workers: &[&PoolMember], max_count: usize, margin
     (1..=max_count).rev().find(is_removable).unwrap_or(0)
 }
 
+/// A sequence needs all of its memory on one worker. So the largest of each leaving worker is placed
+/// first, and the others count with their mean size.
 fn can_hold_sequences(leaving: &[&PoolMember], remaining: &[&PoolMember], margin: f64) -> bool {
-    let (mut token_count, mut sequence_count) = (0.0, 0.0);
+    let (mut token_count, mut sequence_count, mut largest_sizes) = (0.0, 0.0, BinaryHeap::new());
     for occupancy in leaving.iter().map(|member| member.occupancy) {
         if occupancy.sequence_count > 0 {
-            token_count += occupancy.capacity_tokens - occupancy.available_tokens;
-            sequence_count += occupancy.sequence_count as f64;
+            let used_tokens = occupancy.capacity_tokens - occupancy.available_tokens;
+            token_count += (used_tokens - f64::from(occupancy.max_sequence_tokens)).max(0.0);
+            sequence_count += (occupancy.sequence_count - 1) as f64;
+            largest_sizes.push(u64::from(occupancy.max_sequence_tokens));
         }
     }
-    if sequence_count == 0.0 {
-        return true;
-    }
-    // A sequence needs all of its memory on one worker.
-    let mean_tokens = (token_count / sequence_count).max(1.0);
     let receivers = remaining.iter().filter(|member| member.is_healthy);
-    let slot_counts = receivers.map(|PoolMember { occupancy, .. }| {
-        let free_tokens = occupancy.available_tokens - margin * occupancy.capacity_tokens;
-        (free_tokens.max(0.0) / mean_tokens).floor()
-    });
+    let mut free_sizes =
+        BinaryHeap::from_iter(receivers.map(|PoolMember { occupancy, .. }| {
+            (occupancy.available_tokens - margin * occupancy.capacity_tokens) as u64
+        }));
+    while let Some(tokens) = largest_sizes.pop() {
+        match free_sizes.pop() {
+            Some(free_tokens) if free_tokens >= tokens => free_sizes.push(free_tokens - tokens),
+            _ => return false,
+        }
+    }
+    let mean_tokens = (token_count / f64::max(sequence_count, 1.0)).max(1.0);
+    let slot_counts = (free_sizes.iter()).map(|&tokens| (tokens as f64 / mean_tokens).floor());
     slot_counts.sum::<f64>() >= sequence_count
 }

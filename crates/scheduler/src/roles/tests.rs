@@ -34,6 +34,7 @@ fn create_occupancy(sequence_count: usize) -> DecodeOccupancy {
         capacity_tokens: 4e6,
         available_tokens: 4e6 - 1e5 * sequence_count as f64,
         sequence_count,
+        max_sequence_tokens: 100_000,
     }
 }
 
@@ -384,4 +385,15 @@ fn an_empty_prefill_pool_is_refilled_once_the_donors_sequences_fit_elsewhere() {
     fleet.sequence_count = 120;
     fleet.run_seconds(SWITCH_SECONDS + 2, |_| [0.0; 2]);
     assert_eq!(fleet.count_serving(), [1, 3]);
+}
+
+#[test]
+fn a_decode_worker_stays_while_its_largest_sequence_fits_on_no_other() {
+    let fleet = TestFleet::new(RoleControllerName::Forecast, &[(6, Role::Decode, true)]);
+    let mut members = create_members(&fleet.workers, create_occupancy(30));
+    for (max_sequence_tokens, expected_count) in [(1_000_000, 1), (1_000_001, 0)] {
+        members[0].occupancy.max_sequence_tokens = max_sequence_tokens;
+        let count = count_removable_workers(&Vec::from_iter(&members), 1, 0.0);
+        assert_eq!(count, expected_count);
+    }
 }

@@ -225,6 +225,7 @@ impl Scheduler {
         self.last_planned_at = now;
         (self.telemetry).record_decision(now, request, plan, explanation);
         self.roles.manager.record_decision(request, plan.err());
+        self.roles.record_exclusions(request);
     }
 
     fn send_reply(
@@ -436,6 +437,7 @@ impl Scheduler {
             Message::PlanAdmitted(attempt) => fleet.queue_task(PlannerTask::Admit(attempt)),
             Message::PlanShared(ref request, ref plan) => {
                 self.roles.manager.record_shared_plan();
+                self.roles.record_exclusions(request);
                 let located = fleet.locate_request(now, request.clone());
                 fleet.queue_task(PlannerTask::BookShared(located.into(), plan.clone()));
             }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::{Message, NetworkCommand, Role, RoleAuthority, Timestamp};
+use kvfleet_protocol::{
+    Message, NetworkCommand, NodeId, PlanRequest, Role, RoleAuthority, Timestamp,
+};
 use parking_lot::Mutex;
 
 use super::Outputs;
@@ -20,6 +22,9 @@ pub(super) struct RoleObserver {
     demand_meter: DemandMeter,
     /// What a prefill worker computes within the first-token target.
     target_tokens: f64,
+    /// The workers that every request since the last observation has excluded, sorted as gateways
+    /// send them. `None` without such a request.
+    excluded_workers: Option<Vec<NodeId>>,
 }
 
 impl RoleObserver {
@@ -29,6 +34,31 @@ impl RoleObserver {
             demand_meter: DemandMeter::default(),
             target_tokens: config.hardware.prefill_tokens_per_second
                 * config.requests.first_token_target.as_secs_f64(),
+            excluded_workers: None,
+        }
+    }
+
+    /// Call it for the requests that any scheduler plans.
+    pub fn record_exclusions(&mut self, request: &PlanRequest) {
+        let excluded = &request.excluded_workers;
+        let common = self
+            .excluded_workers
+            .get_or_insert_with(|| excluded.clone());
+        if common != excluded {
+            common.retain(|id| excluded.binary_search(id).is_ok());
+        }
+    }
+
+    /// A pool that no gateway reaches serves nothing, although this scheduler hears it. Without its
+    /// workers, the role manager refills it from those that gateways do reach.
+    fn remove_unreachable_pool(&mut self, members: &mut Vec<PoolMember>) {
+        let excluded = self.excluded_workers.take().unwrap_or_default();
+        let is_reachable = |member: &PoolMember| excluded.binary_search(&member.id).is_err();
+        let [has_prefill, has_decode] = [Role::Prefill, Role::Decode].map(|role| {
+            (members.iter()).any(|member| member.status.role == role && is_reachable(member))
+        });
+        if has_prefill != has_decode {
+            members.retain(is_reachable);
         }
     }
 
@@ -83,6 +113,7 @@ impl RoleObserver {
         }
         let totals = planner.get_demand_totals();
         drop(planner);
+        self.remove_unreachable_pool(&mut members);
         observation.offered_workers =
             (self.demand_meter).measure_demand(totals, elapsed.as_secs_f64(), members.len());
         let is_planning = now - last_planned_at < PLANNING_TIMEOUT;

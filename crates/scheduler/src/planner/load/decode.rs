@@ -151,6 +151,16 @@ impl DecodeLoad {
         self.sequences.len() + self.unreported_sequences.len()
     }
 
+    /// Returns the final context of the largest running or booked sequence.
+    pub fn find_max_sequence_tokens(&self) -> u32 {
+        let unreported = self.unreported_sequences.iter().map(|entry| &entry.0);
+        let sequences = self.sequences.values().chain(unreported);
+        sequences
+            .map(|sequence| sequence.final_tokens)
+            .max()
+            .unwrap_or(0)
+    }
+
     /// Returns the context that the worker holds or will hold if no sequence ends early.
     pub fn get_committed_tokens(&self) -> f64 {
         let reported_tokens = self.running_tokens.saturating_add(self.reserved_tokens);
