@@ -278,7 +278,7 @@ impl Preparer<'_> {
 
     fn finish_request(
         &self,
-        options: Arc<RequestOptions>,
+        mut options: Arc<RequestOptions>,
         mut prompt: Prompt,
         get_token_ids: impl FnOnce() -> Vec<u32>,
         prompt_token_ids: Option<Vec<u8>>,
@@ -294,6 +294,13 @@ impl Preparer<'_> {
         if self.config.model.engine != EngineKind::Simulated {
             let token_ids = get_token_ids();
             check_token_ids(field, &token_ids, &self.config.model)?;
+            if let Some(last_ids) = self
+                .tokenizer
+                .decoder
+                .skip_trailing_special_tokens(&token_ids)
+            {
+                Arc::make_mut(&mut Arc::make_mut(&mut options).text).last_prompt_ids = last_ids;
+            }
             prompt.engine_input = Some(Box::new(EngineInput {
                 token_ids,
                 prompt_token_count: token_count,
@@ -326,7 +333,7 @@ pub fn tokenize_requests(config: &Config, bodies: &[Value]) -> anyhow::Result<Ve
 }
 
 /// Runs the steps of `body` while `is_running` accepts them.
-fn run_steps_while(
+pub(crate) fn run_steps_while(
     config: &Config,
     tokenizer: &Tokenizer,
     body: &Value,

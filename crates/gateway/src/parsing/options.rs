@@ -22,7 +22,7 @@ const MAX_ENGINE_TOKEN_IDS: usize = 1024;
 const MAX_ENGINE_STOP_TOKEN_IDS: usize = 128;
 
 /// How the tokens of an answer become text, and where the client wants it to end.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct TextOptions {
     /// None is empty.
     pub stop_strings: Vec<String>,

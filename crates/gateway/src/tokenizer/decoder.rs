@@ -183,6 +183,26 @@ impl Decoder {
             .collect()
     }
 
+    /// If the context at the end of `prompt_ids` has only special tokens, returns the ids to use
+    /// instead: the last ordinary ones, and the last special one.
+    pub fn skip_trailing_special_tokens(&self, prompt_ids: &[u32]) -> Option<Vec<u32>> {
+        let is_ordinary =
+            |id: &u32| !matches!(self.texts.get(*id as usize), Some(TokenText::Special(_)));
+        if prompt_ids
+            .iter()
+            .rev()
+            .take(PROMPT_CONTEXT_TOKENS)
+            .any(is_ordinary)
+        {
+            return None;
+        }
+        let mut ids = vec![*prompt_ids.last()?];
+        let ordinary_ids = prompt_ids.iter().copied().rev().filter(is_ordinary);
+        ids.extend(ordinary_ids.take(PROMPT_CONTEXT_TOKENS - 1));
+        ids.reverse();
+        Some(ids)
+    }
+
     /// Returns the state after a prompt that ends with `last_prompt_ids`, perhaps inside a character.
     pub fn create_state(&self, options: &TextOptions) -> DecoderState {
         let last_ids = &options.last_prompt_ids;

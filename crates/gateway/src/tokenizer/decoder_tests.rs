@@ -12,7 +12,8 @@ use tokenizers::DecodeOptions;
 
 use super::{PROMPT_CONTEXT_TOKENS, Tokenizer, TokenizerFiles};
 use crate::answer_text::AnswerText;
-use crate::parsing::{Api, BodyScanner, TextOptions, parse_request};
+use crate::parsing::TextOptions;
+use crate::preparation::run_steps_while;
 
 const CHARACTERS: [&str; 7] = ["A", "\n", "é", "日", "\u{FFFD}", "😨", "🦀"];
 const CASE_COUNT: u64 = 300;
@@ -45,15 +46,20 @@ impl Fixture {
 
     /// Returns the text of the answer `ids[split..]` to the prompt `ids[..split]`.
     fn decode_answer(&self, engine: EngineKind, ids: &[u32], split: usize) -> String {
+        self.decode_after_prompt(engine, json!(ids[..split]), &ids[split..])
+    }
+
+    fn decode_after_prompt(&self, engine: EngineKind, prompt: Value, ids: &[u32]) -> String {
         let mut config = Config::default();
         config.model.engine = engine;
-        let mut scanner = BodyScanner::new(&config.model, 0);
-        let body = json!({"prompt": ids[..split]}).to_string();
-        scanner.scan_frame(body.as_bytes()).unwrap();
-        let request = parse_request(scanner.finish(), Api::Completions, &config, 1000).unwrap();
+        config.model.vocab_size = u32::MAX;
+        let step = run_steps_while(&config, &self.tokenizer, &json!({"prompt": prompt}), |_| {
+            true
+        });
+        let request = step.unwrap().break_value().unwrap();
         let mut answer = AnswerText::new(self.tokenizer.clone(), request.options.text.clone());
         let mut text = String::new();
-        for index in split..ids.len() {
+        for index in 0..ids.len() {
             answer.append_tokens(&ids[index..=index]);
             answer.take_text(index + 1 == ids.len(), |new_text| text += new_text);
         }
@@ -218,6 +224,25 @@ fn an_answer_to_only_special_tokens_has_no_leading_space() {
     let word_id = fixture.reference.token_to_id("▁b").unwrap();
     let actual = fixture.decode_answer(EngineKind::Vllm, &[0, word_id, word_id], 1);
     assert_eq!(actual, "b b");
+    let actual = fixture.decode_after_prompt(EngineKind::Vllm, json!("<s>"), &[word_id]);
+    assert_eq!(actual, "b");
+    for (first_id, expected) in [(0, "b"), (word_id, " b")] {
+        let ids = [&[first_id][..], &[0; 20], &[word_id]].concat();
+        assert_eq!(fixture.decode_answer(EngineKind::Vllm, &ids, 21), expected);
+    }
+}
+
+#[test]
+fn an_answer_to_special_tokens_with_text_keeps_its_leading_space() {
+    let fixture = create_byte_fallback_fixture();
+    let options = TextOptions {
+        skips_special_tokens: false,
+        last_prompt_ids: vec![0],
+        ..TextOptions::default()
+    };
+    let mut answer = AnswerText::new(fixture.tokenizer, options.into());
+    answer.append_tokens(&[fixture.reference.token_to_id("▁b").unwrap()]);
+    answer.take_text(true, |text| assert_eq!(text, " b"));
 }
 
 #[test]
