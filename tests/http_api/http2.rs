@@ -96,10 +96,19 @@ fn stream_with_an_exhausted_window_is_reset_while_its_neighbor_completes() {
 
 #[test]
 fn answers_that_share_a_slow_connection_all_arrive() {
+    read_over_slow_connection(json!({"max_tokens": 1}));
+}
+
+#[test]
+fn event_streams_that_share_a_slow_connection_all_arrive() {
+    read_over_slow_connection(json!({"max_tokens": 30, "ignore_eos": true, "stream": true}));
+}
+
+fn read_over_slow_connection(mut body: serde_json::Value) {
     let (cluster, _) = start_cluster(&["gateway.client_timeout=2s"]);
     let url = cluster.get_gateway_url(0);
-    let body =
-        json!({"prompt": " gateway".repeat(4000), "max_tokens": 1, "return_token_ids": true});
+    body["prompt"] = " gateway".repeat(4000).into();
+    body["return_token_ids"] = true.into();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let socket = tokio::net::TcpStream::connect(url.trim_start_matches("http://")).await;
         let (client, connection) = h2::client::handshake(socket.unwrap()).await.unwrap();

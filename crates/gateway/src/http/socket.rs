@@ -30,6 +30,7 @@ pub(super) struct SocketActivity {
     read_at: Mutex<Option<Instant>>,
     has_read: AtomicBool,
     has_written: AtomicBool,
+    written_bytes: AtomicUsize,
     is_write_blocked: AtomicBool,
     has_http1_response: AtomicBool,
     is_http2: AtomicBool,
@@ -75,6 +76,10 @@ impl SocketActivity {
     /// Returns whether anything was written since the last call.
     pub fn take_has_written(&self) -> bool {
         self.has_written.swap(false, Ordering::Relaxed)
+    }
+
+    pub fn get_written_bytes(&self) -> usize {
+        self.written_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns whether output waits for room in the socket.
@@ -143,7 +148,10 @@ impl MeasuredStream {
         }
         let result = write(Pin::new(&mut self.stream));
         (activity.is_write_blocked).store(result.is_pending(), Ordering::Relaxed);
-        if result.is_ready() {
+        if let Poll::Ready(Ok(byte_count)) = result {
+            activity
+                .written_bytes
+                .fetch_add(byte_count, Ordering::Relaxed);
             activity.has_written.store(true, Ordering::Relaxed);
         }
         result

@@ -54,7 +54,7 @@ pub(super) async fn serve_http2(
         .max_send_buffer_size(BUFFER_BYTES)
         .handshake(socket)
         .await?;
-    let streams = Arc::new(StreamTable::default());
+    let streams = Arc::new(StreamTable::new(state.socket.clone()));
     let writer = streams.clone().write_batches(config.worker.stream_interval);
     let client_timeout = config.gateway.client_timeout;
     let _writer = AbortOnDropHandle::new(tokio::spawn(writer));

@@ -9,7 +9,6 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -23,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::http::completion::EventStream;
 use crate::http::pace::get_transfer_time;
-use crate::http::socket::BUFFER_BYTES;
+use crate::http::socket::{BUFFER_BYTES, SocketActivity};
 use crate::mailbox::{Mailbox, MailboxAddress, UpdateBatch};
 
 /// The output of a stream between two checks of flow control. `h2` buffers it for a stalled reader.
@@ -40,12 +39,10 @@ struct Stream {
 }
 
 /// Only the connection's thread takes the lock.
-#[derive(Default)]
 pub(super) struct StreamTable {
     streams: Mutex<Slab<Stream>>,
     mailbox: Arc<Mailbox>,
-    /// The bytes of bodies and last chunks for which the client has made room.
-    sent_bytes: AtomicUsize,
+    socket: Arc<SocketActivity>,
 }
 
 /// Dropping it removes the stream, which cancels an unfinished request.
@@ -84,13 +81,11 @@ fn poll_capacity(
 fn poll_last_data(
     sender: &mut SendStream<Bytes>,
     data: &mut Bytes,
-    sent_bytes: &AtomicUsize,
     context: &mut Context<'_>,
 ) -> Poll<anyhow::Result<()>> {
     loop {
         ready!(poll_capacity(sender, data.len(), context))?;
         let piece = data.split_to(sender.capacity().min(data.len()));
-        sent_bytes.fetch_add(piece.len(), Ordering::Relaxed);
         sender.send_data(piece, data.is_empty())?;
         if data.is_empty() {
             return Poll::Ready(Ok(()));
@@ -106,8 +101,7 @@ pub(super) async fn send_last_data(
     client_timeout: Duration,
 ) -> anyhow::Result<()> {
     let read_timeout = client_timeout + get_transfer_time(data.len());
-    let send =
-        poll_fn(|context| poll_last_data(&mut sender, &mut data, &streams.sent_bytes, context));
+    let send = poll_fn(|context| poll_last_data(&mut sender, &mut data, context));
     streams.wait_for_reader(read_timeout, send).await
 }
 
@@ -126,6 +120,14 @@ impl Stream {
 }
 
 impl StreamTable {
+    pub fn new(socket: Arc<SocketActivity>) -> Self {
+        Self {
+            streams: Mutex::default(),
+            mailbox: Arc::default(),
+            socket,
+        }
+    }
+
     /// Streams share the connection's rate, so what the client reads meanwhile extends `read_timeout`.
     async fn wait_for_reader(
         &self,
@@ -134,11 +136,11 @@ impl StreamTable {
     ) -> anyhow::Result<()> {
         let (mut send, initial_timeout) = (pin!(send), read_timeout);
         loop {
-            let earlier_bytes = self.sent_bytes.load(Ordering::Relaxed);
+            let earlier_bytes = self.socket.get_written_bytes();
             if let Ok(result) = timeout(read_timeout, &mut send).await {
                 return result;
             }
-            let byte_count = self.sent_bytes.load(Ordering::Relaxed) - earlier_bytes;
+            let byte_count = self.socket.get_written_bytes() - earlier_bytes;
             anyhow::ensure!(byte_count > 0, "the client has stopped reading");
             read_timeout = get_transfer_time(byte_count).min(initial_timeout);
         }
@@ -171,7 +173,7 @@ impl StreamTable {
                 let read_timeout = read_timeout + get_transfer_time(chunk.len());
                 let send = poll_fn(|context| {
                     guard.access_stream(|stream| {
-                        poll_last_data(&mut stream.sender, &mut chunk, &self.sent_bytes, context)
+                        poll_last_data(&mut stream.sender, &mut chunk, context)
                     })
                 });
                 return self.wait_for_reader(read_timeout, send).await;
