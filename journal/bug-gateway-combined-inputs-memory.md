@@ -18,4 +18,9 @@ Fix: a chat may have 1,048,576 control tokens, as many as the default context ha
 
 The others got a 429, for a lack of CPU time or of prefill capacity, and none failed. The token cache was not filled, and can add 256 MiB.
 
+A further run of 45 s, with the shares of `bug-body-reading-without-share.md`, had `RLIMIT_DATA` at 1 GiB, which the kernel enforces on each process's
+writable private mappings. Unlike a cgroup, it counts neither socket buffers nor the binary's pages. The gateway had 8 HTTP threads and otherwise the defaults, and
+shared 2 cores with the clients and five nodes. It survived with a peak resident size (`VmHWM`) of 593 MiB and a final `VmData` of 550 MiB.
+The other tenant had 260 of 283 requests served. The rest got 429 (14 `gateway_overload`, 4 `prefill_overload`) or 503 (5, untraced).
+
 Test: `the_control_tokens_of_all_messages_together_are_limited`.

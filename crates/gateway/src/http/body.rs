@@ -22,6 +22,9 @@ use crate::monitoring::CountGuard;
 
 /// How long a request's own task discards its body before a background task takes over.
 const INLINE_DISCARD_TIME: Duration = Duration::from_millis(2);
+/// Enough for the input and output of a typical body. With shorter turns, all bodies of a burst would
+/// start before any had waited, and end late together.
+const MAX_GZIP_TURN_BYTES: usize = 640 << 10;
 
 pub(super) type EncodedBody = Either<Incoming, Http2Body>;
 
@@ -33,7 +36,8 @@ pub(super) struct RequestBody {
     gzip: Option<Box<GzipDecoder>>,
     /// The further compressed bytes that the client may send. They can decompress to nothing.
     remaining_gzip_bytes: u64,
-    is_yield_due: bool,
+    /// The decoder's input and output since this body last returned `Pending`.
+    turn_bytes: usize,
     /// Counts the body in its socket's `decoding_bodies`.
     decoding_guard: Option<CountGuard>,
     /// Present if the body belongs to one of several tenants.
@@ -47,7 +51,7 @@ impl RequestBody {
             connection,
             gzip: None,
             remaining_gzip_bytes: 0,
-            is_yield_due: false,
+            turn_bytes: 0,
             decoding_guard: None,
             share: None,
         }
@@ -90,7 +94,8 @@ impl RequestBody {
 
     fn poll_data(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, ApiError>> {
         // One compressed frame can hold megabytes, so other tasks run between its steps.
-        if std::mem::take(&mut self.is_yield_due) {
+        let mut turn_bytes = std::mem::take(&mut self.turn_bytes);
+        if turn_bytes >= MAX_GZIP_TURN_BYTES {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -107,12 +112,14 @@ impl RequestBody {
             };
             self.remaining_gzip_bytes = (self.remaining_gzip_bytes.checked_sub(data.len() as u64))
                 .ok_or_else(reject_gzip_size)?;
+            turn_bytes += data.len();
             gzip.set_input(data);
             self.decoding_guard = Some(self.connection.socket.decoding_bodies.create_guard());
         }
         let output = self.gzip.as_mut().map(|gzip| gzip.decode_step());
-        self.is_yield_due = self.gzip.as_ref().is_some_and(|gzip| gzip.has_input());
-        Poll::Ready(output.transpose().map_err(reject_gzip))
+        let output = output.transpose().map_err(reject_gzip)?;
+        self.turn_bytes = turn_bytes + output.as_ref().map_or(0, Bytes::len);
+        Poll::Ready(Ok(output))
     }
 }
 

@@ -243,23 +243,21 @@ async fn an_http2_431_beyond_the_announced_size_has_a_request_id() {
     assert_complete_431(66_000).await;
 }
 
-#[tokio::test]
-async fn a_body_does_not_wait_for_the_earlier_bodies_of_another_tenant() {
-    const HEAVY_COUNT: usize = 200;
+/// Sends a gzip body for each tenant and decompressed size. Returns how many ended before the last.
+async fn count_earlier_responses(tenants: &[&str], uploads: &[(&str, usize)]) -> usize {
     let mut config = Config::default();
-    config.security.api_keys = Vec::from(["heavy", "light"].map(|name| ApiKey {
+    config.security.api_keys = Vec::from_iter(tenants.iter().map(|&name| ApiKey {
         key: name.into(),
         tenant: name.into(),
     }));
     let server = start_configured_server(start_pool(), config).await;
     let (mut client, connection) = h2::client::handshake(server).await.unwrap();
     tokio::spawn(connection);
-    // Only its end shows that this body is invalid.
-    let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::best());
-    std::io::Write::write_all(&mut encoder, &vec![b' '; 512 << 10]).unwrap();
-    let body = Bytes::from(encoder.finish().unwrap());
     let mut responses = tokio::task::JoinSet::new();
-    for tenant in std::iter::repeat_n("heavy", HEAVY_COUNT).chain(["light"]) {
+    for (index, &(tenant, byte_count)) in uploads.iter().enumerate() {
+        // Only its end shows that this body is invalid.
+        let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::default());
+        std::io::Write::write_all(&mut encoder, &vec![b' '; byte_count]).unwrap();
         let request = Request::post("http://gateway/v1/completions")
             .header(header::AUTHORIZATION, format!("Bearer {tenant}"))
             .header(header::CONTENT_ENCODING, "gzip");
@@ -267,14 +265,28 @@ async fn a_body_does_not_wait_for_the_earlier_bodies_of_another_tenant() {
         let (response, mut upload) = client
             .send_request(request.body(()).unwrap(), false)
             .unwrap();
-        upload.send_data(body.clone(), true).unwrap();
-        responses.spawn(async move { (tenant, response.await.unwrap().status().as_u16()) });
+        upload
+            .send_data(encoder.finish().unwrap().into(), true)
+            .unwrap();
+        responses.spawn(async move {
+            assert_eq!(response.await.unwrap().status(), 400);
+            index
+        });
     }
-    let outcomes = responses.join_all().await;
-    assert!(outcomes.iter().all(|&(_, status)| status == 400));
-    let index = outcomes.iter().position(|&(tenant, _)| tenant == "light");
-    assert!(
-        index.unwrap() < HEAVY_COUNT / 2,
-        "{index:?} bodies ended earlier"
-    );
+    let indices = responses.join_all().await;
+    (indices.iter().position(|&index| index + 1 == uploads.len())).unwrap()
+}
+
+#[tokio::test]
+async fn a_body_does_not_wait_for_the_earlier_bodies_of_another_tenant() {
+    let mut uploads = vec![("heavy", 512 << 10); 200];
+    uploads.push(("light", 512 << 10));
+    let earlier_count = count_earlier_responses(&["heavy", "light"], &uploads).await;
+    assert!(earlier_count < 100, "{earlier_count}");
+}
+
+#[tokio::test]
+async fn a_typical_gzip_body_ends_before_the_next_one_starts() {
+    let uploads = [("sole", 350_000), ("sole", 1)];
+    assert_eq!(count_earlier_responses(&["sole"], &uploads).await, 1);
 }
