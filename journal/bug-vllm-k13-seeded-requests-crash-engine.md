@@ -17,4 +17,8 @@ cover a preemption or a failed load, which divide prompts too.
 **Limit.** A request that meets an unknown bug of vLLM can still crash two engines. A gateway cannot tell it from the
 other requests on the first engine, and failing those would drop answers at each engine's crash.
 
+The worker cannot either: vLLM ends every request of a dead engine with the same `EngineDeadError`. Nor does a request that ran
+alone prove anything, because a kill or a device fault looks the same. Only the second crash distinguishes the two, so a limit of one
+engine contradicts the promise that a request survives an engine's crash.
+
 **Open.** `test_a_request_crashes_at_most_one_engine` is expected to fail.

@@ -18,4 +18,9 @@ keywords. The gateway follows that order.
 **Cost.** A formatted request is validated by two engines. What only vLLM can judge, such as a regular expression, is
 still admitted before its 400, because no engine answers within the 30 ms of admission.
 
+**Why the gateway does not parse them.** With the back end `auto`, vLLM serves what either XGrammar or llguidance compiles, and
+their dialects differ. Of 16 patterns given to both, only XGrammar took `[^]`, `\e`, `[[a]` and `\cA`, and only llguidance `\p{L}`,
+`(?i)a`, `[](]` and `(?x)a#(`. So even a count of brackets rejects valid requests. An exact check needs both compilers, in the engine's
+versions and with its tokenizer, and has no time limit that would fit admission. The late 400 costs no prefill.
+
 **Open.** `test_an_invalid_grammar_is_rejected_before_admission` is expected to fail.

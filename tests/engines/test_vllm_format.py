@@ -4,14 +4,17 @@ import json
 import math
 from unittest.mock import MagicMock
 
+import msgspec
 import pytest
 from harness import download_model
 from kvfleet.vllm.frontend_format import _ChatFormatter, _CompletionFormatter
+from test_vllm_cluster import create_reasoning_tokenizer
 from transformers import AutoTokenizer
 from vllm.entrypoints.generate.base.protocol import DeltaMessage
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.entrypoints.openai.completion.protocol import CompletionRequest
 from vllm.outputs import CompletionOutput
+from vllm.parser import ParserManager
 
 
 def format_delta(content: str, logprob: float, stream: bool = True, **fields) -> dict:
@@ -64,3 +67,35 @@ def test_no_text_of_the_prompt_is_repeated_wherever_its_ids_end() -> None:
         prompt_text = tokenizer.decode(tokens[:count]).rstrip("\ufffd")
         assert prompt_text + format_answer(tokens[:count], tokens[count:]) == text
     assert format_answer(tokenizer.encode("A literal \ufffd"), tokens[-1:]) == " end"
+
+
+@pytest.mark.parametrize("content", ["", "</think>It is a cat."])
+@pytest.mark.parametrize("is_streaming", [False, True])
+def test_a_stop_string_does_not_change_the_reasoning_token_count(
+    tmp_path, content: str, is_streaming: bool
+) -> None:
+    serving = MagicMock(default_sampling_params={}, enable_auto_tools=False)
+    tokenizer = AutoTokenizer.from_pretrained(create_reasoning_tokenizer(tmp_path))
+    serving.renderer.tokenizer = tokenizer
+    serving.parser_cls = ParserManager.get_parser(reasoning_parser_name="qwen3")
+    serving._make_parser = lambda *_: serving.parser_cls(tokenizer)
+    request = ChatCompletionRequest(
+        messages=[], stream=is_streaming, stop="z" * 16, skip_special_tokens=False
+    )
+    reasoning = tokenizer.encode("So I think it is a cat")
+    answer = reasoning + tokenizer.encode(content)
+    step = _ChatFormatter(serving, request, tokenizer.encode("a<think>")).format_output(
+        CompletionOutput(0, "", answer, None, None, finish_reason="length")
+    )
+    assert json.loads(step["deltas"][-1])["reasoning_tokens"] == len(reasoning)
+
+
+def test_template_variables_with_large_integers_reach_the_engine() -> None:
+    serving = MagicMock(default_sampling_params={})
+    serving.renderer.tokenizer = None
+    variables = {"enable_thinking": True, "ids": [2**64 - 1, {"id": 2**64}, -(2**70)]}
+    serving._effective_chat_template_kwargs.return_value = variables
+    serving._engine_reasoning_kwargs = lambda *arguments: arguments[2]
+    formatter = _ChatFormatter(serving, ChatCompletionRequest(messages=[]), [0])
+    message = msgspec.msgpack.encode(formatter.get_reasoning_options())
+    assert msgspec.msgpack.decode(message) == variables

@@ -34,6 +34,7 @@ from safetensors.torch import load_file, save_file
 from slow_grammar import ENGINE_TIMEOUT_SECONDS, SLOW_PATTERN
 from test_vllm_variants import CLUSTER_FLAGS, PROMPT, create_model
 from tool_calls import WEATHER_TOOL, is_equal
+from transformers import AutoTokenizer
 
 PRIMARY_EOS_TOKEN, SECOND_EOS_TOKEN = 2, 5
 STEP_TOKENS = BLOCK_TOKENS // 2
@@ -300,31 +301,52 @@ def test_a_large_schema_integer_is_served(cluster: Cluster) -> None:
     assert request_answer(cluster.get_url(), body)["text"] == "7"
 
 
-SAMPLING_STATE_XFAIL = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: a client's continuation restarts `seed` and the penalties",
+@pytest.mark.parametrize(
+    ("prompt", "message"),
+    [
+        ([1, 2], "must be below the 2 tokens"),
+        ("a b c", "needs a `prompt` of token ids"),
+    ],
 )
+def test_invalid_continued_tokens_are_rejected(
+    cluster: Cluster, prompt, message: str
+) -> None:
+    with pytest.raises(urllib.error.HTTPError, match=message):
+        request_answer(cluster.get_url(), {"prompt": prompt, "continued_tokens": 2})
 
 
 @pytest.mark.parametrize(
     "options",
     [
         {},
-        pytest.param({"seed": 7, "temperature": 2}, marks=SAMPLING_STATE_XFAIL),
-        pytest.param({"presence_penalty": -2}, marks=SAMPLING_STATE_XFAIL),
-        pytest.param({"frequency_penalty": -2}, marks=SAMPLING_STATE_XFAIL),
+        {"seed": 7, "temperature": 2},
+        {"presence_penalty": -2},
+        {"frequency_penalty": -2},
+        {"seed": 7, "temperature": 2, "logprobs": 0},
+        {
+            "allowed_token_ids": None,
+            "structured_outputs": {"regex": "[0-4]{8}[5-9]{20}"},
+        },
     ],
 )
-def test_a_continuation_keeps_the_sampling_state(cluster: Cluster, options) -> None:
+def test_a_continuation_keeps_the_sampling_state(
+    cluster: Cluster, model: Path, options
+) -> None:
     url, prompt, token_count = cluster.get_url(), PROMPT[:5], 16
     # With few allowed tokens, the answer has repetitions for the penalties to act on.
     body = {"allowed_token_ids": list(range(2000, 2016))} | options
 
     def continue_answer(prefix: list[int]) -> list[int]:
-        fields = {"prompt": prompt + prefix, "max_tokens": token_count - len(prefix)}
-        return prefix + request_answer(url, body | fields)["token_ids"]
+        fields = {
+            "prompt": prompt + prefix,
+            "continued_tokens": len(prefix),
+            "max_tokens": token_count - len(prefix),
+        }
+        answer = request_answer(url, body | fields)
+        assert answer["text"] == tokenizer.decode(answer["token_ids"])
+        return prefix + answer["token_ids"]
 
+    tokenizer = AutoTokenizer.from_pretrained(model)
     expected = continue_answer([])
     if continue_answer([]) != expected:
         pytest.fail("the uninterrupted answer is not deterministic")

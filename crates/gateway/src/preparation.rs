@@ -291,6 +291,12 @@ impl Preparer<'_> {
             return Err(reject_empty(field));
         }
         options.check_prompt_length(token_count as usize, true)?;
+        if options.continued_tokens >= token_count {
+            return Err(ApiError::reject_value(format!(
+                "`continued_tokens` is {}, but must be below the {token_count} tokens of `{field}`",
+                options.continued_tokens
+            )));
+        }
         if self.config.model.engine != EngineKind::Simulated {
             let token_ids = get_token_ids();
             check_token_ids(field, &token_ids, &self.config.model)?;
@@ -303,7 +309,7 @@ impl Preparer<'_> {
             }
             prompt.engine_input = Some(Box::new(EngineInput {
                 token_ids,
-                prompt_token_count: token_count,
+                prompt_token_count: token_count - options.continued_tokens,
                 sampling: options.sampling.clone(),
                 answer_format: options.answer_format.clone(),
             }));

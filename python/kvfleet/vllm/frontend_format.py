@@ -104,10 +104,13 @@ class AnswerFormatter(ABC):
     def _format_logprobs(self, token: int, logprobs: Any) -> Any:
         """Return vLLM's `logprobs` object of one token."""
 
-    async def replay_tokens(self, tokens: list[int]) -> None:
+    async def replay_tokens(self, tokens: list[int], continued_count: int) -> None:
+        """The text of the first `continued_count` tokens belongs to an earlier response."""
         self._detokenizer.min_tokens = max(self._detokenizer.min_tokens, len(tokens))
-        for token in tokens:
+        for count, token in enumerate(tokens, 1):
             self._format_token(token, {token: Logprob(0.0)}, None, None)
+            if count == continued_count:
+                self._detokenizer.get_next_output_text(finished=True, delta=True)
             # A long answer must not stall the other streams.
             await asyncio.sleep(0)
 
@@ -219,7 +222,10 @@ class _ChatFormatter(AnswerFormatter):
     def get_reasoning_options(self) -> Json:
         return dict(
             self._serving._engine_reasoning_kwargs(
-                self._request, self._parser, self._variables, self._prompt
+                self._request,
+                self._parser,
+                _round_large_integers(self._variables),
+                self._prompt,
             )
         )
 
@@ -239,8 +245,18 @@ class _ChatFormatter(AnswerFormatter):
         if finish_reason:
             delta["finish_reason"] = finish_reason
             if self._parser and self._parser.reasoning_parser:
-                delta["reasoning_tokens"] = self._parser.count_reasoning_tokens(tokens)
+                delta["reasoning_tokens"] = self._count_reasoning_tokens(tokens)
         return delta
+
+    def _count_reasoning_tokens(self, tokens: list[int]) -> int:
+        parser = self._parser
+        if self._request.stream and self.parameters.stop:
+            # The stream's parser miscounts, because it gets held-back text with later tokens.
+            parser = self._serving._make_parser(
+                self._request, self._tokenizer, self._variables
+            )
+            parser.set_prompt_token_ids(self._prompt)
+        return int(parser.count_reasoning_tokens(tokens))
 
     def _parse_message(self, text: str, tokens: list[int]) -> ChatMessage:
         parts = (None, text, None)
@@ -267,11 +283,25 @@ class _ChatFormatter(AnswerFormatter):
         )
 
 
+def _round_large_integers(value: Any) -> Any:
+    """MessagePack, which carries a request to the engine's core, has integers of at most 64 bits."""
+    match value:
+        case dict():
+            return {key: _round_large_integers(item) for key, item in value.items()}
+        case list():
+            return list(map(_round_large_integers, value))
+        case int() if not -(2**63) <= value < 2**64:
+            # Unlike the conversion of an integer, that of its text cannot overflow.
+            return float(str(value))
+    return value
+
+
 async def create_formatter(
     state: State, fields: Json, prompt: list[int], answer: list[int]
 ) -> AnswerFormatter:
     """`fields` are those of a chat if they have `earlier_call_count` in place of `messages`."""
     formatter: AnswerFormatter
+    continued_count = fields.pop("continued_tokens", 0)
     if "earlier_call_count" in fields:
         earlier_calls: list[Json] = [{}] * fields.pop("earlier_call_count")
         if not getattr(state.openai_serving_chat.parser_cls, "tool_parser_cls", None):
@@ -291,5 +321,5 @@ async def create_formatter(
         formatter = _CompletionFormatter(
             state.openai_serving_completion, request, prompt
         )
-    await formatter.replay_tokens(answer)
+    await formatter.replay_tokens(answer, continued_count)
     return formatter

@@ -71,6 +71,9 @@ pub(super) fn build_answer_format(
             "continue_final_message": continues_message,
         });
     }
+    if options.continued_tokens > 0 {
+        format["continued_tokens"] = options.continued_tokens.into();
+    }
     format["stream"] = options.is_streaming.into();
     format["return_token_ids"] = options.returns_token_ids.then_some(true).into();
     format["stop"] = options.text.stop_strings.clone().into();

@@ -85,6 +85,7 @@ pub(super) struct Fields {
     pub repetition_penalty: Option<f32>,
     pub logit_bias: Option<BTreeMap<u32, f32>>,
     pub allowed_token_ids: Option<Vec<u32>>,
+    pub continued_tokens: Option<u32>,
 
     pub stream: Option<bool>,
     pub stream_options: Option<StreamOptions>,

@@ -54,6 +54,8 @@ pub(crate) struct RequestOptions {
     pub api: Api,
     pub text: Arc<TextOptions>,
     pub sampling: SamplingParameters,
+    /// The number of tokens at the end of the prompt that an earlier request generated.
+    pub continued_tokens: u32,
     pub priority: i64,
     /// [`CacheScope::salt`].
     salt: u64,
@@ -102,6 +104,12 @@ impl RequestOptions {
                 "`min_tokens` is {min_tokens}, but must be at most `{field}`, which is {max_tokens}"
             )));
         }
+        // Text may have other tokens than those that were generated.
+        if fields.continued_tokens > Some(0) && last_prompt_ids.is_empty() {
+            return Err(ApiError::reject_value(
+                "`continued_tokens` needs a `prompt` of token ids",
+            ));
+        }
         let stream_options = fields.stream_options.take().unwrap_or_default();
         let includes_usage = stream_options.include_usage == Some(true);
         let text = TextOptions {
@@ -126,6 +134,7 @@ impl RequestOptions {
             primary_eos_token_id: (config.api.primary_eos_token_id)
                 .filter(|_| fields.ignore_eos != Some(true)),
             text: Arc::new(text),
+            continued_tokens: fields.continued_tokens.unwrap_or(0),
             priority: fields.priority.unwrap_or(0),
             is_streaming: fields.stream == Some(true),
             includes_usage,
