@@ -8,16 +8,20 @@ and the pool then had 6.
 **Cause.** vLLM submits an engine request for each token of each beam, and each opened a new scope. The Responses API
 does the same for each tool call.
 
-**Fix.** A step inherits the scope of its predecessor. For a beam, that has the same id prefix and salt, and the same
-prompt without the last token. Through LMCache, which cannot pass a scope, only a search's first step stores.
+**First fix.** A step inherited the scope of its predecessor, which the engine found by the request id and the prompt.
+That missed a step on another data-parallel rank, a response whose client chose an id without `resp_`, and tool calls
+through LMCache.
 
-Still open: a step on another data-parallel rank than its predecessor, a response whose client chose an id without
-`resp_`, and tool calls through LMCache count as new requests.
+**Fix.** Only vLLM's front end knows which steps belong together. The package's vLLM plugin wraps the two beam searches and
+the tool loop there, and gives each later step the arrival time of the first. Every scope is opened since that time, so
+it also covers a request between the front end and the engine. The tables of remembered steps are gone. Through LMCache
+without a pool client in the connector, only the first step stores.
 
-**Rejected.** One scope for each id would stop the stores of a client that repeats its id after a deletion.
+**Rejected.** One scope for each id would stop the stores of a client that repeats its id after a deletion. Changing a
+step's `arrival_time` would distort vLLM's latency metrics, so the time is a trace header.
 
-**Test.** `tests/engines/test_vllm_requests.py`: `test_a_deletion_covers_the_later_steps_of_a_request` and
-`test_lmcache_stores_only_the_first_step_of_a_beam_search`. Tool calls and offline searches ran without a server only.
-`test_a_deletion_covers_a_beam_step_on_another_rank` is expected to fail.
+**Test.** `tests/engines/test_vllm_steps.py`: `test_a_deletion_covers_the_later_steps_on_any_engine` and
+`test_lmcache_stores_only_the_first_step`. They run vLLM's own loops with mock engines. No data-parallel server was run.
 
-**Cost.** Up to 32,768 remembered steps in each engine. A search whose first scope query fails runs without the pool.
+**Cost.** The time is wall-clock time, so a front end and its engines on other machines need synchronized clocks. Each
+step asks a scheduler for its scope. The package patches four more methods of vLLM 0.33.

@@ -7,12 +7,10 @@ from `bug-connectors-weights-replaced-at-start.md`.
 
 **Cause.** New attributes change a directory's status time as a rename does.
 
-**Fix.** A rename also changes the directory's parent, so a directory with an unchanged parent is the same one.
+**First fix.** A rename also changes the directory's parent, so a directory with an unchanged parent counted as the same
+one. If the parent changed too, file times could not tell the two apart.
 
-Still open: if the parent changes too, file times cannot tell the two apart, and the engine shares nothing. vLLM creates
-connectors only after loading, so there is no earlier inode number to compare.
+**Fix.** The check of file times is gone; see `bug-connectors-weights-replaced-at-start.md`.
 
-**Test.** `tests/engines/test_vllm_requests.py`: `test_new_attributes_of_a_parent_are_no_change`.
-Its case with a nested directory is expected to fail.
-
-**Cost.** None.
+**Test.** `test_engines_share_blocks_by_their_loaded_weights` in `tests/engines/test_vllm_weights.py` changes the
+attributes of two nested directories while its last two engines start.

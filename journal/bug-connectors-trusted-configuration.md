@@ -13,7 +13,6 @@ SGLang's back end refuses any host pool but `kv`.
 
 Not fixable in kvfleet: LMCache's own connector mixes adapters in L1, before any call reaches the plugin, and the
 plugin's keys have no trace of the adapter. Its keys are refused unless the operator sets `assume_fixed_weights`.
-SGLang's `HiCacheStorageConfig` has only the model's name, so its `namespace` is still trusted.
 
 Ruled out by reading: a sliding-window hybrid such as Gemma 2 is accepted only when vLLM gives all layers one
 full-attention cache group. Every block then holds all layers, and is copied whole.
@@ -26,5 +25,27 @@ must not disagree.
 
 **Cost.** With LMCache, the scheduler and each rank hash a local model's files at start.
 
-**Open.** The two tests in `tests/engines/test_trusted_namespace.py` are expected to fail: an adapter that starts after the
-weights file was replaced reads the earlier adapter's blocks. They run no engine.
+## The weights behind `namespace`
+
+An adapter that started after the weights were replaced still read the earlier adapter's blocks.
+
+**SGLang.** The back end runs in the scheduler's process. No global refers to the model runner, and SGLang freezes objects
+out of the garbage collector's lists, so the back end finds the scheduler among its callers. Keys now cover the model's
+files or commit, its configuration, data types and quantization, the files of the loaded LoRA adapters, and the rank's
+loaded parameters. Experts are left to the files, because prefill and decode servers distribute them differently.
+
+With latent attention, all ranks read one rank's pages, so their keys must be equal and omit the parameters. A collective
+would give them one digest, but would hang a server in which one rank fails to attach, and no server runs here to try it.
+Such a server is still exposed to a checkpoint that is replaced between its loading and the attachment.
+
+**LMCache with `assume_fixed_weights`.** The adapter runs in another process, and its keys have only the model's name
+(`get_dcp_decorated_model_name` in LMCache 0.5.7). If that is a local path, keys now cover its files, and become private once
+they change. For a hub name or another machine's path, nothing that reaches the adapter differs between two revisions, so no
+fix is possible there. `KvfleetLMCacheConnector` has no such gap.
+
+**Test.** `tests/engines/test_trusted_namespace.py`, whose `test_lmcache_keys_cover_the_revision` is expected to fail, and
+`test_keys_cover_the_loaded_model` in `tests/engines/test_sglang_server.py`, whose case with latent attention is too. The
+latter has a mock scheduler and runner, whose attribute names come from SGLang 1.0.1's source.
+
+**Cost.** Each SGLang rank hashes a local model's files and its parameters at each attachment. LMCache's adapter hashes the
+files once, misses if that takes over 4 s, and lists them for each batch. None of this was measured on a large model.

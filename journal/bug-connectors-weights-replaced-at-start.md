@@ -7,18 +7,28 @@ A link moved to the next checkpoint during an engine's start, and an engine with
 
 **Cause.** The files were hashed after loading, with no check that they were the same.
 
-**Fix.** After hashing, every file, directory and link on the way must be older than vLLM's configuration. A parent
-directory that has only gained entries is exempt. Otherwise the fingerprint also has the engine's instance id. The check
-trusts file times: it misses a new mount, a file server whose clock is behind by more than the start takes, and a parent
-that is renamed and then gains an entry.
+**First fix.** Every file, directory and link on the path had to be older than vLLM's configuration. That missed a new mount, a
+file server's slow clock, and a parent that is renamed and then gains an entry, and it took `cp -a` for a rename.
+
+**Fix.** Keys cover a digest of the tensors that each rank's loader yields. vLLM creates connectors only after loading, so the
+package has a vLLM plugin that wraps the loaders. Code and settings do not pass through those, so the plugin also hashes the
+`.json` and `.py` files before vLLM reads any, and an engine whose files differ afterwards shares nothing. No clock is involved.
 
 The first part of lead L13 is fixed here too: on ROCm, the layout's description has the shuffle setting and the fp8
 encoding. That was tested with a mocked platform only.
 
-**Rejected.** A snapshot before loading would need no clock, but vLLM creates connectors only afterwards. A refusal
-would stop engines whose directory merely receives a log.
+**Rejected.**
 
-**Test.** `tests/engines/test_vllm_requests.py`: `test_weights_that_change_during_the_start_are_not_shared` and
-`test_the_layout_covers_the_variants_of_rocm`.
+- Hashing the finished model: on a CPU, vLLM moves linear weights into opaque kernel objects.
+- The connectors' handshake as the way to the scheduler: a `MultiConnector` gives it to only one of its parts, which would break
+  LMCache beside NIXL. The plugin makes two calls to the ranks instead.
+- The digest inside the fingerprint: nodes of 0.3.0 refuse a peer with another fingerprint, which would end rolling upgrades. It is
+  the new key `model.weights_digest`, which workers check and keys cover. For the same reason the files are still hashed.
 
-**Cost.** Fingerprints change on ROCm. Others are those of 0.3.0.
+**Test.** `tests/engines/test_vllm_weights.py`, whose first test renames the parent of a real engine's model after the loading,
+and `test_the_layout_covers_the_variants_of_rocm` in `tests/engines/test_vllm_requests.py`. The loaders `runai_streamer` and
+`sharded_state`, and TorchAO's tensors, were not run.
+
+**Cost.** Each rank of a local model hashes the whole checkpoint. On five cores of a busy machine, three runs took 0.30 to 0.38 s
+for SmolLM2-135M (269 MB), and reached 2.8 to 3.5 GB/s on tensors of 117 MB. Hub models cost nothing. An engine with a local model
+does not start if `VLLM_PLUGINS` excludes `kvfleet`. Fingerprints change on ROCm. Others are those of 0.3.0.

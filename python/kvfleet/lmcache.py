@@ -1,6 +1,7 @@
 """The pool as a `native_plugin` L2 adapter of LMCache."""
 
 import argparse
+import functools
 import itertools
 import json
 import logging
@@ -17,7 +18,8 @@ import numpy as np
 
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
-from kvfleet._scopes import LookupScopes
+from kvfleet._local_model import LocalModel
+from kvfleet._scopes import RecentValues, parse_epoch
 
 logger = logging.getLogger(__name__)
 
@@ -33,14 +35,20 @@ _QUEUE_TIMEOUT_SECONDS = 2.0
 # Unlike the salt, that field cannot be set by a request.
 # The number excludes the connector of release 0.3.0, whose keys omit some inputs.
 MODEL_NAME_PREFIX = "kvfleet2:"
+# The same for a connector with a pool client, whose keys have the epoch of their request's scope.
+EPOCH_MODEL_NAME_PREFIX = MODEL_NAME_PREFIX + "epoch:"
 # `lmcache bench l2` tests a configuration with numbered keys, which hold no engine's blocks.
 _TEST_KEY = re.compile("bench-model@[0-9a-f]+@0@0{16}")
-# `KvfleetLMCacheConnector` replaces a request's salt with this prefix, other factors of the key, a
-# hyphen, and the request's `hash_salt` in hexadecimal.
+# `KvfleetLMCacheConnector` replaces a request's salt with this prefix, other factors of the key, the
+# epoch, a hyphen, and the request's `hash_salt`. Both numbers have 16 hexadecimal digits.
 DERIVED_SALT_PREFIX = "kvfleet-"
-_DERIVED_SALT = re.compile(DERIVED_SALT_PREFIX + ".*-([0-9a-f]{16})")
+_DERIVED_SALT = re.compile(DERIVED_SALT_PREFIX + ".*([0-9a-f]{16})-([0-9a-f]{16})")
 # A derived salt with this prefix marks an object that bypasses the pool.
 LOCAL_SALT_PREFIX = DERIVED_SALT_PREFIX + "local"
+
+
+def _extract_model_name(key: str) -> str:
+    return key.partition("@")[0]
 
 
 def _extract_salt(key: str) -> str:
@@ -52,11 +60,18 @@ def _parse_salt(key: str) -> int:
     """Return the hash of the request's salt."""
     salt = _extract_salt(key)
     if key.startswith(MODEL_NAME_PREFIX) and (match := _DERIVED_SALT.fullmatch(salt)):
-        return int(match[1], 16)
+        return int(match[2], 16)
     # Release 0.3.0 derived salts from which the request's cannot be recovered.
     if salt.startswith(DERIVED_SALT_PREFIX):
         return UNKNOWN_SALT
     return hash_salt(salt or None)
+
+
+def _parse_key_epoch(key: str) -> int | None:
+    if not key.startswith(EPOCH_MODEL_NAME_PREFIX):
+        return None
+    match = _DERIVED_SALT.fullmatch(_extract_salt(key))
+    return int(match[1], 16) if match else 0
 
 
 def _read_lock_seconds() -> float:
@@ -106,7 +121,11 @@ class KvfleetL2Adapter:
         self._assume_fixed_weights = assume_fixed_weights
         self._key_prefix = f"lmcache:{len(namespace)}:{namespace}"
         self._pool = LazyClient(client_options, logger)
-        self._scopes = LookupScopes()
+        self._scopes = RecentValues[str]()
+        self._start_time = time.monotonic()
+        # For each salt, the scope of a request that started with this adapter.
+        self._initial_scopes = RecentValues[str]()
+        self._get_model = functools.cache(LocalModel)
         self._lock_seconds = _read_lock_seconds()
         self._has_last_call_failed = False
         self._batch_executor = ThreadPoolExecutor(_CONCURRENT_BATCHES, "kvfleet-batch")
@@ -132,7 +151,7 @@ class KvfleetL2Adapter:
             client.put(chain, 0, [value])
             return True
 
-        return self._submit_batch(keys, put_value)
+        return self._submit_batch(keys, put_value, is_store=True)
 
     def submit_batch_get(
         self, keys: Sequence[str], buffers: Sequence[memoryview]
@@ -175,7 +194,7 @@ class KvfleetL2Adapter:
             or _TEST_KEY.match(key)
         ):
             raise ValueError(
-                f"kvfleet neither stores nor serves blocks of the model {key.partition('@')[0]!r}, "
+                f"kvfleet neither stores nor serves blocks of the model {_extract_model_name(key)!r}, "
                 "because the keys of its engine's connector omit some inputs. Start vLLM "
                 'with "kv_connector": "KvfleetLMCacheConnector" and "kv_connector_module_path": '
                 '"kvfleet.vllm.lmcache" of this release. If no engine updates its weights or takes '
@@ -197,11 +216,21 @@ class KvfleetL2Adapter:
             raise
         self._has_last_call_failed = False
 
+    def _get_initial_epoch(self, client: PoolClient, salt: int) -> int:
+        """It is cached, because a restarted scheduler no longer knows the age of a deletion."""
+        keys = [str(salt)]
+        scope = self._initial_scopes.find_value(keys) or client.open_scope(
+            salt, start_time=self._start_time
+        )
+        self._initial_scopes.record_value(keys, scope)
+        return parse_epoch(scope)
+
     def _submit_batch(
         self,
         keys: Sequence[str],
         call: Callable[[PoolClient, list[str], int], bool],
         is_lookup: bool = False,
+        is_store: bool = False,
     ) -> int:
         submission_time = time.monotonic()
 
@@ -215,22 +244,31 @@ class KvfleetL2Adapter:
                 return False
             scope = scopes[index] or new_scopes[salts[index]].result()
             if is_lookup:
-                self._scopes.record_scope([str(salts[index]), key], scope)
+                self._scopes.record_value([key], scope)
+            digest = model_digests.get(_extract_model_name(key))
+            chain = [self._key_prefix + (digest.result() if digest else "") + key]
             with self._use_client(submission_time) as client:
-                return call(client.with_scope(scope), [self._key_prefix + key], index)
+                epoch = _parse_key_epoch(key)
+                if epoch is None and is_store and not scopes[index]:
+                    # A chunk without a lookup, as of an answer, may belong to a request of any age.
+                    epoch = self._get_initial_epoch(client, salts[index])
+                if epoch not in (None, parse_epoch(scope)):
+                    return False
+                return call(client.with_scope(scope), chain, index)
 
         salts = [_parse_salt(key) for key in keys]
-        # A chunk of an answer has no lookup, and takes the scope of its salt's last one.
-        scopes = [
-            None if is_lookup else self._scopes.find_scope([str(salt), key])
-            for salt, key in zip(salts, keys, strict=True)
-        ]
+        scopes = [None if is_lookup else self._scopes.find_value([key]) for key in keys]
         # The executor starts calls in order, so `run_call` waits for none that is still queued.
         new_scopes = {
             salt: self._call_executor.submit(open_scope, salt)
             for salt in {
                 salt for salt, scope in zip(salts, scopes, strict=True) if not scope
             }
+        }
+        model_digests = {
+            name: self._call_executor.submit(self._get_model(name).compute_digest)
+            for name in set(map(_extract_model_name, keys))
+            if self._assume_fixed_weights and not name.startswith(MODEL_NAME_PREFIX)
         }
         operation_id = next(self._operation_ids)
         futures = [

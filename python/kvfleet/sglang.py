@@ -3,6 +3,7 @@
 import ctypes
 import json
 import logging
+import time
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -18,7 +19,9 @@ from sglang.srt.mem_cache.hicache_storage import (
 
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError
 from kvfleet._lazy_client import LazyClient
-from kvfleet._scopes import LookupScopes
+from kvfleet._scopes import RecentValues
+from kvfleet._sglang_model import hash_model
+from kvfleet._sglang_requests import REQUEST_START_TIMES, observe_requests
 from kvfleet._threads import TransferExecutor, count_leading_successes
 
 logger = logging.getLogger(__name__)
@@ -52,7 +55,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     one key, which needs a call of its own, and its first reader copies it into the sequence's chain.
 
     `extra_config["kvfleet"]` holds the arguments of `PoolClient` and `namespace`, which must
-    identify the model's revision and quantization, because SGLang does not pass those on.
+    identify what `hash_model` omits.
     """
 
     def __init__(self, config: HiCacheStorageConfig, _: object = None) -> None:
@@ -70,17 +73,24 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
             None if config.is_rank_replicated else (config.tp_rank, config.tp_size)
         )
         self._namespace = options.pop("namespace")
+        model_digest = hash_model(
+            config.model_name, config.is_rank_replicated and config.tp_size > 1
+        )
+        logger.info("The digest of this rank's model is %s", model_digest)
         self._identity = [
             "sglang",
             self._namespace,
             config.model_name,
+            model_digest,
             head_shard,
             (config.pp_rank, config.pp_size),
             (config.attn_cp_rank, config.attn_cp_size),
             (config.dcp_rank, config.dcp_size),
         ]
         self._pool = LazyClient(options, logger)
-        self._scopes = LookupScopes()
+        self._scopes = RecentValues[str]()
+        self._start_time = time.monotonic()
+        observe_requests()
         self._read_executor = TransferExecutor("read", _CONCURRENT_CALLS)
         self._write_executor = TransferExecutor("write", _CONCURRENT_CALLS)
 
@@ -103,7 +113,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     ) -> int:
         chain = self._build_chain(keys, extra_info)
         with _log_failure("look up", keys):
-            self._scopes.record_scope(keys, self._open_scope())
+            self._scopes.record_value(keys, self._open_scope())
             client = self._get_scoped_client(keys, extra_info)
             count = client.lookup(chain, len(chain) - len(keys))
 
@@ -164,7 +174,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
     ) -> list[bool]:
         pages = self._view_pages(host_indices)
         with _log_failure("store", keys):
-            client = self._get_scoped_client(keys, extra_info)
+            client = self._pool.get_client().with_scope(self._select_store_scope(keys))
             if _has_prefix_keys(extra_info):
                 chain = self._build_chain(keys, extra_info)
                 client.put(chain, len(chain) - len(keys), pages)
@@ -205,14 +215,21 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         prefix = _clear_ids.get(self._namespace, "") + self._key_prefix
         return [prefix + key for key in chain[:1]] + chain[1:]
 
-    def _open_scope(self) -> str:
+    def _open_scope(self, start_time: float | None = None) -> str:
         """SGLang hashes a request's `cache_salt` into the keys, and does not pass it on."""
-        return self._pool.get_client().open_scope(UNKNOWN_SALT)
+        return self._pool.get_client().open_scope(UNKNOWN_SALT, start_time=start_time)
+
+    def _select_store_scope(self, keys: list[str]) -> str:
+        """A request with the last of `keys` has all of them. One with an earlier key may not."""
+        if start_time := REQUEST_START_TIMES.find_value(keys[-1:]):
+            return self._open_scope(start_time)
+        # Pages of an unknown request may be as old as this back end.
+        return self._scopes.find_value(keys[-1:]) or self._open_scope(self._start_time)
 
     def _get_scoped_client(
         self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None
     ) -> PoolClient:
-        scope = self._scopes.find_scope(_prepend_prefix_keys(keys, extra_info))
+        scope = self._scopes.find_value(_prepend_prefix_keys(keys, extra_info))
         return self._pool.get_client().with_scope(scope or self._open_scope())
 
     def _view_pages(self, host_indices: torch.Tensor) -> list[_Page]:

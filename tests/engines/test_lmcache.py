@@ -149,11 +149,6 @@ def test_a_deletion_covers_the_objects_and_earlier_lookups_of_its_salt(
     adapter.close()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: LMCache and SGLang do not say which request a store belongs to",
-)
 def test_a_deletion_covers_a_running_request_beside_a_later_one(pool: Cluster) -> None:
     adapter = KvfleetL2Adapter("overlap", schedulers=pool.get_schedulers(), timeout=60)
     prompt, answer, later_prompt = ([f"{key}@z"] for key in build_keys("abc"))
@@ -161,6 +156,7 @@ def test_a_deletion_covers_a_running_request_beside_a_later_one(pool: Cluster) -
     delete_salt(pool, "z")
     wait_for_completion(adapter, adapter.submit_batch_exists(later_prompt))
     assert store_values(adapter, answer) == [False]
+    assert store_values(adapter, later_prompt) == [True]
 
 
 @pytest.mark.parametrize(

@@ -31,7 +31,12 @@ LAYER_COUNT = 4
 
 
 def create_backend(
-    pool: Cluster, layout="page_first", dtype=torch.bfloat16, rank=0, **options
+    pool: Cluster,
+    layout="page_first",
+    dtype=torch.bfloat16,
+    rank=0,
+    is_mla=False,
+    **options,
 ):
     device_pool = MHATokenToKVPool(
         256, PAGE_TOKENS, dtype, 3, 64, LAYER_COUNT, "cpu", False
@@ -57,7 +62,7 @@ def create_backend(
         },
     }
     config = HiCacheStorageConfig(
-        *(rank, 2, 0, 1, 0, 1, False, False, layout == "page_first", "model"),
+        *(rank, 2, 0, 1, 0, 1, is_mla, False, layout == "page_first", "model"),
         extra_config=extra_config,
     )
     backend = StorageBackendFactory.create_backend("dynamic", config, host_pool)

@@ -7,15 +7,12 @@ import pytest
 import torch
 from harness import Cluster, wait_until
 from kvfleet.lmcache import KvfleetL2Adapter
+from lmcache.integration.vllm.lmcache_mp_connector import get_dcp_decorated_model_name
 from safetensors.torch import save_file
 from test_lmcache import build_keys, read_values, store_values
 from test_sglang import create_backend, get_token_indices
-
-pytestmark = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: `namespace` is trusted to identify the weights",
-)
+from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
+from vllm.config import VllmConfig
 
 # Engines name a model by its path. This is the name that `create_backend` passes.
 MODEL_PATH = Path("model")
@@ -67,3 +64,31 @@ def test_lmcache_misses_the_objects_of_other_weights(pool: Cluster) -> None:
                 INDEX_TIMEOUT_SECONDS,
             )
         assert read_values(reader, keys) == [None]
+
+
+def test_lmcache_misses_its_own_objects_after_a_change(pool: Cluster) -> None:
+    keys = build_keys("a", str(MODEL_PATH))
+    adapter = KvfleetL2Adapter(
+        "own", True, schedulers=pool.get_schedulers(), timeout=60
+    )
+    assert store_values(adapter, keys) == [True]
+    assert read_values(adapter, keys) == [b"four"]
+    (MODEL_PATH / "model.safetensors").unlink()
+    assert read_values(adapter, keys) == [None]
+    adapter.close()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: LMCache's own connector does not pass on a hub model's revision",
+)
+def test_lmcache_keys_cover_the_revision(config: VllmConfig) -> None:  # noqa: F811
+    names = set()
+    for revision in ["a" * 40, "b" * 40]:
+        config.model_config.model, config.model_config.revision = (
+            "owner/model",
+            revision,
+        )
+        names.add(get_dcp_decorated_model_name(config, build_cache_config()))
+    assert len(names) == 2

@@ -45,6 +45,7 @@ def base_config() -> VllmConfig:
 def config(base_config: VllmConfig, tmp_path: Path) -> VllmConfig:
     config = copy.deepcopy(base_config)
     config.model_config.model = str(tmp_path)
+    config.model_config.kvfleet_weights_digest = "digest"
     (tmp_path / "model.safetensors").write_text("weights")
     return config
 

@@ -1,6 +1,5 @@
 """What the pool connector loads and saves for vLLM's own request objects, without a server."""
 
-import shutil
 import threading
 import time
 from concurrent import futures
@@ -13,11 +12,11 @@ import pytest
 import torch
 from answers import delete_salt
 from harness import Cluster, pause_processes, wait_until
+from kvfleet import UnavailableError
 from kvfleet._paged_cache import HostCache
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm import KvfleetPoolConnector, connector, fingerprint
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
-from kvfleet.vllm.files import has_changed_since
 from kvfleet.vllm.lmcache import (
     KvfleetLMCacheConnector,
     LMCacheMPConnector,
@@ -134,58 +133,28 @@ def test_a_deletion_covers_the_stored_and_the_running_requests_of_its_salt(
     assert engine.count_loadable_blocks(build_request(cache_salt="stored")) == 3
 
 
-@pytest.mark.parametrize(
-    "id_format",
-    ["cmpl-a-0-{:016x}-beam-0-01234567", "{}-01234567", "resp_a_{}-01234567"],
-    ids=["beam search", "offline beam search", "tool calls"],
-)
-def test_a_deletion_covers_the_later_steps_of_a_request(
-    pool: Cluster, pool_config: VllmConfig, id_format: str
-) -> None:
-    def run_step(index: int) -> int:
-        request = build_request(
-            request_id=id_format.format(index),
-            prompt_token_ids=[7] * (3 * BLOCK_TOKENS + index),
-            sampling_params=SamplingParams(
-                max_tokens=1, detokenize=id_format.startswith("resp_")
-            ),
-            cache_salt="steps",
-        )
-        engine.start_request(request)
-        engine.finish_request(request)
-        return engine.count_loadable_blocks(build_request(cache_salt="steps"))
-
-    engine = MockEngine(pool_config)
-    # The second request has the id and the prompt of the first.
-    for _ in range(2):
-        assert run_step(0) == 3
-        delete_salt(pool, "steps")
-        assert [run_step(1), run_step(2)] == [0, 0]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: data-parallel ranks do not share the scopes of a request's steps",
-)
-def test_a_deletion_covers_a_beam_step_on_another_rank(
+def test_a_deletion_changes_the_keys_of_the_prefix_cache(
     pool: Cluster, pool_config: VllmConfig
 ) -> None:
-    parameters = SamplingParams(max_tokens=1, detokenize=False)
-    first_step, second_step = (
-        build_request(
-            prompt_token_ids=[7] * length,
-            sampling_params=parameters,
-            cache_salt="ranks",
-        )
-        for length in [48, 49]
-    )
-    MockEngine(pool_config).start_request(first_step)
-    delete_salt(pool, "ranks")
+    def get_first_hashes() -> list[bytes]:
+        requests = [build_request(cache_salt=salt) for salt in ["local", "local-kept"]]
+        for request in requests:
+            engine.start_request(request)
+        return [request.block_hashes[0] for request in requests]
+
     engine = MockEngine(pool_config)
-    engine.start_request(second_step)
-    engine.finish_request(second_step)
-    assert engine.count_loadable_blocks(build_request(cache_salt="ranks")) == 0
+    history = [get_first_hashes()]
+    for _ in range(2):
+        delete_salt(pool, "local")
+        # A request that follows a deletion by less than a scheduler's delay may count as covered.
+        time.sleep(0.5)
+        history.append(get_first_hashes())
+        assert get_first_hashes() == history[-1]
+    assert [len(set(hashes)) for hashes in zip(*history, strict=True)] == [3, 1]
+    engine.scheduler._pool = Mock(get_client=Mock(side_effect=UnavailableError))
+    outage_hashes = get_first_hashes()
+    assert get_first_hashes() == outage_hashes
+    assert outage_hashes[0] not in [hashes[0] for hashes in history]
 
 
 def test_a_deletion_covers_a_request_whose_scope_is_still_queued(
@@ -196,9 +165,9 @@ def test_a_deletion_covers_a_request_whose_scope_is_still_queued(
     for _ in range(connector._CONCURRENT_TRANSFERS):
         engine.scheduler._lookup_executor.submit(is_deleted.wait, 60)
     salts = ["deleted-after", "deleted-before", "kept"]
-    requests = [build_request(cache_salt=salt) for salt in salts]
     delete_salt(pool, "deleted-before")
     time.sleep(0.5)
+    requests = [build_request(cache_salt=salt) for salt in salts]
     for request in requests:
         engine.scheduler.on_new_request(request)
     delete_salt(pool, "deleted-after")
@@ -227,26 +196,6 @@ def test_lmcache_stores_no_blocks_of_a_changed_adapter_in_the_pool(
     keys = [f"{build_keys('a')[0]}@{transfer.cache_salt}" for transfer in transfers]
     assert store_values(adapter, keys) == [False, True]
     adapter.close()
-
-
-def test_lmcache_stores_only_the_first_step_of_a_beam_search(
-    pool_config: VllmConfig, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def initialize_without_server(self, vllm_config: VllmConfig, *_) -> None:
-        self._vllm_config, self.request_trackers = vllm_config, {}
-        self.lazy_offload = False
-        self.scheduler_adapter = Mock(model_name="model")
-
-    monkeypatch.setattr(LMCacheMPConnector, "__init__", initialize_without_server)
-    scheduler = KvfleetLMCacheConnector(pool_config, KVConnectorRole.SCHEDULER, None)
-    parameters = SamplingParams(max_tokens=1, detokenize=False)
-    trackers = [
-        scheduler._get_or_create_request_tracker(
-            build_request(prompt_token_ids=[7] * length, sampling_params=parameters)
-        )
-        for length in [48, 49, 50]
-    ]
-    assert [tracker.max_offload_tokens for tracker in trackers] == [None, 0, 0]
 
 
 def build_image(identifier: str) -> dict:
@@ -304,84 +253,6 @@ def test_a_long_prompt_uses_the_longest_chain(pool_config: VllmConfig) -> None:
     assert engine.scheduler.get_savable_blocks(request) == range(65_536)
 
 
-@pytest.mark.parametrize(
-    "change", ["link", "nested link", "parent", "file", "removal", "sibling"]
-)
-def test_weights_that_change_during_the_start_are_not_shared(
-    pool_config: VllmConfig, tmp_path: Path, change: str
-) -> None:
-    for name in ["old", "new"]:
-        (tmp_path / name / "model").mkdir(parents=True)
-        for file_name in ["model.safetensors", "pytorch_model.bin"]:
-            (tmp_path / name / "model" / file_name).write_text(name)
-    for link, target in [("latest", "stable"), ("stable", "old"), ("next", "new")]:
-        (tmp_path / link).symlink_to(target)
-    model = tmp_path / "latest/model"
-    pool_config.model_config.model = str(model)
-    pool_config.instance_id = str(time.time_ns())
-    # File times come from a clock with ticks of up to 10 ms.
-    time.sleep(0.05)
-    match change:
-        case "link":
-            (tmp_path / "next").replace(tmp_path / "latest")
-        case "nested link":
-            (tmp_path / "next").replace(tmp_path / "stable")
-        case "parent":
-            shutil.rmtree(tmp_path / "old")
-            (tmp_path / "new").rename(tmp_path / "old")
-        case "file":
-            (model / "model.safetensors").write_text("new")
-        case "removal":
-            (model / "model.safetensors").unlink()
-        case "sibling":
-            (tmp_path / "old/engine.log").touch()
-    first_fingerprint = MockEngine(pool_config).scheduler.fingerprint
-    pool_config.instance_id = str(time.time_ns())
-    is_shared = MockEngine(pool_config).scheduler.fingerprint == first_fingerprint
-    assert is_shared == (change == "sibling")
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: a new entry hides the rename of a model's parent directory",
-)
-def test_a_renamed_parent_with_a_new_entry_is_a_change(tmp_path: Path) -> None:
-    (tmp_path / "next/model").mkdir(parents=True)
-    start_time = time.time_ns()
-    time.sleep(0.05)
-    (tmp_path / "next").rename(tmp_path / "latest")
-    (tmp_path / "latest/engine.log").touch()
-    assert has_changed_since(tmp_path / "latest/model", start_time)
-
-
-@pytest.mark.parametrize(
-    "subdirectory",
-    [
-        ".",
-        pytest.param(
-            "family",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="Known issue: new attributes of two nested directories look like a rename",
-            ),
-        ),
-    ],
-)
-def test_new_attributes_of_a_parent_are_no_change(
-    tmp_path: Path, subdirectory: str
-) -> None:
-    model = tmp_path / "models" / subdirectory / "served"
-    for directory in [model, tmp_path / "staging" / subdirectory / "other"]:
-        directory.mkdir(parents=True)
-    start_time = time.time_ns()
-    time.sleep(0.05)
-    # Like `cp -a`, this sets the mode and the times of each existing directory.
-    shutil.copytree(tmp_path / "staging", tmp_path / "models", dirs_exist_ok=True)
-    assert not has_changed_since(model, start_time)
-
-
 def test_lmcache_keys_cover_the_weights(
     pool_config: VllmConfig, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -390,14 +261,14 @@ def test_lmcache_keys_cover_the_weights(
 
     monkeypatch.setattr(LMCacheMPConnector, "__init__", initialize_without_server)
     names = []
-    for weights in ["old", "old", "new"]:
+    for weights, digest in [("old", "a"), ("old", "a"), ("new", "a"), ("new", "b")]:
         (tmp_path / "model.safetensors").write_text(weights)
-        pool_config.instance_id = str(time.time_ns())
+        pool_config.model_config.kvfleet_weights_digest = digest
         scheduler = KvfleetLMCacheConnector(
             pool_config, KVConnectorRole.SCHEDULER, None
         )
         names.append(scheduler.scheduler_adapter.model_name)
-    assert names[0] == names[1] != names[2]
+    assert names[0] == names[1] != names[2] != names[3]
 
 
 def test_the_layout_covers_the_variants_of_rocm(
@@ -482,4 +353,6 @@ def test_every_lookup_ends_after_one_timeout_while_the_schedulers_are_silent(
             scheduler.on_new_request(request)
             assert scheduler.count_stored_blocks(request) is None
         time.sleep(4)
+        # This call changes the keys of the prefix cache, so vLLM's next step must repeat it.
+        assert set(map(scheduler.count_stored_blocks, requests)) == {None}
         assert list(map(scheduler.count_stored_blocks, requests)) == [0] * 60

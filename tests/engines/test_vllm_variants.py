@@ -14,7 +14,7 @@ from typing import Any
 import openai
 import pytest
 import torch
-from answers import Answer, complete, reset_caches, wait_for_saves
+from answers import Answer, complete, delete_salt, reset_caches, wait_for_saves
 from crashing_worker import FATAL_TOKEN
 from harness import (
     BLOCK_TOKENS,
@@ -277,23 +277,28 @@ def start_lmcache_server(pool: Cluster, log_path: Path) -> Iterator[dict[str, An
 
 @contextmanager
 def start_lmcache_engines(
-    pool: Cluster, directory: Path, **overrides: str
+    pool: Cluster, directory: Path, client_options: dict | None = None, **overrides: str
 ) -> Iterator[list[Engine]]:
     """Each of the two engines has its own LMCache server, so they share only the pool."""
     with (
         start_lmcache_server(pool, directory / "lmcache-writer.log") as writer,
         start_lmcache_server(pool, directory / "lmcache-reader.log") as reader,
-        start_lora_engines(
-            directory, [writer | overrides, reader | overrides]
-        ) as engines,
     ):
-        yield engines
+        configs = [writer | overrides, reader | overrides]
+        for config in configs:
+            config["kv_connector_extra_config"]["kvfleet"] = client_options
+        with start_lora_engines(directory, configs) as engines:
+            yield engines
 
 
-def test_lmcache_separates_adapters_and_resets(pool: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_client", [False, True])
+def test_lmcache_separates_adapters_and_resets(
+    pool: Cluster, tmp_path: Path, has_client: bool
+) -> None:
     with start_lmcache_engines(
         pool,
         tmp_path,
+        {"schedulers": pool.get_schedulers()} if has_client else None,
         kv_connector="KvfleetLMCacheConnector",
         kv_connector_module_path="kvfleet.vllm.lmcache",
     ) as (writer, reader):
@@ -308,6 +313,10 @@ def test_lmcache_separates_adapters_and_resets(pool: Cluster, tmp_path: Path) ->
             answer.assert_matches(expected)
         reset_caches(reader)
         assert complete(reader, PROMPT, "lmcache").cached_tokens == 0
+        if has_client:
+            delete_salt(pool, "lmcache")
+            assert complete(writer, PROMPT, "lmcache").cached_tokens == 0
+            wait_for_hit(writer, "lmcache")
 
 
 def test_the_pool_does_not_mix_adapters_of_the_stock_lmcache_connector(

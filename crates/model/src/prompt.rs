@@ -22,8 +22,9 @@ pub fn derive_namespace(model: &ModelConfig, tenant: &str, cache_salt: Option<&s
         cache_salt.unwrap_or_default().as_bytes(),
     ];
     let fingerprint = Some(model.fingerprint.as_bytes()).filter(|bytes| !bytes.is_empty());
+    let weights_digest = model.weights_digest.as_deref().map(str::as_bytes);
     let mut hasher = Sha256::new();
-    for field in fields.into_iter().chain(fingerprint) {
+    for field in fields.into_iter().chain(fingerprint).chain(weights_digest) {
         hasher.update((field.len() as u64).to_le_bytes());
         hasher.update(field);
     }

@@ -88,7 +88,12 @@ fn keys_differ_by_model_geometry_tenant_and_salt() {
         engine: kvfleet_model::EngineKind::Vllm,
         ..retrained.clone()
     };
+    let replaced_at_start = ModelConfig {
+        weights_digest: Some("4567".to_owned()),
+        ..served_by_vllm.clone()
+    };
     let namespaces = [
+        derive_namespace(&replaced_at_start, "ab", None),
         derive_namespace(&served_by_vllm, "ab", None),
         derive_namespace(&retrained, "ab", None),
         derive_namespace(&model, "ab", None),

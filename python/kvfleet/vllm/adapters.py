@@ -4,17 +4,15 @@ Keys come from the files at a request's `lora_path`. vLLM runs the request on wh
 under the `lora_int_id`, which may be from other files or another path, and tells no connector.
 """
 
-import os
 from collections.abc import Iterable
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 from vllm.lora.request import LoRARequest
 from vllm.lora.worker_manager import WorkerLoRAManager
 
+from kvfleet._files import read_versions
 from kvfleet.vllm.connector import logger
-from kvfleet.vllm.files import list_files
 
 
 @dataclass(frozen=True)
@@ -29,18 +27,6 @@ class AdapterSource:
 
 # A request's `lora_int_id`, and the source from which its keys are derived.
 AdapterUse = tuple[int, AdapterSource]
-
-
-def expand_path(path: str) -> Path:
-    return Path(os.path.expanduser(path)).absolute()
-
-
-def read_versions(path: str) -> tuple[tuple[int, int], ...]:
-    try:
-        statuses = [file.stat() for file in list_files(expand_path(path))]
-    except OSError:
-        return ()
-    return tuple((status.st_ino, status.st_ctime_ns) for status in statuses)
 
 
 def read_source(lora: LoRARequest) -> AdapterSource:

@@ -32,6 +32,7 @@ from kvfleet._paged_cache import BlockView, GpuCache, HostCache, MoveBlocks, vie
 from kvfleet._threads import TransferExecutor, reset_affinity
 from kvfleet.vllm.fingerprint import compute_fingerprint, describe_layout
 from kvfleet.vllm.support import require_supported
+from kvfleet.vllm.weights import get_weights_digest
 
 # vLLM configures only the loggers below its own.
 logger = init_logger("vllm.kvfleet")
@@ -121,6 +122,8 @@ class BlockConnector(KVConnectorBase_V1):  # type: ignore[misc]
             0
         ].kv_cache_spec.block_size
         self.fingerprint = ""
+        # This is separate, because nodes of release 0.3.0 refuse a peer with another fingerprint.
+        self.weights_digest = get_weights_digest(vllm_config)
         self._states: dict[str, _RequestState] = {}
         self._next_step = StepTransfers()
         self._load_executor = create_executor("load")

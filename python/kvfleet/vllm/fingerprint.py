@@ -15,12 +15,11 @@ from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_bac
 from vllm.logger import init_logger
 from vllm.platforms import current_platform
 
-from kvfleet.vllm.files import has_changed_since, hash_files
+from kvfleet._files import INSTALLATION_KEYS, hash_files
+from kvfleet.vllm.weights import get_weights_source, hash_settings_files
 
 logger = init_logger("vllm.kvfleet")
 
-# These keys of a model's configuration differ between installations of one model.
-_INSTALLATION_KEYS = {"_name_or_path", "transformers_version"}
 # Every other setting of the model, its loader and its multimodal inputs is in the fingerprint, so an
 # unknown one can cause a miss, but no wrong hit.
 _IGNORED_SETTINGS = {
@@ -98,7 +97,7 @@ def _describe_architecture(model: ModelConfig) -> object:
     architecture = {
         key: value
         for key, value in model.hf_config.to_dict().items()
-        if key not in _INSTALLATION_KEYS
+        if key not in INSTALLATION_KEYS
     }
     return architecture, describe_derived_settings(model)
 
@@ -120,17 +119,21 @@ def describe_derived_settings(model: ModelConfig) -> object:
 
 
 def identify_weights(config: VllmConfig) -> object:
-    """Return the hashes of the local files that the engine has loaded, or a hub model's commit."""
-    model = config.model_config.model_weights or config.model_config.model
+    """Return a hub model's commit, or the hashes of a local model's current files.
+
+    Those may differ from the loaded ones, so keys need `get_weights_digest` too.
+    """
+    model = get_weights_source(config)
     revision = config.model_config.revision
     if Path(model).exists():
         file_hashes = hash_files(Path(model))
-        # This id starts with the time at which vLLM built `config`, before it read any weight.
-        start_time = int(config.instance_id.partition("_")[0])
-        if not has_changed_since(Path(model), start_time):
+        initial_hashes = getattr(config.model_config, "kvfleet_settings_hashes", None)
+        current_hashes = hash_settings_files(Path(config.model_config.model))
+        if initial_hashes in (None, current_hashes):
             return file_hashes
         logger.warning(
-            "%s changed while the engine started, so it shares no blocks until it restarts",
+            "The code or settings in %s changed while the engine started, so it shares no blocks "
+            "until it restarts",
             model,
         )
         return config.instance_id, file_hashes

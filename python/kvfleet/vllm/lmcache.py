@@ -5,8 +5,11 @@ sees neither, so this connector adds both to each request's salt. It also prefix
 so that the L2 adapter recognizes its keys, and no tier serves it the blocks of another connector.
 """
 
+import time
 import uuid
+from concurrent import futures
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any
 
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
@@ -17,8 +20,15 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet import hash_salt
-from kvfleet.lmcache import DERIVED_SALT_PREFIX, LOCAL_SALT_PREFIX, MODEL_NAME_PREFIX
+from kvfleet._lazy_client import LazyClient
+from kvfleet.lmcache import (
+    DERIVED_SALT_PREFIX,
+    EPOCH_MODEL_NAME_PREFIX,
+    LOCAL_SALT_PREFIX,
+    MODEL_NAME_PREFIX,
+)
 from kvfleet.vllm.adapters import AdapterGuard, AdapterUse, read_source
+from kvfleet.vllm.connector import create_executor, logger
 from kvfleet.vllm.fingerprint import (
     describe_derived_settings,
     hash_factors,
@@ -26,24 +36,50 @@ from kvfleet.vllm.fingerprint import (
 )
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
-from kvfleet.vllm.steps import StepValues, is_beam_step
+from kvfleet.vllm.pool import submit_lookup
+from kvfleet.vllm.prefix_cache import EpochBinder
+from kvfleet.vllm.steps import get_start_time, is_later_step
+from kvfleet.vllm.weights import get_weights_digest
+
+# A request whose scope takes longer runs without the pool.
+_SCOPE_TIMEOUT_SECONDS = 4.0
+
+
+@dataclass
+class _ScopedRequest:
+    # As the client gave it.
+    cache_salt: str
+    scope: futures.Future[str | None]
+    deadline: float
+    epoch: int | None = None
 
 
 class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
+    """With the arguments of `PoolClient` in the extra config's `kvfleet`, keys have the salt's epoch."""
+
     def __init__(
         self,
         vllm_config: VllmConfig,
         role: KVConnectorRole,
         kv_cache_config: KVCacheConfig,
     ) -> None:
-        self._model_prefix = f"{MODEL_NAME_PREFIX}{_hash_model(vllm_config)}:"
+        options = vllm_config.kv_transfer_config.get_from_extra_config("kvfleet", None)
+        prefix = EPOCH_MODEL_NAME_PREFIX if options else MODEL_NAME_PREFIX
+        self._model_prefix = f"{prefix}{_hash_model(vllm_config)}:"
         # A load that `_reject_invalid_adapters` fails must not fail its request.
         vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"
         super().__init__(vllm_config, role, kv_cache_config)
         self._adapter_uses: dict[str, AdapterUse] = {}
-        self._first_step_ids = StepValues[str]()
         self._namespaces = KeyNamespaces(vllm_config)
+        self._scoped_requests: dict[str, _ScopedRequest] = {}
+        self._epoch_binder = EpochBinder()
+        self._scope_executor = create_executor("scope")
+        self._pool: LazyClient | None = None
         if role == KVConnectorRole.SCHEDULER:
+            if options:
+                self._pool = self._scope_executor.submit(
+                    LazyClient, options, logger
+                ).result()
             adapter = self.scheduler_adapter
             adapter.model_name = self._model_prefix + adapter.model_name
         else:
@@ -58,6 +94,44 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self._namespaces.abandon_blocks()
         # A request that has a tracker keeps its salt, because LMCache holds locks under it.
         return not self.request_trackers
+
+    def on_new_request(self, request: Request) -> None:
+        if self._pool is None:
+            # This starts an eager prefetch, which with epochs could not know its keys yet.
+            super().on_new_request(request)
+            return
+        salt, start_time = request.cache_salt or None, get_start_time(request)
+        scope = submit_lookup(
+            self._scope_executor,
+            self._pool,
+            lambda client: client.open_scope(salt, start_time=start_time),
+        )
+        self._scoped_requests[request.request_id] = _ScopedRequest(
+            salt or "", scope, time.monotonic() + _SCOPE_TIMEOUT_SECONDS
+        )
+
+    def get_num_new_matched_tokens(
+        self, request: Request, num_computed_tokens: int
+    ) -> Any:
+        state = self._scoped_requests.get(request.request_id)
+        if state and state.epoch is None:
+            # vLLM schedules a request that reads no cache at once, whatever this returns.
+            can_wait = not request.skip_reading_prefix_cache
+            is_answered = state.scope.done()
+            if can_wait and not is_answered and time.monotonic() < state.deadline:
+                return None, False
+            scope = state.scope.result() if is_answered else None
+            state.epoch = self._epoch_binder.bind_request(request, scope)
+            if can_wait and state.epoch:
+                return None, False
+        return super().get_num_new_matched_tokens(request, num_computed_tokens)
+
+    def request_finished(self, request: Request, block_ids: list[int]) -> Any:
+        if request.request_id in self._scoped_requests:
+            # LMCache may need the tracker of a request that was aborted while it waited for its scope.
+            self._get_or_create_request_tracker(request)
+            del self._scoped_requests[request.request_id]
+        return super().request_finished(request, block_ids)
 
     def _get_or_create_request_tracker(self, request: Request) -> Any:
         previous_tracker = self.request_trackers.get(request.request_id)
@@ -75,17 +149,16 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             or count_identified_tokens(self._vllm_config, request) < request.num_tokens
         ):
             namespace, tracker.max_offload_tokens = uuid.uuid4().hex, 0
-        # Each step's lookup opens a new scope, in which it would store a deleted prompt again.
-        if is_beam_step(request):
-            first_id = self._first_step_ids.get_or_create_value(
-                request, lambda: request.request_id
-            )
-            if first_id != request.request_id:
-                tracker.max_offload_tokens = 0
+        epoch = 0
+        if state := self._scoped_requests.get(request.request_id):
+            tracker.cache_salt, epoch = state.cache_salt, state.epoch or 0
+        elif is_later_step(request) or request.num_preemptions:
+            # Another lookup opens a new scope, in which a deleted prompt would be stored again.
+            tracker.max_offload_tokens = 0
         # LMCache's quotas are by salt, so a request keeps its own unless it resembles a derived one.
-        if namespace or tracker.cache_salt.startswith(DERIVED_SALT_PREFIX):
+        if namespace or epoch or tracker.cache_salt.startswith(DERIVED_SALT_PREFIX):
             prefix = _build_salt_prefix(source.path if source else "")
-            digest = hash_factors([namespace, tracker.cache_salt])
+            digest = f"{hash_factors([namespace, tracker.cache_salt])[:48]}{epoch:016x}"
             tracker.cache_salt = (
                 f"{prefix}{digest}-{hash_salt(tracker.cache_salt or None):016x}"
             )
@@ -136,7 +209,7 @@ def _hash_model(config: VllmConfig) -> str:
     model, weights = config.model_config, None
     # Only the L2 adapter's `namespace` identifies weights from elsewhere, such as an object store.
     with suppress(ValueError):
-        weights = identify_weights(config)
+        weights = identify_weights(config), get_weights_digest(config)
     return hash_factors(
         [weights, model.dtype, model.quantization, describe_derived_settings(model)]
     )[:32]

@@ -8,9 +8,9 @@ from dataclasses import dataclass
 
 from vllm.config import VllmConfig
 
-from kvfleet.vllm.adapters import AdapterSource, expand_path, read_versions
+from kvfleet._files import expand_path, hash_files, read_versions
+from kvfleet.vllm.adapters import AdapterSource
 from kvfleet.vllm.connector import logger
-from kvfleet.vllm.files import hash_files
 from kvfleet.vllm.fingerprint import hash_factors
 
 

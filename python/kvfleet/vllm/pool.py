@@ -1,5 +1,6 @@
 """The connector for an engine behind any router: the pool is its shared prefix cache."""
 
+import copy
 import time
 from collections.abc import Callable
 from concurrent import futures
@@ -26,7 +27,8 @@ from kvfleet.vllm.connector import (
 )
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
-from kvfleet.vllm.steps import StepValues
+from kvfleet.vllm.prefix_cache import EpochBinder
+from kvfleet.vllm.steps import get_start_time
 
 # A lookup that takes longer continues in the background, while vLLM serves other requests.
 _LOOKUP_WAIT_SECONDS = 0.002
@@ -56,6 +58,9 @@ class _PoolRequest:
     scope: futures.Future[str | None]
     adapter: AdapterSource | None
     adapter_id: int
+    # Has the request's tokens and its original salt, from which the pool's keys are derived.
+    key_source: Request
+    is_prefix_cache_scoped: bool = False
     lookup: futures.Future[int | None] | None = None
     lookup_deadline: float = 0.0
     has_lookup_succeeded: bool = False
@@ -74,7 +79,7 @@ class KvfleetPoolConnector(BlockConnector):
         self._namespaces = KeyNamespaces(vllm_config)
         self._lookup_executor = create_executor("lookup")
         self._requests: dict[str, _PoolRequest] = {}
-        self._scopes = StepValues[futures.Future[str | None]]()
+        self._epoch_binder = EpochBinder()
         if role == KVConnectorRole.WORKER:
             self._adapter_guard = AdapterGuard()
         options = self._kv_transfer_config.kv_connector_extra_config
@@ -87,25 +92,29 @@ class KvfleetPoolConnector(BlockConnector):
 
     def on_new_request(self, request: Request) -> None:
         lora, salt = request.lora_request, request.cache_salt or None
-        start_time = time.monotonic()
-
-        def open_scope() -> futures.Future[str | None]:
-            return self._submit_lookup(
-                lambda client: client.open_scope(salt, start_time=start_time)
-            )
-
+        start_time = get_start_time(request)
+        key_source = copy.copy(request)
+        key_source.block_hashes = list(request.block_hashes)
         self._requests[request.request_id] = _PoolRequest(
-            self._scopes.get_or_create_value(request, open_scope),
+            submit_lookup(
+                self._lookup_executor,
+                self._pool,
+                lambda client: client.open_scope(salt, start_time=start_time),
+            ),
             lora and read_source(lora),
             lora.lora_int_id if lora else 0,
+            key_source,
         )
 
     def count_stored_blocks(self, request: Request) -> int | None:
         state = self._requests[request.request_id]
         if state.lookup is None:
+            state.key_source.update_block_hashes()
             state.lookup_deadline = time.monotonic() + _LOOKUP_TIMEOUT_SECONDS
-            state.lookup = self._submit_lookup(
-                lambda client: self._look_up_ranks(client, request, state)
+            state.lookup = submit_lookup(
+                self._lookup_executor,
+                self._pool,
+                lambda client: self._look_up_ranks(client, state),
             )
             futures.wait([state.lookup], _LOOKUP_WAIT_SECONDS)
         if state.lookup.done():
@@ -117,33 +126,17 @@ class KvfleetPoolConnector(BlockConnector):
                 "A lookup counts as a miss after %g s", _LOOKUP_TIMEOUT_SECONDS
             )
             count = None
+        if not state.is_prefix_cache_scoped:
+            state.is_prefix_cache_scoped = True
+            scope = state.scope.result() if state.scope.done() else None
+            if self._epoch_binder.bind_request(request, scope):
+                return None
         state.lookup, state.has_lookup_succeeded = None, count is not None
         return count or 0
 
-    def _submit_lookup(
-        self, call: Callable[[PoolClient], _Result | None]
-    ) -> futures.Future[_Result | None]:
-        """The result is None if the call fails, or does not start before its timeout."""
-        deadline = time.monotonic() + _LOOKUP_TIMEOUT_SECONDS
-
-        def run_call() -> _Result | None:
-            try:
-                return (
-                    call(self._pool.get_client())
-                    if time.monotonic() < deadline
-                    else None
-                )
-            except (PoolError, TypeError, ValueError) as error:
-                logger.warning("A lookup counts as a miss: %s", error)
-                return None
-
-        return self._lookup_executor.submit(run_call)
-
-    def _look_up_ranks(
-        self, client: PoolClient, request: Request, state: _PoolRequest
-    ) -> int | None:
+    def _look_up_ranks(self, client: PoolClient, state: _PoolRequest) -> int | None:
         # The executor starts calls in order, so this waits for none that is still queued.
-        locator = self._locate_blocks(request, state, self._count_keyed_blocks(request))
+        locator = self._locate_blocks(state, self._count_keyed_blocks(state.key_source))
         if locator is None:
             return None
         return min(
@@ -165,19 +158,18 @@ class KvfleetPoolConnector(BlockConnector):
         return range(self._count_keyed_blocks(request) if is_saving else 0)
 
     def build_locator(self, request: Request, block_count: int) -> _Locator | None:
-        return self._locate_blocks(
-            request, self._requests[request.request_id], block_count
-        )
+        state = self._requests[request.request_id]
+        state.key_source.update_block_hashes()
+        return self._locate_blocks(state, block_count)
 
-    def _locate_blocks(
-        self, request: Request, state: _PoolRequest, block_count: int
-    ) -> _Locator | None:
+    def _locate_blocks(self, state: _PoolRequest, block_count: int) -> _Locator | None:
         """vLLM's hashes cover the tokens, the cache salt and multimodal inputs."""
         scope = state.scope.result()
         if scope is None:
             return None
-        prefix = self.fingerprint + self._namespaces.get_namespace(state.adapter)
-        hashes: list[bytes] = request.block_hashes[:block_count]
+        prefix = self.fingerprint + (self.weights_digest or "")
+        prefix += self._namespaces.get_namespace(state.adapter)
+        hashes: list[bytes] = state.key_source.block_hashes[:block_count]
         keys = [f"{prefix}:".encode() + first for first in hashes[:1]] + hashes[1:]
         return _Locator(keys, scope, state.adapter)
 
@@ -230,6 +222,24 @@ class KvfleetPoolConnector(BlockConnector):
         ):
             return None
         return self._pool.get_client().with_scope(locator.scope)
+
+
+def submit_lookup(
+    executor: futures.Executor,
+    pool: LazyClient,
+    call: Callable[[PoolClient], _Result | None],
+) -> futures.Future[_Result | None]:
+    """The result is None if the call fails, or does not start before its timeout."""
+    deadline = time.monotonic() + _LOOKUP_TIMEOUT_SECONDS
+
+    def run_call() -> _Result | None:
+        try:
+            return call(pool.get_client()) if time.monotonic() < deadline else None
+        except (PoolError, TypeError, ValueError) as error:
+            logger.warning("A lookup counts as a miss: %s", error)
+            return None
+
+    return executor.submit(run_call)
 
 
 def _build_chain(keys: list[bytes], rank: int) -> list[bytes]:

@@ -150,6 +150,7 @@ class KvfleetWorkerConnector(BlockConnector):
         return {
             "protocol_version": _PROTOCOL_VERSION,
             "fingerprint": self.fingerprint,
+            "weights_digest": self.weights_digest,
             "block_tokens": self.block_tokens,
             "rank_count": len(self.rank_layouts),
             "rank_block_bytes": self.rank_layouts[0].block_bytes,

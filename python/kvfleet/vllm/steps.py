@@ -1,54 +1,101 @@
 """Links the engine requests that vLLM's front end submits in sequence for one client request.
 
 A beam search has one step for each token of each beam, and the Responses API one for each tool call.
+Only the front end knows which steps belong together, and it may send each to another engine.
 """
 
-import re
-from collections import OrderedDict
-from collections.abc import Callable
-from typing import Generic, TypeVar
+import functools
+import time
+from collections.abc import AsyncGenerator, Callable, Iterator
+from contextlib import aclosing, contextmanager
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any
 
 from vllm.v1.request import Request
 
-_MAX_RECORDED_STEPS = 1 << 14
-# vLLM appends 8 random digits to each id.
-_BEAM_ID = re.compile(r"(.*)-[0-9a-f]{16}-beam-\d+(-[0-9a-f]{8})?", re.DOTALL)
-_RESPONSE_ID = re.compile(r"(resp_.*)_(\d{1,9})(-[0-9a-f]{8})?")
-
-_Value = TypeVar("_Value")
+# In a later step's `trace_headers`, whose names a client cannot choose.
+_START_TIME_HEADER = "kvfleet-start-time"
 
 
-def is_beam_step(request: Request) -> bool:
-    parameters = request.sampling_params
-    return bool(parameters and parameters.max_tokens == 1 and not parameters.detokenize)
+@dataclass
+class _ClientRequest:
+    # The `arrival_time` of the first step.
+    start_time: float | None = None
 
 
-class StepValues(Generic[_Value]):
-    """Gives every step of a client request the value that its first step created."""
+_current_request = ContextVar[_ClientRequest | None]("kvfleet_request", default=None)
 
-    def __init__(self) -> None:
-        # These are separate, so that frequent beam steps do not evict a slow tool call's entry.
-        self._beam_values: OrderedDict[int, _Value] = OrderedDict()
-        self._response_values: OrderedDict[int, _Value] = OrderedDict()
 
-    def get_or_create_value(
-        self, request: Request, create_value: Callable[[], _Value]
-    ) -> _Value:
-        """A client may repeat an id, so a step inherits only from its direct predecessor."""
-        if is_beam_step(request):
-            # The ids of an offline beam search are unrelated numbers.
-            match = _BEAM_ID.fullmatch(request.request_id)
-            tokens = tuple(request.prompt_token_ids or ())
-            values, steps = self._beam_values, (hash(tokens[:-1]), hash(tokens))
-        elif match := _RESPONSE_ID.fullmatch(request.request_id):
-            values, steps = self._response_values, (int(match[2]) - 1, int(match[2]))
+def is_later_step(request: Request) -> bool:
+    return _START_TIME_HEADER in (request.trace_headers or {})
+
+
+def get_start_time(request: Request) -> float:
+    """Return the `time.monotonic` of the arrival of the client request's first step."""
+    headers = request.trace_headers or {}
+    age = time.time() - float(headers.get(_START_TIME_HEADER, request.arrival_time))
+    return time.monotonic() - max(0, age)
+
+
+@functools.cache
+def observe_steps() -> None:
+    """Call it in each front end."""
+    # Only front ends need these slow imports.
+    from vllm.entrypoints.generate.beam_search.offline import BeamSearchOfflineMixin
+    from vllm.entrypoints.generate.beam_search.online import BeamSearchOnlineMixin
+    from vllm.entrypoints.openai.responses.serving import OpenAIServingResponses
+    from vllm.v1.engine.input_processor import InputProcessor
+
+    assign_request_id = InputProcessor.assign_request_id
+    search_offline = BeamSearchOfflineMixin.beam_search
+
+    def mark_step(step: Any) -> None:
+        assign_request_id(step)
+        if (request := _current_request.get()) is None:
+            return
+        if request.start_time is None:
+            request.start_time = step.arrival_time
         else:
-            return create_value()
-        previous_key, key = (
-            hash((match and match[1], request.cache_salt, step)) for step in steps
-        )
-        values[key] = values[previous_key] if previous_key in values else create_value()
-        values.move_to_end(key)
-        if len(values) > _MAX_RECORDED_STEPS:
-            values.popitem(last=False)
-        return values[key]
+            header = {_START_TIME_HEADER: str(request.start_time)}
+            step.trace_headers = dict(step.trace_headers or {}) | header
+
+    @functools.wraps(search_offline)
+    def link_offline_steps(*args: Any, **kwargs: Any) -> Any:
+        with _enter_request(_ClientRequest()):
+            return search_offline(*args, **kwargs)
+
+    InputProcessor.assign_request_id = staticmethod(mark_step)
+    BeamSearchOfflineMixin.beam_search = link_offline_steps
+    BeamSearchOnlineMixin.beam_search = _link_steps(BeamSearchOnlineMixin.beam_search)
+    OpenAIServingResponses._generate_with_builtin_tools = _link_steps(
+        OpenAIServingResponses._generate_with_builtin_tools
+    )
+
+
+@contextmanager
+def _enter_request(request: _ClientRequest) -> Iterator[None]:
+    token = _current_request.set(request)
+    try:
+        yield
+    finally:
+        _current_request.reset(token)
+
+
+def _link_steps(
+    generate: Callable[..., AsyncGenerator[Any, None]],
+) -> Callable[..., AsyncGenerator[Any, None]]:
+    @functools.wraps(generate)
+    async def generate_linked(*args: Any, **kwargs: Any) -> AsyncGenerator[Any, None]:
+        request = _ClientRequest()
+        async with aclosing(generate(*args, **kwargs)) as results:
+            while True:
+                # Each resumption may run in another task, which has its own context.
+                with _enter_request(request):
+                    try:
+                        result = await anext(results)
+                    except StopAsyncIteration:
+                        return
+                yield result
+
+    return generate_linked

@@ -34,6 +34,7 @@ pub struct EngineDescription {
     /// A hub name or a directory.
     pub tokenizer: String,
     pub fingerprint: String,
+    pub weights_digest: Option<String>,
     pub block_tokens: u32,
     /// The tensor-parallel size. A block is the concatenation of the ranks' parts.
     pub rank_count: u32,

@@ -34,6 +34,7 @@ impl EngineDescription {
             context_limit: self.context_limit,
             engine: EngineKind::Vllm,
             fingerprint: self.fingerprint.clone(),
+            weights_digest: self.weights_digest.clone(),
             ..base.clone()
         }
     }

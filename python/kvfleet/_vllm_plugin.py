@@ -1,0 +1,69 @@
+"""Observes what happens before vLLM creates a connector, or in a process that has none.
+
+Every vLLM process of the environment loads this plugin, also for engines that do not use kvfleet.
+"""
+
+import functools
+import importlib
+import sys
+from pathlib import Path
+from typing import Any
+
+from vllm.config import KVTransferConfig, VllmConfig
+from vllm.engine.arg_utils import EngineArgs
+from vllm.v1.executor import Executor
+from vllm.v1.worker.worker_base import WorkerBase
+
+
+@functools.cache
+def register_hooks() -> None:
+    create_config = EngineArgs.create_engine_config
+    initialize_rank = WorkerBase.__init__
+    initialize_caches = Executor.initialize_from_config
+
+    @functools.wraps(create_config)
+    def observe_front_end(arguments: EngineArgs, *args: Any, **kwargs: Any) -> Any:
+        if not _uses_kvfleet(arguments.kv_transfer_config):
+            return create_config(arguments, *args, **kwargs)
+        from kvfleet.vllm.steps import observe_steps
+        from kvfleet.vllm.weights import hash_settings_files
+
+        observe_steps()
+        file_hashes = hash_settings_files(Path(arguments.model))
+        config = create_config(arguments, *args, **kwargs)
+        if config.model_config.model == arguments.model:
+            # The configuration travels to the engine's other processes.
+            config.model_config.kvfleet_settings_hashes = file_hashes
+        return config
+
+    @functools.wraps(initialize_rank)
+    def observe_rank(
+        rank: WorkerBase, /, vllm_config: VllmConfig, *args: Any, **kwargs: Any
+    ) -> None:
+        initialize_rank(rank, vllm_config, *args, **kwargs)
+        if _uses_kvfleet(vllm_config.kv_transfer_config):
+            from kvfleet.vllm.weights import observe_loads
+
+            observe_loads(rank)
+
+    @functools.wraps(initialize_caches)
+    def observe_executor(executor: Executor, *args: Any, **kwargs: Any) -> Any:
+        if _uses_kvfleet(executor.vllm_config.kv_transfer_config):
+            from kvfleet.vllm.weights import distribute_weights_digest
+
+            distribute_weights_digest(executor)
+        return initialize_caches(executor, *args, **kwargs)
+
+    Executor.initialize_from_config = observe_executor
+    EngineArgs.create_engine_config = observe_front_end
+    WorkerBase.__init__ = observe_rank
+
+
+def _uses_kvfleet(transfer: KVTransferConfig | None) -> bool:
+    """The connector may be a subclass in another module, or a part of a `MultiConnector`."""
+    if transfer is None:
+        return False
+    for options in [vars(transfer), *transfer.get_from_extra_config("connectors", [])]:
+        if module_path := options.get("kv_connector_module_path"):
+            importlib.import_module(module_path)
+    return "kvfleet.vllm" in sys.modules

@@ -1,0 +1,103 @@
+"""Keys name the weights that an engine has loaded, whatever happens to their files."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import torch
+from answers import complete, delete_salt, wait_for_saves
+from harness import (
+    BLOCK_TOKENS,
+    Cluster,
+    build_pool_connector_config,
+    divide_cores,
+    start_engines,
+)
+from kvfleet._tensors import hash_tensor
+from kvfleet.vllm import KvfleetWorkerConnector
+from kvfleet.vllm.fingerprint import identify_weights
+from safetensors.torch import load_file, save_file
+from test_vllm_configuration import base_config, build_cache_config  # noqa: F401
+from test_vllm_variants import FLAGS, PROMPT, create_model
+from vllm import EngineArgs
+from vllm.config import KVTransferConfig, VllmConfig
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+
+
+def test_engines_share_blocks_by_their_loaded_weights(
+    pool: Cluster, tmp_path: Path
+) -> None:
+    def start_replacing_engines(count: int):
+        return start_engines(
+            tmp_path,
+            [build_pool_connector_config(pool)] * count,
+            [cores[:1] for cores in divide_cores(count)],
+            12,
+            [*FLAGS[1:], "--worker-cls", "replacing_worker.ReplacingWorker"],
+            model=model,
+        )
+
+    model = create_model(tmp_path / "latest")
+    path = shutil.copytree(model, tmp_path / "next/model") / "model.safetensors"
+    weights = {name: -tensor for name, tensor in load_file(path).items()}
+    save_file(weights, path, {"format": "pt"})
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).parent), prepend=":")
+        with start_replacing_engines(1) as (old_engine,), wait_for_saves(pool, 2):
+            complete(old_engine, PROMPT, "weights")
+        with start_replacing_engines(2) as (writer, reader):
+            with wait_for_saves(pool, 2):
+                assert complete(writer, PROMPT, "weights").cached_tokens == 0
+            assert complete(reader, PROMPT, "weights").cached_tokens == 2 * BLOCK_TOKENS
+            # Both engines have the prompt in their own prefix caches now.
+            delete_salt(pool, "weights")
+            assert complete(writer, PROMPT, "weights").cached_tokens == 0
+
+
+@pytest.mark.parametrize("name", ["modeling.py", "preprocessor_config.json"])
+def test_settings_that_change_during_the_start_are_not_shared(
+    tmp_path: Path, name: str
+) -> None:
+    def create_config() -> VllmConfig:
+        transfer = KVTransferConfig(
+            "KvfleetPoolConnector",
+            kv_role="kv_both",
+            kv_connector_module_path="kvfleet.vllm",
+        )
+        return EngineArgs(
+            str(model), enforce_eager=True, kv_transfer_config=transfer
+        ).create_engine_config()
+
+    model = create_model(tmp_path)
+    configs = [create_config()]
+    (model / name).write_text("{}")
+    configs += [create_config(), create_config()]
+    earlier, later, last = map(identify_weights, configs)
+    assert earlier != later == last
+
+
+def test_a_local_model_needs_the_plugin(base_config: VllmConfig) -> None:  # noqa: F811
+    with pytest.raises(RuntimeError, match="VLLM_PLUGINS"):
+        KvfleetWorkerConnector(
+            base_config, KVConnectorRole.WORKER, build_cache_config()
+        )
+
+
+def test_a_tensor_hash_covers_the_type_the_shape_and_every_element() -> None:
+    zeros = torch.zeros(3 << 20, 2, dtype=torch.bfloat16)
+    changed = zeros.clone()
+    changed[-1, -1] = 1
+    tensors = [
+        zeros,
+        changed,
+        zeros.T,
+        zeros.half(),
+        zeros[0, 0],
+        zeros[:0],
+        zeros[:1, 0],
+    ]
+    with ThreadPoolExecutor() as executor:
+        hashes = [hash_tensor(tensor, executor) for tensor in tensors]
+        assert hash_tensor(changed.T.contiguous().T, executor) == hashes[1]
+    assert len(set(hashes)) == len(tensors)
