@@ -12,7 +12,7 @@ changed the seed.
 is the state of a request that vLLM has preempted. The V1 model runner ignores those of a new request, so
 `continuation.py` extends its request state and advances the generator. The V2 runner needs neither by its source, but
 it needs Triton and was not run. Nor was the V1 runner on a GPU. With speculative decoding the draws depend on rejected
-drafts, so a seeded answer ends with a retryable error; that was not run either.
+drafts, so a seeded answer ends with a retryable error.
 
 **Rejected.** Generating again from the prompt cannot reproduce an answer that was sampled without a seed, and in
 bfloat16 often not a greedy one.
@@ -28,4 +28,19 @@ worker may use an engine.
 
 **Cost.** The package patches a class of vLLM 0.33 at run time. A CPU engine repeats one draw for each earlier token.
 
-**Open.** `test_a_continuation_keeps_the_sampling_state` is expected to fail with a `seed` and with either penalty.
+## A client's continuation
+
+It made the earlier tokens part of the prompt, and so restarted a `seed`, both penalties and a grammar. The new field
+`continued_tokens` tells the gateway where the prompt ends, and the engine then continues as after a move. The first attempt failed every
+answer with `logprobs` or a grammar, because the worker numbers its deltas from the answer's start and the gateway expected 0.
+`test_a_continuation_keeps_the_sampling_state` in `tests/engines/test_vllm_sidecar.py` tries every split. Nodes of 0.3.0 do not apply the field.
+
+## Moves without faults, reproduced
+
+One decode engine ran with `ngram` speculation and a progress timeout of 8.1 s, and another request's step was made to take 12 s.
+The running answer moved, so any step above that timeout suffices, without a preemption. A greedy answer with a frequency penalty equalled the
+uninterrupted one. Such a move costs only time, and a gateway cannot tell a slow step from a stalled worker, so the timeout stays.
+
+**Open.** In the same run, an answer with a `seed` ended with the retryable `engine_failed`. The generator's position depends on
+rejected drafts, which no other engine knows. Generating again from the prompt would restore it, but sends nothing for as long as the answer
+has run, which triggers the same timeout. One case in `tests/engines/test_vllm_speculation.py` is expected to fail.

@@ -458,7 +458,11 @@ def test_a_worker_does_not_start_beside_another_tokenizer(
 ) -> None:
     body = {"prompt": [0], "kv_transfer_params": {"kvfleet": "describe"}}
     answer = request_answer(get_engine(cluster, replaced_worker)["url"], body)
-    fingerprint = answer["kv_transfer_params"]["fingerprint"]
-    argv = [*replaced_worker["argv"], f'--set=model.fingerprint="{fingerprint}"']
+    argv = replaced_worker["argv"] + [
+        f'--set=model.{key}="{answer["kv_transfer_params"][key]}"'
+        for key in ["fingerprint", "weights_digest"]
+    ]
+    worker = subprocess.run(argv[:-1], capture_output=True, timeout=60, check=False)
+    assert b"[model] is" in worker.stderr
     worker = subprocess.run(argv, capture_output=True, timeout=60, check=False)
     assert b"api.tokenizer_config is" in worker.stderr

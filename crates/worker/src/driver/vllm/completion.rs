@@ -193,6 +193,7 @@ impl CompletionRunner {
         mut saved: SavedBlocks,
     ) -> Result<()> {
         let can_have_grammar = !request["answer_format"].is_null();
+        let continued_tokens = parse_continued_tokens(request["answer_format"].as_str())?;
         let mut stream = tokio::select! {
             stream = self.server.open_stream(&self.digest, request) => stream?,
             never = self.probe_while_silent(), if can_have_grammar => match never {},
@@ -200,7 +201,8 @@ impl CompletionRunner {
         let mut answer_length = context
             .engine_input
             .take()
-            .map_or(0, |input| get_answer_length(&input));
+            .map_or(0, |input| get_answer_length(&input))
+            .saturating_sub(continued_tokens);
         // The generated tokens that `context` lacks.
         let mut unhashed = Vec::new();
         loop {
@@ -241,7 +243,18 @@ impl CompletionRunner {
     }
 }
 
-/// Returns the number of tokens that earlier attempts have generated.
+/// Returns the number of tokens of an earlier response, which the indices of deltas do not count.
+fn parse_continued_tokens(answer_format: Option<&str>) -> Result<u32> {
+    #[derive(serde::Deserialize)]
+    struct AnswerFormat {
+        #[serde(default)]
+        continued_tokens: u32,
+    }
+    let format: AnswerFormat = serde_json::from_str(answer_format.unwrap_or("{}"))?;
+    Ok(format.continued_tokens)
+}
+
+/// Returns the number of tokens that earlier attempts and requests have generated.
 fn get_answer_length(input: &EngineInput) -> u32 {
     (input.token_ids.len() as u32).saturating_sub(input.prompt_token_count)
 }
