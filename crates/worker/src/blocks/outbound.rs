@@ -150,6 +150,7 @@ impl<P: Payload> OutboundStreams<P> {
                 }
             }
         } else if is_valid {
+            self.streams[id].read_priority = Priority::new(now, due_after);
             self.streams[id].on_ssd = self.locate_blocks(now, settings, storage, id, blocks);
         } else {
             (self.commands).push_back(BlockCommand::SendReply(id, FetchReply::Missing(blocks)));
@@ -320,7 +321,7 @@ impl<P: Payload> OutboundStreams<P> {
             let used_at = stream.get_use_time(now);
             let (reader, reads) = (SsdReader::Outbound(id), &mut stream.ssd_reads);
             let unreadable =
-                storage.queue_reads(used_at, reader, &stream.chain, stream.priority, reads);
+                storage.queue_reads(used_at, reader, &stream.chain, stream.read_priority, reads);
             self.relocate_blocks(now, settings, storage, id, &unreadable);
         }
         if self.streams[id].is_finished() {

@@ -46,6 +46,8 @@ pub(super) struct OutboundStream<P> {
     pub flow: Option<FlowId>,
     pub chain: Chain,
     pub priority: Priority,
+    /// A small fetch goes first on the link only. The SSD is slower, and plans count on its order.
+    pub read_priority: Priority,
     pub ssd_reads: SsdReads,
     /// Held until the driver has flushed every block or closed the stream.
     pub pin: Pin,
@@ -83,6 +85,7 @@ impl<P: Payload> OutboundStream<P> {
             flow: None,
             chain,
             priority,
+            read_priority: priority,
             ssd_reads: SsdReads::default(),
             pin: Pin::default(),
             reserved_bytes: ReservedBytes::default(),
