@@ -1,4 +1,4 @@
-# Requests wait for one decode worker while another is idle (K22, open)
+# Requests wait for one decode worker while another is idle (K22)
 
 Found by the project's benchmark on vLLM (`capacity-on-vllm.md`).
 
@@ -8,5 +8,12 @@ of 8 readers have a p99 time to first token of 1,360 ms, and no byte is copied. 
 **Cause.** A fetch takes 2.4 s, longer than any one request's wait. By reading, a background copy needs about 8 requests
 for one prefix within 2 s, which no document has.
 
-**Test.** `documents_spread_to_an_idle_decode_worker` is expected to fail. Its documents and links are about 40 times the
-benchmark's, because simulated workers count as failed on links of 40 MB/s.
+**Fix.** A request that would wait for the cheapest decode worker takes another that has over half of its memory available,
+if that fits in 80% of its budget. Each burst then moves one document. The p99 of the scored time is 568 ms.
+
+**What failed.** Judging the other worker by its committed memory stopped at a split of 3 to 5, with one wait in each burst.
+
+**Cost.** The request that fetches takes 2.6 s instead of 1.3 s. The benchmark on vLLM was not repeated.
+
+**Test.** `documents_spread_to_an_idle_decode_worker`, which was an expected failure. Its documents and links are about 40
+times the benchmark's.

@@ -1,4 +1,4 @@
-# The estimate of an engine that was slow never recovers (open)
+# The estimate of an engine that was slow never recovers
 
 Found by the model that fixed the link estimate, while it looked for the same mistake.
 
@@ -8,4 +8,11 @@ hour. A prompt of 300,000 tokens with a 10 s deadline still gets `deadline_too_s
 **Cause.** Only work measures an engine. Shorter requests correct the estimate. A probe by the scheduler would not be
 enough, because the worker aborts a prompt by its own estimate.
 
-**Test.** `old_estimate_of_a_slow_engine_refuses_no_request` is expected to fail.
+**Fix.** Before it refuses with `deadline_too_short`, the planner resets the estimates of engines that were over twice as slow
+as their profile and have had no work for five first-token targets, and plans again. A worker resets its own after four.
+Both cover decode engines too.
+
+**Cost.** If the engine is still slow, the requests that are admitted before its next report may fail.
+
+**Tests.** `old_estimate_of_a_slow_engine_refuses_no_request`, which was an expected failure, and the worker's
+`the_estimate_of_a_slow_engine_expires_only_without_work`.

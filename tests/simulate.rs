@@ -210,10 +210,7 @@ fn the_cleanup_check_waits_for_a_slow_ssd_job_that_pins_deleted_blocks() {
     );
 }
 
-/// Known issue: a fetch costs each request more than its wait for the holder's memory, and no
-/// document is hot enough for a background copy.
 #[test]
-#[should_panic(expected = "requests wait for one decode worker, and 0 bytes were copied")]
 fn documents_spread_to_an_idle_decode_worker() {
     // 12 uploads, then bursts of 8 readers. A decode worker runs 4 at a time, for 1.2 s.
     let uploads = (0..12).map(|index| index * 4000);
@@ -251,9 +248,7 @@ fn documents_spread_to_an_idle_decode_worker() {
     );
 }
 
-/// Known issue: without a fault, an admitted request fails at its deadline on a full decode worker.
 #[test]
-#[should_panic(expected = "admitted requests exceeded their deadline")]
 fn no_admitted_request_of_random_seed_5042_exceeds_its_deadline() {
     let report = read_report(
         "--threads 1 --workload random --seed 5042 --load 2 --warm-up 0s --duration 300s",
@@ -266,9 +261,7 @@ fn no_admitted_request_of_random_seed_5042_exceeds_its_deadline() {
     );
 }
 
-/// Known issue: while reads saturate the SSDs, admitted requests miss the first-token target.
 #[test]
-#[should_panic(expected = "of the admitted requests are good")]
 fn admitted_requests_of_random_seed_5152_meet_their_targets() {
     // This fleet saturates its SSDs sooner than the seed's own 25+18 workers.
     let report = read_report(

@@ -112,6 +112,12 @@ impl Planner {
                 PlannerTask::Decide(_, decision) => {
                     decision.result =
                         self.plan(now, &decision.located, index, &mut decision.explanation);
+                    if matches!(decision.result, Err(RefusalReason::DeadlineTooShort))
+                        && self.fleet.reset_old_speeds(seconds)
+                    {
+                        decision.result =
+                            self.plan(now, &decision.located, index, &mut decision.explanation);
+                    }
                     decision.prices = self.policy.forecast_prices();
                     decision.duration = get_time() - now;
                 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kvfleet_protocol::Timestamp;
+
 use crate::engine::{ComputeCost, EngineLoad, PrefillWork};
 
 /// The mean answer length that is assumed before any answer has ended.
@@ -14,6 +16,11 @@ const SPEED_WINDOW_SECONDS: f64 = 2.0;
 const PRIOR_SPEED_SECONDS: f64 = 0.02;
 /// One measurement counts as at most this many times its expected value.
 const MAX_OUTLIER_FACTOR: f64 = 4.0;
+/// An engine is slow beyond this multiple of its nominal time.
+const SLOW_ENGINE_FACTOR: f64 = 2.0;
+/// A slow engine's estimate expires after this many first-token targets without work. A scheduler
+/// waits longer before it plans with the nominal speed.
+const SPEED_EXPIRY_TARGETS: u32 = 4;
 
 /// The ratio of measured compute time to the nominal time of the same work.
 struct Slowdown {
@@ -44,6 +51,8 @@ pub(super) struct Estimator {
     decode_slowdown: Slowdown,
     /// The load at the last measurement.
     measured: EngineLoad,
+    /// The busy time at the last call of `expire_slow_speeds`, and since when it is unchanged.
+    idle_start: (Duration, Timestamp),
     mean_output_tokens: f64,
     /// The weight of `mean_output_tokens`, in answers.
     answer_count: f64,
@@ -56,6 +65,7 @@ impl Estimator {
             prefill_slowdown: Slowdown::NOMINAL,
             decode_slowdown: Slowdown::NOMINAL,
             measured: EngineLoad::default(),
+            idle_start: (Duration::ZERO, Timestamp::ZERO),
             mean_output_tokens: PRIOR_OUTPUT_TOKENS,
             answer_count: 1.0,
         }
@@ -77,6 +87,20 @@ impl Estimator {
         let tokens = f64::from(output_tokens).min(self.mean_output_tokens * MAX_OUTLIER_FACTOR);
         self.answer_count = (self.answer_count + 1.0).min(OUTPUT_LENGTH_WINDOW);
         self.mean_output_tokens += (tokens - self.mean_output_tokens) / self.answer_count;
+    }
+
+    /// Only work measures the engine, so aborts of late requests would keep an estimate after a recovery.
+    pub fn expire_slow_speeds(&mut self, now: Timestamp, first_token_target: Duration) {
+        let (busy_time, idle_since) = self.idle_start;
+        if busy_time != self.measured.busy_time {
+            self.idle_start = (self.measured.busy_time, now);
+        } else if now - idle_since >= first_token_target.saturating_mul(SPEED_EXPIRY_TARGETS) {
+            for slowdown in [&mut self.prefill_slowdown, &mut self.decode_slowdown] {
+                if slowdown.factor > SLOW_ENGINE_FACTOR {
+                    *slowdown = Slowdown::NOMINAL;
+                }
+            }
+        }
     }
 
     /// Learns from the work since the last call.
@@ -111,6 +135,26 @@ mod tests {
 
     use super::*;
     use crate::engine::EngineProfile;
+
+    #[test]
+    fn the_estimate_of_a_slow_engine_expires_only_without_work() {
+        let nominal = EngineProfile::from_config(&Config::default()).cost;
+        let (mut estimator, mut load) = (Estimator::new(nominal), EngineLoad::default());
+        for second in 1..=40 {
+            if second <= 20 {
+                load.charged_prefill.tokens += 16_000;
+                load.busy_time += Duration::from_secs(1);
+            }
+            estimator.record_load(load);
+            let now = Timestamp::ZERO + Duration::from_secs(second);
+            estimator.expire_slow_speeds(now, Duration::from_secs(2));
+            assert_eq!(
+                estimator.get_prefill_cost() == nominal,
+                second >= 28,
+                "at {second} s"
+            );
+        }
+    }
 
     #[test]
     fn learns_the_speed_and_the_output_length() {

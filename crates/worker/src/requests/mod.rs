@@ -384,6 +384,7 @@ impl Requests {
         next_tick_at: Timestamp,
     ) {
         self.estimator.record_load(context.engine.get_load());
+        (self.estimator).expire_slow_speeds(context.now, self.settings.first_token_target);
         self.prefill.cost = self.estimator.get_prefill_cost();
         self.prefill.run_tick(context, &mut self.gateways);
         self.decode.expire_requests(context, &mut self.gateways);

@@ -21,6 +21,8 @@ const STEP_TARGET_SHARE: f64 = 0.9;
 const GROWTH_MEMORY_SHARE: f64 = 1.0 / 256.0;
 /// A promise of memory holds for an occupancy this many standard deviations above the forecast.
 pub const SAFE_DEVIATIONS: f64 = 1.8;
+/// A sequence is overdue if it has not started this share of the first-token target after its booked time.
+const OVERDUE_TARGET_SHARE: f64 = 0.25;
 /// The number of steps between visits of all running sequences, to record their tokens.
 const RECORDING_STEPS: u64 = 32;
 /// A forecast is rebuilt after this time for each of its sequences, which bounds the CPU time.
@@ -61,7 +63,7 @@ pub struct DecodeLoad {
     step_base_seconds: f64,
     step_seconds_per_token: f64,
     targets: Targets,
-    slowdown: Slowdown,
+    pub(super) slowdown: Slowdown,
     first_step: Option<Box<FirstStepCost>>,
     sequences: FxHashMap<AttemptId, Sequence>,
     /// The sum of `final_tokens` over `sequences`.
@@ -541,8 +543,18 @@ impl DecodeLoad {
             Some(u64::from(sequence.booking.prompt_tokens) + u64::from(output_tokens))
         });
         let unknown_tokens = self.running_tokens.saturating_sub(known_tokens.sum());
-        let mut forecast = MemoryForecast::new(unknown_tokens as f32);
-        for shape in self.iter_shapes(is_included) {
+        // An overdue sequence has no predictable end. Shorter prompts that were admitted for the time
+        // after it would overtake it on the worker, and could do so until its deadline.
+        let overdue_time =
+            self.report_time - self.targets.first_token_seconds * OVERDUE_TARGET_SHARE;
+        let is_overdue = |sequence: &&Sequence| {
+            sequence.start_step.is_none() && sequence.booking.start_time < overdue_time
+        };
+        let overdue_tokens = (self.iter_sequences().filter(is_overdue))
+            .map(|sequence| u64::from(sequence.booking.prompt_tokens));
+        let mut forecast =
+            MemoryForecast::new(unknown_tokens.saturating_add(overdue_tokens.sum()) as f32);
+        for shape in self.iter_shapes(|sequence| is_included(sequence) && !is_overdue(sequence)) {
             forecast.add_sequence(&shape, lengths, 1.0);
         }
         forecast

@@ -16,7 +16,9 @@ mod speed;
 use std::ops::{Index, IndexMut};
 
 use kvfleet_config::{Config, PolicyName};
-use kvfleet_protocol::{NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport};
+use kvfleet_protocol::{
+    MAX_PREFILL_SEGMENTS, NodeId, PlanRequest, Role, Tier, WorkerProfile, WorkerReport,
+};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -40,6 +42,8 @@ const UNCLAIMED_TIMEOUT_SECONDS: f64 = 0.5;
 /// No plan queues a transfer for this many first-token targets, so a longer backlog that no report
 /// shows is that of cancelled attempts.
 const UNREPORTED_BACKLOG_TARGETS: f64 = 4.0;
+/// The estimate of an engine's speed is old after this many first-token targets without work.
+const OLD_SPEED_TARGETS: f64 = 5.0;
 /// The link rate that is assumed for a worker without rate limiters, in bytes per second.
 const UNLIMITED_LINK_RATE: f64 = 50e9;
 /// The SSD read rate that is assumed for a worker without rate limiters, in bytes per second.
@@ -113,6 +117,8 @@ pub struct WorkerView {
     /// This worker's part of the fleet's totals.
     totals: FleetTotals,
     counters: WorkCounters,
+    /// When a report last showed work of the engine.
+    last_work_time: f64,
 }
 
 impl WorkerView {
@@ -295,6 +301,7 @@ impl Fleet {
             state,
             generation: self.next_generation,
             counters: WorkCounters::default(),
+            last_work_time: now,
             totals: FleetTotals::default(),
             prefill: PrefillQueue::new(speed),
             decode: DecodeLoad::new(now, profile, self.block_tokens, self.targets),
@@ -355,6 +362,9 @@ impl Fleet {
             // The first report's totals measure the speed since the worker started.
             let previous = std::mem::replace(&mut view.counters, counters);
             let busy_seconds = (counters.busy_seconds - previous.busy_seconds).max(0.0);
+            if busy_seconds > 0.0 {
+                view.last_work_time = now;
+            }
             if let Some(rates) = load.rates {
                 let get_seconds =
                     |rate: u64, share: f64| block_bytes / (share * rate as f64).max(1.0);
@@ -392,6 +402,24 @@ impl Fleet {
                     .reconcile_report(report_time, report, lengths, decode_worker_count);
             }
         });
+    }
+
+    /// Forgets the old estimates of slow engines among the least loaded workers, and returns whether
+    /// there was one. Only work measures an engine, so refusals would keep them after a recovery.
+    pub fn reset_old_speeds(&mut self, now: f64) -> bool {
+        let old_time = now - OLD_SPEED_TARGETS * self.targets.first_token_seconds;
+        let rankings = [&self.prefill_ranking, &self.decode_ranking].into_iter();
+        let workers = rankings.flat_map(|ranking| ranking.iter().take(MAX_PREFILL_SEGMENTS));
+        let mut is_reset = false;
+        for worker in
+            Vec::from_iter(workers.filter(|&worker| self[worker].last_work_time <= old_time))
+        {
+            self.update_worker(now, worker, |view, _| {
+                is_reset |= view.prefill.speed.slowdown.reset_if_slow();
+                is_reset |= view.decode.slowdown.reset_if_slow();
+            });
+        }
+        is_reset
     }
 
     /// Applies `change` to a known worker, then updates the rankings and the totals.

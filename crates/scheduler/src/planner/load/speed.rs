@@ -6,6 +6,8 @@ const PRIOR_WINDOW_SHARE: f64 = 0.01;
 const MAX_FACTOR: f64 = 1000.0;
 /// One measurement counts as at most this many times the expected time.
 const MAX_OUTLIER_FACTOR: f64 = 4.0;
+/// An engine is slow beyond this multiple of its nominal time.
+const SLOW_ENGINE_FACTOR: f64 = 2.0;
 /// A report's weight in the fit of the context term falls by a factor of e over this many reports.
 const FIT_WINDOW_REPORTS: f64 = 1024.0;
 /// The fitted context term replaces the profile's only if they differ by this many standard errors.
@@ -31,6 +33,15 @@ impl Slowdown {
 
     pub fn get_factor(&self) -> f64 {
         (self.measured_seconds / self.nominal_seconds).clamp(1.0 / MAX_FACTOR, MAX_FACTOR)
+    }
+
+    /// Returns to the nominal speed if the engine counts as slow, and returns whether it did.
+    pub fn reset_if_slow(&mut self) -> bool {
+        let is_slow = self.get_factor() > SLOW_ENGINE_FACTOR;
+        if is_slow {
+            *self = Self::new(self.window_seconds);
+        }
+        is_slow
     }
 
     /// Returns the part of `measured_seconds` that counts.
@@ -104,7 +115,7 @@ pub struct PrefillSpeed {
     growth: f64,
     nominal_growth: f64,
     fit: ContextFit,
-    slowdown: Slowdown,
+    pub(super) slowdown: Slowdown,
 }
 
 impl PrefillSpeed {

@@ -446,3 +446,19 @@ fn extended_budget_joins_long_queues_only_while_no_other_request_is_refused() {
     assert!(is_admitted_after_burst(3));
     assert!(!is_admitted_after_burst(4));
 }
+
+#[test]
+fn interrupted_answer_near_its_deadline_goes_before_a_new_request() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    for document in 0..20 {
+        harness.advance_time(Duration::from_secs(1));
+        harness.send_report(1, Duration::ZERO, &WorkerReport::default());
+        harness.plan_document(100 + document, 40_000).unwrap();
+        let mut request = harness.create_request(document, 60_000);
+        (request.is_admitted, request.deadline_after) = (true, Duration::from_secs(2));
+        assert!(
+            harness.plan(&request).is_ok(),
+            "the interrupted answer was deferred"
+        );
+    }
+}

@@ -103,6 +103,22 @@ fn start_tight_answer() -> Harness {
 }
 
 #[test]
+fn a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early() {
+    for (deadline_milliseconds, expected) in [(7000, 1..=20), (60_000, 38..=39)] {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+        let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
+        request.limits.ignore_eos = false;
+        request.deadline_after = Duration::from_millis(deadline_milliseconds);
+        harness.plan(&request).unwrap();
+        let count = count_admitted(&mut harness, |_| 0, 100_000);
+        assert!(
+            expected.contains(&count),
+            "{count} at {deadline_milliseconds} ms"
+        );
+    }
+}
+
+#[test]
 fn interrupted_answers_do_not_yield_to_a_tight_deadline() {
     let mut harness = start_tight_answer();
     for index in 0..20 {
@@ -131,17 +147,23 @@ fn cancelled_reservation_frees_its_memory_before_the_next_report() {
 /// Runs three decode workers for 135 s under four times their load, beside one request a second of
 /// `tenant` and `priority`. Returns the refused share of the latter, and the final share of memory in use.
 fn measure_light_demand(tenant: u64, priority: i64) -> (f64, f64) {
-    measure_light_prompts(tenant, priority, 60_000, 0.028)
+    measure_light_prompts(
+        Harness::new(PolicyName::Kvfleet, 1, 3),
+        tenant,
+        priority,
+        60_000,
+        0.028,
+    )
 }
 
 /// A light request of `light_tokens` arrives with `light_probability` in each step of 28 ms.
 fn measure_light_prompts(
+    mut harness: Harness,
     tenant: u64,
     priority: i64,
     light_tokens: u32,
     light_probability: f64,
 ) -> (f64, f64) {
-    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 3);
     let mut rng = PlannerRng::seed_from_u64(1);
     let (mut running, mut outcomes) = (Vec::new(), Vec::new());
     for step in 1..4800 {
@@ -209,17 +231,26 @@ fn decode_overload_leaves_memory_to_a_light_tenant_and_to_a_better_priority() {
     }
 }
 
-/// Known issue: in a decode overload, a light tenant's long prompts can find no free memory.
 #[test]
-#[should_panic(expected = "light prompts of 300000 tokens were refused")]
 fn a_light_tenant_with_long_prompts_is_served_in_decode_overload() {
     for prompt_tokens in [60_000, 300_000] {
         for probability in [0.0028, 0.0056, 0.014] {
-            let (refused_share, _) = measure_light_prompts(1, 0, prompt_tokens, probability);
+            let harness = Harness::new(PolicyName::Kvfleet, 1, 3);
+            let (refused_share, _) =
+                measure_light_prompts(harness, 1, 0, prompt_tokens, probability);
             assert_eq!(
                 refused_share, 0.0,
                 "light prompts of {prompt_tokens} tokens were refused at probability {probability}"
             );
         }
     }
+}
+
+#[test]
+fn a_light_tenant_is_served_before_the_averaged_demand_shows_the_overload() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 3);
+    // Its compute time lengthens the averaging window to minutes.
+    harness.plan_document(1, 500_000).unwrap();
+    harness.advance_time(Duration::from_secs(10));
+    assert_eq!(measure_light_prompts(harness, 1, 0, 300_000, 0.0056).0, 0.0);
 }

@@ -167,3 +167,20 @@ fn healed_and_idle_fleet_admits_every_valid_request_after_any_history() {
         }
     }
 }
+
+#[test]
+fn old_estimate_of_a_slow_engine_refuses_no_request() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut report = WorkerReport::default();
+    for _ in 0..60 {
+        harness.advance_time(Duration::from_secs(1));
+        report.counters.busy_time += Duration::from_secs(1);
+        report.counters.prefill_charged_tokens += 16_000;
+        harness.send_report(0, Duration::ZERO, &report);
+    }
+    harness.advance_time(Duration::from_secs(3600));
+    harness.send_report(0, Duration::ZERO, &report);
+    let mut request = harness.create_request(1, 300_000);
+    request.deadline_after = Duration::from_secs(10);
+    harness.plan(&request).unwrap();
+}

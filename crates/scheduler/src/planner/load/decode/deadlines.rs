@@ -2,14 +2,12 @@
 
 use kvfleet_protocol::TenantId;
 
-use super::{
-    BookedSequence, DecodeLoad, SAFE_DEVIATIONS, STEP_TARGET_SHARE, Sequence, get_certain_tokens,
-};
+use super::{BookedSequence, DecodeLoad, SAFE_DEVIATIONS, STEP_TARGET_SHARE, Sequence};
 
 /// A sequence that is predicted to need this multiple of its remaining time fails with any further load.
 const MAX_RECOVERABLE_OVERRUN: f64 = 1.05;
 
-/// The steps that a sequence is certain to need before its deadline.
+/// The steps that a sequence is predicted to need before its deadline.
 struct RemainingSteps {
     /// Counted from the forecast's step 0.
     first_step: f64,
@@ -20,15 +18,15 @@ struct RemainingSteps {
 }
 
 impl DecodeLoad {
-    /// Returns `None` if the sequence may end at its next step, or is late even in an empty batch.
+    /// Returns `None` if the sequence has reached its predicted length, or is late even in an empty batch.
     fn find_remaining_steps(&self, sequence: &Sequence) -> Option<RemainingSteps> {
         let booking = &sequence.booking;
         let (output_tokens, time) = match sequence.count_output_tokens(self.reported_steps) {
             Some(output_tokens) => (output_tokens, self.report_time),
             None => (0, booking.start_time.max(self.report_time)),
         };
-        let step_count =
-            f64::from(get_certain_tokens(booking.limits).saturating_sub(output_tokens));
+        let predicted_tokens = sequence.final_tokens - booking.prompt_tokens;
+        let step_count = f64::from(predicted_tokens.saturating_sub(output_tokens));
         let max_step_seconds = (booking.deadline_time - time) / step_count;
         let spare_seconds = max_step_seconds / self.slowdown.get_factor() - self.step_base_seconds;
         (step_count > 1.0 && spare_seconds > 0.0).then(|| RemainingSteps {

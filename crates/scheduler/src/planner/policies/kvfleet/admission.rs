@@ -28,6 +28,10 @@ const UNCONTENDED_MEMORY_SHARE: f64 = 0.5;
 const MEMORY_RESERVE_DEVIATIONS: f64 = 5.0;
 /// The largest such reserve, as a share of the decode memory.
 const MAX_MEMORY_RESERVE_SHARE: f64 = 0.1;
+/// A small pool's reserve may instead hold this many of the longest protected prompts, up to twice that share.
+const MAX_RESERVED_PROMPTS: f64 = 8.0;
+/// In overload, fair shares of the decode memory cover at most this share of the averaged demand.
+const OVERLOAD_COVERED_SHARE: f64 = 0.9;
 /// Demand is averaged over the service time of this many typical requests.
 const DEMAND_WINDOW_REQUESTS: f64 = 80.0;
 /// Shedding spares the demand that ranks within this share of the capacity, at any backlog.
@@ -238,24 +242,33 @@ impl Admission {
     ) -> Result<(), RefusalReason> {
         let (request, totals) = (context.request, &context.fleet.totals);
         let (tenant, worker_count) = (request.tenant, context.fleet.count_workers(Role::Decode));
+        // The averages can lag an overload by longer than the memory takes to fill. Their proportions do not.
+        let capacity = match self.is_overloaded(context.now, Resource::DecodeMemory) {
+            true => worker_count.min(self.demand.get_total_memory_rate() * OVERLOAD_COVERED_SHARE),
+            false => worker_count,
+        };
         let demand = &mut self.demand;
         if !is_memory_contended(context.fleet)
             || demand
-                .find_memory_within_share(tenant, worker_count, |other| other <= request.priority)
+                .find_memory_within_share(tenant, capacity, |other| other <= request.priority)
                 .is_some()
         {
             return Ok(());
         }
         let own = demand
-            .find_memory_within_share(tenant, worker_count, |other| other < request.priority)
+            .find_memory_within_share(tenant, capacity, |other| other < request.priority)
             .unwrap_or_default();
-        let others = demand.sum_memory_within_shares(context.now, worker_count);
+        let others = demand.sum_memory_within_shares(context.now, capacity);
         let protected = own.add_demand(others);
         let variance = protected.weighted_tokens * totals.decode_capacity_tokens / worker_count;
         // On average, half a prompt's room on each worker is too small a gap to use.
         let gap_tokens = protected.max_prompt_tokens * (1.0 + worker_count / 2.0);
-        let reserve_tokens = (MEMORY_RESERVE_DEVIATIONS * variance.sqrt() + gap_tokens)
-            .min(totals.decode_capacity_tokens * MAX_MEMORY_RESERVE_SHARE);
+        let max_tokens = totals.decode_capacity_tokens * MAX_MEMORY_RESERVE_SHARE;
+        let max_tokens = (protected.max_prompt_tokens * MAX_RESERVED_PROMPTS)
+            .min(2.0 * max_tokens)
+            .max(max_tokens);
+        let reserve_tokens =
+            (MEMORY_RESERVE_DEVIATIONS * variance.sqrt() + gap_tokens).min(max_tokens);
         let remaining_tokens = totals.decode_headroom_tokens - f64::from(request.prompt_tokens);
         if remaining_tokens.max(0.0) >= reserve_tokens {
             return Ok(());
@@ -315,12 +328,15 @@ impl Admission {
 
     /// Defers a stalled request that would delay new ones, unless the budget covers it.
     pub fn check_stalled_request(
-        &self,
+        &mut self,
         context: &PlanContext,
         demand: &RequestDemand,
     ) -> Result<(), RefusalReason> {
         let is_long = demand.cost[Resource::PrefillTime as usize] > context.delays.hop_seconds;
         match is_long
+            && !self
+                .stalled_budget
+                .check_exemption(context, demand.output_tokens)
             && self
                 .stalled_budget
                 .is_contended(context, demand.wait_seconds)
@@ -332,6 +348,7 @@ impl Admission {
     }
 
     pub fn record_stalled_request(&mut self, context: &PlanContext, demand: &RequestDemand) {
+        (self.stalled_budget).end_exemption(context.request.attempt.request);
         if self
             .stalled_budget
             .is_contended(context, demand.wait_seconds)

@@ -21,6 +21,9 @@ const PACKING_PROMPT_COUNT: f64 = 1.5;
 /// The share of the longest prompt's length that is remembered at each further request.
 const LONGEST_PROMPT_RETENTION: f64 = 0.9995;
 
+/// A worker with over this share of its memory available takes a prompt that would wait for another's.
+const UNDERUSED_FREE_SHARE: f64 = 0.5;
+
 /// What a request needs from the decode pool.
 pub struct DecodeWork {
     /// The expected sum of its context over its steps, as far as memory is forecast.
@@ -70,6 +73,11 @@ pub struct DecodeChoice {
 }
 
 impl DecodeChoice {
+    /// Returns whether the sequence has its blocks before it has memory or a slot.
+    pub fn is_queued(&self) -> bool {
+        self.safe_start_time > self.block_time
+    }
+
     /// Returns whether it preempts a tenant or risks a deadline.
     pub fn is_last_resort(&self) -> bool {
         self.is_too_slow || self.delays_others || self.dominant_tenant.is_some()
@@ -251,6 +259,11 @@ impl DecodePlacer {
                 + price_pins(context, worker, received_blocks),
         }
     }
+}
+
+pub fn is_underused(context: &PlanContext, worker: WorkerIndex) -> bool {
+    let view = &context.fleet[worker];
+    view.available_tokens > view.decode.get_capacity_tokens() * UNDERUSED_FREE_SHARE
 }
 
 /// Returns whether the request's tenant would hold over an equal share of the memory of `worker`.

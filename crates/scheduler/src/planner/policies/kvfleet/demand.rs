@@ -115,6 +115,8 @@ pub struct DemandTable {
     sorted_rates: PerResource<Vec<(f64, f64)>>,
     refresh_time: f64,
     window_seconds: f64,
+    /// The cost in decode memory of all requests since `refresh_time`.
+    memory_cost_since_refresh: f64,
     /// The last result of `sum_memory_within_shares`, and when it expires.
     memory_within_shares: (MemoryDemand, f64),
 }
@@ -143,6 +145,7 @@ impl DemandTable {
         if now - self.refresh_time >= interval {
             self.refresh_rates(now);
         }
+        self.memory_cost_since_refresh += cost[Resource::DecodeMemory as usize];
         let classes = self.tenants.entry(tenant).or_default();
         let position = match classes.binary_search_by_key(&class, |demand| demand.class) {
             Ok(position) => position,
@@ -194,6 +197,12 @@ impl DemandTable {
         // Only requests cause refreshes, so the rates of an idle fleet decay here.
         let idle_windows = (now - self.refresh_time) / self.window_seconds - 1.0;
         self.sum_capped_rates(resource, f64::MAX) * (-idle_windows.max(0.0)).exp()
+    }
+
+    /// Returns [`MemoryDemand::rate`] for all tenants.
+    pub fn get_total_memory_rate(&self) -> f64 {
+        self.sum_capped_rates(Resource::DecodeMemory, f64::MAX)
+            + self.memory_cost_since_refresh / self.window_seconds
     }
 
     /// Returns the tenants whose demand does not fit their fair share of `capacity`.
@@ -258,6 +267,7 @@ impl DemandTable {
 
     fn refresh_rates(&mut self, now: f64) {
         let elapsed = now - std::mem::replace(&mut self.refresh_time, now);
+        self.memory_cost_since_refresh = 0.0;
         let retained = (-elapsed / self.window_seconds).exp();
         self.tenants.retain(|_, classes| {
             classes.retain_mut(|demand| {

@@ -37,6 +37,9 @@ use routes::{Router, Routes, count_routed_blocks};
 /// queues of an overloaded pool, unless it is split.
 const MAX_UNSPLIT_TARGET_SHARE: f64 = 0.75;
 
+/// A request that brings its prompt to an underused decode worker may take this share of its budget.
+const MAX_SPREADING_BUDGET_SHARE: f64 = 0.8;
+
 pub struct KvfleetPolicy {
     can_split: bool,
     admission: Admission,
@@ -246,9 +249,40 @@ impl KvfleetPolicy {
         pipeline: &Pipeline,
         routes: &Routes,
     ) -> (DecodeChoice, Routes) {
+        let cheapest = self.select_decode(context, options, &options.decode, pipeline, routes);
+        if !cheapest.0.is_queued() {
+            return cheapest;
+        }
+        // A fetch can cost each request more than its wait for a full holder. But only one request
+        // pays for the fetch, and without it the waits never end.
+        let mut underused = options.decode.clone();
+        underused.retain(|candidate| {
+            candidate.worker != cheapest.0.worker && decode::is_underused(context, candidate.worker)
+        });
+        let latest_time =
+            context.now + (options.prices.latest_time - context.now) * MAX_SPREADING_BUDGET_SHARE;
+        (!underused.is_empty())
+            .then(|| self.select_decode(context, options, &underused, pipeline, routes))
+            .filter(|(choice, _)| {
+                !choice.is_queued()
+                    && !choice.is_last_resort()
+                    && choice.start_time + choice.first_step_seconds <= latest_time
+            })
+            .unwrap_or(cheapest)
+    }
+
+    /// Returns the cheapest of `candidates` and the sources of its blocks.
+    fn select_decode(
+        &mut self,
+        context: &PlanContext,
+        options: &Options,
+        candidates: &CandidateList,
+        pipeline: &Pipeline,
+        routes: &Routes,
+    ) -> (DecodeChoice, Routes) {
         let (prices, work, last) = (&options.prices, &options.work, pipeline.get_last_segment());
         let mut choice =
-            (self.decode_placer).select_worker(context, prices, work, &options.decode, last);
+            (self.decode_placer).select_worker(context, prices, work, candidates, last);
         let routes =
             (self.router).route_decode_blocks(context, prices, choice.worker, pipeline, routes);
         let relayed_blocks =

@@ -1,6 +1,9 @@
 //! Divides a busy prefill pool between new requests and stalled ones, which have lost their workers.
 //! See journal/recovery-backlog.md.
 
+use kvfleet_protocol::RequestId;
+use rustc_hash::FxHashMap;
+
 use crate::planner::context::PlanContext;
 use crate::planner::load::DecayingRate;
 
@@ -16,6 +19,12 @@ const REFILL_SHARE: f64 = 0.1;
 const BURST_SECONDS: f64 = 3.0;
 /// Beyond this share of the decode memory, a large backlog competes with new requests for the rest.
 const CONTENDED_MEMORY_SHARE: f64 = 0.6;
+/// A request is urgent if its deadline has fewer first-token targets to spare. At `SUSTAINED_SHARE`,
+/// it would fail.
+const MIN_SPARE_TARGETS: f64 = 15.0;
+/// An urgent request is exempt from the bucket for this many first-token targets. A longer time would
+/// let a very large backlog keep new requests out long after the fault.
+const EXEMPTION_TARGETS: f64 = 4.0;
 
 /// A token bucket of the prefill time that stalled requests take from new ones.
 #[derive(Debug)]
@@ -27,6 +36,9 @@ pub struct StalledBudget {
     first_token_target: f64,
     /// Until this time, new requests count as short of prefill even while a worker is idle.
     contention_end_time: f64,
+    /// The first and the last time at which each urgent request has asked for the plan that it lacks.
+    urgent_requests: FxHashMap<RequestId, (f64, f64)>,
+    next_pruning_time: f64,
 }
 
 impl StalledBudget {
@@ -36,6 +48,8 @@ impl StalledBudget {
             full_time: 0.0,
             first_token_target,
             contention_end_time: 0.0,
+            urgent_requests: FxHashMap::default(),
+            next_pruning_time: 0.0,
         }
     }
 
@@ -51,6 +65,28 @@ impl StalledBudget {
             && totals.decode_committed_tokens
                 > totals.decode_capacity_tokens * CONTENDED_MEMORY_SHARE;
         wait_seconds > 0.0 || now < self.contention_end_time || is_backlog_filling_decode
+    }
+
+    /// Returns whether a stalled request with `output_tokens` to go may overdraw the bucket.
+    pub fn check_exemption(&mut self, context: &PlanContext, output_tokens: f64) -> bool {
+        let (now, request, target) = (context.now, context.request, self.first_token_target);
+        let exemption_seconds = EXEMPTION_TARGETS * target;
+        if now >= self.next_pruning_time {
+            self.next_pruning_time = now + exemption_seconds;
+            (self.urgent_requests).retain(|_, times| now - times.1 < exemption_seconds);
+        }
+        let spare_seconds = request.deadline_after.as_secs_f64()
+            - output_tokens * context.fleet.targets.token_interval_seconds;
+        if spare_seconds >= MIN_SPARE_TARGETS * target {
+            return false;
+        }
+        let times = (self.urgent_requests.entry(request.attempt.request)).or_insert((now, now));
+        times.1 = now;
+        now - times.0 < exemption_seconds
+    }
+
+    pub fn end_exemption(&mut self, request: RequestId) {
+        self.urgent_requests.remove(&request);
     }
 
     pub fn has_balance(&self, now: f64) -> bool {
