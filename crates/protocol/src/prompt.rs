@@ -100,6 +100,14 @@ pub struct OutputLimits {
 }
 
 impl OutputLimits {
+    /// Returns the limits that predict the answer's length. A stop condition ends it despite `ignore_eos`.
+    pub fn apply_stop_condition(self, has_stop_condition: bool) -> Self {
+        Self {
+            ignore_eos: self.ignore_eos && !has_stop_condition,
+            ..self
+        }
+    }
+
     /// Returns the limits that continue an answer after `token_count` tokens.
     pub fn subtract_tokens(self, token_count: u32) -> Self {
         Self {

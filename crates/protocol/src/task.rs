@@ -19,6 +19,9 @@ pub struct Reservation {
     pub prompt: Arc<Prompt>,
     pub plan: Arc<Plan>,
     pub limits: OutputLimits,
+    /// A stop string or stop token can end the answer.
+    #[serde(default)]
+    pub has_stop_condition: bool,
     /// Everything that the attempt holds on the worker expires after this time.
     pub deadline_after: Duration,
     /// The request was admitted earlier, so the worker takes it if it fits at all.

@@ -401,6 +401,7 @@ impl Clients {
             scope: CacheScope::new(&tenant.name, None),
             priority: tenant.priority.into(),
             timeout: attempt.timeout,
+            has_stop_condition: false,
             is_streaming: true,
             resumption: None,
         });

@@ -21,6 +21,8 @@ pub struct Submission {
     pub arrived_at: Timestamp,
     pub prompt: Arc<Prompt>,
     pub limits: OutputLimits,
+    /// A stop string or stop token can end the answer.
+    pub has_stop_condition: bool,
     pub scope: CacheScope,
     /// Lower goes first.
     pub priority: i64,

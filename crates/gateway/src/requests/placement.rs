@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kvfleet_model::extend_prompt;
 use kvfleet_protocol::{
-    AttemptId, Message, NodeId, Plan, PlanReply, PlanRequest, RefusalReason, RejectionReason,
-    Reservation, Timestamp,
+    AttemptId, Message, NodeId, OutputLimits, Plan, PlanReply, PlanRequest, RefusalReason,
+    RejectionReason, Reservation, Timestamp,
 };
 use smallvec::SmallVec;
 
@@ -54,7 +54,10 @@ impl<C> RequestManager<C> {
             priority: submission.priority,
             chain: prompt.chain.clone(),
             prompt_tokens: prompt.get_token_count(self.block_tokens),
-            limits: submission.limits.subtract_tokens(request.attempt_offset),
+            limits: submission
+                .limits
+                .subtract_tokens(request.attempt_offset)
+                .apply_stop_condition(submission.has_stop_condition),
             first_token_budget,
             deadline_after: request.get_failure_time() - now,
             is_admitted: request.is_admitted,
@@ -194,7 +197,11 @@ impl<C> RequestManager<C> {
             tenant: placement.plan_request.tenant,
             prompt: placement.prompt.clone(),
             plan: plan.clone(),
-            limits: placement.plan_request.limits,
+            limits: OutputLimits {
+                ignore_eos: request.submission.limits.ignore_eos,
+                ..placement.plan_request.limits
+            },
+            has_stop_condition: request.submission.has_stop_condition,
             deadline_after,
             is_admitted: request.is_admitted,
         };

@@ -92,7 +92,7 @@ impl Attempt {
         let deadline_at = now + reservation.deadline_after;
         let mut first_token_limit_at = deadline_at.min(now + plan.first_token_limit);
         if plan.is_admission_checked {
-            let min_tokens = match limits.ignore_eos {
+            let min_tokens = match limits.ignore_eos && !reservation.has_stop_condition {
                 true => limits.max_tokens,
                 false => limits.min_tokens.min(limits.max_tokens),
             };
@@ -168,7 +168,10 @@ impl Attempt {
             attempt: self.get_id(),
             tenant: self.reservation.tenant,
             prompt_tokens: self.prompt_tokens,
-            limits: self.reservation.limits,
+            limits: self
+                .reservation
+                .limits
+                .apply_stop_condition(self.reservation.has_stop_condition),
         }
     }
 

@@ -205,6 +205,7 @@ impl Cluster {
             prompt: Arc::new(prompt),
             plan: Arc::new(request.plan.clone()),
             limits: request.limits,
+            has_stop_condition: false,
             deadline_after: request.deadline_after,
             is_admitted: false,
         };

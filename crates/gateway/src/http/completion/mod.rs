@@ -176,6 +176,7 @@ impl CompletionHandler {
                 limits,
                 scope: options.get_scope(&tenant_name),
                 priority: options.priority,
+                has_stop_condition: options.text.has_stop_condition(),
                 is_streaming: options.is_streaming,
                 resumption,
                 timeout: get_timeout(longest_limits),

@@ -454,3 +454,23 @@ fn a_plan_request_lost_with_its_connection_does_not_demote_the_restarted_schedul
     harness.submit(RequestId(REQUEST.0 + 1));
     assert_eq!(harness.get_last_plan_request().0, get_scheduler(0));
 }
+
+#[test]
+fn a_stop_condition_makes_the_planned_length_uncertain_despite_ignore_eos() {
+    for has_stop_condition in [false, true] {
+        let mut harness = Harness::new();
+        let mut submission = harness.create_submission(REQUEST);
+        (submission.limits.ignore_eos, submission.has_stop_condition) = (true, has_stop_condition);
+        harness.manager.submit(harness.now, submission, ());
+        harness.accept_attempt(get_attempt(1), 0);
+        assert_eq!(
+            harness.get_last_plan_request().1.limits.ignore_eos,
+            !has_stop_condition
+        );
+        let workers = harness.find_recipients(|message| {
+            matches!(message, Message::Reserve(reservation)
+                if reservation.limits.ignore_eos && reservation.has_stop_condition == has_stop_condition)
+        });
+        assert_eq!(workers.len(), 2);
+    }
+}

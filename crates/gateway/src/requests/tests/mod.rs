@@ -261,6 +261,7 @@ impl Harness {
             },
             scope: Default::default(),
             priority: 0,
+            has_stop_condition: false,
             is_streaming: true,
             timeout: Duration::from_secs(20),
         }

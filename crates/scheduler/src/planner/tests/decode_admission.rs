@@ -119,6 +119,17 @@ fn a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early() {
 }
 
 #[test]
+fn light_tenants_do_not_shrink_the_share_that_a_tight_deadline_leaves() {
+    let mut harness = start_tight_answer();
+    for tenant in 2..10 {
+        let request = create_cached_request(&mut harness, tenant, 2000, 1000);
+        harness.plan(&request).unwrap();
+    }
+    let count = count_admitted(&mut harness, |_| 1, 20_000);
+    assert!(count >= 99, "{count}");
+}
+
+#[test]
 fn interrupted_answers_do_not_yield_to_a_tight_deadline() {
     let mut harness = start_tight_answer();
     for index in 0..20 {

@@ -53,6 +53,7 @@ fn create_reservation() -> Arc<Reservation> {
             min_tokens: 0,
             ignore_eos: false,
         },
+        has_stop_condition: false,
         deadline_after: Duration::MAX,
         is_admitted: false,
     })

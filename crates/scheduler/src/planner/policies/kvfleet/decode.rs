@@ -215,7 +215,7 @@ impl DecodePlacer {
         // An admitted request has a deadline too, and would miss it by waiting.
         let must_yield = !request.is_resumed()
             && (delayed_tenants.contains(&request.tenant)
-                || delays_others && is_over_memory_share(context, worker));
+                || delays_others && is_over_memory_share(context, worker, &delayed_tenants));
         let capacity_tokens = decode.get_capacity_tokens();
         // A worker that its step time limits does not make a sequence wait for memory.
         if safe_start_time > block_time && capacity_tokens < decode.memory_tokens {
@@ -266,13 +266,23 @@ pub fn is_underused(context: &PlanContext, worker: WorkerIndex) -> bool {
     view.available_tokens > view.decode.get_capacity_tokens() * UNDERUSED_FREE_SHARE
 }
 
-/// Returns whether the request's tenant would hold over an equal share of the memory of `worker`.
-/// Otherwise it does not yield to another tenant's tight deadline, which could reserve the whole worker.
-fn is_over_memory_share(context: &PlanContext, worker: WorkerIndex) -> bool {
+/// Returns whether the request's tenant would hold over its max-min share of the memory of `worker`.
+/// Otherwise it does not yield to the tight deadlines of `delayed_tenants`. Those could reserve the whole
+/// worker, so together they count as one tenant with unlimited demand.
+fn is_over_memory_share(
+    context: &PlanContext,
+    worker: WorkerIndex,
+    delayed_tenants: &[TenantId],
+) -> bool {
     let (request, decode) = (context.request, &context.fleet[worker].decode);
     let mut sums = decode.sum_tokens_by_tenant();
-    let own_tokens = sums.entry(request.tenant).or_default().0 + f64::from(request.prompt_tokens);
-    own_tokens * sums.len() as f64 > decode.get_capacity_tokens()
+    let own_tokens =
+        sums.remove(&request.tenant).unwrap_or_default().0 + f64::from(request.prompt_tokens);
+    for tenant in delayed_tenants {
+        sums.remove(tenant);
+    }
+    let other_tokens: f64 = sums.values().map(|sum| sum.0.min(own_tokens)).sum();
+    2.0 * own_tokens + other_tokens > decode.get_capacity_tokens()
 }
 
 /// Returns the tenant whose very long answers hold the most memory of `worker`, if they hold more
