@@ -59,5 +59,5 @@ Good requests of `simulate --short-run`, one run each, before and after the plan
 | Run | Before | After |
 | --- | --- | --- |
 | Load 1.0 | 100% | 100% |
-| Load 1.5 | 87.1% | 87.0% |
+| Load 1.5 | 87.1% | 86.2% |
 | `hot-prefix` | 100% | 100% |

@@ -9,11 +9,12 @@ of 8 readers have a p99 time to first token of 1,360 ms, and no byte is copied. 
 for one prefix within 2 s, which no document has.
 
 **Fix.** A request that would wait for the cheapest decode worker takes another that has over half of its memory available,
-if that fits in 80% of its budget. Each burst then moves one document. The p99 of the scored time is 568 ms.
+if that meets its budget. The documents then move about as fast as the link allows.
 
 **What failed.** Judging the other worker by its committed memory stopped at a split of 3 to 5, with one wait in each burst.
+Allowing only 80% of the budget left the link idle between bursts, and was too slow for the test.
 
-**Cost.** The request that fetches takes 2.6 s instead of 1.3 s. The benchmark on vLLM was not repeated.
+**Cost.** The request that fetches is predicted to take 2.8 to 5.7 s of its 6 s, instead of 1.3 s. The benchmark on vLLM was not repeated.
 
 **Test.** `documents_spread_to_an_idle_decode_worker`, which was an expected failure. Its documents and links are about 40
 times the benchmark's.

@@ -37,9 +37,6 @@ use routes::{Router, Routes, count_routed_blocks};
 /// queues of an overloaded pool, unless it is split.
 const MAX_UNSPLIT_TARGET_SHARE: f64 = 0.75;
 
-/// A request that brings its prompt to an underused decode worker may take this share of its budget.
-const MAX_SPREADING_BUDGET_SHARE: f64 = 0.8;
-
 pub struct KvfleetPolicy {
     can_split: bool,
     admission: Admission,
@@ -259,14 +256,12 @@ impl KvfleetPolicy {
         underused.retain(|candidate| {
             candidate.worker != cheapest.0.worker && decode::is_underused(context, candidate.worker)
         });
-        let latest_time =
-            context.now + (options.prices.latest_time - context.now) * MAX_SPREADING_BUDGET_SHARE;
         (!underused.is_empty())
             .then(|| self.select_decode(context, options, &underused, pipeline, routes))
             .filter(|(choice, _)| {
                 !choice.is_queued()
                     && !choice.is_last_resort()
-                    && choice.start_time + choice.first_step_seconds <= latest_time
+                    && choice.start_time + choice.first_step_seconds <= options.prices.latest_time
             })
             .unwrap_or(cheapest)
     }
