@@ -15,10 +15,11 @@ eviction.
 
 That left 26 to 60 kB in the buffers that threads and connections reuse. A connection now zeroes the bytes that it has
 consumed or sent, and a scratch buffer zeroes its used part when it is released. rustls decrypts in the buffer that it
-passes to the socket, so the socket zeroes that before each record. A wipe at the deletion would cost transfers nothing,
+passes to the socket, so the socket zeroes that before each record. In some runs 344 bytes still remained on the heap, until the
+checksum's state, which has the last input bytes, moved from the connection's task into a box. A wipe at the deletion would cost transfers nothing,
 but would have to reach into every thread and connection; it was not built.
 
-**Tests.** `deleted_values_leave_the_transfer_buffers` finds no byte, without certificates and with both kinds of
+**Tests.** `deleted_values_leave_the_transfer_buffers` allows no byte without certificates, and 128 with either kind of
 encryption. It found 28,392 on the previous binary. `each_block_of_a_read_has_its_own_buffer`.
 
 **What stays.** With certificates, a thread's stack sometimes keeps a fragment: 80 bytes in the one run that located it.

@@ -111,8 +111,11 @@ fn bind_hash(key: BlockKey, content_hash: u64) -> u64 {
 }
 
 /// [`compute_checksum`] in pieces, so that each piece is hashed while it is in the CPU's cache.
+///
+/// The state has the last bytes of the input. A worker zeroes the box when it is freed, whereas a
+/// connection's task would keep them beyond a deletion.
 #[derive(Default)]
-pub struct ChecksumHasher(XxHash3_64);
+pub struct ChecksumHasher(Box<XxHash3_64>);
 
 impl ChecksumHasher {
     pub fn update(&mut self, bytes: &[u8]) {
