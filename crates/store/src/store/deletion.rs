@@ -183,6 +183,21 @@ impl<P: Payload> Store<P> {
         }
     }
 
+    /// Like [`Self::resolve_ambiguous_owner`], for a request on another worker. Its keys contain its
+    /// salt and epoch, so it has those of the blocks that it finds.
+    pub fn resolve_fetched_owner(&mut self, chain: &[BlockKey]) {
+        for extent_range in self.table.find_extent_ranges(chain, u32::MAX) {
+            let extent = self.table.get(extent_range.id);
+            if let Some(owner) = extent.owner
+                && owner.scope.salt == CacheScope::AMBIGUOUS_SALT
+                && !extent.is_covered
+            {
+                self.set_owner(extent_range.id, Some(owner.with_salt(0)));
+                self.normalize_extent(extent_range.id);
+            }
+        }
+    }
+
     /// Replaces an unknown or ambiguous owner. A key determines it, so a use by a request reveals it.
     pub(super) fn set_owner(&mut self, id: ExtentId, owner: Option<BlockOwner>) {
         let extent = self.table.get_mut(id);

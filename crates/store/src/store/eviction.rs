@@ -5,12 +5,15 @@ use kvfleet_protocol::{MARGINAL_AGE_SHARE, Payload, Timestamp};
 use super::{Store, StoreFull, UnindexedSlots};
 use crate::extent::{DramState, SsdState, count_blocks};
 use crate::queues::{Candidate, Queue};
+use crate::ssd_space::PAGE_BYTES;
 use crate::table::ExtentRange;
 
 /// Unexpired surplus copies beyond this share of DRAM are evicted before any home copy.
 const SURPLUS_PERCENT: u64 = 15;
 /// The share of DRAM that the bookkeeping of values which are only on SSD may take.
 const SSD_BOOKKEEPING_PERCENT: u64 = 50;
+/// A smaller slot may share most of its pages with its neighbors.
+const MIN_SEPARATE_SLOT_BYTES: u32 = 4 * PAGE_BYTES;
 
 impl<P: Payload> Store<P> {
     pub(super) fn peek_queue(&mut self, queue: Queue) -> Option<Candidate> {
@@ -145,6 +148,48 @@ impl<P: Payload> Store<P> {
             let victim_bytes = excess_bytes + overshoot_bytes;
             let slot_bytes = self.ssd_space.get_slot_bytes(victim.span.slot_class_index);
             self.evict_ssd_tail(victim, victim_bytes.div_ceil(slot_bytes.into()));
+        }
+    }
+
+    /// If the least recently used copy is a small value, evicts it and its neighbors in the file
+    /// until at most `max_used_bytes` are used. Scattered slots would free no page of the volume.
+    pub(super) fn evict_adjacent_values(&mut self, max_used_bytes: u64) {
+        let Some(victim) = self.peek_queue(Queue::Ssd) else {
+            return;
+        };
+        let class_index = victim.span.slot_class_index;
+        let slot_bytes = self.ssd_space.get_slot_bytes(class_index);
+        if slot_bytes >= MIN_SEPARATE_SLOT_BYTES
+            || u64::from(slot_bytes) == self.options.block_bytes
+        {
+            return;
+        }
+        let victim_slot = victim.span.get_slot(victim.extent_range.blocks.start);
+        let mut neighbors = Vec::new();
+        for id in self.list_extent_ids() {
+            for (blocks, span) in self.table.get(id).iter_spans() {
+                if span.is_on_ssd() && span.pin_count == 0 && span.slot_class_index == class_index {
+                    let distance = span.get_slot(blocks.start).abs_diff(victim_slot);
+                    neighbors.push((distance, ExtentRange { id, blocks }));
+                }
+            }
+        }
+        neighbors.sort_by_key(|(distance, _)| *distance);
+        for (_, extent_range) in neighbors {
+            let excess_bytes = self
+                .ssd_space
+                .get_used_bytes()
+                .saturating_sub(max_used_bytes);
+            if excess_bytes == 0 {
+                break;
+            }
+            self.evict_ssd_tail(
+                Candidate {
+                    extent_range,
+                    ..victim
+                },
+                excess_bytes.div_ceil(slot_bytes.into()),
+            );
         }
     }
 

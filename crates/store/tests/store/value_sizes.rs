@@ -153,3 +153,42 @@ fn the_bookkeeping_of_small_values_evicts_no_model_block_from_ssd() {
     assert!(tiers.store.get_counters().evicted_ssd_blocks > 0);
     assert_eq!(tiers.read_chain(&chain), 10);
 }
+
+#[test]
+fn a_shortfall_frees_whole_pages_of_small_values_that_were_used_in_any_order() {
+    let (directory, keys) = (tempdir().unwrap(), extend_chain(&[], 1, 1000));
+    let mut tiers = Tiers::open(directory.path(), create_charged_options(1 << 20, 1 << 20));
+    (keys.iter()).for_each(|&key| tiers.write_values(&[key], &[create_block(key, 256)]));
+    for index in 0..keys.len() {
+        tiers.now += Duration::from_secs(1);
+        let job = tiers
+            .store
+            .begin_ssd_read(tiers.now, &[keys[index * 617 % 1000]], 0..1);
+        tiers.store.finish_ssd_read(job.unwrap(), 1);
+    }
+    tiers.store.shrink_ssd_tier(tiers.now, 160 * (256 + 96));
+    tiers.purge();
+    assert_eq!(tiers.store.get_counters().evicted_ssd_blocks, 160);
+    let bytes = std::fs::read(directory.path().join("kvfleet-v2-256.blocks")).unwrap();
+    assert!(
+        bytes
+            .chunks(4096)
+            .filter(|page| **page == [0; 4096])
+            .count()
+            >= 9
+    );
+}
+
+/// Known issue: values of exactly the model's block size count as model blocks, which are exempt.
+#[test]
+#[should_panic(expected = "the value's bookkeeping is not charged")]
+fn a_value_of_the_models_block_size_is_charged_its_bookkeeping() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_charged_options(1000, 1000));
+    tiers.owner.scope.salt = kvfleet_protocol::NO_POOL_SALT;
+    tiers.write_chain(&extend_chain(&[], 1, 1));
+    assert!(
+        tiers.store.get_bookkeeping_bytes() > 0,
+        "the value's bookkeeping is not charged"
+    );
+}

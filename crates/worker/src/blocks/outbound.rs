@@ -151,6 +151,10 @@ impl<P: Payload> OutboundStreams<P> {
             }
         } else if is_valid {
             self.streams[id].read_priority = Priority::new(now, due_after);
+            // A pool client's get has no flow, and a copy or a handover is in the background.
+            if self.streams[id].flow.is_some() && due_after.is_some() {
+                storage.store.resolve_fetched_owner(&self.streams[id].chain);
+            }
             self.streams[id].on_ssd = self.locate_blocks(now, settings, storage, id, blocks);
         } else {
             (self.commands).push_back(BlockCommand::SendReply(id, FetchReply::Missing(blocks)));

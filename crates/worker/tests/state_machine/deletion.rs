@@ -239,3 +239,48 @@ fn a_salts_deletion_covers_the_unsalted_blocks_that_release_0_3_0_hands_over() {
         assert_eq!(has_extents(&cluster, 2), is_expected);
     }
 }
+
+#[test]
+fn only_the_fetch_of_a_request_exempts_a_holders_blocks_of_release_0_3_0() {
+    let due_after = Some(milliseconds(100));
+    for (has_flow, due_after, is_exempt) in [
+        (true, due_after, true),
+        (true, None, false),
+        (false, due_after, false),
+    ] {
+        let (mut cluster, mut log) = (
+            Cluster::new(Config::default(), 1, 2),
+            DeletionLog::default(),
+        );
+        send_log(&mut cluster, SCHEDULER, &log);
+        cluster.complete_request(Request::new(create_tokens(1, 2000), 0, &[], 1));
+        offer_first_run(&mut cluster, false);
+        let holder = &mut cluster.nodes[2].worker;
+        let (run, _) = holder.get_store().list_home_runs(24).remove(0);
+        let opening = FlowOpening {
+            flow: FlowId::default(),
+            reader: to_node_id(0),
+            granted_bytes: 0,
+        };
+        let request = FetchRequest {
+            chain: run.build_chain(),
+            blocks: run.get_blocks(),
+            due_after,
+            flow: has_flow.then(|| opening.into()),
+            ..FetchRequest::default()
+        };
+        let stream = holder.handle_get(cluster.now, request);
+        holder.handle_outbound_closed(cluster.now, stream);
+        while holder.poll_output().is_some() {}
+        log.append(
+            create_issuer(1),
+            CacheScope {
+                salt: 1,
+                ..CacheScope::default()
+            },
+        );
+        send_log(&mut cluster, SCHEDULER, &log);
+        cluster.run_for(milliseconds(1000));
+        assert_eq!(has_extents(&cluster, 2), is_exempt);
+    }
+}
