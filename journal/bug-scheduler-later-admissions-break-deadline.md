@@ -11,11 +11,15 @@ time. A request that would exceed it goes elsewhere or is refused. In the script
 of the 100 are refused.
 
 **Limits.** With unconditional protection, one tenant could reserve every worker with a few long answers whose deadlines
-allow only an empty batch. So another tenant avoids such a worker, but is refused only beyond an equal share of its
-memory. Only `min_tokens`, or `max_tokens` with `ignore_eos`, is protected, as in the request's own admission. A
+allow only an empty batch. So another tenant avoids such a worker, but is refused only beyond its max-min share of its
+memory. Only the predicted mean length of an answer is protected. A
 scheduler that starts later does not know the deadlines, because reports omit them.
 
 **Test.** `later_requests_slow_a_batch_only_as_far_as_its_deadlines_or_their_share_allow`.
 
 **Cost.** `simulate --short-run --workload tight-deadlines --load 1.5` has 87.1% good requests, against 87.4% in 0.3.0
 (one run each, with all admission fixes).
+
+**A wider margin.** On later builds the script failed in 7 of 17 runs, with 58 to 67 later requests admitted. The margin of 1.8 standard
+deviations covers chance, but not an error of the learned lengths. With 3.6, 12 of 12 runs passed, with 50 to 55 admitted.
+`a_tight_deadline_holds_if_later_answers_are_twice_as_long_as_predicted` allows 38 requests, and the old margin admits 39.

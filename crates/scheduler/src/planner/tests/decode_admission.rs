@@ -265,3 +265,16 @@ fn a_light_tenant_is_served_before_the_averaged_demand_shows_the_overload() {
     harness.advance_time(Duration::from_secs(10));
     assert_eq!(measure_light_prompts(harness, 1, 0, 300_000, 0.0056).0, 0.0);
 }
+
+#[test]
+fn a_tight_deadline_holds_if_later_answers_are_twice_as_long_as_predicted() {
+    let mut harness = start_tight_answer();
+    let admitted = (0..100).filter(|_| {
+        let mut request = create_cached_request(&mut harness, 0, 20_000, 2048);
+        request.limits.ignore_eos = false;
+        harness.plan(&request).is_ok()
+    });
+    // With a mean of 1,000 tokens for the prior's 500, an answer shares 63% of the 1,000 steps.
+    let mean_tokens = admitted.count() as f64 * 0.632 * 20_400.0;
+    assert!(mean_tokens < 500_000.0, "{mean_tokens}");
+}

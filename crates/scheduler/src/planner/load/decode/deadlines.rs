@@ -6,6 +6,8 @@ use super::{BookedSequence, DecodeLoad, SAFE_DEVIATIONS, STEP_TARGET_SHARE, Sequ
 
 /// A sequence that is predicted to need this multiple of its remaining time fails with any further load.
 const MAX_RECOVERABLE_OVERRUN: f64 = 1.05;
+/// A missed deadline fails a request, and the forecast's variance omits the error of the learned lengths.
+const DEADLINE_DEVIATIONS: f64 = 2.0 * SAFE_DEVIATIONS;
 
 /// The steps that a sequence is predicted to need before its deadline.
 struct RemainingSteps {
@@ -54,7 +56,7 @@ impl DecodeLoad {
         if self.deadline_limit_tokens >= self.get_capacity_tokens() {
             return Vec::new();
         }
-        let sums = [0.0, SAFE_DEVIATIONS as f32]
+        let sums = [0.0, DEADLINE_DEVIATIONS as f32]
             .map(|deviations| self.forecast.integrate_tokens(deviations));
         let is_delayed = |steps: RemainingSteps| {
             let end_step = steps.first_step + steps.step_count;
