@@ -19,6 +19,9 @@ whole prompts computed, and the baselines put all of them into FIFO queues, whic
 over 5% of the first-token target, and its deadline has room. With 20%, 25% and room for `max_tokens`, 4350043 barely passed (80.3%), and
 5105587 failed. In 5101275, lifting only the 30 s hold gave 75%.
 
+The deferral broke seed 5306748, whose backlog then used idle prefill time to fill the decode memory (66 of 87 completed). It now also
+applies while over 70% of that memory is committed.
+
 **Open.** In 5101154 no resumed request has room in its deadline. Deferring them would make admitted requests fail in order to admit new ones, so that
 was not built. `a_baseline_recovers_from_a_backlog_with_short_deadlines` is expected to fail.
 

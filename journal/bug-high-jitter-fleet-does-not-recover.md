@@ -12,7 +12,11 @@ its bytes were arriving, and only a successful probe ends a partition. The timeo
 **Fix.** A probe whose source has answered is slow, not failed. Timeouts grow with the mean delay of recent fetches, by at most 1 s.
 The two were measured together. The estimate still falls on such a network, because a window covers little more than the least round trip.
 
-The same range showed two faults of the simulator, which are fixed: the deletion seeds never released the replies that a
+Deletion seed 913615 then failed, the only one of 912000..914000: two of four workers were degraded, and no request completed for 15 s. Probes had the highest
+priority, whatever they cost their source. One that takes over 40 ms of the source's link now goes after its requests
+(`probes_do_not_starve_requests_on_a_network_with_high_jitter`).
+
+The first range showed two faults of the simulator, which are fixed: the deletion seeds never released the replies that a
 pause had blocked, and a node that was restarted while paused got the SSD results of its previous process, which ended
 the run with a panic.
 

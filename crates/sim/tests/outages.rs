@@ -23,11 +23,11 @@ fn the_fleet_recovers_from_the_seeds_with_known_causes_of_a_slow_recovery() {
     }
 }
 
-/// A backlog of resumed requests in FIFO queues (the first two), a switch that waited for such a
-/// queue, and a refill that was not reversed.
+/// A backlog of resumed requests under a baseline (the first three), a switch that waited for such a
+/// backlog, and a refill that was not reversed.
 #[test]
 fn the_fleet_recovers_from_a_backlog_and_from_a_refill() {
-    for seed in [5_105_515, 5_105_587, 5_101_514, 5_101_275] {
+    for seed in [5_105_515, 5_105_587, 5_306_748, 5_101_514, 5_101_275] {
         check_seed(seed);
     }
 }

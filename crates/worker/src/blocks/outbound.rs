@@ -27,6 +27,10 @@ use crate::range_set::RangeSet;
 /// A copy usually waits for a decode worker, a prefill worker and a holder. Up to this hop count,
 /// a change is no sign of a cycle and waits for the next periodic `Pending`.
 const MAX_USUAL_COPY_HOP_COUNT: u32 = 3;
+/// A probe is sized for its reader's link. One that takes longer than this on the source's link is
+/// due after every request, or repeated probes would leave no time for those.
+const MAX_URGENT_PROBE_SECONDS: f64 = 0.04;
+const LONG_PROBE_DUE_AFTER: Duration = Duration::from_secs(3600);
 /// A get that finds no DRAM for its SSD reads in this time is answered with `Missing`.
 const DRAM_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -121,6 +125,11 @@ impl<P: Payload> OutboundStreams<P> {
             flow,
         } = request;
         let priority = match probe_bytes {
+            Some(byte_count)
+                if f64::from(byte_count) > self.link.get_rate() * MAX_URGENT_PROBE_SECONDS =>
+            {
+                Priority::new(now, Some(LONG_PROBE_DUE_AFTER))
+            }
             Some(_) => Priority::HIGHEST,
             None if is_partial => Priority::new(now, due_after),
             None => settings.get_link_priority(

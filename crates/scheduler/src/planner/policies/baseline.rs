@@ -27,6 +27,8 @@ const RESUMED_SHARE: f64 = 0.1;
 const RESUMED_WINDOW_SECONDS: f64 = 30.0;
 /// Beyond that share, they join only a queue that is shorter than this share of the first-token target.
 const RESUMED_QUEUE_TARGET_SHARE: f64 = 0.05;
+/// They then also wait while more than this share of the decode memory is committed.
+const RESUMED_MEMORY_SHARE: f64 = 0.7;
 /// A resumed request is deferred only while a long answer would end this long before its deadline.
 const MIN_DEFERRAL_SLACK_SECONDS: f64 = 15.0;
 /// The length of that answer, as a multiple of the mean.
@@ -119,8 +121,11 @@ impl CacheAwarePolicy {
             .min(request.limits.max_tokens.into())
             * (fleet[select_decode(context)?].decode).predict_full_step_seconds();
         let slack_seconds = request.deadline_after.as_secs_f64() - prefill.seconds - decode_seconds;
+        let is_contended = queue_seconds > context.first_token_target * RESUMED_QUEUE_TARGET_SHARE
+            || fleet.totals.decode_committed_tokens
+                > fleet.totals.decode_capacity_tokens * RESUMED_MEMORY_SHARE;
         if self.resumed_share.predict_rate(now, 0.0) > RESUMED_SHARE
-            && queue_seconds > context.first_token_target * RESUMED_QUEUE_TARGET_SHARE
+            && is_contended
             && slack_seconds > MIN_DEFERRAL_SLACK_SECONDS
         {
             return Err(RefusalReason::PrefillOverload);
