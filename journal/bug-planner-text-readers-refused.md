@@ -26,3 +26,4 @@ admitted as a much shorter one. The samples now cover all of it.
 **What remains.** An estimate shares nothing with a tokenized prompt, or before it is sampled. With 4 readers of 464,000
 tokens, 100 ms apart, 2 of 12 were refused, as in 0.3.0. When the first estimate is renewed or cancelled while others
 wait for it, its compute time is not booked again until a prompt arrives.
+`an_estimate_shares_the_computation_of_a_tokenized_prompt` is expected to fail.

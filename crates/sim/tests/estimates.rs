@@ -4,17 +4,28 @@ mod common;
 
 use common::{create_scenario, run_scenario};
 
-#[test]
-fn an_idle_cluster_admits_simultaneous_readers_of_one_new_text() {
-    for estimate_share in [0.0, 1.0] {
+fn assert_readers_are_admitted(max_estimate_share: f64, token_count: u32) {
+    for estimate_share in [0.0, max_estimate_share] {
         let mut scenario = create_scenario(2, 5, &[]);
         scenario.estimate_share = estimate_share;
         let workload = &mut scenario.workload;
-        (workload.load, workload.burst, workload.burst_tokens) = (0.0, 16, 139_000);
+        (workload.load, workload.burst, workload.burst_tokens) = (0.0, 16, token_count);
         let refused_count = run_scenario(&scenario).total.counts.refused;
         assert_eq!(
             refused_count, 0,
             "readers were refused with estimate_share {estimate_share}"
         );
     }
+}
+
+#[test]
+fn an_idle_cluster_admits_simultaneous_readers_of_one_new_text() {
+    assert_readers_are_admitted(1.0, 139_000);
+}
+
+/// Known issue: an estimate shares no block with a tokenized prompt, so it books a second prefill.
+#[test]
+#[should_panic(expected = "readers were refused with estimate_share 0.5")]
+fn an_estimate_shares_the_computation_of_a_tokenized_prompt() {
+    assert_readers_are_admitted(0.5, 300_000);
 }
