@@ -24,8 +24,9 @@ pub(crate) struct Bookkeeping {
 
 impl Bookkeeping {
     pub fn measure_extent<P>(extent: &Extent<P>, options: &StoreOptions) -> Self {
-        let is_value =
-            |span: &Span| !span.is_vacant() && u64::from(span.block_bytes) != options.block_bytes;
+        let is_value = |span: &Span| {
+            !span.is_vacant() && options.is_pool_value(extent.owner, span.block_bytes.into())
+        };
         if !options.charges_bookkeeping || !extent.spans.iter().any(is_value) {
             return Self::default();
         }

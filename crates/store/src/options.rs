@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvfleet_config::Config;
-use kvfleet_protocol::WorkerProfile;
+use kvfleet_protocol::{BlockOwner, CacheScope, NO_POOL_SALT, WorkerProfile};
 
 use crate::disk::RECORD_BYTES;
 
@@ -31,6 +31,14 @@ impl StoreOptions {
             charges_bookkeeping: true,
             ssd_bytes: profile.ssd_bytes,
         }
+    }
+
+    /// A salted value of the model's size is indistinguishable from a request's block.
+    pub(crate) fn is_pool_value(&self, owner: Option<BlockOwner>, byte_count: u64) -> bool {
+        byte_count != self.block_bytes
+            || owner.is_some_and(|owner| {
+                matches!(owner.scope.salt, NO_POOL_SALT | CacheScope::UNKNOWN_SALT)
+            })
     }
 
     /// Returns what one slot takes of `ssd_bytes`: with its record, unless it is a model block's.

@@ -41,7 +41,7 @@ const NOT_QUEUED: Timestamp = Timestamp::MAX;
 
 impl Queue {
     #[inline]
-    fn get_time(self, span: &Span, is_covered: bool, options: &StoreOptions) -> Timestamp {
+    fn get_time<P>(self, span: &Span, extent: &Extent<P>, options: &StoreOptions) -> Timestamp {
         let is_unpinned = span.pin_count == 0;
         let is_home = span.dram == DramState::Home;
         let is_member = match self {
@@ -54,7 +54,7 @@ impl Queue {
             Self::Demotion => {
                 is_home
                     && span.ssd == SsdState::Absent
-                    && !is_covered
+                    && !extent.is_covered
                     && options.get_charged_slot_bytes(compute_slot_bytes(
                         span.block_bytes,
                         options.block_bytes,
@@ -65,7 +65,7 @@ impl Queue {
                 is_unpinned
                     && span.is_on_ssd()
                     && !span.is_in_dram()
-                    && u64::from(span.block_bytes) != options.block_bytes
+                    && options.is_pool_value(extent.owner, span.block_bytes.into())
             }
         };
         if is_member { span.last_use } else { NOT_QUEUED }
@@ -182,8 +182,9 @@ impl Queues {
         });
         self.set_held_bytes(tenant_index, positions, held_bytes);
         for queue in QUEUES {
-            let get_time = |span| queue.get_time(span, extent.is_covered, &self.options);
+            let get_time = |span| queue.get_time(span, extent, &self.options);
             let time = extent.spans.iter().map(get_time).min();
+            let positions = &mut extent.queue_positions;
             if let Some(time) = time.filter(|&time| time < positions.times[queue as usize]) {
                 self.tenants[tenant_index as usize].move_entry(queue, id, positions, time);
             }
@@ -222,7 +223,7 @@ impl Queues {
             let (time, blocks, &span) = extent
                 .iter_spans()
                 .map(|(blocks, span)| {
-                    let time = queue.get_time(span, extent.is_covered, &self.options);
+                    let time = queue.get_time(span, extent, &self.options);
                     (time, blocks, span)
                 })
                 .min_by_key(|(time, blocks, _)| match queue {

@@ -1,6 +1,8 @@
 //! Adds blocks: new ones to DRAM, and those of a recovered disk to the SSD tier.
 
-use kvfleet_protocol::{BlockKey, BlockOwner, BlockRange, Payload, Retention, Timestamp};
+use kvfleet_protocol::{
+    BlockKey, BlockOwner, BlockRange, CacheScope, NO_POOL_SALT, Payload, Retention, Timestamp,
+};
 
 use super::{ReservedBytes, Store, StoreFull, clip_extent_ranges, push_extent_range};
 use crate::bookkeeping::Bookkeeping;
@@ -73,7 +75,10 @@ impl<P: Payload> Store<P> {
         }
         let model_bytes = self.options.block_bytes;
         let is_value = |payload: &&P| {
-            self.options.charges_bookkeeping && payload.get_byte_count(model_bytes) != model_bytes
+            self.options.charges_bookkeeping
+                && self
+                    .options
+                    .is_pool_value(owner, payload.get_byte_count(model_bytes))
         };
         let overhead_bytes =
             Bookkeeping::estimate_bytes::<P>(payloads.iter().filter(is_value).count());
@@ -96,7 +101,13 @@ impl<P: Payload> Store<P> {
         for start in blocks.clone().step_by(MAX_EXTENDABLE_SPANS) {
             let end = blocks.end.min(start + MAX_EXTENDABLE_SPANS as u32);
             for extent_range in self.cover_range(chain, start..end, owner) {
-                if self.table.get(extent_range.id).owner.is_none() {
+                // A client of release 0.3.0 shares its keys with unsalted values, and names no salt.
+                let salts = [self.table.get(extent_range.id).owner, owner]
+                    .map(|owner| Some(owner?.scope.salt));
+                if matches!(
+                    salts,
+                    [None, _] | [Some(NO_POOL_SALT), Some(CacheScope::UNKNOWN_SALT)]
+                ) {
                     self.set_owner(extent_range.id, owner);
                 }
                 self.fill_extent_range(

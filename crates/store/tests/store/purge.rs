@@ -83,6 +83,29 @@ fn values_without_a_recorded_salt_are_covered_by_any_salt() {
 }
 
 #[test]
+fn any_salt_covers_an_unsalted_value_that_a_released_client_has_overwritten() {
+    let (directory, options) = (tempdir().unwrap(), create_options(1000, 1000));
+    let chain = extend_chain(&[], 1, 1);
+    for salt in [NO_POOL_SALT, CacheScope::UNKNOWN_SALT] {
+        let mut tiers = Tiers::open(directory.path(), options);
+        tiers.owner.scope = CacheScope {
+            salt,
+            ..CacheScope::new("a", None)
+        };
+        tiers.write_values(&chain, &[create_block(chain[0], 5000)]);
+        tiers.purge();
+    }
+    let mut tiers = Tiers::open(directory.path(), options);
+    assert!(is_on_disk(directory.path(), &chain));
+    delete_scope(
+        &mut tiers,
+        &mut DeletionLog::default(),
+        CacheScope::new("a", Some("x")),
+    );
+    assert!(!is_on_disk(directory.path(), &chain));
+}
+
+#[test]
 fn a_deletion_covers_its_scope_and_no_later_block() {
     let (directory, options) = (tempdir().unwrap(), create_options(100, 100));
     let (mut tiers, mut log) = (

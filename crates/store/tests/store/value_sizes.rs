@@ -179,16 +179,29 @@ fn a_shortfall_frees_whole_pages_of_small_values_that_were_used_in_any_order() {
     );
 }
 
-/// Known issue: values of exactly the model's block size count as model blocks, which are exempt.
-#[test]
-#[should_panic(expected = "the value's bookkeeping is not charged")]
-fn a_value_of_the_models_block_size_is_charged_its_bookkeeping() {
-    let directory = tempdir().unwrap();
-    let mut tiers = Tiers::open(directory.path(), create_charged_options(1000, 1000));
-    tiers.owner.scope.salt = kvfleet_protocol::NO_POOL_SALT;
-    tiers.write_chain(&extend_chain(&[], 1, 1));
+fn check_bookkeeping_of_model_sized_values(salt: u64) {
+    let (directory, options) = (tempdir().unwrap(), create_charged_options(1000, 1000));
+    let mut tiers = Tiers::open(directory.path(), options);
+    tiers.owner.scope.salt = salt;
+    for key in extend_chain(&[], 1, 500) {
+        tiers.write_chain(&[key]);
+        tiers.purge();
+    }
+    let extent_count = tiers.store.list_owners().count() as u64;
     assert!(
-        tiers.store.get_bookkeeping_bytes() > 0,
-        "the value's bookkeeping is not charged"
+        (1..options.dram_bytes / 768).contains(&extent_count),
+        "the bookkeeping of {extent_count} extents is not within DRAM"
     );
+}
+
+#[test]
+fn unsalted_values_of_the_models_block_size_are_charged_their_bookkeeping() {
+    check_bookkeeping_of_model_sized_values(kvfleet_protocol::NO_POOL_SALT);
+}
+
+/// Known issue: such values count as the blocks of requests with their salt, which are exempt.
+#[test]
+#[should_panic(expected = "500 extents is not within DRAM")]
+fn salted_values_of_the_models_block_size_are_charged_their_bookkeeping() {
+    check_bookkeeping_of_model_sized_values(1);
 }
