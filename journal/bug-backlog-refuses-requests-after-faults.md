@@ -28,3 +28,18 @@ was not built. `a_baseline_recovers_from_a_backlog_with_short_deadlines` is expe
 **Tests.** `an_overloaded_fleet_recovers_from_a_partition_between_the_pools`, `the_fleet_recovers_from_a_backlog_and_from_a_refill`.
 
 **Cost.** Under the two baselines, the last answers of a large backlog pause for longer.
+
+## Fresh seeds
+
+| Range | Build | Passed | Failures |
+| --- | --- | --- | --- |
+| 5200000..5203000 | With the deferral | 2,999 | One exceeded 60 s on a busy machine, and passes alone |
+| 5300000..5310000 | And the reversal of a refill | 9,998 | 5306748 and 5309573, which pass with the rule for decode memory |
+| 5500000..5510000 | c7e7d33 before its last rebase | 9,999 | 5505181 |
+
+That last build also passed deletion seeds 910000..915000. No seed broke a promise.
+
+5505181 is open. It has the `kvfleet` policy and 30 s deadlines, and refuses every request from 24 to 27 s, so 36 of 60 complete. On 7997283, 56
+did, but 34 admitted requests failed, against 5 now. The two refusals that were read are `DecodeOverload` with a timely first token and no pressure, so the
+protection of running answers' deadlines is the likely cause; that was not confirmed. `new_requests_are_served_while_resumed_answers_near_their_deadlines`
+is expected to fail.
