@@ -72,15 +72,43 @@ async fn find_source_ip(listen_ip: IpAddr, schedulers: &[String]) -> Option<IpAd
     None
 }
 
+/// The lesser of two routes is preferred.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct DefaultRoute {
+    is_ipv6: bool,
+    metric: u32,
+}
+
+/// Returns the best default route of `interface` in the text of /proc/net/route and ipv6_route.
+fn find_default_route(routes: &str, interface: &str) -> Option<DefaultRoute> {
+    let parse_route = |line: &str| {
+        let (is_ipv6, name, flags, metric) = match Vec::from_iter(line.split_whitespace())[..] {
+            // The literals are the destination's mask and its prefix length.
+            [name, _, _, flags, _, _, metric, "00000000", _, _, _] => {
+                (false, name, flags, metric.parse().ok()?)
+            }
+            [_, "00", _, _, _, metric, _, _, flags, name] => {
+                (true, name, flags, u32::from_str_radix(metric, 16).ok()?)
+            }
+            _ => return None,
+        };
+        let is_usable = u32::from_str_radix(flags, 16).ok()? & u32::from(libc::RTF_REJECT) == 0;
+        (name == interface && is_usable).then_some(DefaultRoute { is_ipv6, metric })
+    };
+    routes.lines().filter_map(parse_route).min()
+}
+
 struct InterfaceIp {
     ip: IpAddr,
-    has_default_route: bool,
+    default_route: Option<DefaultRoute>,
 }
 
 /// Returns the addresses of this host that another machine may reach.
 fn list_interface_ips() -> Result<Vec<InterfaceIp>> {
-    // Only Linux has this file. A line starts with the interface and the destination.
-    let routes = std::fs::read_to_string("/proc/net/route").unwrap_or_default();
+    // A kernel without IPv6 lacks the second file.
+    let routes = ["/proc/net/route", "/proc/net/ipv6_route"]
+        .map(|path| std::fs::read_to_string(path).unwrap_or_default())
+        .concat();
     let interfaces = getifaddrs().context("cannot list the network interfaces")?;
     let addresses = interfaces.filter_map(|interface| {
         let address = interface.address?;
@@ -89,39 +117,45 @@ fn list_interface_ips() -> Result<Vec<InterfaceIp>> {
             (_, Some(address)) if !address.ip().is_unicast_link_local() => address.ip().into(),
             _ => return None,
         };
-        let default_route = format!("\n{}\t00000000\t", interface.interface_name);
         (interface.flags.contains(InterfaceFlags::IFF_RUNNING) && !is_loopback(ip)).then(|| {
             InterfaceIp {
                 ip,
-                has_default_route: routes.contains(&default_route),
+                default_route: find_default_route(&routes, &interface.interface_name),
             }
         })
     });
     Ok(addresses.collect())
 }
 
-/// Returns the host's only address, or else the first of the default route's interface. IPv4 goes first.
+/// Returns the first address of the best default route's interface, or else the host's only
+/// address. IPv4 goes first.
 fn select_interface_ip(
     mut candidates: Vec<InterfaceIp>,
     listen_ip: IpAddr,
 ) -> Result<Option<IpAddr>> {
-    if listen_ip.is_ipv4() || candidates.iter().any(|candidate| candidate.ip.is_ipv4()) {
-        candidates.retain(|candidate| candidate.ip.is_ipv4());
-    }
     let ips = Vec::from_iter(candidates.iter().map(|candidate| candidate.ip));
-    if ips.len() <= 1 {
-        return Ok(ips.first().copied());
-    }
-    let Some(InterfaceIp { ip, .. }) = candidates
-        .iter()
-        .find(|candidate| candidate.has_default_route)
-    else {
-        bail!("set --advertise to the one of this host's addresses {ips:?} that other nodes reach");
+    candidates.retain(|candidate| candidate.ip.is_ipv4() || listen_ip.is_ipv6());
+    let get_rank = |&InterfaceIp { ip, default_route }: &InterfaceIp| {
+        (default_route.is_none(), default_route, ip.is_ipv6())
     };
-    tracing::warn!(
-        "this host has the addresses {ips:?}; set --advertise if other nodes do not reach {ip}"
-    );
-    Ok(Some(*ip))
+    candidates.sort_by_key(get_rank);
+    let ip = match &candidates[..] {
+        [] => return Ok(None),
+        [first, second, ..]
+            if first.default_route.is_none() && get_rank(first) == get_rank(second) =>
+        {
+            bail!(
+                "set --advertise to the one of this host's addresses {ips:?} that other nodes reach"
+            )
+        }
+        [first, ..] => first.ip,
+    };
+    if ips.len() > 1 {
+        tracing::warn!(
+            "this host has the addresses {ips:?}; set --advertise if other nodes do not reach {ip}"
+        );
+    }
+    Ok(Some(ip))
 }
 
 #[cfg(test)]
@@ -162,7 +196,7 @@ mod tests {
                 .iter()
                 .map(|&(ip, has_default_route)| InterfaceIp {
                     ip: ip.parse().unwrap(),
-                    has_default_route,
+                    default_route: has_default_route.then(DefaultRoute::default),
                 });
             select_interface_ip(candidates.collect(), [0; 4].into())
         };
@@ -174,5 +208,52 @@ mod tests {
         }
         let error = select_ip(&[("192.0.2.1", false), ("192.0.2.2", false)]).unwrap_err();
         assert!(error.to_string().contains("[192.0.2.1, 192.0.2.2]"));
+    }
+
+    #[test]
+    fn the_best_default_route_of_either_family_selects_the_interface() {
+        let format_ipv4 = |name, metric: u32, mask: u32| {
+            format!("{name}\t00000000\t090200C0\t0003\t0\t0\t{metric}\t{mask:08X}\t0\t0\t0\n")
+        };
+        let format_ipv6 = |name, metric: u32, flags: u32| {
+            let any = "0".repeat(32);
+            format!("{any} 00 {any} 00 {any} {metric:08x} 00000001 00000000 {flags:08x} {name}\n")
+        };
+        let addresses = [
+            ("docker0", "172.17.0.1"),
+            ("eth0", "2001:db8::1"),
+            ("eth0", "2001:db8::2"),
+            ("eth1", "2001:db8::3"),
+            ("eth1", "192.0.2.3"),
+        ];
+        for (routes, expected) in [
+            (
+                [format_ipv6("eth1", 1024, 3), format_ipv6("eth0", 10, 3)],
+                "2001:db8::1",
+            ),
+            (
+                [format_ipv6("eth1", 1024, 3), format_ipv6("eth0", 10, 0x201)],
+                "192.0.2.3",
+            ),
+            (
+                [format_ipv4("docker0", 600, 0), format_ipv4("eth1", 100, 0)],
+                "192.0.2.3",
+            ),
+            (
+                [format_ipv4("eth1", 600, 0), format_ipv6("eth0", 10, 3)],
+                "192.0.2.3",
+            ),
+            (
+                [format_ipv4("eth1", 0, 0x80), format_ipv6("eth0", 10, 3)],
+                "2001:db8::1",
+            ),
+        ] {
+            let candidates = addresses.map(|(name, ip)| InterfaceIp {
+                ip: ip.parse().unwrap(),
+                default_route: find_default_route(&routes.concat(), name),
+            });
+            let ip = select_interface_ip(candidates.into(), [0u16; 8].into()).unwrap();
+            assert_eq!(ip, expected.parse().ok(), "{routes:?}");
+        }
     }
 }
