@@ -3,7 +3,8 @@
 A design review by a model recorded it. 21,600 TLS handshakes without a key in 5 s took 1.4 cores of the only scheduler, on 3 shared cores.
 113 of 113 requests were served meanwhile.
 
-Fix: an address may start 1,024 handshakes at once, and then 250 a second. A further one waits before TLS starts, and is closed if it would wait over 1 s.
+Fix: an address may start 1,024 handshakes at once, and then 250 a second. A further one waits before TLS starts, and is closed if it would wait over 4 ms
+(at first 1 s; see `bug-limits-handshake-limit-never-recovers.md`).
 
 Not chosen: a limit for all peers would let a small flood exclude every node. A limit for every address would exclude the nodes that share a
 host with the client, so an address from which a node has authenticated is exempt. A process on such a host therefore still has no limit.

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(4);
 /// The handshakes that an idle address may start at once.
 const BURST_COUNT: u32 = 1024;
-/// A handshake that would wait longer for its start is refused.
-const MAX_DELAY: Duration = Duration::from_secs(1);
+/// A handshake that would wait longer for its start is refused. In a longer queue, dialers with a
+/// short timeout would all leave before their start, and their next attempts would keep it full.
+const MAX_DELAY: Duration = HANDSHAKE_INTERVAL;
 
 #[derive(Default)]
 pub(crate) struct HandshakeRateLimiter {
@@ -59,7 +60,7 @@ mod tests {
         };
         let delays = list_delays(0, flooding_ip);
         assert_eq!(delays.partition_point(Duration::is_zero), 1024);
-        assert_eq!((delays.len(), delays.last()), (1274, Some(&MAX_DELAY)));
+        assert_eq!((delays.len(), delays.last()), (1025, Some(&MAX_DELAY)));
         assert_eq!(list_delays(1, flooding_ip).len(), 250);
         assert_eq!(list_delays(1, other_ip), delays);
         assert_eq!(list_delays(7, flooding_ip), delays);
@@ -68,5 +69,18 @@ mod tests {
             limiter.reserve_handshake(start, flooding_ip),
             Some(Duration::ZERO)
         );
+    }
+
+    #[test]
+    fn dialers_with_a_short_timeout_get_the_whole_rate_during_a_flood() {
+        let (mut limiter, start) = (HandshakeRateLimiter::default(), Instant::now());
+        let ip = IpAddr::from([192, 0, 2, 1]);
+        while limiter.reserve_handshake(start, ip).is_some() {}
+        let started_count = (1..=1000)
+            .map(|milliseconds| start + Duration::from_millis(milliseconds))
+            .filter_map(|now| limiter.reserve_handshake(now, ip))
+            .filter(|&delay| delay < Duration::from_millis(10))
+            .count();
+        assert_eq!(started_count, 250);
     }
 }

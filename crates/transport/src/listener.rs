@@ -126,6 +126,11 @@ pub(crate) async fn run_listener(
                 continue;
             }
         };
+        // After a pause, the accept queue holds attempts that their dialers have reset. They cost no
+        // handshake, and must leave the burst to the dialers that still wait.
+        if !matches!(socket.take_error(), Ok(None)) {
+            continue;
+        }
         let ip = address.ip();
         let Some(delay) = shared
             .handshake_rate

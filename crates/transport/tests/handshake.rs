@@ -247,3 +247,23 @@ async fn handshakes_beyond_the_burst_of_an_address_are_paced() {
     }
     assert!(started_at.elapsed() >= Duration::from_secs(2));
 }
+
+#[tokio::test]
+async fn attempts_that_were_reset_in_the_accept_queue_use_none_of_the_burst() {
+    let listener = bind_endpoint(&Config::default(), Role::Decode, &[]).await;
+    let address = listener.get_listen_address();
+    // The listener shares this thread, so it accepts only at an `await`.
+    let open_socket = || {
+        let mut socket = std::net::TcpStream::connect(address).unwrap();
+        std::io::Write::write_all(&mut socket, &[0; 64]).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        tokio::net::TcpStream::from_std(socket).unwrap()
+    };
+    for _ in 0..32 {
+        (0..64).for_each(|_| open_socket().set_zero_linger().unwrap());
+        tokio::task::yield_now().await;
+    }
+    for mut socket in Vec::from_iter((0..64).map(|_| open_socket())) {
+        (socket.read_u8().await).expect("the listener sends its preamble");
+    }
+}
