@@ -240,3 +240,46 @@ fn a_usage_error_quotes_no_secret() {
         );
     }
 }
+
+#[test]
+fn an_invalid_value_is_quoted_unless_it_may_hold_a_secret() {
+    for (arguments, expected) in [
+        (
+            "up|--port|8000 --set security.admin_token=7654321",
+            "argument 3",
+        ),
+        (
+            "simulate|--set|worker.jitter=0 --set=security.admin_token=7654321",
+            "argument 3",
+        ),
+        (
+            "status|--state-dir=absent --admin-token 7654321",
+            "argument 2",
+        ),
+        ("up|--port|security.admin_token=7654321", "--port"),
+        (
+            "up|--log-format=security.admin_token=7654321",
+            "--log-format",
+        ),
+        (
+            "up|--dram-capacity|security.admin_token=7654321",
+            "--dram-capacity",
+        ),
+        (
+            "up|--distinct-addresses=security.admin_token=7654321",
+            "--distinct-addresses",
+        ),
+        ("up|--set|security.admin_token=x7654321|--port|x", "'x'"),
+    ] {
+        let output = Command::new(BINARY)
+            .args(arguments.split('|'))
+            .output()
+            .unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!error.contains("7654321"), "{error}");
+        assert!(
+            output.status.code() == Some(2) && error.contains(expected),
+            "{error}"
+        );
+    }
+}
