@@ -15,6 +15,8 @@ use crate::cluster::{ClusterManifest, DEFAULT_STATE_DIRECTORY};
 
 /// The wait for a scheduler that has failed the previous query, while another has answered it.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
+/// Schedulers ignore the parameter, which distinguishes a probe from a query.
+const PROBE_PATH: &str = "/deletions?probe";
 
 #[derive(clap::Args)]
 pub struct SchedulerTarget {
@@ -75,7 +77,7 @@ impl Schedulers {
         let requests = (self.urls.iter().zip(&self.failures)).map(async |(url, has_failed)| {
             // A paused scheduler would delay every query, and execute a change when it resumes.
             if has_failed.get() && has_answer {
-                let probe = self.client.get_json::<IgnoredAny>(url, "/deletions");
+                let probe = self.client.get_json::<IgnoredAny>(url, PROBE_PATH);
                 (tokio::time::timeout(PROBE_TIMEOUT, probe).await)
                     .with_context(|| format!("no answer from {url}"))??;
             }
@@ -89,5 +91,32 @@ impl Schedulers {
             bail!(Vec::from_iter(errors.map(|error| format!("{error:#}"))).join("\n"));
         }
         Ok(results)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_unanswered_probe_ends_before_a_longer_timer() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let schedulers = Schedulers {
+            // The second request fails without a wait.
+            urls: vec![url.clone(), "invalid URL".to_owned()],
+            client: AdminClient::new(None),
+            failures: [true, false].map(Cell::new).into(),
+        };
+        // Timers expire in the order of their deadlines at any speed, and the probe's starts first.
+        tokio::select! {
+            biased;
+            result = schedulers.query::<IgnoredAny>(Method::GET, "/status") => {
+                assert!(result.unwrap_err().to_string().contains(&format!("no answer from {url}")));
+            }
+            () = async { tokio::time::sleep(Duration::from_secs(1)).await } => {
+                panic!("the query still waits for the probe");
+            }
+        }
     }
 }

@@ -1,5 +1,8 @@
 //! The roster through restored backups, wrong lists of schedulers and ambiguous names.
 
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+
 use super::*;
 
 #[test]
@@ -189,10 +192,26 @@ fn a_failed_decommission_of_a_paused_worker_has_no_effect() {
 fn decommission_waits_for_a_paused_scheduler_only_once() {
     let cluster = TestCluster::start(&list_flags("--prefill 1 --decode 2"));
     cluster.send_signal("scheduler-0", Signal::SIGSTOP);
-    let start_time = std::time::Instant::now();
-    require_success(&cluster, &["decommission", "decode-1"]);
-    // It sends at least six queries, each with a timeout of 5 s.
-    assert!(start_time.elapsed().as_secs() < 25);
+    // Like the paused scheduler's admin port, this one leaves every request in its accept queue.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let paused_url = format!("http://{}", listener.local_addr().unwrap());
+    let mut command = Command::new(BINARY);
+    command.args(["decommission", "decode-1", "--url", &paused_url]);
+    for name in &SCHEDULERS[1..] {
+        command.args([
+            "--url",
+            cluster.get_process(name)["admin_url"].as_str().unwrap(),
+        ]);
+    }
+    assert!(command.status().unwrap().success());
+    listener.set_nonblocking(true).unwrap();
+    let (probes, queries): (Vec<_>, Vec<_>) = (listener.incoming().map_while(Result::ok))
+        .filter_map(|socket| BufReader::new(socket).lines().next())
+        .map(Result::unwrap)
+        .partition(|line| line == "GET /deletions?probe HTTP/1.1");
+    // Each query waits for the whole timeout of 5 s. A unit test covers the timeout of a probe.
+    assert_eq!(queries, ["GET /roster/decode%2D1 HTTP/1.1"]);
+    assert!(!probes.is_empty());
     cluster.send_signal("scheduler-0", Signal::SIGCONT);
 }
 
