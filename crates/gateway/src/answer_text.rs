@@ -32,9 +32,13 @@ pub(crate) struct AnswerText {
 
 impl AnswerText {
     pub fn new(tokenizer: Arc<Tokenizer>, options: Arc<TextOptions>) -> Self {
+        let decoder_state = tokenizer.decoder.create_state(&options);
         Self {
-            decoder_state: tokenizer.decoder.create_state(&options),
-            incomplete_token_count: options.last_prompt_ids.len(),
+            incomplete_token_count: match decoder_state.has_incomplete_character() {
+                true => options.last_prompt_ids.len(),
+                false => 0,
+            },
+            decoder_state,
             tokenizer,
             options,
             text: String::new(),

@@ -250,7 +250,7 @@ impl Preparer<'_> {
         Ok(ControlFlow::Continue(Stage::Tokenize(options, text)))
     }
 
-    fn tokenize_text(&self, options: Arc<RequestOptions>, mut text: TextPrompt) -> Step {
+    fn tokenize_text(&self, mut options: Arc<RequestOptions>, mut text: TextPrompt) -> Step {
         if needs_sampling(&text) {
             (self.tokenizer.prompt_builder)
                 .estimate_prompt(&mut text, options.get_max_prompt_tokens());
@@ -268,12 +268,22 @@ impl Preparer<'_> {
             write_token_ids(text.get_token_ids(), &mut json);
             json
         });
+        self.set_text_context(&mut options, text.get_token_ids());
         self.finish_request(
             options,
             prompt,
             || text.get_token_ids().collect(),
             prompt_token_ids,
         )
+    }
+
+    fn set_text_context(
+        &self,
+        options: &mut Arc<RequestOptions>,
+        prompt_ids: impl DoubleEndedIterator<Item = u32>,
+    ) {
+        Arc::make_mut(&mut Arc::make_mut(options).text).last_prompt_ids =
+            self.tokenizer.decoder.select_context(prompt_ids);
     }
 
     fn finish_request(
@@ -300,13 +310,7 @@ impl Preparer<'_> {
         if self.config.model.engine != EngineKind::Simulated {
             let token_ids = get_token_ids();
             check_token_ids(field, &token_ids, &self.config.model)?;
-            if let Some(last_ids) = self
-                .tokenizer
-                .decoder
-                .skip_trailing_special_tokens(&token_ids)
-            {
-                Arc::make_mut(&mut Arc::make_mut(&mut options).text).last_prompt_ids = last_ids;
-            }
+            self.set_text_context(&mut options, token_ids.iter().copied());
             prompt.engine_input = Some(Box::new(EngineInput {
                 token_ids,
                 prompt_token_count: token_count - options.continued_tokens,
@@ -357,7 +361,7 @@ pub(crate) fn run_steps_while(
         context_limit: config.model.context_limit,
         tokenizer,
     };
-    let mut scanner = BodyScanner::new(&config.model, 0);
+    let mut scanner = BodyScanner::new(&config.model, 0).with_decoder(&tokenizer.decoder);
     scanner.scan_frame(body.to_string().as_bytes())?;
     let mut step = ControlFlow::Continue(Stage::Parse(scanner.finish()));
     loop {

@@ -241,7 +241,7 @@ fn validate_prompt(
         Some(array @ Value::Array(_)) => extracted_ids
             .or_else(|| {
                 let mut token_ids = TokenIds::new(model);
-                token_ids.append_ids(&serde_json::from_value::<Vec<u32>>(array).ok()?);
+                token_ids.append_ids(&serde_json::from_value::<Vec<u32>>(array).ok()?, None);
                 Some(token_ids)
             })
             .map(PromptInput::TokenIds),

@@ -34,7 +34,7 @@ pub(crate) struct TextOptions {
     pub skips_special_tokens: bool,
     /// As in vLLM, text that ends in U+FFFD or inside a character waits for a complete character.
     pub waits_for_complete_text: bool,
-    /// The end of a prompt of ids, whose last character the answer may complete.
+    /// The end of the prompt, whose last character the answer may complete.
     pub last_prompt_ids: Vec<u32>,
 }
 

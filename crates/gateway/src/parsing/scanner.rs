@@ -10,6 +10,7 @@ use kvfleet_model::ModelConfig;
 use super::bulk::BulkStrings;
 use super::token_ids::{TokenIdParser, TokenIds, is_json_whitespace};
 use crate::error::ApiError;
+use crate::tokenizer::Decoder;
 
 pub(super) const MAX_DEPTH: usize = 64;
 /// Token ids in `prompt` do not count.
@@ -85,6 +86,7 @@ pub(crate) struct BodyScanner<'a> {
     value_count: usize,
     expected_bytes: usize,
     model: &'a ModelConfig,
+    decoder: Option<&'a Decoder>,
 }
 
 impl<'a> BodyScanner<'a> {
@@ -98,7 +100,14 @@ impl<'a> BodyScanner<'a> {
             value_count: 0,
             expected_bytes,
             model,
+            decoder: None,
         }
+    }
+
+    /// Lets `decoder` select the ids that are kept from the end of the prompt.
+    pub fn with_decoder(mut self, decoder: &'a Decoder) -> Self {
+        self.decoder = Some(decoder);
+        self
     }
 
     /// The result does not depend on how a body is divided among calls.
@@ -115,7 +124,7 @@ impl<'a> BodyScanner<'a> {
                     let token_ids =
                         (self.body.token_ids).get_or_insert_with(|| TokenIds::new(self.model));
                     let (ids, end) = parser.parse(batch)?;
-                    token_ids.append_ids(ids);
+                    token_ids.append_ids(ids, self.decoder);
                     let context_limit = self.model.context_limit;
                     if token_ids.hasher.get_token_count() > context_limit as usize {
                         return Err(ApiError::reject_context(context_limit, "`prompt` has more"));

@@ -55,7 +55,7 @@ pub(crate) fn parse_conversation(body: &Value) -> Conversation {
 
 fn hash_ids(ids: &[u32]) -> PromptInput {
     let mut token_ids = TokenIds::new(&ModelConfig::default());
-    token_ids.append_ids(ids);
+    token_ids.append_ids(ids, None);
     PromptInput::TokenIds(token_ids)
 }
 

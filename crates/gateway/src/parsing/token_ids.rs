@@ -1,11 +1,10 @@
 //! Parses a JSON array of token ids, the bulk of most bodies. See `journal/request-parsing.md`.
 
 use kvfleet_model::{EngineKind, ModelConfig, PrefixHasher};
-use smallvec::SmallVec;
 
 use super::masks::{WINDOW_BYTES, find_bytes};
 use crate::error::ApiError;
-use crate::tokenizer::PROMPT_CONTEXT_TOKENS;
+use crate::tokenizer::{Decoder, PROMPT_CONTEXT_TOKENS};
 
 /// The longest element that the fast path converts.
 const WORD_BYTES: usize = 8;
@@ -18,7 +17,7 @@ pub(crate) struct TokenIds {
     pub ids: Vec<u32>,
     keeps_ids: bool,
     /// The ids that can hold an incomplete character at the end.
-    pub(super) last_ids: SmallVec<[u32; 2 * PROMPT_CONTEXT_TOKENS]>,
+    pub(super) last_ids: Vec<u32>,
 }
 
 impl TokenIds {
@@ -27,15 +26,19 @@ impl TokenIds {
             hasher: PrefixHasher::new(model.block_tokens),
             ids: Vec::new(),
             keeps_ids: model.engine != EngineKind::Simulated,
-            last_ids: SmallVec::new(),
+            last_ids: Vec::new(),
         }
     }
 
-    pub(super) fn append_ids(&mut self, ids: &[u32]) {
+    /// Without `decoder`, every id counts as an ordinary token.
+    pub(super) fn append_ids(&mut self, ids: &[u32], decoder: Option<&Decoder>) {
         self.hasher.append_tokens(ids);
-        let count_excess = |ids: &[u32]| ids.len().saturating_sub(PROMPT_CONTEXT_TOKENS);
-        self.last_ids.extend_from_slice(&ids[count_excess(ids)..]);
-        self.last_ids.drain(..count_excess(&self.last_ids));
+        let excess_count = (self.last_ids.len() + ids.len()).saturating_sub(PROMPT_CONTEXT_TOKENS);
+        let candidates = self.last_ids.iter().chain(ids).copied();
+        self.last_ids = match decoder {
+            Some(decoder) => decoder.select_context(candidates),
+            None => candidates.skip(excess_count).collect(),
+        };
         if self.keeps_ids {
             self.ids.extend_from_slice(ids);
         }

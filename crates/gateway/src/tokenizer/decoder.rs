@@ -8,8 +8,8 @@ use tokenizers::{DecodeOptions, decoders};
 
 use crate::parsing::TextOptions;
 
-/// The tokens at the end of a prompt that can affect the answer's text: those of an incomplete
-/// character or the end of a word, and special tokens among them.
+/// The ordinary tokens at the end of a prompt that can affect the answer's text: those of an
+/// incomplete character or the end of a word.
 pub(crate) const PROMPT_CONTEXT_TOKENS: usize = 8;
 const MAX_INCOMPLETE_BYTES: usize = 3;
 
@@ -183,24 +183,31 @@ impl Decoder {
             .collect()
     }
 
-    /// If the context at the end of `prompt_ids` has only special tokens, returns the ids to use
-    /// instead: the last ordinary ones, and the last special one.
-    pub fn skip_trailing_special_tokens(&self, prompt_ids: &[u32]) -> Option<Vec<u32>> {
-        let is_ordinary =
-            |id: &u32| !matches!(self.texts.get(*id as usize), Some(TokenText::Special(_)));
-        if prompt_ids
-            .iter()
-            .rev()
-            .take(PROMPT_CONTEXT_TOKENS)
-            .any(is_ordinary)
-        {
-            return None;
+    /// Returns the ids at the end of `prompt_ids` that determine [`Self::create_state`]: the last id,
+    /// the last ordinary ones, and between these one special token of each run. The result may
+    /// replace the start of a longer prompt.
+    pub fn select_context(&self, prompt_ids: impl DoubleEndedIterator<Item = u32>) -> Vec<u32> {
+        let mut ids = Vec::with_capacity(PROMPT_CONTEXT_TOKENS);
+        let (mut ordinary_count, mut is_before_special) = (0, false);
+        for id in prompt_ids.rev() {
+            match self
+                .texts
+                .get(id as usize)
+                .filter(|text| !text.is_skipped(false))
+            {
+                None if ids.is_empty() => {}
+                None => continue,
+                Some(TokenText::Special(_)) if is_before_special => continue,
+                Some(TokenText::Special(_)) => is_before_special = true,
+                Some(_) => (ordinary_count, is_before_special) = (ordinary_count + 1, false),
+            }
+            ids.push(id);
+            if ordinary_count == PROMPT_CONTEXT_TOKENS {
+                break;
+            }
         }
-        let mut ids = vec![*prompt_ids.last()?];
-        let ordinary_ids = prompt_ids.iter().copied().rev().filter(is_ordinary);
-        ids.extend(ordinary_ids.take(PROMPT_CONTEXT_TOKENS - 1));
         ids.reverse();
-        Some(ids)
+        ids
     }
 
     /// Returns the state after a prompt that ends with `last_prompt_ids`, perhaps inside a character.

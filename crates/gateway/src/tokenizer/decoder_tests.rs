@@ -288,3 +288,27 @@ fn arbitrary_bytes_continue_to_the_same_text_after_every_chunk() {
         }
     }
 }
+
+#[test]
+fn a_continuation_after_many_ids_without_text_has_the_same_text() {
+    const UNKNOWN_ID: u32 = 1_000_000;
+    let fixture = create_byte_fallback_fixture();
+    let word_id = fixture.reference.token_to_id("▁b").unwrap();
+    for engine in [EngineKind::Simulated, EngineKind::Vllm] {
+        for (first_id, last_id, expected) in [
+            (0, word_id, "b"),
+            (word_id, word_id, " b"),
+            (0xC3 + 1, 0xA9 + 1, "é"),
+        ] {
+            for (id, count) in [(0, 7), (0, 8), (UNKNOWN_ID, 8), (UNKNOWN_ID, 20_000)] {
+                let ids = [vec![first_id], vec![id; count], vec![last_id]].concat();
+                let actual = fixture.decode_answer(engine, &ids, count + 1);
+                assert_eq!(actual, expected, "{engine:?} after {count} times {id}");
+            }
+        }
+        assert_eq!(
+            fixture.decode_after_prompt(engine, json!("<s>"), &[word_id]),
+            "b"
+        );
+    }
+}

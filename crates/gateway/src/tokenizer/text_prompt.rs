@@ -102,7 +102,7 @@ impl TextPrompt {
         &self.text[self.encoded_bytes..][..self.next_segment_bytes]
     }
 
-    pub fn get_token_ids(&self) -> impl Iterator<Item = u32> {
+    pub fn get_token_ids(&self) -> impl DoubleEndedIterator<Item = u32> {
         self.segments
             .iter()
             .flat_map(|segment| segment.ids.iter().copied())

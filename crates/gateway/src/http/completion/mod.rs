@@ -136,6 +136,7 @@ impl CompletionHandler {
             read_body(
                 &mut incoming,
                 config,
+                &self.tokenizer.decoder,
                 &self.body_memory,
                 &mut charge,
                 check_text,

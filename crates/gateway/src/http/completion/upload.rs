@@ -17,11 +17,13 @@ use crate::error::ApiError;
 use crate::http::body::RequestBody;
 use crate::http::pace::{MIN_BYTES_PER_SECOND, extend_deadline};
 use crate::parsing::{BodyScanner, ScannedBody};
+use crate::tokenizer::Decoder;
 
 /// `check_text` receives the length of the long strings so far. An error from it ends the reading.
 pub(super) async fn read_body(
     incoming: &mut RequestBody,
     config: &Config,
+    decoder: &Decoder,
     memory: &BodyMemory,
     charge: &mut MemoryCharge,
     check_text: impl Fn(usize) -> Result<(), ApiError>,
@@ -36,7 +38,8 @@ pub(super) async fn read_body(
     };
     let declared_bytes = incoming.size_hint().lower();
     check_size(declared_bytes)?;
-    let mut scanner = BodyScanner::new(model, (declared_bytes as usize).min(LARGE_BODY_BYTES));
+    let mut scanner = BodyScanner::new(model, (declared_bytes as usize).min(LARGE_BODY_BYTES))
+        .with_decoder(decoder);
     let mut byte_count = 0;
     memory.grow_charge(charge, incoming.get_decoder_bytes())?;
     let mut deadline = Instant::now() + config.client_timeout;
