@@ -21,6 +21,11 @@ The others got a 429, for a lack of CPU time or of prefill capacity, and none fa
 A further run of 45 s, with the shares of `bug-body-reading-without-share.md`, had `RLIMIT_DATA` at 1 GiB, which the kernel enforces on each process's
 writable private mappings. Unlike a cgroup, it counts neither socket buffers nor the binary's pages. The gateway had 8 HTTP threads and otherwise the defaults, and
 shared 2 cores with the clients and five nodes. It survived with a peak resident size (`VmHWM`) of 593 MiB and a final `VmData` of 550 MiB.
-The other tenant had 260 of 283 requests served. The rest got 429 (14 `gateway_overload`, 4 `prefill_overload`) or 503 (5, untraced).
+The other tenant had 260 of 283 requests served. The rest got 429 (14 `gateway_overload`, 4 `prefill_overload`) or 503 (5).
+
+That run kept no metrics, so it was repeated four times, three of them on one core. One had two such 503s (`unavailable`). Its only scheduler suspended no worker and
+made no decision of `unavailable`, but 23 plan requests expired in its queue, and the gateway admitted 51 requests on credit. So plans were late, and twice there
+was no credit: the documented refusal for a stalled scheduler. In a further run under this load without the uploads, pauses of 0.8 s gave the same 503 in two of four
+pauses of the scheduler, one of four of the prefill workers and none of four of the gateway. Nothing was changed.
 
 Test: `the_control_tokens_of_all_messages_together_are_limited`.
