@@ -32,8 +32,8 @@ process then reads the same bytes, the same inodes and the same clock in both, a
 same answer, and the first history must get a 200 without an operator. Telling them apart needs state that the rollback
 does not reach, and only the stopped worker has any.
 `a_snapshot_is_noticed_although_only_stopped_workers_knew_the_later_roster` is the expected failure. In the same way, a
-backup of release 0.3.0 in an emptied directory equals an upgrade. A restore in place without a later join is not noticed
-either, but its roster is complete.
+backup of release 0.3.0 in an emptied directory equals an upgrade. `bug-restore-in-place-restore-unnoticed.md` and
+`bug-restore-original-files-restore-unnoticed.md` extend the marker.
 
 **Cost.** After the only scheduler's directory, or a majority's, is copied to another volume, deletions get a 202 until
 `confirm-roster`. One rename for each log write, and a new field in the log, which 0.3.0 skips.

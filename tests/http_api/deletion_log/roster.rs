@@ -83,8 +83,11 @@ fn a_snapshot_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
     };
     check_deletion_after_restore(1, save_snapshot, |cluster, name| {
         let directory = get_directory(cluster, name);
-        std::fs::remove_dir_all(&directory).unwrap();
-        std::fs::rename(directory.with_extension("old"), directory).unwrap();
+        let list_files = |path: &Path| std::fs::read_dir(path).unwrap().map(Result::unwrap);
+        list_files(&directory).for_each(|entry| std::fs::remove_file(entry.path()).unwrap());
+        for entry in list_files(&directory.with_extension("old")) {
+            std::fs::rename(entry.path(), directory.join(entry.file_name())).unwrap();
+        }
     });
 }
 

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use kvfleet_protocol::SchedulerNames;
+use kvfleet_protocol::{LogBounds, LogVersion, SchedulerNames};
 use kvfleet_store::{DiskError, LogFile, LogWrite, SavedLog, lock_directory};
 
 use super::marker::Marker;
@@ -13,9 +13,24 @@ use super::storage::{SchedulerMetadata, compute_loss_key};
 const FILE_NAME: &str = "kvfleet-v3.log";
 
 pub struct LogDirectory {
+    path: PathBuf,
     file: LogFile<SchedulerMetadata>,
-    marker: Marker,
+    /// `None` from a restore until the first write, which saves that the disk was lost.
+    marker: Option<Marker>,
+    changes: SavedChanges,
     _lock: File,
+}
+
+/// The deletions and joins in the file, which a restore can lose.
+struct SavedChanges {
+    bounds: LogBounds,
+    roster_version: LogVersion,
+}
+
+impl SavedChanges {
+    fn count_changes(&self) -> u64 {
+        (self.bounds.end.count_records()).saturating_add(self.roster_version.count_records())
+    }
 }
 
 impl LogDirectory {
@@ -23,12 +38,18 @@ impl LogDirectory {
     pub fn open(directory: &Path) -> Result<(Self, SavedLog<SchedulerMetadata>), DiskError> {
         let _lock = lock_directory(directory)?;
         let open_files = || {
-            let (mut file, mut saved) = LogFile::open(directory.join(FILE_NAME))?;
-            let marker = check_marker(directory, &mut file, &mut saved)?;
+            let (file, mut saved) = LogFile::<SchedulerMetadata>::open(directory.join(FILE_NAME))?;
+            let changes = SavedChanges {
+                bounds: saved.log.get_bounds().clone(),
+                roster_version: saved.metadata.state.roster_version.clone(),
+            };
+            let marker = check_marker(directory, &mut saved, changes.count_changes())?;
             Ok((
                 Self {
+                    path: directory.to_owned(),
                     file,
                     marker,
+                    changes,
                     _lock,
                 },
                 saved,
@@ -39,27 +60,27 @@ impl LogDirectory {
 
     pub fn save_write(&mut self, write: &LogWrite<SchedulerMetadata>) -> io::Result<()> {
         self.file.append(write)?;
-        self.marker
-            .raise_join_count(count_joins(write.get_metadata()))
+        self.changes.bounds.advance(write.get_segments());
+        (self.changes.roster_version).merge(&write.get_metadata().state.roster_version);
+        let change_count = self.changes.count_changes();
+        match &mut self.marker {
+            Some(marker) => marker.raise_change_count(change_count)?,
+            None => self.marker = Some(Marker::create(&self.path, change_count)?),
+        }
+        Ok(())
     }
 }
 
-fn count_joins(metadata: &SchedulerMetadata) -> u64 {
-    metadata.state.roster_version.count_records()
-}
-
-/// Returns a valid marker. If the directory was copied or restored, saves that in the log first.
+/// Returns a valid marker. If the directory was copied or restored, records that in `saved` instead,
+/// and writes nothing, because the volume may be full.
 fn check_marker(
     directory: &Path,
-    file: &mut LogFile<SchedulerMetadata>,
     saved: &mut SavedLog<SchedulerMetadata>,
-) -> io::Result<Marker> {
-    let (mut markers, join_count) = (
-        Marker::list_markers(directory)?,
-        count_joins(&saved.metadata),
-    );
-    if markers.len() == 1 && markers[0].is_valid(join_count)? {
-        return Ok(markers.remove(0));
+    change_count: u64,
+) -> io::Result<Option<Marker>> {
+    let mut markers = Marker::list_markers(directory)?;
+    if markers.len() == 1 && markers[0].is_valid(change_count)? {
+        return Ok(markers.pop());
     }
     if !markers.is_empty() || saved.metadata.has_lost_disk.is_some() {
         tracing::warn!(
@@ -67,13 +88,9 @@ fn check_marker(
             "the deletion log was copied, restored or damaged"
         );
         saved.metadata.has_lost_disk = Some(true);
-        file.append(&LogWrite::new(
-            &saved.log,
-            saved.log.get_bounds(),
-            saved.metadata.clone(),
-        ))?;
+        return Ok(None);
     }
-    Marker::create(directory, join_count)
+    Marker::create(directory, change_count).map(Some)
 }
 
 /// Makes `names` the members of the log of a stopped cluster, if it has other members or a `removed`

@@ -1,7 +1,8 @@
 //! An empty file beside the log, which reveals that the directory was copied or restored.
 //!
-//! Its name has its own birth time, which no copy keeps, and the number of joins in the log. A
-//! restore over the existing files thus creates an earlier marker again, or leaves a later one.
+//! Its name has its own birth time, which no copy keeps, that of its directory, which no hard link
+//! keeps, and the number of changes in the log: joins and deletions. A restore over the existing
+//! files thus creates an earlier marker again, or leaves a later one.
 //! A change time would not do, because `chown` sets it, which Kubernetes runs at each mount.
 
 use std::fs::{self, File};
@@ -17,8 +18,8 @@ const TEMPORARY_FILE_NAME: &str = "kvfleet-v3.marker.tmp";
 
 pub(super) struct Marker {
     path: PathBuf,
-    /// At most the joins that the log has saved.
-    join_count: u64,
+    /// At most the changes that the log has saved.
+    change_count: u64,
 }
 
 impl Marker {
@@ -26,44 +27,42 @@ impl Marker {
         let mut markers = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            let join_count = (path.file_name().and_then(|name| name.to_str()))
+            let change_count = (path.file_name().and_then(|name| name.to_str()))
                 .and_then(|name| name.strip_prefix(FILE_PREFIX)?.split_once('.'))
                 .and_then(|(_, digits)| digits.parse().ok());
-            markers.extend(join_count.map(|join_count| Self { path, join_count }));
+            markers.extend(change_count.map(|change_count| Self { path, change_count }));
         }
         Ok(markers)
     }
 
     /// Durably replaces all markers in `directory`.
-    pub fn create(directory: &Path, join_count: u64) -> io::Result<Self> {
+    pub fn create(directory: &Path, change_count: u64) -> io::Result<Self> {
         for marker in Self::list_markers(directory)? {
             fs::remove_file(marker.path)?;
         }
         let temporary_path = directory.join(TEMPORARY_FILE_NAME);
         open_regular_file(&temporary_path)?.sync_all()?;
-        let path = compute_path(&temporary_path, join_count)?;
+        let path = compute_path(&temporary_path, change_count)?;
         fs::rename(temporary_path, &path)?;
         File::open(directory)?.sync_all()?;
-        Ok(Self { path, join_count })
+        Ok(Self { path, change_count })
     }
 
-    /// Returns whether the file is no copy, and a log with `join_count` joins is not behind it.
-    pub fn is_valid(&self, join_count: u64) -> io::Result<bool> {
-        Ok(
-            self.join_count <= join_count
-                && compute_path(&self.path, self.join_count)? == self.path,
-        )
+    /// Returns whether the file is no copy, and a log with `change_count` changes is not behind it.
+    pub fn is_valid(&self, change_count: u64) -> io::Result<bool> {
+        Ok(self.change_count <= change_count
+            && compute_path(&self.path, self.change_count)? == self.path)
     }
 
-    /// The log must have saved `join_count` joins, so that a crash leaves a valid marker.
-    pub fn raise_join_count(&mut self, join_count: u64) -> io::Result<()> {
-        self.join_count = self.join_count.max(join_count);
-        let path = self.path.with_extension(self.join_count.to_string());
+    /// The log must have saved `change_count` changes, so that a crash leaves a valid marker.
+    pub fn raise_change_count(&mut self, change_count: u64) -> io::Result<()> {
+        self.change_count = self.change_count.max(change_count);
+        let path = self.path.with_extension(self.change_count.to_string());
         match fs::rename(&self.path, &path) {
             Ok(()) => self.path = path,
             // Like the log, a marker that was removed from a running scheduler is written again.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                *self = Self::create(&path.with_file_name("."), self.join_count)?;
+                *self = Self::create(&path.with_file_name("."), self.change_count)?;
             }
             Err(error) => return Err(error),
         }
@@ -72,11 +71,18 @@ impl Marker {
 }
 
 /// Returns the path that makes the file at `path` a valid marker.
-fn compute_path(path: &Path, join_count: u64) -> io::Result<PathBuf> {
+fn compute_path(path: &Path, change_count: u64) -> io::Result<PathBuf> {
+    let file = read_identity(path)?;
+    let directory = read_identity(&path.with_file_name("."))?;
+    let name = format!("{FILE_PREFIX}{file:x}-{directory:x}.{change_count}");
+    Ok(path.with_file_name(name))
+}
+
+fn read_identity(path: &Path) -> io::Result<u128> {
     let metadata = fs::symlink_metadata(path)?;
     // An inode number can be reused or change at a mount, but some file systems have no birth time.
     let identity = metadata.created().map_or(metadata.ino().into(), |time| {
         (time.duration_since(UNIX_EPOCH).unwrap_or_default()).as_nanos()
     });
-    Ok(path.with_file_name(format!("{FILE_PREFIX}{identity:x}.{join_count}")))
+    Ok(identity)
 }

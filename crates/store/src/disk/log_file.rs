@@ -58,6 +58,10 @@ impl<M> LogWrite<M> {
         }
     }
 
+    pub fn get_segments(&self) -> &[LogSegment] {
+        &self.segments
+    }
+
     pub fn get_metadata(&self) -> &M {
         &self.metadata
     }

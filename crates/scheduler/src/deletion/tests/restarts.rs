@@ -68,13 +68,60 @@ fn an_empty_disk_counts_as_lost_after_a_second_restart() {
     assert!(schedulers.request_deletion().is_roster_unconfirmed);
 }
 
-/// Saves a join in `directory`, and returns whether its log counted as lost.
-fn save_join(directory: &Path) -> bool {
+/// Saves `change` in `directory`, and returns whether its log counted as lost.
+fn save_change(directory: &Path, change: fn(&mut LogStorage)) -> bool {
+    let get_log_length = || directory.join("kvfleet-v3.log").metadata().unwrap().len();
+    let initial_length = get_log_length();
     let (mut directory, saved) = LogDirectory::open(directory).unwrap();
+    assert!(
+        get_log_length() <= initial_length,
+        "a start needs free space"
+    );
     let mut storage = LogStorage::new(1, Timestamp::ZERO, Duration::from_secs(1), saved);
-    storage.raise_roster_version();
+    change(&mut storage);
     directory.save_write(&storage.take_write(None)).unwrap();
     storage.has_lost_disk()
+}
+
+/// Runs `backup_command`, saves a join or a deletion in `data`, and runs `command`.
+fn check_file_operations(backup_command: &str, command: &str, is_lost: bool) {
+    // Until it calls `exec`, another test's child process shares the directory's lock.
+    static MUTEX: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _guard = MUTEX.lock();
+    let changes: [fn(&mut LogStorage); 2] = [LogStorage::raise_roster_version, |storage| {
+        storage.append_record(CacheScope::default())
+    }];
+    for change in changes {
+        let root = tempfile::TempDir::new().unwrap();
+        let directory = root.path().join("data");
+        let run_command = |command| {
+            let status = Command::new("sh")
+                .args(["-c", command])
+                .current_dir(&root)
+                .status();
+            assert!(status.unwrap().success(), "{command}");
+        };
+        let write = Schedulers::start_confirmed(1).disks.remove(0).into_write();
+        LogDirectory::open(&directory)
+            .unwrap()
+            .0
+            .save_write(&write)
+            .unwrap();
+        assert_eq!(
+            changes.map(|change| save_change(&directory, change)),
+            [false; 2]
+        );
+        // File times advance in steps of up to 10 ms.
+        run_command("sleep 0.05");
+        run_command(backup_command);
+        save_change(&directory, change);
+        run_command(command);
+        assert_eq!(
+            [(); 2].map(|()| save_change(&directory, change)),
+            [is_lost; 2],
+            "{command}"
+        );
+    }
 }
 
 #[test]
@@ -93,30 +140,19 @@ fn a_restore_counts_as_a_lost_disk_and_other_file_operations_do_not() {
         ("rm data/* && cp -a backup/*.log data", true),
         ("truncate --size=-1 data/*.log", true),
     ] {
-        let root = tempfile::TempDir::new().unwrap();
-        let directory = root.path().join("data");
-        let run_command = |command| {
-            let status = Command::new("sh")
-                .args(["-c", command])
-                .current_dir(&root)
-                .status();
-            assert!(status.unwrap().success(), "{command}");
-        };
-        let write = Schedulers::start_confirmed(1).disks.remove(0).into_write();
-        LogDirectory::open(&directory)
-            .unwrap()
-            .0
-            .save_write(&write)
-            .unwrap();
-        assert!(!save_join(&directory));
-        // File times advance in steps of up to 10 ms.
-        run_command("sleep 0.05 && cp -a data backup");
-        assert!(!save_join(&directory));
-        run_command(command);
-        assert_eq!(
-            [(); 2].map(|()| save_join(&directory)),
-            [is_lost; 2],
-            "{command}"
-        );
+        check_file_operations("cp -a data backup", command, is_lost);
     }
+}
+
+#[test]
+fn a_restore_of_hard_links_counts_as_a_lost_disk() {
+    check_file_operations("cp -al data backup", "rm -r data && mv backup data", true);
+}
+
+/// Known issue: the original directory has the same files and birth times as after a stop.
+#[test]
+#[should_panic(expected = "mv original data\n  left: [false, false]")]
+fn a_return_from_a_copy_to_the_original_directory_counts_as_a_lost_disk() {
+    let backup_command = "mv data original && cp -a original data";
+    check_file_operations(backup_command, "rm -r data && mv original data", true);
 }
