@@ -85,3 +85,22 @@ fn a_dead_member_is_removed_after_another_has_been_stopped_and_started() {
     scheduler.send_signal(Signal::SIGHUP);
     wait_for_answer(&client, "DELETE", |answer| answer["pending"] == false);
 }
+
+#[test]
+fn a_stopped_scheduler_counts_again_while_another_is_paused() {
+    let (cluster, client) = start_with_documents("--schedulers 3");
+    delete_cache(&client, QUERY, 200);
+    // Among peers with equal answers, the one with the highest address becomes the witness.
+    let paused_name = std::cmp::max_by_key("scheduler-0", "scheduler-2", |name| {
+        let address = cluster.get_process(name)["address"].as_str().unwrap();
+        address.parse::<std::net::SocketAddr>().unwrap()
+    });
+    cluster.send_signal(paused_name, Signal::SIGSTOP);
+    cluster.send_signal("scheduler-1", Signal::SIGTERM);
+    wait_for_exit(&cluster, "scheduler-1");
+    kill_node(&cluster, paused_name);
+    let _scheduler = restart_node(&cluster, "scheduler-1");
+    wait_for_answer(&client, "DELETE", |answer| {
+        answer["unconfirmed_schedulers"] == json!([paused_name])
+    });
+}

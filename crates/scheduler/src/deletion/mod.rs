@@ -108,6 +108,19 @@ impl DeletionService {
         self.replica.is_writing()
     }
 
+    /// Starts the round whose answers show [`Self::take_final_write`] which peers still run, and
+    /// returns its number. An idle log has no other rounds.
+    pub fn start_final_round(&mut self, now: Timestamp) -> u64 {
+        let round = self.replica.request_round();
+        self.advance(now);
+        round
+    }
+
+    /// Returns whether `round` is incomplete although enough members are connected.
+    pub fn is_round_pending(&self, round: u64) -> bool {
+        !self.replica.is_complete(round) && self.replica.describe_obstacle().is_none()
+    }
+
     /// Returns the write that lets the next process count toward a majority while a member is down.
     /// There is none during another write. No further output or write of this service may be used.
     pub fn take_final_write(&mut self) -> Option<LogWrite<SchedulerMetadata>> {

@@ -32,6 +32,8 @@ const BACKLOGGED_REPORT_WAIT: Duration = Duration::from_millis(50);
 /// Reports yield to requests for at most this long. Bookings keep the load view accurate meanwhile.
 const MAX_REPORT_WAIT: Duration = Duration::from_millis(100);
 const OVERVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// A stop waits this long for a majority's answers.
+const FINAL_ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An admin request, which runs between decisions.
 pub(super) type Inspection = Box<dyn FnOnce(&mut Scheduler, Timestamp) + Send>;
@@ -64,7 +66,10 @@ impl DecisionLoop {
         let mut pool_queries = self.gateways.accept_pool_queries();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut cancellation = std::pin::pin!(shutdown.cancelled());
-        loop {
+        let mut final_round = None;
+        while final_round.is_none_or(|(round, deadline)| {
+            self.clock.now() < deadline && self.scheduler.get_deletions().is_round_pending(round)
+        }) {
             let is_busy = self.has_planner_capacity() && self.start_inputs();
             let timeout = self.start_timeouts();
             self.submit_work();
@@ -76,7 +81,11 @@ impl DecisionLoop {
             let has_capacity = self.has_planner_capacity();
             tokio::select! {
                 biased;
-                () = &mut cancellation => break,
+                () = &mut cancellation, if final_round.is_none() => {
+                    let now = self.clock.now();
+                    let round = self.scheduler.get_deletions_mut().start_final_round(now);
+                    final_round = Some((round, now + FINAL_ROUND_TIMEOUT));
+                }
                 Some(inspect) = self.inspections.recv() => inspect(&mut self.scheduler, self.clock.now()),
                 tasks = self.planner.completions.recv() => {
                     self.state.submitted_count -= 1;
