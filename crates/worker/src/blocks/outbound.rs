@@ -40,7 +40,7 @@ pub(super) struct OutboundStreams<P> {
     awaiting: RootIndex<OutboundId>,
     /// Streams whose awaited blocks may no longer be expected.
     updates: Vec<OutboundId>,
-    /// Gets that wait for the SSD read buffers of other streams, oldest first.
+    /// Gets that wait for the SSD read buffers of other streams or the pins of gets, oldest first.
     waiting_for_dram: Vec<OutboundId>,
     /// The earliest `grace_until` that delays a `Missing`.
     grace_timeout_at: Timestamp,
@@ -186,10 +186,10 @@ impl<P: Payload> OutboundStreams<P> {
         if let Some(flow) = stream.flow {
             self.link.close_flow(flow, stream.is_finished());
         }
-        storage.store.unpin(stream.get_use_time(now), stream.pin);
-        if stream.reserved_bytes.get_byte_count() > 0 {
+        if stream.count_releasable_bytes() > 0 {
             self.updates.extend(self.waiting_for_dram.drain(..).rev());
         }
+        storage.store.unpin(stream.get_use_time(now), stream.pin);
         storage.store.release(stream.reserved_bytes);
         storage.cancel_reads(SsdReader::Outbound(id), &stream.ssd_reads);
         Some(stream.chain)
@@ -340,7 +340,31 @@ impl<P: Payload> OutboundStreams<P> {
         if self.streams[id].is_finished() {
             self.close_stream(now, storage, id);
             self.commands.push_back(BlockCommand::FinishOutbound(id));
+        } else if self.streams[id].has_flushed_dram_blocks() && self.waiting_for_dram.contains(&id)
+        {
+            self.unpin_flushed_blocks(now, settings, storage, id);
         }
+    }
+
+    /// Replaces the stream's pin with one of its awaited blocks, and retries the waiting gets.
+    fn unpin_flushed_blocks(
+        &mut self,
+        now: Timestamp,
+        settings: &Settings,
+        storage: &mut Storage<P>,
+        id: OutboundId,
+    ) {
+        let stream = &mut self.streams[id];
+        let (pin, used_at) = (std::mem::take(&mut stream.pin), stream.get_use_time(now));
+        let awaited = std::mem::take(&mut stream.awaited);
+        (stream.on_ssd, stream.pinned_dram_bytes) = (RangeSet::default(), 0);
+        self.awaiting.remove(id);
+        for range in awaited.iter() {
+            let on_ssd = self.locate_blocks(now, settings, storage, id, range);
+            self.streams[id].on_ssd.insert_all(&on_ssd);
+        }
+        storage.store.unpin(used_at, pin);
+        self.updates.extend(self.waiting_for_dram.drain(..).rev());
     }
 
     /// What the worker expects of `chain`, or from where, has changed.
@@ -374,16 +398,18 @@ impl<P: Payload> OutboundStreams<P> {
         true
     }
 
-    /// Returns whether the stream waits for other streams to release the DRAM that it lacks.
+    /// Returns whether the stream waits for itself or other streams to release the DRAM that it lacks.
     /// Another worker's stream, which has a flow, does not, because it has other sources.
     fn wait_for_dram(&mut self, now: Timestamp, id: OutboundId, error: StoreFull) -> bool {
-        let reservations =
-            (self.streams.values()).map(|other| other.reserved_bytes.get_byte_count());
+        let releasable_bytes = self
+            .streams
+            .values()
+            .map(OutboundStream::count_releasable_bytes);
         let stream = &self.streams[id];
         let timeout_at = stream.opened_at + DRAM_WAIT_TIMEOUT;
         let is_waiting = stream.flow.is_none()
             && now < timeout_at
-            && error.available_bytes + reservations.sum::<u64>() >= error.requested_bytes;
+            && error.available_bytes + releasable_bytes.sum::<u64>() >= error.requested_bytes;
         if is_waiting {
             self.grace_timeout_at = self.grace_timeout_at.min(timeout_at);
             if !self.waiting_for_dram.contains(&id) {

@@ -49,8 +49,11 @@ pub(super) struct OutboundStream<P> {
     /// A small fetch goes first on the link only. The SSD is slower, and plans count on its order.
     pub read_priority: Priority,
     pub ssd_reads: SsdReads,
-    /// Held until the driver has flushed every block or closed the stream.
+    /// Held until the driver has flushed every block or closed the stream. A get that lacks DRAM
+    /// releases its flushed blocks earlier.
     pub pin: Pin,
+    /// The bytes of the blocks in `pin` that were queued from DRAM.
+    pub pinned_dram_bytes: u64,
     /// Covers the buffers of SSD reads, which do not enter the store.
     pub reserved_bytes: ReservedBytes,
     /// Blocks that an acquisition of this worker will bring into DRAM.
@@ -88,6 +91,7 @@ impl<P: Payload> OutboundStream<P> {
             read_priority: priority,
             ssd_reads: SsdReads::default(),
             pin: Pin::default(),
+            pinned_dram_bytes: 0,
             reserved_bytes: ReservedBytes::default(),
             awaited: RangeSet::default(),
             on_ssd: RangeSet::default(),
@@ -130,7 +134,11 @@ impl<P: Payload> OutboundStream<P> {
         if !self.has_unsent_bytes() {
             self.reader_active_at = now;
         }
-        self.ready_bytes += settings.count_payload_bytes(&blocks);
+        let byte_count = settings.count_payload_bytes(&blocks);
+        self.ready_bytes += byte_count;
+        if tier == Tier::Dram {
+            self.pinned_dram_bytes += byte_count;
+        }
         self.waiting.push_back(Run {
             first_index,
             blocks: blocks.into_iter(),
@@ -232,6 +240,16 @@ impl<P: Payload> OutboundStream<P> {
             true => !self.has_unsent_bytes(),
             false => self.waiting.len() + self.unflushed.len() <= MAX_WAITING_READS as usize,
         }
+    }
+
+    /// Returns the DRAM that a get may wait for. A stream with a flow may keep its pin for a whole prefill.
+    pub fn count_releasable_bytes(&self) -> u64 {
+        self.reserved_bytes.get_byte_count() + self.flow.map_or(self.pinned_dram_bytes, |_| 0)
+    }
+
+    /// Returns whether `pin` has blocks in DRAM, and only the awaited blocks still need it.
+    pub fn has_flushed_dram_blocks(&self) -> bool {
+        self.pinned_dram_bytes > 0 && !self.has_unsent_bytes() && self.ssd_reads.is_finished()
     }
 
     fn has_unsent_bytes(&self) -> bool {

@@ -67,6 +67,27 @@ fn a_get_from_ssd_hits_if_each_value_fits_in_dram() {
 }
 
 #[test]
+fn gets_hit_on_ssd_although_their_other_values_fill_the_dram() {
+    const VALUE_BYTES: u64 = 8 << 20;
+    for get_count in 1..=3 {
+        let mut cluster = create_cluster(4, 5 * VALUE_BYTES / 2, 1 << 30);
+        let (chain, value) = (create_chain(1, 3), vec![1; VALUE_BYTES as usize]);
+        let worker = &mut cluster.nodes[0].worker;
+        let put = worker.begin_put(cluster.now, CacheScope::default(), VALUE_BYTES);
+        let blocks = vec![Block::seal(chain[2], value.clone().into())];
+        (worker.handle_put(cluster.now, put.unwrap(), &chain, 2, blocks)).unwrap();
+        demote_and_restart(&mut cluster, 0);
+        put_values(&mut cluster, 0, &create_chain(1, 2), value);
+        (0..get_count).for_each(|_| cluster.start_get(0, chain.clone()));
+        cluster.expect_idle();
+        assert_eq!(
+            cluster.get_counters(0).sent_bytes,
+            get_count * 3 * VALUE_BYTES
+        );
+    }
+}
+
+#[test]
 fn a_receiver_with_room_for_the_offered_values_evicts_nothing() {
     let mut cluster = create_cluster(35_840, 2 * 512 * 35_840, 0);
     for worker in [0, 1] {
