@@ -42,6 +42,11 @@ impl CacheScope {
         cache_salt.map_or(0, |salt| XxHash3_64::oneshot(salt.as_bytes()) | 1)
     }
 
+    /// Returns whether `salt` is the hash of a salt. The constants for other cases are even.
+    pub fn has_salt(self) -> bool {
+        self.salt % 2 == 1
+    }
+
     /// Returns whether a deletion of this scope covers the blocks of `scope`.
     pub fn covers(self, scope: Self) -> bool {
         self.tenant == scope.tenant
@@ -66,6 +71,10 @@ pub struct BlockOwner {
     /// [`DeletionLog::get_epoch`] when the block's request was admitted, or a random value for a
     /// request that a deletion covers.
     pub epoch: u64,
+    /// Distinguishes a pool client's values from the blocks of requests with their salt. It affects
+    /// only the memory that they are charged, so release 0.3.0 may drop it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_salted_value: bool,
 }
 
 /// An index into the records of each issuer. An absent issuer has 0.
@@ -319,7 +328,11 @@ impl DeletionLog {
     /// Returns the owner of the blocks of a request of `scope` that is admitted now.
     pub fn get_owner(&self, scope: CacheScope) -> BlockOwner {
         let epoch = self.get_epoch(scope);
-        BlockOwner { scope, epoch }
+        BlockOwner {
+            scope,
+            epoch,
+            is_salted_value: false,
+        }
     }
 
     /// Returns whether a deletion covers the blocks of `owner`. Any deletion covers an unknown one.

@@ -62,6 +62,7 @@ impl PlanRequest {
         BlockOwner {
             scope: CacheScope { tenant, salt },
             epoch: self.deletion_epoch,
+            is_salted_value: false,
         }
     }
 }

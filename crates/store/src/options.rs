@@ -33,11 +33,11 @@ impl StoreOptions {
         }
     }
 
-    /// A salted value of the model's size is indistinguishable from a request's block.
     pub(crate) fn is_pool_value(&self, owner: Option<BlockOwner>, byte_count: u64) -> bool {
         byte_count != self.block_bytes
             || owner.is_some_and(|owner| {
-                matches!(owner.scope.salt, NO_POOL_SALT | CacheScope::UNKNOWN_SALT)
+                owner.is_salted_value
+                    || matches!(owner.scope.salt, NO_POOL_SALT | CacheScope::UNKNOWN_SALT)
             })
     }
 

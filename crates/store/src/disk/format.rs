@@ -14,12 +14,13 @@
 //! | 40 | 4 | root |
 //! | 44 | 4 | block index |
 //! | 48 | 4 | length of the payload |
-//! | 52 | 4 | 1 if the owner is known, else 0 |
+//! | 52 | 4 | 1 if the owner is known, 2 for that of a salted pool value, else 0 |
 //! | 56 | 24 | the owner's tenant, salt and epoch |
 //! | 80 | 8 | XXH3-64 of the bytes above |
 //! | 88 | 8 | last use, in nanoseconds of Unix time |
 //!
 //! The last use is outside the checksum, so that renewing it cannot fail a concurrent read.
+//! Releases up to 0.3.0 store no salted values. They read a 2 as an unknown owner, which any deletion covers.
 //! A record of version 1 has the first 48 bytes and their checksum.
 
 use bytes::{Buf, BufMut};
@@ -77,7 +78,7 @@ pub(super) fn encode_record(
     output.put_u32_le(record.root);
     output.put_u32_le(record.block_index);
     output.put_u32_le(payload.length);
-    output.put_u32_le(record.owner.is_some().into());
+    output.put_u32_le(u32::from(record.owner.is_some()) + u32::from(owner.is_salted_value));
     output.put_u64_le(owner.scope.tenant.0);
     output.put_u64_le(owner.scope.salt);
     output.put_u64_le(owner.epoch);
@@ -100,12 +101,14 @@ pub(super) fn decode_record(
     let (sealed, last_use) = bytes.split_last_chunk()?;
     let (mut payload, mut fields) = decode_shared_fields(sealed, FORMAT_VERSION, slot_bytes, slot)?;
     payload.length = fields.get_u32_le();
-    payload.record.owner = (fields.get_u32_le() == 1).then(|| BlockOwner {
+    let owner_kind = fields.get_u32_le();
+    payload.record.owner = matches!(owner_kind, 1 | 2).then(|| BlockOwner {
         scope: CacheScope {
             tenant: TenantId(fields.get_u64_le()),
             salt: fields.get_u64_le(),
         },
         epoch: fields.get_u64_le(),
+        is_salted_value: owner_kind == 2,
     });
     payload.record.last_use = Timestamp(u64::from_le_bytes(*last_use));
     Some(payload)

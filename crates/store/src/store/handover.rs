@@ -90,8 +90,8 @@ impl<P: Payload> Store<P> {
     /// holds under its keys. The keys of pool values are the same before and after a deletion.
     pub fn is_run_obsolete(&self, run: &HomeRun) -> bool {
         let normalize_owner = |owner: BlockOwner| match owner.scope.salt {
-            CacheScope::AMBIGUOUS_SALT => owner.with_salt(0),
-            _ => owner,
+            CacheScope::AMBIGUOUS_SALT => (owner.with_salt(0).scope, owner.epoch),
+            _ => (owner.scope, owner.epoch),
         };
         let has_other_owner = |extent_range: &ExtentRange| {
             (self.table.get(extent_range.id).owner.zip(run.owner))

@@ -183,6 +183,7 @@ fn check_bookkeeping_of_model_sized_values(salt: u64) {
     let (directory, options) = (tempdir().unwrap(), create_charged_options(1000, 1000));
     let mut tiers = Tiers::open(directory.path(), options);
     tiers.owner.scope.salt = salt;
+    tiers.owner.is_salted_value = tiers.owner.scope.has_salt();
     for key in extend_chain(&[], 1, 500) {
         tiers.write_chain(&[key]);
         tiers.purge();
@@ -192,6 +193,10 @@ fn check_bookkeeping_of_model_sized_values(salt: u64) {
         (1..options.dram_bytes / 768).contains(&extent_count),
         "the bookkeeping of {extent_count} extents is not within DRAM"
     );
+    let expected_owner = Some(tiers.owner);
+    drop(tiers);
+    let tiers = Tiers::open(directory.path(), options);
+    assert_eq!(tiers.store.list_owners().next(), Some(expected_owner));
 }
 
 #[test]
@@ -199,9 +204,7 @@ fn unsalted_values_of_the_models_block_size_are_charged_their_bookkeeping() {
     check_bookkeeping_of_model_sized_values(kvfleet_protocol::NO_POOL_SALT);
 }
 
-/// Known issue: such values count as the blocks of requests with their salt, which are exempt.
 #[test]
-#[should_panic(expected = "500 extents is not within DRAM")]
 fn salted_values_of_the_models_block_size_are_charged_their_bookkeeping() {
     check_bookkeeping_of_model_sized_values(1);
 }

@@ -45,6 +45,7 @@ impl Put {
         byte_count: u64,
     ) -> Result<Self, PutError> {
         let mut put = Self::new(store.get_deletion_log().get_owner(scope));
+        put.owner.is_salted_value = scope.has_salt();
         put.position = Some(store.get_log_view().get_position());
         let result = store.reserve(now, byte_count, &mut put.reserved);
         result.map(|()| put).map_err(|_| PutError::OutOfMemory)

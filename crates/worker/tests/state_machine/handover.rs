@@ -132,3 +132,17 @@ fn a_decommission_without_a_receiver_ends_whatever_the_number_of_runs() {
 fn a_decommission_loses_no_run_in_a_short_outage() {
     assert_eq!(count_stored_runs(15), 250);
 }
+
+#[test]
+fn a_salted_value_of_the_models_block_size_is_charged_its_bookkeeping_on_each_holder() {
+    let mut cluster = Cluster::new(Config::default(), 2, 1);
+    let (chain, worker) = (create_chain(1, 1), &mut cluster.nodes[0].worker);
+    let byte_count = Config::default().model.get_block_bytes();
+    let put = worker.begin_put(cluster.now, CacheScope::new("a", Some("salt")), byte_count);
+    let blocks = vec![Block::seal(chain[0], vec![1; byte_count as usize].into())];
+    (worker.handle_put(cluster.now, put.unwrap(), &chain, 0, blocks)).unwrap();
+    assert!(worker.get_store().get_bookkeeping_bytes() > 0);
+    offer_blocks(&mut cluster);
+    cluster.run_for(milliseconds(1000));
+    assert!(cluster.nodes[1].worker.get_store().get_bookkeeping_bytes() > 0);
+}
