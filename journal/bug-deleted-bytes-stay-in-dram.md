@@ -22,10 +22,14 @@ but would have to reach into every thread and connection; it was not built.
 **Tests.** `deleted_values_leave_the_transfer_buffers` allows no byte without certificates, and 128 with either kind of
 encryption. It found 28,392 on the previous binary. `each_block_of_a_read_has_its_own_buffer`.
 
-**What stays.** With certificates, a thread's stack sometimes keeps a fragment: 80 bytes in the one run that located it.
-The test therefore skips stacks when a cipher runs. By the code, an idle fetch connection also keeps its last TLS record in
-rustls until it is used again or closed.
+**With certificates,** two more copies remained under per-block encryption. Thread stacks kept fragments: once the test
+searched them, it found 312 to 408 bytes in four runs. And rustls kept the last records of each idle fetch connection:
+`deleted_values_leave_idle_connections_and_thread_stacks` found 82 to 100 kB after a handover. Each cipher call, TLS read and TLS write
+now zeroes the 16 KiB of stack below it, and a connection starts one more read before it becomes idle. Both tests then
+found 0 bytes in every case of 50 runs.
+
+**What stays.** Vector registers are not cleared, and their contents could reach memory, so the tests still allow 128 bytes with a cipher.
 
 **Cost.** A write over each freed heap allocation of a worker, no reallocation in place, and a confirmation that waits
 for the wipe. Every node writes zeros over each frame and small value in its buffers, and over up to 256 KiB for each use of a
-scratch buffer. Not measured.
+scratch buffer. With certificates, it also zeroes that stack memory, and a fetch or a pool request can take one more `recv`. Not measured.

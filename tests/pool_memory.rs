@@ -16,7 +16,6 @@ use kvfleet_protocol::{PoolKey, PoolRequest, encode_frame, encode_preamble};
 use kvfleet_transport::{HandshakeRequest, write_certificates};
 
 const DRAM_BYTES: usize = 300_000_000;
-const THREAD_STACK_BYTES: usize = 2 << 20;
 const WORKER_NAMES: [&str; 2] = ["prefill-0", "decode-0"];
 
 fn start_pool(capacity_flags: &str) -> (TestCluster, PoolClient) {
@@ -111,12 +110,7 @@ fn changing_value_sizes_keep_a_worker_near_its_capacity() {
 }
 
 /// Returns the bytes in aligned copies of `marker` that the anonymous memory of a worker holds.
-fn count_marked_bytes(
-    cluster: &TestCluster,
-    name: &str,
-    marker: [u8; 8],
-    skips_stacks: bool,
-) -> usize {
+fn count_marked_bytes(cluster: &TestCluster, name: &str, marker: [u8; 8]) -> usize {
     let memory = fs::File::open(get_process_path(cluster, name, "mem")).unwrap();
     let mappings = fs::read_to_string(get_process_path(cluster, name, "maps")).unwrap();
     let (mut words, mut marker_count) = (vec![[0; 8]; 1 << 17], 0);
@@ -127,9 +121,6 @@ fn count_marked_bytes(
         let mut fields = line.split(['-', ' ']);
         let [start, end] =
             [(); 2].map(|()| usize::from_str_radix(fields.next().unwrap(), 16).unwrap());
-        if skips_stacks && end - start == THREAD_STACK_BYTES {
-            continue;
-        }
         for address in (start..end).step_by(1 << 20) {
             let buffer = &mut words.as_flattened_mut()[..(end - address).min(1 << 20)];
             let byte_count = memory.read_at(buffer, address as u64).unwrap_or(0);
@@ -142,8 +133,11 @@ fn count_marked_bytes(
     8 * marker_count
 }
 
-/// Puts and gets 15 MB of values, deletes them, and returns how many of their bytes the workers still hold.
-fn count_bytes_after_deletion(encryption: Option<&str>) -> usize {
+/// Also returns the directory of the certificates, which the pool uses only with `encryption`.
+fn start_pool_with_encryption(
+    flags: &str,
+    encryption: Option<&str>,
+) -> (TestCluster, PoolClient, tempfile::TempDir) {
     let certificates = tempfile::TempDir::new().unwrap();
     write_certificates(
         certificates.path(),
@@ -151,10 +145,30 @@ fn count_bytes_after_deletion(encryption: Option<&str>) -> usize {
         Duration::from_hours(1),
     )
     .unwrap();
-    let mut flags = "--set hardware.rate_limiters=false".to_owned();
+    let mut flags = format!("--set hardware.rate_limiters=false {flags}");
     flags.extend(encryption.map(|design| format!(" --set transport.encryption={design}")));
     let (cluster, client) =
         start_pool_with_certificates(&flags, encryption.and(Some(certificates.path())));
+    (cluster, client, certificates)
+}
+
+fn delete_values(cluster: &TestCluster, certificate_directory: &Path) {
+    wait_until("the deletion is complete", || {
+        let mut command = Command::new(BINARY);
+        command.args([
+            "delete-cache",
+            "--url",
+            cluster.get_gateway_url(0),
+            "--ca-file",
+        ]);
+        let output = command.arg(certificate_directory.join("ca.pem")).output();
+        output.unwrap().status.success().then_some(())
+    });
+}
+
+/// Puts and gets 15 MB of values, deletes them, and returns how many of their bytes the workers still hold.
+fn count_bytes_after_deletion(encryption: Option<&str>) -> usize {
+    let (cluster, client, certificates) = start_pool_with_encryption("", encryption);
     let (marker, mut total_bytes) = ([0xA7; 8], 0);
     for value_bytes in [2048, 40_000, 300_000, 3 << 20] {
         let (value, value_count) = (vec![marker[0]; value_bytes], (4 << 20) / value_bytes);
@@ -170,25 +184,14 @@ fn count_bytes_after_deletion(encryption: Option<&str>) -> usize {
     }
     // This value passes through the read buffer of a thread that then gets no other input.
     put_chain(&client, "last", &[&[marker[0]; 8000]]);
-    // With a cipher, a stack sometimes keeps the contents of a few vector registers.
     let count_bytes = || -> usize {
         WORKER_NAMES
             .iter()
-            .map(|name| count_marked_bytes(&cluster, name, marker, encryption.is_some()))
+            .map(|name| count_marked_bytes(&cluster, name, marker))
             .sum()
     };
     assert!(count_bytes() >= total_bytes);
-    wait_until("the deletion is complete", || {
-        let mut command = Command::new(BINARY);
-        command.args([
-            "delete-cache",
-            "--url",
-            cluster.get_gateway_url(0),
-            "--ca-file",
-        ]);
-        let output = command.arg(certificates.path().join("ca.pem")).output();
-        output.unwrap().status.success().then_some(())
-    });
+    delete_values(&cluster, certificates.path());
     count_bytes()
 }
 
@@ -196,11 +199,49 @@ fn count_bytes_after_deletion(encryption: Option<&str>) -> usize {
 fn deleted_values_leave_the_transfer_buffers() {
     for encryption in [None, Some("tls"), Some("per-block")] {
         let remaining_bytes = count_bytes_after_deletion(encryption);
-        // Such stack bytes can reach the heap as padding. No buffer is this small.
+        // A cipher leaves plaintext in vector registers, which can reach memory. No buffer is this small.
         let max_bytes = encryption.map_or(0, |_| 128);
         assert!(
             remaining_bytes <= max_bytes,
             "{remaining_bytes} bytes of deleted values are in memory with {encryption:?}"
+        );
+    }
+}
+
+#[test]
+fn deleted_values_leave_idle_connections_and_thread_stacks() {
+    for encryption in ["tls", "per-block"] {
+        // Blocks of this size travel on connections that a worker keeps for its next fetch.
+        let flags =
+            format!("--bytes-per-token 35840 --dram-capacity {DRAM_BYTES} --ssd-capacity 0");
+        let (cluster, client, certificates) = start_pool_with_encryption(&flags, Some(encryption));
+        let marker = [0xA7; 8];
+        // A cipher copies an incomplete last block to the stack.
+        for value_bytes in [3583, 100_095] {
+            for index in 0..32 {
+                let value = vec![marker[0]; value_bytes];
+                put_chain(
+                    &client,
+                    &format!("{value_bytes}-{index}"),
+                    &[&value, &value[..3583]],
+                );
+            }
+        }
+        let mut command = Command::new(BINARY);
+        command.args(["decommission", "prefill-0", "--force", "--state-dir"]);
+        assert!(
+            command
+                .arg(cluster.state_directory.path())
+                .status()
+                .unwrap()
+                .success()
+        );
+        assert!(count_marked_bytes(&cluster, "decode-0", marker) > 64 * 3500);
+        delete_values(&cluster, certificates.path());
+        let remaining_bytes = count_marked_bytes(&cluster, "decode-0", marker);
+        assert!(
+            remaining_bytes <= 128,
+            "{remaining_bytes} bytes with {encryption}"
         );
     }
 }

@@ -21,6 +21,7 @@ use kvfleet_protocol::{Block, BlockEncryption, BlockKey};
 
 use crate::buffer::BufferPool;
 use crate::scratch::ScratchBuffer;
+use crate::stack::call_and_wipe_stack;
 
 /// A part of the wire format.
 pub(crate) const CIPHER_CHUNK_BYTES: usize = 64 << 10;
@@ -44,7 +45,8 @@ pub(crate) fn decrypt_chunk(
     chunk: &mut [u8],
 ) -> bool {
     let (cipher, associated_data) = prepare_chunk(encryption, chunk_index);
-    (cipher.decrypt_in_place(chunk, &encryption.tags[chunk_index], &associated_data)).is_ok()
+    let tag = &encryption.tags[chunk_index];
+    call_and_wipe_stack(|| cipher.decrypt_in_place(chunk, tag, &associated_data)).is_ok()
 }
 
 #[must_use]
@@ -52,8 +54,10 @@ pub(crate) fn verify_chunk(encryption: &BlockEncryption, chunk_index: usize, chu
     let (cipher, associated_data) = prepare_chunk(encryption, chunk_index);
     // AEGIS verifies only while it decrypts.
     let mut scratch = ScratchBuffer::default();
-    let mut decryptor = cipher.decryptor(&associated_data, scratch.get_prefix_mut(chunk.len()));
-    decryptor.update(chunk).is_ok() && decryptor.finalize(&encryption.tags[chunk_index]).is_ok()
+    call_and_wipe_stack(|| {
+        let mut decryptor = cipher.decryptor(&associated_data, scratch.get_prefix_mut(chunk.len()));
+        decryptor.update(chunk).is_ok() && decryptor.finalize(&encryption.tags[chunk_index]).is_ok()
+    })
 }
 
 /// Encrypts the chunks that `fill_chunk` writes into a buffer of `pool`, under a new key.
@@ -74,7 +78,8 @@ pub(crate) fn encrypt_chunks(
         let chunk = scratch.get_prefix_mut(output.len());
         fill_chunk(index * CIPHER_CHUNK_BYTES, chunk);
         let (cipher, associated_data) = prepare_chunk(&encryption, index);
-        encryption.tags[index] = cipher.encrypt_in_place(chunk, &associated_data);
+        encryption.tags[index] =
+            call_and_wipe_stack(|| cipher.encrypt_in_place(chunk, &associated_data));
         output.copy_from_slice(chunk);
     }
     Block::from_ciphertext(ciphertext.freeze(), Arc::new(encryption))

@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -143,6 +143,14 @@ impl Connection {
     fn consume_input(&mut self, byte_count: usize) {
         self.read_buffer[..byte_count].fill(0);
         self.read_buffer.advance(byte_count);
+    }
+
+    /// rustls keeps the plaintext of its last records until its next read, which this starts.
+    pub(crate) fn wipe_tls_input(&mut self) -> io::Result<()> {
+        if matches!(self.stream, Stream::Tls(_)) {
+            _ = self.poll_fill(&mut Context::from_waker(Waker::noop()))?;
+        }
+        Ok(())
     }
 
     pub(crate) fn release_read_buffer(&mut self) {
@@ -322,7 +330,8 @@ impl Connection {
         let mut remaining = &mut parts[..];
         while !remaining.is_empty() {
             yield_cpu_if_due();
-            let byte_count = self.stream.as_writer().write_vectored(remaining).await?;
+            let byte_count =
+                poll_fn(|context| self.stream.poll_write_vectored(context, remaining)).await?;
             IoSlice::advance_slices(&mut remaining, byte_count);
         }
         self.write_offset = self.write_buffer.len();
@@ -360,8 +369,10 @@ impl Connection {
                     Err(error) => return Poll::Ready(Err(error)),
                 }
             }
-            self.write_offset +=
-                ready!(Pin::new(self.stream.as_writer()).poll_write(context, bytes))?;
+            self.write_offset += ready!(
+                self.stream
+                    .poll_write_vectored(context, &[IoSlice::new(bytes)])
+            )?;
         }
         self.remove_sent_bytes();
         self.write_buffer.shrink_to(RETAINED_WRITE_BYTES);

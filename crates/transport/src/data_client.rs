@@ -110,7 +110,7 @@ impl DataClient {
 
     /// Keeps a connection whose request was answered in full.
     pub fn release(&self, peer: NodeId, mut connection: Connection) {
-        if connection.stream.is_near_key_limit() {
+        if connection.stream.is_near_key_limit() || connection.wipe_tls_input().is_err() {
             return;
         }
         connection.release_read_buffer();

@@ -35,6 +35,7 @@ mod socket;
 #[cfg(target_os = "linux")]
 mod socket_owner;
 mod splice;
+mod stack;
 mod stream;
 mod timestamp;
 mod tls;

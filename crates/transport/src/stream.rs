@@ -1,6 +1,6 @@
 //! The byte stream of a connection, whose form the TLS handshake negotiates by ALPN.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -11,6 +11,7 @@ use tokio_rustls::TlsStream;
 
 use crate::direct_tls::DirectTlsStream;
 use crate::record_socket::{ReadMode, RecordSocket};
+use crate::stack::call_and_wipe_stack;
 
 /// Large blocks travel as their stored ciphertext, between the TLS records.
 const PER_BLOCK_PROTOCOL: &[u8] = b"kvfleet-per-block/1";
@@ -51,6 +52,21 @@ impl Stream {
             Self::Plain(socket) => socket,
             Self::Tls(tls) => &mut **tls,
             Self::DirectTls(tls) => &mut **tls,
+        }
+    }
+
+    /// Like the method of [`Self::as_writer`], but leaves no plaintext on the stack.
+    pub fn poll_write_vectored(
+        &mut self,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        match (self, slices) {
+            (Self::Plain(socket), [bytes]) => Pin::new(socket).poll_write(context, bytes),
+            (Self::Plain(socket), _) => Pin::new(socket).poll_write_vectored(context, slices),
+            (tls, _) => call_and_wipe_stack(|| {
+                Pin::new(tls.as_writer()).poll_write_vectored(context, slices)
+            }),
         }
     }
 
@@ -98,15 +114,17 @@ impl AsyncRead for Stream {
         match self.get_mut() {
             Self::Plain(socket) => Pin::new(socket).poll_read(context, buffer),
             // `poll_read` would continue to the next record, where ciphertext may be instead.
-            Self::Tls(tls) if carries_ciphertext => {
+            Self::Tls(tls) if carries_ciphertext => call_and_wipe_stack(|| {
                 let record = ready!(Pin::new(&mut *tls).poll_fill_buf(context))?;
                 let byte_count = record.len().min(buffer.remaining());
                 buffer.put_slice(&record[..byte_count]);
                 Pin::new(tls).consume(byte_count);
                 Poll::Ready(Ok(()))
+            }),
+            Self::Tls(tls) => call_and_wipe_stack(|| Pin::new(tls).poll_read(context, buffer)),
+            Self::DirectTls(tls) => {
+                call_and_wipe_stack(|| Pin::new(tls).poll_read(context, buffer))
             }
-            Self::Tls(tls) => Pin::new(tls).poll_read(context, buffer),
-            Self::DirectTls(tls) => Pin::new(tls).poll_read(context, buffer),
         }
     }
 }
