@@ -8,6 +8,7 @@
 streams' reservations.
 
 **Fix.** A get also waits for the pins of gets. Once a waiting get has sent its values from DRAM, it unpins them.
+The script and its control exit 0.
 
 **Test.** `gets_hit_on_ssd_although_their_other_values_fill_the_dram`, with one to three gets, fails without the fix.
 

@@ -17,7 +17,7 @@ the field that says whether the owner is known, so the layout and its version st
 as an unknown owner, which any deletion covers, and drops the mark in a handover. A value that passes through such a worker is
 therefore not charged. Tests: `salted_values_of_the_models_block_size_are_charged_their_bookkeeping`, which was the expected
 failure and now sets the mark, and `a_salted_value_of_the_models_block_size_is_charged_its_bookkeeping_on_each_holder`, which fails
-if a put does not set it.
+if a put does not set it. With a salted client, the script measures 183 MB before this fix and 79 MB after it.
 
 **Ruled out.** The tester also saw an empty worker charged for DRAM after a deletion of small values. That is heap that is
 still resident. After 50,000 values of 500 bytes, the charge was 44 MB at first, and 12 MB from 12 s after the deletion, with 33 MB
