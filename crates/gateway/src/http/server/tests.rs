@@ -255,9 +255,12 @@ async fn count_earlier_responses(tenants: &[&str], uploads: &[(&str, usize)]) ->
     tokio::spawn(connection);
     let mut responses = tokio::task::JoinSet::new();
     for (index, &(tenant, byte_count)) in uploads.iter().enumerate() {
-        // Only its end shows that this body is invalid.
         let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::default());
         std::io::Write::write_all(&mut encoder, &vec![b' '; byte_count]).unwrap();
+        // A truncated trailer ends the request right after its reading. Parsing may wait for another
+        // thread, which would reorder the responses.
+        let mut body = encoder.finish().unwrap();
+        body.pop();
         let request = Request::post("http://gateway/v1/completions")
             .header(header::AUTHORIZATION, format!("Bearer {tenant}"))
             .header(header::CONTENT_ENCODING, "gzip");
@@ -265,9 +268,7 @@ async fn count_earlier_responses(tenants: &[&str], uploads: &[(&str, usize)]) ->
         let (response, mut upload) = client
             .send_request(request.body(()).unwrap(), false)
             .unwrap();
-        upload
-            .send_data(encoder.finish().unwrap().into(), true)
-            .unwrap();
+        upload.send_data(body.into(), true).unwrap();
         responses.spawn(async move {
             assert_eq!(response.await.unwrap().status(), 400);
             index
