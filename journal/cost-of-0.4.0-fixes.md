@@ -13,4 +13,29 @@ It lacks the later fixes of admission, roles and the HTTP server, and the frames
 | The same: p99 TTFT, s | 1.49 to 1.70 | 1.50 to 1.55 |
 | The same: cores of all nodes | 0.72 to 0.78 | 0.79 to 0.93 |
 
+## With the fixes of admission and the zeroed transfer buffers
+
+ad1a28e against 2591220, three alternating runs of 8+12 real workers, with 20 s of warm-up and 40 s scored. The seven clusters of a run
+shared the machine, on 4 to 7 cores each. Ids are from `kvfleet bench`, and text is from `benchmarks/text_load.py`, which counts a complete
+answer that started within 2 s. Each cell has the three runs in order.
+
+| Measurement | 0.3.0 | 2591220 |
+| --- | --- | --- |
+| Ids, load 1.0: % good | 100, 100, 100 | 100, 100, 99.95 |
+| The same: p99 TTFT, s | 1.46, 1.48, 1.48 | 1.46, 1.47, 1.53 |
+| Ids, `hot-prefix` | 100, 100, 100 | 100, 100, 99.95 |
+| Ids, load 1.5 | 87.2, 86.4, 86.3 | 86.5, 86.8, 86.7 |
+| Ids, load 3 | 50.7, 50.9, 50.8 | 50.8, 51.0, 49.6 |
+| Text, 60 requests/s | 100, 100, 100 | 100, 100, 100 |
+| Text, 90 requests/s | 90.1, 90.1, 89.7 | 89.6, 90.0, 89.6 |
+| Text, 180 requests/s | 53.6, 53.6, 53.6 | 50.9, 54.1, 52.8 |
+| Pool, 4 KiB: put, GB/s | 2.74, 2.49, 2.79 | 2.41, 2.22, 1.76 |
+| The same: get | 3.52, 3.39, 3.58 | 3.31, 3.16, 1.94 |
+| Pool, 1 MiB: put | 24.2, 24.3, 24.0 | 24.3, 24.7, 16.9 |
+| The same: get | 31.8, 32.2, 31.2 | 30.6, 31.5, 21.4 |
+
+No admitted request failed in any run. In the third run of 2591220, the machine's virtual CPUs waited 737 s for the host, against 2 to 7 s
+in the other five. `bench` exited with 1 at loads 1.5 and 3 in that run; its output was not kept, so the failed check is unknown.
+In the two other pairs, small puts are 11% slower and small gets 6%. `hot-prefix` was not run with text.
+
 No GPU was available for the connector's copy code, so it has still not run (K8).
