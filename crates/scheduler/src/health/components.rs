@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 
 use kvfleet_model::mix;
 use kvfleet_protocol::{NodeId, PlanRequest, Role};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::evidence::{MAX_SLOT_COUNT, Slot};
 use crate::WorkerIndex;
@@ -15,8 +15,8 @@ use crate::workers::WorkerTable;
 pub(super) struct HandoffGraph {
     /// The slot of the last fetch between a prefill and a decode worker, and whether it succeeded.
     edges: BTreeMap<[WorkerIndex; 2], (Slot, bool)>,
-    /// Each worker that has an edge, with its component. That is `None` if all of its edges failed.
-    components: Vec<(NodeId, Option<usize>)>,
+    /// Each worker that has an edge, with its component (`None` if all of its edges failed) and role.
+    components: Vec<(NodeId, Option<usize>, Role)>,
 }
 
 /// The find operation of a disjoint-set forest, with path halving.
@@ -63,22 +63,46 @@ impl HandoffGraph {
         }
         self.components = Vec::from_iter((0..limit).filter_map(|index| {
             let component = has_success[index]?.then(|| find_root(&mut parents, index));
-            Some((workers[index as WorkerIndex].id, component))
+            let state = &workers[index as WorkerIndex];
+            Some((state.id, component, state.role))
         }));
+    }
+
+    /// Returns the components that have a prefill and a decode worker that pass `is_usable`.
+    fn find_usable_components(&self, is_usable: impl Fn(NodeId) -> bool) -> FxHashSet<usize> {
+        let [prefill, decode] = [Role::Prefill, Role::Decode].map(|role| {
+            (self.components.iter())
+                .filter(|entry| entry.2 == role && is_usable(entry.0))
+                .filter_map(|entry| entry.1)
+                .collect::<FxHashSet<_>>()
+        });
+        &prefill & &decode
     }
 
     /// Selects a component for `request`, in proportion to its size, and returns the workers that are
     /// known to lie outside it. Requests about one document get the same component, which has its
     /// blocks. A retry draws again, because that component may be full.
+    ///
+    /// The gateway must reach both roles in the component. Without such a component, the graph knows
+    /// no pair for this gateway, so it excludes nothing.
     pub fn list_excluded_workers(&self, request: &PlanRequest) -> Vec<NodeId> {
         // A block past any short common prefix, whose index seldom changes as the prompt grows.
         let key = request.chain[request.chain.len().next_power_of_two() / 4];
         let seed = key.to_head_fingerprint() ^ mix(request.attempt.number.into());
         let compute_hash = |id| mix(seed ^ FxBuildHasher.hash_one(id));
-        let connected = self.components.iter().filter(|entry| entry.1.is_some());
-        let selected =
-            (connected.max_by_key(|entry| compute_hash(entry.0))).and_then(|entry| entry.1);
-        let excluded = self.components.iter().filter(|entry| entry.1 != selected);
+        // Gateways send `excluded_workers` sorted.
+        let is_reachable = |id| request.excluded_workers.binary_search(&id).is_err();
+        let mut usable = self
+            .find_usable_components(|id| is_reachable(id) && !request.busy_workers.contains(&id));
+        if usable.is_empty() {
+            usable = self.find_usable_components(is_reachable);
+        }
+        let candidates = (self.components.iter())
+            .filter(|entry| entry.1.is_some_and(|component| usable.contains(&component)));
+        let Some(selected) = candidates.max_by_key(|entry| compute_hash(entry.0)) else {
+            return Vec::new();
+        };
+        let excluded = self.components.iter().filter(|entry| entry.1 != selected.1);
         excluded.map(|entry| entry.0).collect()
     }
 }

@@ -1,4 +1,7 @@
-use kvfleet_protocol::{NodeId, Role};
+use std::collections::BTreeSet;
+
+use kvfleet_model::mix;
+use kvfleet_protocol::{BlockKey, NodeId, Role};
 use rand::seq::IndexedRandom;
 
 use super::*;
@@ -219,4 +222,38 @@ fn a_degraded_worker_returns_in_a_fleet_that_has_shrunk() {
     assert_eq!(fleet.list_degraded_workers(), [3]);
     fleet.run_for(6.0, |_, _, _| Some(NORMAL_DELAY));
     assert_eq!(fleet.list_degraded_workers(), [0u32; 0]);
+}
+
+#[test]
+fn a_partial_partition_leaves_each_request_a_group_that_it_can_use() {
+    let workers = Fleet::new(4).workers;
+    let mut graph = components::HandoffGraph::default();
+    for ends in [[0, 1], [0, 3], [2, 1], [2, 3]] {
+        graph.record_fetch(0, ends, ends[0] / 2 == ends[1] / 2);
+    }
+    graph.update_components(&workers);
+    let list_ids = |workers: &[WorkerIndex]| Vec::from_iter(workers.iter().copied().map(get_id));
+    for (unreachable, busy, expected_exclusions) in [
+        (&[][..], &[][..], &[&[0, 1][..], &[2, 3]][..]),
+        (&[2, 3], &[], &[&[2, 3]]),
+        (&[0], &[], &[&[0, 1]]),
+        (&[1], &[], &[&[0, 1]]),
+        (&[], &[3], &[&[2, 3]]),
+        (&[0], &[3], &[&[0, 1]]),
+        (&[0, 3], &[], &[&[]]),
+    ] {
+        let exclusions = BTreeSet::from_iter((0..64).map(|document| {
+            let bits = u128::from(mix(document));
+            graph.list_excluded_workers(&PlanRequest {
+                chain: [BlockKey::from_bits(bits << 64 | bits)]
+                    .into_iter()
+                    .collect(),
+                excluded_workers: list_ids(unreachable),
+                busy_workers: list_ids(busy),
+                ..PlanRequest::default()
+            })
+        }));
+        let expected = BTreeSet::from_iter(expected_exclusions.iter().copied().map(list_ids));
+        assert_eq!(exclusions, expected, "{unreachable:?}, {busy:?}");
+    }
 }
