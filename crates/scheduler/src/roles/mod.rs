@@ -99,6 +99,8 @@ pub struct RoleManager {
     /// The pool that had no serving worker at the last observation.
     empty_pool: Option<usize>,
     is_refilling_pool: bool,
+    /// The worker whose switch ends the outage of `empty_pool`.
+    refill_worker: Option<NodeId>,
     /// The pool that last lost all of its workers, until it gives a worker back.
     refilled_pool: Option<usize>,
     pub summary: RoleSummary,
@@ -127,6 +129,7 @@ impl RoleManager {
             max_worker_count: 0,
             empty_pool: None,
             is_refilling_pool: false,
+            refill_worker: None,
             refilled_pool: None,
             summary: RoleSummary::default(),
         }
@@ -252,6 +255,9 @@ impl RoleManager {
 
     /// Ends an outage as early as possible: a pool that has no serving worker at two observations gets
     /// one without the hold time. Its own workers may return, so any others follow only after that.
+    ///
+    /// That worker switches even if some of its sequences then wait for memory. Otherwise every
+    /// request that needs a prefill would wait for the same memory.
     fn refill_empty_pool(
         &mut self,
         now: Timestamp,
@@ -260,26 +266,30 @@ impl RoleManager {
     ) -> Option<(NodeId, RoleProposal)> {
         let previous_pool = self.empty_pool;
         self.empty_pool = (0..2).find(|&pool| count_serving_workers(members, pool) == 0);
-        self.is_refilling_pool = false;
+        (self.is_refilling_pool, self.refill_worker) = (false, None);
         let pool = (self.empty_pool).filter(|&pool| previous_pool == Some(pool) && !has_grown)?;
         self.refilled_pool = Some(pool);
         let incoming = (members.iter())
             .filter(|member| self.predict_role(now, member) == POOLS[pool])
             .max_by_key(|member| member.is_switching_engine());
-        let member = incoming.or_else(|| self.select_donors(now, members, 1 - pool, 1).pop());
+        let member = incoming.or_else(|| {
+            let donors = self.select_donors(now, members, 1 - pool, usize::MAX);
+            (donors.iter())
+                .find(|donor| self.can_move_sequences(now, members, donor))
+                .or(donors.first())
+                .copied()
+        });
         // A worker whose engine is changing to the other role becomes a donor when it has finished.
         let has_future_donor = members.iter().any(PoolMember::is_switching_engine)
             && self.predict_counts(now, members)[1 - pool] > 1;
         self.is_refilling_pool = member.is_some() || has_future_donor;
         let member = member?;
-        (!member.is_switching_engine()
-            && self.find_proposal(member).is_none()
-            && self.can_move_sequences(now, members, member))
-        .then(|| self.create_proposal(now, member, &Shortage::from_empty_pool(pool, 1)))
+        self.refill_worker = Some(member.id);
+        (!member.is_switching_engine() && self.find_proposal(member).is_none())
+            .then(|| self.create_proposal(now, member, &Shortage::from_empty_pool(pool, 1)))
     }
 
-    /// Returns whether the decode workers that stay have memory for the sequences of `donor`. Without
-    /// a prefill worker no sequence starts, so the memory becomes free as answers end.
+    /// Returns whether the decode workers that stay have memory for the sequences of `donor`.
     fn can_move_sequences(
         &self,
         now: Timestamp,
@@ -323,7 +333,7 @@ impl RoleManager {
     }
 
     /// Cancels the switches of decode workers whose sequences no longer fit on the others, which have
-    /// admitted requests or have failed since.
+    /// admitted requests or have failed since. The switch of `refill_worker` is exempt.
     fn retain_decode_workers(
         &mut self,
         now: Timestamp,
@@ -331,9 +341,12 @@ impl RoleManager {
     ) -> Vec<(NodeId, RoleProposal)> {
         let (mut workers, remaining) = self.partition_decode_workers(now, members);
         workers.sort_by(|first, second| first.load.total_cmp(&second.load));
+        let is_exempt = |member: &&PoolMember| Some(member.id) == self.refill_worker;
+        workers.sort_by_key(|member| !is_exempt(member));
+        let exempt_count = workers.partition_point(is_exempt);
         let leaving_count = workers.len();
         workers.extend(remaining);
-        let count = count_removable_workers(&workers, leaving_count, 0.0);
+        let count = count_removable_workers(&workers, leaving_count, 0.0).max(exempt_count);
         let shortage = Shortage {
             pool: 1,
             worker_count: leaving_count - count,

@@ -376,15 +376,53 @@ fn a_pool_that_is_lost_during_a_switch_is_refilled_while_requests_wait() {
 }
 
 #[test]
-fn an_empty_prefill_pool_is_refilled_once_the_donors_sequences_fit_elsewhere() {
-    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(4, Role::Decode, true)]);
-    fleet.sequence_count = 124;
-    fleet.run_seconds(20, |_| [0.0; 2]);
-    assert_eq!(fleet.count_serving(), [0, 4]);
-    assert!(fleet.manager.is_refilling_pool());
-    fleet.sequence_count = 120;
-    fleet.run_seconds(SWITCH_SECONDS + 2, |_| [0.0; 2]);
-    assert_eq!(fleet.count_serving(), [1, 3]);
+fn an_empty_prefill_pool_gets_one_worker_although_its_sequences_do_not_fit_elsewhere() {
+    for (worker_count, sequence_count) in [(2, 44), (4, 124), (4, 160)] {
+        let groups = [(worker_count, Role::Decode, true)];
+        let mut fleet = TestFleet::new(RoleControllerName::Forecast, &groups);
+        fleet.sequence_count = sequence_count;
+        for seconds in [SWITCH_SECONDS + 2, 60] {
+            fleet.run_seconds(seconds, |_| [0.0; 2]);
+            assert_eq!(fleet.count_serving(), [1, worker_count - 1]);
+        }
+    }
+}
+
+/// Returns the proposals of the second observation, which confirms an empty pool.
+fn propose_refill(manager: &mut RoleManager, members: &[PoolMember]) -> Vec<(NodeId, Role)> {
+    manager.propose_roles(Timestamp::ZERO, Observation::default(), true, members);
+    // The test applies none of the first observation's proposals.
+    manager.proposals.clear();
+    let now = Timestamp::ZERO + CONTROL_INTERVAL;
+    let proposals = manager.propose_roles(now, Observation::default(), true, members);
+    Vec::from_iter(proposals.iter().map(|(id, proposal)| (*id, proposal.role)))
+}
+
+#[test]
+fn a_refill_is_not_cancelled_for_lack_of_decode_memory() {
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(3, Role::Decode, true)]);
+    for (status, _) in &mut fleet.workers[..2] {
+        status.switch = create_switch_to_prefill(false);
+    }
+    let members = create_members(&fleet.workers, create_occupancy(30));
+    assert_eq!(
+        propose_refill(&mut fleet.manager, &members),
+        [
+            (members[1].id, Role::Prefill),
+            (members[0].id, Role::Decode)
+        ]
+    );
+}
+
+#[test]
+fn a_refill_prefers_a_donor_whose_sequences_fit_elsewhere() {
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(6, Role::Decode, true)]);
+    let mut members = create_members(&fleet.workers, create_occupancy(30));
+    members[0].occupancy.max_sequence_tokens = 2_000_000;
+    assert_eq!(
+        propose_refill(&mut fleet.manager, &members),
+        [(members[1].id, Role::Prefill)]
+    );
 }
 
 #[test]
