@@ -435,3 +435,17 @@ fn a_decode_worker_stays_while_its_largest_sequence_fits_on_no_other() {
         assert_eq!(count, expected_count);
     }
 }
+
+/// Known issue: the refill of an empty prefill pool can leave running answers without decode memory.
+#[test]
+#[should_panic(expected = "running sequences have no memory")]
+fn a_refill_leaves_decode_memory_for_every_running_sequence() {
+    let mut fleet = TestFleet::new(RoleControllerName::Forecast, &[(4, Role::Decode, true)]);
+    fleet.sequence_count = 124;
+    fleet.run_seconds(20, |_| [0.0; 2]);
+    let occupancy = create_occupancy(fleet.sequence_count / fleet.count_serving()[1]);
+    assert!(
+        occupancy.available_tokens >= 0.0,
+        "running sequences have no memory"
+    );
+}
