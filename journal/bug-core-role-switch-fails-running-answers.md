@@ -9,7 +9,7 @@ prompts with short answers, 14 a second, then overloaded prefill. Two decode wor
 
 **Fix.** A decode worker is a donor only if the planner's memory forecast fits its sequences, whole, on the healthy remaining workers
 with 5% to spare. A switch that is still emptying is cancelled once they no longer fit. All 96 streams now complete, with a longest gap
-of 0.2 s. With 76 streams one worker switches while they run, and the longest gap is 1.2 s. [The refill of an empty prefill pool](bug-refill-displaces-running-answers.md) was fixed later.
+of 0.2 s. With 76 streams one worker switches while they run, and the longest gap is 1.2 s. [The refill of an empty prefill pool](bug-refill-displaces-running-answers.md) is exempt.
 
 **Tests.** `the_decode_pool_keeps_the_workers_that_its_running_sequences_need`,
 `a_switch_is_cancelled_when_its_sequences_no_longer_fit_on_the_other_workers`.

@@ -5,9 +5,10 @@
 **How it showed.** Four elastic decode workers hold 124 sequences, three can hold 120, and every prefill worker is lost. One worker switched at once,
 so four answers had no memory until others ended.
 
-**Fix.** The refill waits until the donor's sequences fit on the others. No sequence starts without a prefill worker, so that time comes
-as answers end. Gateways are told of the refill meanwhile, so admitted requests keep waiting for it.
+**Tried and undone.** The refill waited until the donor's sequences fit on the others. That
+[refused every request for minutes and failed admitted ones](bug-admit-refill-waits-at-half-full-decode.md), which is worse.
 
-**Test.** `an_empty_prefill_pool_is_refilled_once_the_donors_sequences_fit_elsewhere`.
+**Status.** Open. The refill prefers a donor whose answers fit. If none does, either the displaced answers or all requests that need
+a prefill must wait for memory, because a worker has one role. The displaced answers wait, and get 504 if their deadline comes first.
 
-**Cost.** With full decode memory, the outage is longer by that wait, also for admitted requests that had lost their prefill worker.
+**Test.** `a_refill_leaves_decode_memory_for_every_running_sequence`, an expected failure.
