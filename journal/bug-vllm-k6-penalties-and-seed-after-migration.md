@@ -11,8 +11,7 @@ changed the seed.
 **Fix.** The engine gets the original prompt and seed. The connector appends the earlier tokens as output tokens, which
 is the state of a request that vLLM has preempted. The V1 model runner ignores those of a new request, so
 `continuation.py` extends its request state and advances the generator. The V2 runner needs neither by its source, but
-it needs Triton and was not run. Nor was the V1 runner on a GPU. With speculative decoding the draws depend on rejected
-drafts, so a seeded answer ends with a retryable error.
+it needs Triton and was not run. Nor was the V1 runner on a GPU.
 
 **Rejected.** Generating again from the prompt cannot reproduce an answer that was sampled without a seed, and in
 bfloat16 often not a greedy one.
@@ -41,6 +40,17 @@ One decode engine ran with `ngram` speculation and a progress timeout of 8.1 s, 
 The running answer moved, so any step above that timeout suffices, without a preemption. A greedy answer with a frequency penalty equalled the
 uninterrupted one. Such a move costs only time, and a gateway cannot tell a slow step from a stalled worker, so the timeout stays.
 
-**Open.** In the same run, an answer with a `seed` ended with the retryable `engine_failed`. The generator's position depends on
-rejected drafts, which no other engine knows. Generating again from the prompt would restore it, but sends nothing for as long as the answer
-has run, which triggers the same timeout. One case in `tests/engines/test_vllm_speculation.py` is expected to fail.
+## A seed under speculative decoding
+
+In the same run, an answer with a `seed` ended with `engine_failed`, because the generator's position depends on rejected drafts.
+
+**Fix.** The scheduler gives such a request no drafts, so it draws once for each token. vLLM also pads a one-token prefill with
+placeholder drafts, which the first seeded request turns off.
+
+**Rejected, by reading.** Generating again from the prompt sends nothing for as long as the answer has run, which triggers the progress
+timeout. It also need not give the same tokens: vLLM's scheduler cuts drafts to the step's token budget, and drops them at a preemption.
+
+**Test.** `tests/engines/test_vllm_speculation.py` tries every split, alone and beside a request with drafts. Its second test is L12's slow step.
+
+**Cost.** Sampled requests with a seed gain nothing from speculation, and their answer is that of an engine without it. On a GPU, a step
+with an unpadded one-token prefill cannot use the full CUDA graph; that was not measured.

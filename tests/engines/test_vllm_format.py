@@ -9,7 +9,8 @@ import pytest
 from harness import download_model
 from kvfleet.vllm.frontend_format import _ChatFormatter, _CompletionFormatter
 from test_vllm_cluster import create_reasoning_tokenizer
-from transformers import AutoTokenizer
+from tokenizers import Tokenizer, decoders, models
+from transformers import AutoTokenizer, PreTrainedTokenizerFast
 from vllm.entrypoints.generate.base.protocol import DeltaMessage
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.entrypoints.openai.completion.protocol import CompletionRequest
@@ -48,12 +49,30 @@ def test_an_unpaired_surrogate_fails_the_answer() -> None:
         format_delta("\ud83d", -1.0)
 
 
-def test_no_text_of_the_prompt_is_repeated_wherever_its_ids_end() -> None:
+def create_byte_fallback_tokenizer() -> PreTrainedTokenizerFast:
+    pieces = [f"<0x{byte:02X}>" for byte in range(256)] + list(map(chr, range(32, 127)))
+    merges = [(" ", "e"), (" e", "n"), (" en", "d")]
+    vocabulary = {
+        piece: index for index, piece in enumerate([*pieces, *map("".join, merges)])
+    }
+    tokenizer = Tokenizer(models.BPE(vocabulary, merges, byte_fallback=True))
+    tokenizer.decoder = decoders.Sequence([decoders.ByteFallback(), decoders.Fuse()])
+    return PreTrainedTokenizerFast(tokenizer_object=tokenizer)
+
+
+@pytest.mark.parametrize("has_byte_fallback", [False, True])
+@pytest.mark.parametrize(
+    "text", ["Faces: 🙂🙂 語 end", "Faces: a\ufffd 語\ufffd\ufffd end"]
+)
+def test_no_text_of_the_prompt_is_repeated_wherever_its_ids_end(
+    has_byte_fallback: bool, text: str
+) -> None:
     serving = MagicMock(default_sampling_params={})
-    tokenizer = serving.renderer.tokenizer = AutoTokenizer.from_pretrained(
-        download_model()
+    tokenizer = serving.renderer.tokenizer = (
+        create_byte_fallback_tokenizer()
+        if has_byte_fallback
+        else AutoTokenizer.from_pretrained(download_model())
     )
-    text = "Faces: 🙂🙂 語 end"
     tokens = tokenizer.encode(text)
 
     def format_answer(prompt: list[int], answer: list[int]) -> str:
@@ -64,9 +83,14 @@ def test_no_text_of_the_prompt_is_repeated_wherever_its_ids_end() -> None:
         return "".join(json.loads(delta)["text"] for delta in step["deltas"])
 
     for count in range(3, len(tokens)):
-        prompt_text = tokenizer.decode(tokens[:count]).rstrip("\ufffd")
+        prompt_text = text[: tokenizer(text).token_to_chars(count).start]
         assert prompt_text + format_answer(tokens[:count], tokens[count:]) == text
     assert format_answer(tokenizer.encode("A literal \ufffd"), tokens[-1:]) == " end"
+    if not has_byte_fallback:
+        # This vocabulary's own encoding never splits the character.
+        tokens = tokenizer.convert_tokens_to_ids(list("a\xef\xbf\xbdb"))
+        for count in [2, 3]:
+            assert format_answer(tokens[:count], tokens[count:]) == "\ufffdb"
 
 
 @pytest.mark.parametrize("content", ["", "</think>It is a cat."])

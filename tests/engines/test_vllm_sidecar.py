@@ -354,6 +354,19 @@ def test_a_continuation_keeps_the_sampling_state(
         assert continue_answer(expected[:prefix_length]) == expected
 
 
+@pytest.mark.parametrize("text, suffix", [("x", []), ("5", [PRIMARY_EOS_TOKEN])])
+def test_a_continuation_must_match_its_grammar(
+    cluster: Cluster, model: Path, text: str, suffix: list[int]
+) -> None:
+    tokens = AutoTokenizer.from_pretrained(model).encode(text) + suffix
+    body = {"prompt": PROMPT[:5] + tokens, "continued_tokens": len(tokens)}
+    with pytest.raises(
+        urllib.error.HTTPError, match="continued_tokens do not"
+    ) as failure:
+        request_answer(cluster.get_url(), body | {"structured_outputs": {"regex": "5"}})
+    assert failure.value.code == 400
+
+
 def test_an_engine_that_compiles_a_grammar_is_not_hung(cluster: Cluster) -> None:
     body = {
         "prompt": "a",

@@ -19,12 +19,13 @@ from vllm.entrypoints.openai.completion.protocol import CompletionRequest
 from vllm.entrypoints.serve.utils.api_utils import with_cancellation
 from vllm.exceptions import VLLMError
 from vllm.inputs import tokens_input
-from vllm.sampling_params import RequestOutputKind, SamplingParams, SamplingType
+from vllm.sampling_params import RequestOutputKind, SamplingParams
 from vllm.utils import random_uuid
 
 from kvfleet.vllm.continuation import ANSWER_TOKENS_KEY
 from kvfleet.vllm.frontend_format import create_formatter
 from kvfleet.vllm.frontend_settings import describe_settings
+from kvfleet.vllm.grammar import INVALID_CONTINUATION
 
 
 class Frontend:
@@ -165,10 +166,6 @@ async def _generate_steps(
     parameters.extra_args = (parameters.extra_args or {}) | {
         ANSWER_TOKENS_KEY: answer_ids
     }
-    is_seeded = parameters.sampling_type == SamplingType.RANDOM_SEED
-    if answer_ids and is_seeded and state.vllm_config.speculative_config:
-        # The random numbers depend on drafts that the earlier engine has rejected.
-        raise ValueError("speculative decoding cannot continue an answer with a seed")
     prompt = tokens_input(prompt_ids, cache_salt=cache_salt)
     async with aclosing(
         state.engine_client.generate(
@@ -180,6 +177,8 @@ async def _generate_steps(
             if output.finish_reason == "abort":
                 # /health still succeeds while vLLM drains.
                 raise HTTPException(410, "the engine is shutting down")
+            if output.stop_reason == INVALID_CONTINUATION:
+                raise ValueError(INVALID_CONTINUATION)
             if output.finish_reason not in (None, "stop", "length"):
                 raise RuntimeError(f"the finish reason is {output.finish_reason}")
             step = {"tokens": output.token_ids, "finish_reason": output.finish_reason}

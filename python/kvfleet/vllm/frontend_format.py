@@ -81,16 +81,28 @@ class AnswerFormatter(ABC):
             if not text:
                 return text
             del self._detokenizer.decode_next
-            # With byte fallback, an incomplete character makes the preceding ones invalid too.
-            prompt_texts = [
-                self._decode_tokens(self._prompt[: -count or None])
-                for count in range(_MAX_CHARACTER_TOKENS)
-            ]
-            return text[
-                max(len(commonprefix([text, other])) for other in prompt_texts) :
-            ]
+            prefixes = (
+                commonprefix([text, other]) for other in self._list_prompt_texts()
+            )
+            return text[max(map(len, prefixes)) :]
 
         self._detokenizer.decode_next = decode_first_text
+
+    def _list_prompt_texts(self) -> list[str]:
+        """With byte fallback, an incomplete character makes the preceding ones invalid too."""
+        texts = [
+            self._decode_tokens(self._prompt[: -count or None])
+            for count in range(_MAX_CHARACTER_TOKENS)
+        ]
+        # The first bytes of a literal U+FFFD decode like the whole character.
+        ending = "".join(
+            map(str, self._tokenizer.convert_ids_to_tokens(self._prompt[-2:]))
+        )
+        for count, pieces in [(1, "<0xEF>"), (2, "<0xEF><0xBF>")]:
+            if ending.endswith(pieces):
+                return [texts[count]]
+        # A byte-level vocabulary spells these bytes as in Latin-1.
+        return [texts[0][:-1]] if ending.endswith(("\xef", "\xef\xbf")) else texts
 
     def get_reasoning_options(self) -> Json:
         """Return the arguments of `generate` that tell a grammar where to start."""

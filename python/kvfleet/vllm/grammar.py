@@ -10,6 +10,10 @@ from vllm.v1.structured_output import StructuredOutputManager
 
 # In a request's `extra_args`, once its grammar has the tokens of other engines.
 _RESUMED_KEY = "kvfleet_grammar_resumed"
+# The `stop_reason` of a request that ends with an error for this cause.
+INVALID_CONTINUATION = (
+    "continued_tokens do not match the grammar, or have already ended the answer"
+)
 
 
 def allow_several_backends(config: VllmConfig) -> None:
@@ -68,8 +72,14 @@ class GrammarResumer:
         grammar.accept_tokens = lambda request_id, tokens: all(
             accept_tokens(request_id, [token]) for token in tokens
         )
-        if self._manager.accept_tokens(request, list(request.output_token_ids)):
+        tokens = list(request.output_token_ids)
+        # After one of these, the grammar would allow any token.
+        end_tokens = set() if parameters.ignore_eos else parameters.all_stop_token_ids
+        if end_tokens.isdisjoint(tokens) and self._manager.accept_tokens(
+            request, tokens
+        ):
             del grammar.accept_tokens
         else:
             # vLLM ends a request with an error if its grammar rejects a sampled token.
             grammar.accept_tokens = lambda *_: False
+            request.stop_reason = INVALID_CONTINUATION

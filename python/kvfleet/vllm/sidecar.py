@@ -27,6 +27,7 @@ from kvfleet._paged_cache import BlockView
 from kvfleet.vllm.connector import BlockConnector, Transfer, create_executor, logger
 from kvfleet.vllm.continuation import extend_model_runner, restore_answer
 from kvfleet.vllm.grammar import GrammarResumer, allow_several_backends
+from kvfleet.vllm.speculation import exclude_seeded_requests
 
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _MFD_CLOEXEC = 1
@@ -100,6 +101,8 @@ class KvfleetWorkerConnector(BlockConnector):
             extend_model_runner(vllm_config)
         else:
             allow_several_backends(vllm_config)
+            if vllm_config.speculative_config:
+                exclude_seeded_requests()
 
     def on_new_request(self, request: Request) -> None:
         restore_answer(request, self._vllm_config)
