@@ -9,16 +9,19 @@ A known issue, from K4. It has no script.
 **Fix.** Once `KvfleetPoolConnector` has a request's scope, it mixes a nonzero epoch into the request's salt and has vLLM search its
 cache again. The pool's keys keep the original salt. Requests without a scope share a random epoch, which ends when the pool answers.
 A deletion during such an outage therefore reaches the blocks of that outage only at its end. The memory is not erased.
-`KvfleetLMCacheConnector` does the same if its extra config has `kvfleet`, and puts the epoch into the keys of L1 too.
+`KvfleetLMCacheConnector` does the same, and puts the epoch into the keys of L1 too.
 
 **Rejected.** The last known epoch during an outage would serve blocks that were deleted long before it. A private epoch for each
 request would turn the prefix cache off while the pool is down.
 
-**Open.** Without that setting nothing in the engine knows of a deletion, and LMCache gives an L2 adapter no handle on L1. SGLang's
-ranks each keep a radix tree that must stay equal to the others', so a back end cannot change one when it happens to see a deletion.
-The epoch would have to be added in the tokenizer's process, by a plugin of SGLang. That was not built, because no SGLang server was
-available to test it. `test_a_deletion_covers_the_radix_cache` and one case of `test_a_deletion_changes_the_local_keys_with_lmcache` are
-expected to fail.
+**SGLang.** Its ranks each keep a radix tree that must stay equal to the others'. The first design was a plugin in the tokenizer's
+process, which the Rust front end and a back end that is attached later would both miss. Instead the back end wraps
+`_pull_raw_reqs` of the rank that receives the messages. That rank holds them in order until their scopes are open, and derives the
+salt before the broadcast. Embedding requests have no salt field, so theirs travels in `custom_params`.
+
+An SGLang 1.0.1 server runs on CPUs in the tests' environment: `tests/engines/sglang_cpu_server.py` replaces the copy kernel and
+pinned memory, selects the native rotary embedding, and mocks the image and audio imports. With `SGLANG_USE_CPU_ENGINE=1` it needs a CPU build
+of `sgl_kernel`. The tests are in `tests/engines/test_sglang_end_to_end.py`. Each request waits for one scope query, and for 4 s at most.
 
 **Test.** `test_a_deletion_changes_the_keys_of_the_prefix_cache` in `tests/engines/test_vllm_requests.py`, and with a real engine the
 end of `test_engines_share_blocks_by_their_loaded_weights` in `tests/engines/test_vllm_weights.py`.

@@ -12,20 +12,25 @@ decode server's offload.
 `_compute_prefix_hash`, and both have the request. The back end wraps them, records the request's arrival for each page, and opens
 a store's scope since that time. A page without a record takes its own lookup's scope, or one since the back end's start.
 
-**Fix for LMCache.** With the new `kvfleet` in its extra config, the connector opens each request's scope itself and puts the epoch
-into the keys. The adapter refuses a key of another epoch. Without that setting, a chunk without a lookup of its own is stored only if its salt has had no deletion since the adapter
-started. A later step or a preempted request looks up again, so the connector lets neither store.
+**Fix for LMCache.** The connector opens each request's scope and puts the epoch into the keys. The adapter refuses a key of another
+epoch. For other connectors, a chunk without a lookup of its own is stored only if its salt has had no deletion since the adapter started.
+
+The first fix needed the pool's addresses in the connector's extra config, so 0.3.0's configuration still lost deletions. Now the
+adapter adds a handler to LMCache's `server_module_call`, and the connector asks its server. It polls, because by default the server runs
+all blocking calls on one thread, which a paused pool would occupy. Sending the client's options to the engine would have exposed the API key on
+LMCache's port. The setting is gone, and an eager prefetch starts once the scope is open.
 
 **Rejected.** LMCache's rule for SGLang too: any deletion covers all of SGLang's pages, and a lookup ends after its first batch
 with a miss, so one deletion would have ended the caching of long prompts.
 
-**Open.** Without the setting, a request that waits in vLLM's queue during the deletion looks up afterwards, and stores its prompt.
-All that reaches the adapter is the key, in which an arrival time would prevent every hit. Requiring the setting would stop the
-engines of release 0.3.0's documentation. That case of `test_a_deletion_covers_a_request_before_its_lmcache_lookup` in
-`tests/engines/test_vllm_steps.py` is expected to fail.
+**Open.** With `assume_fixed_weights` and LMCache's own connector, a request that waits in vLLM's queue during the deletion stores its
+prompt, and the local caches keep hitting. No code of kvfleet need be in such an engine, and all that reaches the adapter is the key.
+`test_a_deletion_reaches_the_stock_lmcache_connector` in `tests/engines/test_vllm_steps.py` is expected to fail.
 
 **Test.** `test_a_deletion_covers_every_earlier_request` in `tests/engines/test_sglang_server.py`, with SGLang's radix cache but no
 server, and `test_a_deletion_covers_a_running_request_beside_a_later_one` in `tests/engines/test_lmcache.py`.
 
-**Cost.** SGLang's scheduler hashes each page once more, and each store asks for a scope. Without the setting and after a deletion, LMCache stores no
+**Cost.** SGLang's scheduler hashes each page once more, and each store asks for a scope. With LMCache's own connector and after a deletion, LMCache stores no
 answers of the covered salts in the pool until its server restarts; a prompt that contains one stores it when it is computed.
+`KvfleetLMCacheConnector` makes two or more calls to its server for each request. `test_lmcache_separates_adapters_and_resets` in
+`tests/engines/test_vllm_variants.py` runs it with real servers.

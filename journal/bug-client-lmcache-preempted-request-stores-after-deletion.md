@@ -7,9 +7,9 @@ and its blocks were then in the pool.
 
 **Cause.** A resumed request looks its tokens up again, and that lookup opened a new scope.
 
-**Fix.** A preempted request stores nothing, unless its keys have its epoch; see
+**Fix.** A preempted request keeps the epoch in its keys; see
 `bug-adapters-running-requests-store-after-deletion.md`. The tester's script and its control pass.
 
-**Test.** `test_lmcache_stores_nothing_after_a_preemption` in `tests/engines/test_vllm_steps.py`.
+**Test.** `test_a_preempted_request_keeps_its_lmcache_keys_after_a_deletion` in `tests/engines/test_vllm_steps.py`.
 
-**Cost.** Without `kvfleet` in the connector's extra config, the rest of such a request is not cached.
+**Cost.** None.

@@ -34,18 +34,24 @@ out of the garbage collector's lists, so the back end finds the scheduler among 
 files or commit, its configuration, data types and quantization, the files of the loaded LoRA adapters, and the rank's
 loaded parameters. Experts are left to the files, because prefill and decode servers distribute them differently.
 
-With latent attention, all ranks read one rank's pages, so their keys must be equal and omit the parameters. A collective
-would give them one digest, but would hang a server in which one rank fails to attach, and no server runs here to try it.
-Such a server is still exposed to a checkpoint that is replaced between its loading and the attachment.
+With latent attention, all ranks read one rank's pages, so their keys must be equal. The first fix omitted the parameters there.
+Now the ranks gather them; SGLang's attachment already has a collective, in `_create_sync_groups`. Exact hashes of the shards would
+separate servers with different parallelism, as they had separated the ranks of data-parallel attention. So keys cover the counts of each
+parameter's byte values, summed over its distinct shards. Real servers with a small DeepSeek-V3 logged one digest with two ranks and with one.
+They served no request, because SGLang's `torch_native` attention fails on that model.
+
+Those counts miss experts and the order of elements. A plugin therefore records the files' inodes and change times before the load, and after a
+change keys cover all shards exactly. That leaves a directory that is swapped and swapped back within one start, for a checkpoint that differs only so.
 
 **LMCache with `assume_fixed_weights`.** The adapter runs in another process, and its keys have only the model's name
 (`get_dcp_decorated_model_name` in LMCache 0.5.7). If that is a local path, keys now cover its files, and become private once
-they change. For a hub name or another machine's path, nothing that reaches the adapter differs between two revisions, so no
+they change. For a hub name, keys cover the commit in the server's hub cache, and become private if that has several and `namespace`
+names none. If the server has neither the files nor that cache, nothing that reaches the adapter differs between two revisions, so no
 fix is possible there. `KvfleetLMCacheConnector` has no such gap.
 
-**Test.** `tests/engines/test_trusted_namespace.py`, whose `test_lmcache_keys_cover_the_revision` is expected to fail, and
-`test_keys_cover_the_loaded_model` in `tests/engines/test_sglang_server.py`, whose case with latent attention is too. The
-latter has a mock scheduler and runner, whose attribute names come from SGLang 1.0.1's source.
+**Test.** `tests/engines/test_trusted_namespace.py`, whose `test_lmcache_keys_cover_the_revision_without_a_hub_cache` is expected to fail.
+`test_keys_cover_the_loaded_model` and `test_ranks_with_equal_pages_identify_the_whole_model` in `tests/engines/test_sglang_server.py`
+have mock runners.
 
 **Cost.** Each SGLang rank hashes a local model's files and its parameters at each attachment. LMCache's adapter hashes the
 files once, misses if that takes over 4 s, and lists them for each batch. None of this was measured on a large model.

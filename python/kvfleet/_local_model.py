@@ -1,10 +1,14 @@
 """Identifies a model by its files, in a process that cannot see what its engines have loaded."""
 
+import glob
 import hashlib
 import logging
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from huggingface_hub import constants as hub_constants
 
 from kvfleet._files import expand_path, hash_files, read_versions
 
@@ -12,13 +16,15 @@ logger = logging.getLogger(__name__)
 
 # After this, calls fail at once until the files are hashed, so that they delay no request.
 _HASH_WAIT_SECONDS = 4.0
+_SHORT_COMMIT_LENGTH = 7
 
 
 class LocalModel:
-    def __init__(self, name: str) -> None:
-        """A `name` that is no path counts as a model without files."""
-        self._name = name
+    def __init__(self, name: str, namespace: str) -> None:
+        """A `name` that is neither a path nor in the hub's cache counts as a model without files."""
+        self._name, self._namespace = name, namespace
         self._versions = read_versions(name)
+        self._commits = self._list_commits()[:1]
         self._change_id = ""
         self._wait_deadline = time.monotonic() + _HASH_WAIT_SECONDS
         executor = ThreadPoolExecutor(1, "kvfleet-hash")
@@ -40,4 +46,24 @@ class LocalModel:
                 "%s has changed, so this server shares none of its blocks until it restarts",
                 self._name,
             )
-        return hashlib.sha256(f"{file_hashes}{self._change_id}".encode()).hexdigest()
+        if (commits := self._list_commits()) != self._commits:
+            self._change_id = uuid.uuid4().hex
+            self._commits = commits
+            logger.warning(
+                "The hub's cache has the commits %s of %s, and its engines may run any that it has "
+                "had. This server shares none of its blocks unless namespace contains their commit",
+                commits,
+                self._name,
+            )
+        content = f"{file_hashes}{commits}{self._change_id}"
+        return hashlib.sha256(content.encode()).hexdigest()
+
+    def _list_commits(self) -> list[str]:
+        """Return those in this machine's hub cache, unless `namespace` already identifies one."""
+        repository = "--".join(["models", *self._name.split("/")])
+        directory = Path(hub_constants.HF_HUB_CACHE, repository, "snapshots")
+        commits = sorted(glob.glob("*", root_dir=directory))
+        is_identified = any(
+            commit[:_SHORT_COMMIT_LENGTH] in self._namespace for commit in commits
+        )
+        return [] if is_identified else commits

@@ -1,12 +1,19 @@
 """Recovers a request's scope where an engine's calls do not name their request."""
 
+import hashlib
 import json
+import secrets
 import threading
+import time
 from collections import OrderedDict
 from collections.abc import Iterable, Sequence
 from typing import Generic, TypeVar
 
+from kvfleet import hash_salt
+
 _MAX_RECORDED_KEYS = 1 << 17
+# After this long without a request, the pool may have returned, deleted a salt and failed again.
+_OUTAGE_IDLE_TIMEOUT_SECONDS = 30.0
 
 _Value = TypeVar("_Value")
 
@@ -14,6 +21,46 @@ _Value = TypeVar("_Value")
 def parse_epoch(scope: str) -> int:
     """Return the digest of the deletions of the scope's salt, which is 0 if there is none."""
     return int(json.loads(scope)["epoch"])
+
+
+def parse_log_start(scope: str) -> tuple[int | None, dict[str, int]]:
+    """Return the cluster's id and the number of dropped records of each issuer.
+
+    An epoch can return to an earlier value only when these change. The dropped deletions of a whole
+    tenant stay in its epoch, so no dropped record counts for a scope without a salt.
+    """
+    fields = json.loads(scope)
+    position, has_salt = fields["position"], fields["salt"] != hash_salt(None)
+    return position["cluster"], position["bounds"]["start"] if has_salt else {}
+
+
+class EpochSelector:
+    """Selects the keys of an engine's own cache, which no deletion erases and which has no expiry."""
+
+    def __init__(self) -> None:
+        self._first_cluster: int | None = None
+        # Consecutive requests without a scope share this, so that the cache works without the pool.
+        self._outage_epoch = 0
+        self._outage_deadline = 0.0
+
+    def select_epoch(self, scope: str | None) -> int:
+        if scope:
+            self._outage_deadline = 0.0
+            return parse_epoch(scope)
+        if time.monotonic() >= self._outage_deadline:
+            self._outage_epoch = secrets.randbits(64)
+        self._outage_deadline = time.monotonic() + _OUTAGE_IDLE_TIMEOUT_SECONDS
+        return self._outage_epoch
+
+    def derive_salt(self, salt: str | None, scope: str | None) -> str | None:
+        """Return a salt that no request from before a deletion has, or None if `salt` is one."""
+        cluster, dropped_counts = parse_log_start(scope) if scope else (None, {})
+        self._first_cluster = self._first_cluster or cluster
+        new_cluster = None if cluster == self._first_cluster else cluster
+        factors = [self.select_epoch(scope), dropped_counts, new_cluster]
+        if not any(factors):
+            return None
+        return hashlib.sha256(json.dumps([salt or None, *factors]).encode()).hexdigest()
 
 
 class RecentValues(Generic[_Value]):

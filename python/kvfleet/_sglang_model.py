@@ -1,30 +1,38 @@
 """Identifies the model of an SGLang server, which tells a storage back end only its name."""
 
 import hashlib
+import inspect
 import json
 import traceback
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from kvfleet._files import INSTALLATION_KEYS, hash_files
-from kvfleet._tensors import hash_tensor
+import torch
+from sglang.srt.runtime_context import get_parallel, is_control_broadcast_local
+
+from kvfleet._files import INSTALLATION_KEYS, hash_files, read_versions
+from kvfleet._tensors import count_byte_values, hash_tensor
 
 
-def hash_model(model_name: str | None, shares_rank_keys: bool) -> str:
-    """With `shares_rank_keys`, all tensor-parallel ranks get one result, although their tensors differ."""
-    factors: list[object] = [model_name and hash_files(Path(model_name))]
+def hash_model(config: Any) -> str:
+    """`config` is a `HiCacheStorageConfig`. All ranks must call this together, as they attach a back end."""
+    factors: list[object] = []
     if runner := _find_model_runner():
-        factors += _describe_settings(runner)
-        if not shares_rank_keys:
-            factors.append(_hash_loaded_tensors(runner.model))
+        factors = [
+            # The config's `model_name` is the served name with the cache's format, not a path.
+            hash_files(Path(runner.model_config.model_path)),
+            *_describe_settings(runner),
+            _describe_parameters(runner, config),
+        ]
     content = json.dumps(factors, sort_keys=True, default=str)
     return hashlib.sha256(content.encode()).hexdigest()
 
 
 def _find_model_runner() -> Any:
     """A server's scheduler is among the callers of a back end's constructor. No global refers to it."""
-    for frame, _ in traceback.walk_stack(None):
+    for frame, _ in traceback.walk_stack(inspect.currentframe()):
         if worker := getattr(frame.f_locals.get("self"), "tp_worker", None):
             return worker.model_runner
     return None
@@ -52,13 +60,40 @@ def _describe_settings(runner: Any) -> list[object]:
     ]
 
 
-def _hash_loaded_tensors(model: Any) -> dict[str, str]:
-    """Experts are omitted, because servers with equal pages distribute them differently."""
+def _describe_parameters(runner: Any, config: Any) -> object:
+    versions = read_versions(runner.model_config.model_path)
+    have_files_changed = versions != getattr(runner, "kvfleet_file_versions", versions)
+    tensors = {
+        name: tensor
+        for name, tensor in runner.model.named_parameters()
+        # Servers with equal pages distribute experts differently, so the files identify those.
+        if (have_files_changed or ".experts." not in name)
+        # SGLang marks the tensors whose contents are not reproducible.
+        and not getattr(tensor, "_skip_weight_check", False)
+    }
     with ThreadPoolExecutor() as executor:
-        return {
-            name: hash_tensor(tensor, executor)
-            for name, tensor in model.named_parameters()
-            if ".experts." not in name
-            # SGLang marks the tensors whose contents are not reproducible.
-            and not getattr(tensor, "_skip_weight_check", False)
+        hashes = {
+            name: hash_tensor(tensor, executor) for name, tensor in tensors.items()
         }
+    if not torch.distributed.is_initialized():
+        return hashes
+    parallel = get_parallel()
+    if not (config.is_rank_replicated or parallel.attn_dp_enabled):
+        return hashes
+    # Ranks with different shards have equal pages, so they need one description of the whole model.
+    # With a local broadcast, only the ranks of one attention group attach at the same time.
+    group = (
+        parallel.attn_tp_group if is_control_broadcast_local() else parallel.tp_group
+    )
+    counts = {
+        (name, hashes[name]): count_byte_values(tensors[name]) for name in tensors
+    }
+    ranks = group.all_gather_object((have_files_changed, counts))
+    if any(has_changed for has_changed, _ in ranks):
+        return [list(counts) for _, counts in ranks]
+    # A shard that several ranks have counts once, so the sums are equal for any number of ranks.
+    shards = {shard: value for _, counts in ranks for shard, value in counts.items()}
+    totals = defaultdict[str, Counter[int]](Counter)
+    for (name, _), value in shards.items():
+        totals[name] += value
+    return totals

@@ -7,6 +7,7 @@ import json
 import logging
 import os
 import re
+import sys
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
@@ -18,6 +19,7 @@ import numpy as np
 
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError, hash_salt
 from kvfleet._lazy_client import LazyClient
+from kvfleet._lmcache_scopes import ScopeService
 from kvfleet._local_model import LocalModel
 from kvfleet._scopes import RecentValues, parse_epoch
 
@@ -35,7 +37,7 @@ _QUEUE_TIMEOUT_SECONDS = 2.0
 # Unlike the salt, that field cannot be set by a request.
 # The number excludes the connector of release 0.3.0, whose keys omit some inputs.
 MODEL_NAME_PREFIX = "kvfleet2:"
-# The same for a connector with a pool client, whose keys have the epoch of their request's scope.
+# Keys with this longer prefix have the epoch of their request's scope.
 EPOCH_MODEL_NAME_PREFIX = MODEL_NAME_PREFIX + "epoch:"
 # `lmcache bench l2` tests a configuration with numbered keys, which hold no engine's blocks.
 _TEST_KEY = re.compile("bench-model@[0-9a-f]+@0@0{16}")
@@ -125,7 +127,12 @@ class KvfleetL2Adapter:
         self._start_time = time.monotonic()
         # For each salt, the scope of a request that started with this adapter.
         self._initial_scopes = RecentValues[str]()
-        self._get_model = functools.cache(LocalModel)
+        self._get_model = functools.cache(lambda name: LocalModel(name, namespace))
+        # Only a server has imported this, and only a server has engines.
+        if module := sys.modules.get("lmcache.v1.multiprocess.engine_context"):
+            ScopeService(self._pool).register_handler()
+            if assume_fixed_weights:
+                self._observe_engines(module.LayoutDescRegistry)
         self._lock_seconds = _read_lock_seconds()
         self._has_last_call_failed = False
         self._batch_executor = ThreadPoolExecutor(_CONCURRENT_BATCHES, "kvfleet-batch")
@@ -186,6 +193,17 @@ class KvfleetL2Adapter:
         self._batch_executor.shutdown()
         self._call_executor.shutdown()
         os.close(self._event_fd)
+
+    def _observe_engines(self, registry_class: Any) -> None:
+        """Identify a model when its engine registers, which is soon after it has loaded the weights."""
+        register_layout = registry_class.register
+
+        def register_model(registry: Any, name: str, *args: Any, **kwargs: Any) -> Any:
+            if not name.startswith(MODEL_NAME_PREFIX):
+                self._get_model(name)
+            return register_layout(registry, name, *args, **kwargs)
+
+        registry_class.register = register_model
 
     def _require_safe_key(self, key: str) -> None:
         if not (

@@ -20,6 +20,7 @@ from sglang.srt.mem_cache.hicache_storage import (
 from kvfleet import UNKNOWN_SALT, PoolClient, PoolError
 from kvfleet._lazy_client import LazyClient
 from kvfleet._scopes import RecentValues
+from kvfleet._sglang_epochs import EPOCH_QUEUE, observe_messages
 from kvfleet._sglang_model import hash_model
 from kvfleet._sglang_requests import REQUEST_START_TIMES, observe_requests
 from kvfleet._threads import TransferExecutor, count_leading_successes
@@ -73,9 +74,7 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
             None if config.is_rank_replicated else (config.tp_rank, config.tp_size)
         )
         self._namespace = options.pop("namespace")
-        model_digest = hash_model(
-            config.model_name, config.is_rank_replicated and config.tp_size > 1
-        )
+        model_digest = hash_model(config)
         logger.info("The digest of this rank's model is %s", model_digest)
         self._identity = [
             "sglang",
@@ -91,6 +90,8 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         self._scopes = RecentValues[str]()
         self._start_time = time.monotonic()
         observe_requests()
+        observe_messages()
+        EPOCH_QUEUE.pools.append(self._pool)
         self._read_executor = TransferExecutor("read", _CONCURRENT_CALLS)
         self._write_executor = TransferExecutor("write", _CONCURRENT_CALLS)
 
@@ -198,6 +199,8 @@ class KvfleetHiCacheStorage(HiCacheStorage):  # type: ignore[misc]
         )
 
     def close(self) -> None:
+        if self._pool in EPOCH_QUEUE.pools:
+            EPOCH_QUEUE.pools.remove(self._pool)
         self._read_executor.shutdown()
         self._write_executor.shutdown()
 

@@ -62,7 +62,8 @@ def create_backend(
         },
     }
     config = HiCacheStorageConfig(
-        *(rank, 2, 0, 1, 0, 1, is_mla, False, layout == "page_first", "model"),
+        *(rank, 2, 0, 1, 0, 1, is_mla, False, layout == "page_first"),
+        "served-name",
         extra_config=extra_config,
     )
     backend = StorageBackendFactory.create_backend("dynamic", config, host_pool)

@@ -1,9 +1,12 @@
 """What the HiCache back end learns from the other objects of an SGLang server's process."""
 
+import threading
 import time
 from array import array
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -13,12 +16,13 @@ from test_sglang import PAGE_TOKENS, create_backend, get_token_indices
 
 # isort: split
 # These need the mocks of `test_sglang`.
+from kvfleet._sglang_model import hash_model
+from kvfleet._sglang_plugin import _record_file_versions
 from sglang.srt.disaggregation.decode_kvcache_offload_manager import (
     DecodeKVCacheOffloadManager,
 )
 from sglang.srt.managers.req import Req
 from sglang.srt.mem_cache.allocator.paged import PagedTokenToKVPoolAllocator
-from sglang.srt.mem_cache.base_prefix_cache import MatchPrefixParams
 from sglang.srt.mem_cache.cache_init_params import CacheInitParams
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageExtraInfo
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, ReqToTokenPool
@@ -108,28 +112,20 @@ def test_a_later_request_stores_behind_a_prefix_with_an_earlier_lookup(
     assert backend.batch_set_v1([key], get_token_indices(0), after_prefix) == [True]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: a deletion does not reach SGLang's radix cache",
-)
-def test_a_deletion_covers_the_radix_cache(pool: Cluster, radix_cache) -> None:
-    create_backend(pool)
-    insert_pages(radix_cache, create_request("radix"))
-    delete_salt(pool, "radix")
-    key = RadixKey.from_req(create_request("radix"), TOKENS)
-    assert radix_cache.match_prefix(MatchPrefixParams(key)).device_prefix_len == 0
-
-
 class MockScheduler:
-    def __init__(self, adapter_path: Path) -> None:
+    def __init__(self, directory: Path) -> None:
         model = torch.nn.Linear(2, 2, bias=False).requires_grad_(False)
         model.weight.zero_()
-        adapter = SimpleNamespace(lora_name="adapter", lora_path=str(adapter_path))
+        experts = torch.nn.ParameterList([torch.zeros(2)]).requires_grad_(False)
+        model.mlp = torch.nn.ModuleDict({"experts": experts})
+        adapter = SimpleNamespace(
+            lora_name="adapter", lora_path=str(directory / "adapter")
+        )
         runner = SimpleNamespace(
             model=model,
             model_config=SimpleNamespace(
                 hf_config=LlamaConfig(),
+                model_path=str(directory / "model"),
                 revision=None,
                 quantization=None,
                 dtype=torch.half,
@@ -137,22 +133,57 @@ class MockScheduler:
             kv_cache_dtype=torch.float8_e5m2,
             lora_manager=SimpleNamespace(lora_refs={"id": adapter}),
         )
+        _record_file_versions(runner)
         self.tp_worker = SimpleNamespace(model_runner=runner)
+
+    def attach_backend(self, pool: Cluster):
+        return create_backend(pool, timeout=60)[0]
 
     def build_key(self, pool: Cluster, is_mla: bool) -> str:
         return create_backend(pool, is_mla=is_mla)[0]._build_chain(["a"])[0]
 
-
-SHARED_RANK_KEYS_XFAIL = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: ranks that share keys identify their weights only by the files",
-)
+    def hash_model(self) -> str:
+        return hash_model(SimpleNamespace(is_rank_replicated=True))
 
 
-@pytest.mark.parametrize(
-    "is_mla", [False, pytest.param(True, marks=SHARED_RANK_KEYS_XFAIL)]
-)
+def hash_sharded_model(directory: Path, weights: list[float], rank_count: int) -> str:
+    """Return the digest on which `rank_count` ranks with latent attention agree."""
+
+    def gather_values(value) -> list:
+        values.append(value)
+        barrier.wait(60)
+        return values
+
+    def hash_shard(shard: torch.Tensor) -> str:
+        scheduler = MockScheduler(directory)
+        model = scheduler.tp_worker.model_runner.model
+        model.weight.data, model.norm = shard, torch.nn.RMSNorm(2)
+        return scheduler.hash_model()
+
+    values, barrier = [], threading.Barrier(rank_count)
+    group = SimpleNamespace(all_gather_object=gather_values)
+    with (
+        patch("torch.distributed.is_initialized", lambda: True),
+        patch.multiple(
+            "kvfleet._sglang_model",
+            get_parallel=lambda: SimpleNamespace(tp_group=group),
+            is_control_broadcast_local=lambda: False,
+        ),
+        ThreadPoolExecutor(rank_count) as executor,
+    ):
+        (digest,) = set(
+            executor.map(hash_shard, torch.tensor(weights).chunk(rank_count))
+        )
+    return digest
+
+
+def test_ranks_with_equal_pages_identify_the_whole_model(tmp_path: Path) -> None:
+    expected = hash_sharded_model(tmp_path, [1.0, 2.0], 1)
+    assert hash_sharded_model(tmp_path, [1.0, 2.0], 2) == expected
+    assert hash_sharded_model(tmp_path, [1.0, 3.0], 2) != expected
+
+
+@pytest.mark.parametrize("is_mla", [False, True])
 def test_keys_cover_the_loaded_model(
     pool: Cluster, tmp_path: Path, is_mla: bool
 ) -> None:
@@ -165,8 +196,21 @@ def test_keys_cover_the_loaded_model(
         lambda: setattr(runner.model_config.hf_config, "rms_norm_eps", 0.5),
         lambda: setattr(runner.model_config, "quantization", "fp8"),
         lambda: setattr(runner, "kv_cache_dtype", torch.float8_e4m3fn),
-        (tmp_path / "adapter_model.safetensors").touch,
+        (tmp_path / "adapter").touch,
+        (tmp_path / "model").touch,
+        # The files have changed since the load, so they no longer identify the experts.
+        lambda: runner.model.mlp.experts[0].fill_(1),
     ]:
         change_model()
         keys.append(scheduler.build_key(pool, is_mla))
     assert len(set(keys)) == len(keys)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: with unchanged files, ranks that share pages miss the order of elements",
+)
+def test_ranks_with_equal_pages_identify_the_order_of_elements(tmp_path: Path) -> None:
+    expected = hash_sharded_model(tmp_path, [1.0, 2.0], 2)
+    assert hash_sharded_model(tmp_path, [2.0, 1.0], 2) != expected

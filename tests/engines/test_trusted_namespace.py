@@ -2,19 +2,23 @@
 
 from contextlib import closing, suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 import torch
 from harness import Cluster, wait_until
+from kvfleet._local_model import LocalModel
 from kvfleet.lmcache import KvfleetL2Adapter
 from lmcache.integration.vllm.lmcache_mp_connector import get_dcp_decorated_model_name
+from lmcache.v1.multiprocess.engine_context import LayoutDescRegistry
 from safetensors.torch import save_file
 from test_lmcache import build_keys, read_values, store_values
-from test_sglang import create_backend, get_token_indices
+from test_sglang import get_token_indices
+from test_sglang_server import MockScheduler
 from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
 from vllm.config import VllmConfig
 
-# Engines name a model by its path. This is the name that `create_backend` passes.
+# Engines name a model by its path.
 MODEL_PATH = Path("model")
 INDEX_TIMEOUT_SECONDS = 20
 
@@ -31,11 +35,11 @@ def write_weights(value: float) -> None:
 
 
 def test_sglang_misses_the_pages_of_other_weights(pool: Cluster) -> None:
-    writer, _ = create_backend(pool, timeout=60)
+    writer = MockScheduler(MODEL_PATH.parent).attach_backend(pool)
     writer.batch_set_v1(["a"], get_token_indices(0))
     wait_until("the page is stored", lambda: writer.batch_exists(["a"]))
     write_weights(2.0)
-    reader, _ = create_backend(pool, timeout=60)
+    reader = MockScheduler(MODEL_PATH.parent).attach_backend(pool)
     # Unlike the writer, a reader finds a value only after the scheduler has indexed it.
     with suppress(TimeoutError):
         wait_until(
@@ -78,12 +82,45 @@ def test_lmcache_misses_its_own_objects_after_a_change(pool: Cluster) -> None:
     adapter.close()
 
 
+def test_lmcache_identifies_a_model_when_its_engine_registers(pool: Cluster) -> None:
+    def start_adapter() -> KvfleetL2Adapter:
+        adapter = KvfleetL2Adapter("start", True, schedulers=pool.get_schedulers())
+        LayoutDescRegistry().register(str(MODEL_PATH), 1, Mock())
+        return adapter
+
+    adapters = [start_adapter()]
+    write_weights(2.0)
+    adapters += [start_adapter(), start_adapter()]
+    old, new, equal = (
+        adapter._get_model(str(MODEL_PATH)).compute_digest() for adapter in adapters
+    )
+    assert old != new == equal
+
+
+def test_lmcache_keys_cover_the_revision(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def compute_digest(commit_digits: str, namespace: str = "name") -> str:
+        hub_cache = tmp_path / f"hub-{commit_digits}"
+        for digit in commit_digits:
+            snapshot = hub_cache / "models--owner--model/snapshots" / (digit * 40)
+            snapshot.mkdir(parents=True, exist_ok=True)
+        monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(hub_cache))
+        return LocalModel("owner/model", namespace).compute_digest()
+
+    assert compute_digest("a") == compute_digest("a")
+    assert len(set(map(compute_digest, ["a", "b", "ab", "ab"]))) == 4
+    assert len({compute_digest(digits, "m@aaaaaaa") for digits in ["", "a", "ab"]}) == 1
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="Known issue: LMCache's own connector does not pass on a hub model's revision",
 )
-def test_lmcache_keys_cover_the_revision(config: VllmConfig) -> None:  # noqa: F811
+def test_lmcache_keys_cover_the_revision_without_a_hub_cache(
+    config: VllmConfig,  # noqa: F811
+) -> None:
     names = set()
     for revision in ["a" * 40, "b" * 40]:
         config.model_config.model, config.model_config.revision = (

@@ -14,6 +14,7 @@ from answers import delete_salt
 from harness import Cluster, pause_processes, wait_until
 from kvfleet import UnavailableError
 from kvfleet._paged_cache import HostCache
+from kvfleet._scopes import EpochSelector
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm import KvfleetPoolConnector, connector, fingerprint
 from kvfleet.vllm.connector import RankLayout, StepTransfers, Transfer
@@ -155,6 +156,34 @@ def test_a_deletion_changes_the_keys_of_the_prefix_cache(
     outage_hashes = get_first_hashes()
     assert get_first_hashes() == outage_hashes
     assert outage_hashes[0] not in [hashes[0] for hashes in history]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: an engine that cannot reach the pool does not see deletions",
+)
+def test_a_deletion_reaches_an_engine_without_the_pool(
+    pool: Cluster, pool_config: VllmConfig
+) -> None:
+    engine = MockEngine(pool_config)
+    engine.scheduler._pool = Mock(get_client=Mock(side_effect=UnavailableError))
+    earlier, later = (build_request(cache_salt="outage") for _ in range(2))
+    engine.start_request(earlier)
+    delete_salt(pool, "outage")
+    engine.start_request(later)
+    assert earlier.block_hashes[0] != later.block_hashes[0]
+
+
+def test_outages_without_a_request_between_them_have_different_epochs(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    selector, epochs = EpochSelector(), []
+    monkeypatch.setattr("kvfleet._scopes.time", clock := Mock())
+    for seconds in [100, 120, 140, 200]:
+        clock.monotonic.return_value = seconds
+        epochs.append(selector.select_epoch(None))
+    assert epochs[0] == epochs[1] == epochs[2] != epochs[3]
 
 
 def test_a_deletion_covers_a_request_whose_scope_is_still_queued(

@@ -1,7 +1,9 @@
 """Deletions during client requests that vLLM's own front end submits in several steps."""
 
 import asyncio
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock, Mock
@@ -11,19 +13,26 @@ from answers import delete_salt
 from harness import Cluster, wait_until
 from kvfleet.lmcache import KvfleetL2Adapter
 from kvfleet.vllm.lmcache import KvfleetLMCacheConnector, LMCacheMPConnector
+from kvfleet.vllm.steps import get_start_time
+from lmcache.v1.multiprocess.ext_server_module import build_server_module_router
+from lmcache.v1.multiprocess.modules.management import ManagementModule
 from test_lmcache import build_keys, store_values, wait_for_completion
 from test_vllm_configuration import base_config, config  # noqa: F401
 from test_vllm_requests import MockEngine, build_request, pool_config  # noqa: F401
 from vllm import EngineArgs, SamplingParams
 from vllm.config import KVTransferConfig, VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.entrypoints.generate.beam_search.offline import BeamSearchOfflineMixin
 from vllm.entrypoints.generate.beam_search.online import BeamSearchOnlineMixin
 from vllm.entrypoints.openai.responses.serving import OpenAIServingResponses
 from vllm.inputs import tokens_input
 from vllm.logprobs import Logprob
 from vllm.outputs import CompletionOutput, RequestOutput
 from vllm.sampling_params import BeamSearchParams
+from vllm.v1.engine import EngineCoreRequest
 from vllm.v1.engine.input_processor import InputProcessor
+from vllm.v1.request import Request
+from vllm.v1.serial_utils import MsgpackDecoder, MsgpackEncoder
 
 STEP_COUNT = 3
 
@@ -45,6 +54,21 @@ def search_beams(server, prompt):
     return BeamSearchOnlineMixin.beam_search(server, prompt, "custom", parameters)
 
 
+async def search_beams_offline(server, prompt):
+    def run_steps(prompts, params, **_) -> list:
+        return list(map(server.run_step, prompts, params, ["0"]))
+
+    server.llm_engine = server.engine_client
+    server._preprocess_cmpl.return_value = [prompt]
+    server._lora_request_to_seq.return_value = [None]
+    server._priority_to_seq.return_value = [0]
+    server._params_to_seq = lambda parameters, count: [parameters] * count
+    server._render_and_run_requests = run_steps
+    server._beam_search_step = partial(BeamSearchOfflineMixin._beam_search_step, server)
+    parameters = BeamSearchParams(beam_width=1, max_tokens=STEP_COUNT)
+    yield BeamSearchOfflineMixin.beam_search(server, [prompt], parameters)
+
+
 def call_tools(server, prompt):
     context = Mock(call_tool=AsyncMock())
     return OpenAIServingResponses._generate_with_builtin_tools(
@@ -57,40 +81,48 @@ def call_tools(server, prompt):
     )
 
 
-def run_client_request(start_steps, handle_step) -> list:
+def run_client_request(start_steps, handle_step, **prompt_fields) -> list:
     """Return the results of `handle_step`, which takes the place of the engines."""
 
-    async def generate(prompt, parameters, request_id, **_):
-        step = SimpleNamespace(
+    def run_step(prompt, parameters, request_id) -> RequestOutput:
+        step = EngineCoreRequest(
             request_id=request_id,
-            external_req_id=None,
-            arrival_time=time.time(),
-            trace_headers=None,
-        )
-        InputProcessor.assign_request_id(step)
-        del step.external_req_id
-        request = build_request(
             prompt_token_ids=prompt["prompt_token_ids"],
             sampling_params=parameters,
             cache_salt=prompt["cache_salt"],
-            **vars(step),
+            arrival_time=time.time(),
+            **dict.fromkeys(
+                ["mm_features", "pooling_params", "lora_request", "data_parallel_rank"]
+            ),
         )
-        results.append(handle_step(request))
+        InputProcessor.assign_request_id(step)
+        step = MsgpackDecoder(EngineCoreRequest).decode(MsgpackEncoder().encode(step))
+        results.append(
+            handle_step(
+                Request.from_engine_core_request(step, build_request()._block_hasher)
+            )
+        )
         output = CompletionOutput(0, "", [7], 0.0, [{7: Logprob(0.0)}])
-        yield RequestOutput(request_id, None, [], None, [output], True)
+        return RequestOutput(request_id, None, [], None, [output], True)
+
+    async def generate(prompt, parameters, request_id, **_):
+        yield run_step(prompt, parameters, request_id)
 
     async def run_steps() -> None:
-        async for _ in start_steps(server, tokens_input([7] * 48, cache_salt="steps")):
+        prompt = tokens_input([7] * 48, cache_salt="steps") | prompt_fields
+        async for _ in start_steps(server, prompt):
             pass
 
     server, results = MagicMock(), []
-    server.engine_client.generate = generate
+    server.engine_client.generate, server.run_step = generate, run_step
     server.engine_client.input_processor.generation_config_fields = {}
     asyncio.run(run_steps())
     return results
 
 
-@pytest.mark.parametrize("start_steps", [search_beams, call_tools])
+@pytest.mark.parametrize(
+    "start_steps", [search_beams, search_beams_offline, call_tools]
+)
 def test_a_deletion_covers_the_later_steps_on_any_engine(
     pool: Cluster,
     pool_config: VllmConfig,  # noqa: F811
@@ -114,27 +146,37 @@ def test_a_deletion_covers_the_later_steps_on_any_engine(
         time.sleep(0.5)
 
 
+def test_a_beam_search_starts_before_its_prompt_is_rendered() -> None:
+    deletion_time = time.monotonic()
+    start_times = run_client_request(
+        search_beams, get_start_time, arrival_time=time.time() - 60
+    )
+    assert max(start_times) < deletion_time
+
+
 @pytest.fixture
 def lmcache_scheduler(
-    request: pytest.FixtureRequest,
+    pool: Cluster,
     pool_config: VllmConfig,  # noqa: F811
     monkeypatch: pytest.MonkeyPatch,
 ) -> KvfleetLMCacheConnector:
-    """The parameter says whether the connector has a pool client."""
+    """Its server is an L2 adapter behind LMCache's router, in this process."""
 
     def initialize_without_server(self, vllm_config: VllmConfig, *_) -> None:
         self._vllm_config, self.request_trackers = vllm_config, {}
-        self.lazy_offload = False
-        self.scheduler_adapter = Mock(model_name="model")
+        self.lazy_offload = self._eager_prefetch = False
+        self.scheduler_adapter = Mock(model_name="model", req_clients={"url": server})
 
     monkeypatch.setattr(LMCacheMPConnector, "__init__", initialize_without_server)
     for name in ["on_new_request", "get_num_new_matched_tokens"]:
         monkeypatch.setattr(LMCacheMPConnector, name, lambda *_: (0, False))
-    if getattr(request, "param", False):
-        transfer = pool_config.kv_transfer_config
-        transfer.kv_connector_extra_config = {
-            "kvfleet": transfer.kv_connector_extra_config
-        }
+    KvfleetL2Adapter("scopes", schedulers=pool.get_schedulers(), timeout=60)
+    router = build_server_module_router(None, [object.__new__(ManagementModule)])
+    server = SimpleNamespace(
+        server_module_call=lambda call: SimpleNamespace(
+            result=lambda _: router.server_module_call(call)
+        )
+    )
     return KvfleetLMCacheConnector(pool_config, KVConnectorRole.SCHEDULER, None)
 
 
@@ -147,29 +189,33 @@ def wait_for_tracker(scheduler: KvfleetLMCacheConnector, request):
 
 
 @pytest.mark.parametrize("start_steps", [search_beams, call_tools])
-def test_lmcache_stores_only_the_first_step(lmcache_scheduler, start_steps) -> None:
-    trackers = run_client_request(
-        start_steps, partial(wait_for_tracker, lmcache_scheduler)
-    )
-    assert [tracker.max_offload_tokens for tracker in trackers] == [None, 0, 0]
+def test_later_lmcache_steps_store_nothing_after_a_deletion(
+    pool: Cluster, lmcache_scheduler, start_steps
+) -> None:
+    def handle_step(request) -> list[bool]:
+        lmcache_scheduler.on_new_request(request)
+        salt = wait_for_tracker(lmcache_scheduler, request).cache_salt
+        if not request.trace_headers:
+            delete_salt(pool, "steps")
+        model = lmcache_scheduler.scheduler_adapter.model_name
+        keys = [f"{key}@{salt}" for key in build_keys("a", model)]
+        wait_for_completion(adapter, adapter.submit_batch_exists(keys))
+        return store_values(adapter, keys)
+
+    adapter = KvfleetL2Adapter("steps", schedulers=pool.get_schedulers(), timeout=60)
+    assert run_client_request(start_steps, handle_step) == [[False]] * STEP_COUNT
 
 
-def test_lmcache_stores_nothing_after_a_preemption(lmcache_scheduler) -> None:
-    request = build_request()
+def test_a_preempted_request_keeps_its_lmcache_keys_after_a_deletion(
+    pool: Cluster, lmcache_scheduler
+) -> None:
+    request = build_request(cache_salt="preempted")
+    lmcache_scheduler.on_new_request(request)
+    salt = wait_for_tracker(lmcache_scheduler, request).cache_salt
+    delete_salt(pool, "preempted")
     request.num_preemptions = 1
-    assert wait_for_tracker(lmcache_scheduler, request).max_offload_tokens == 0
-
-
-NO_CLIENT_XFAIL = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Known issue: without a pool client, LMCache's connector does not see deletions",
-)
-with_and_without_client = pytest.mark.parametrize(
-    "lmcache_scheduler",
-    [True, pytest.param(False, marks=NO_CLIENT_XFAIL)],
-    indirect=True,
-)
+    lmcache_scheduler.request_trackers.clear()
+    assert wait_for_tracker(lmcache_scheduler, request).cache_salt == salt
 
 
 @pytest.fixture
@@ -185,7 +231,6 @@ def requests_around_deletion(pool: Cluster, lmcache_scheduler):
     return requests
 
 
-@with_and_without_client
 def test_a_deletion_covers_a_request_before_its_lmcache_lookup(
     pool: Cluster, lmcache_scheduler, requests_around_deletion
 ) -> None:
@@ -203,7 +248,6 @@ def test_a_deletion_covers_a_request_before_its_lmcache_lookup(
     ]
 
 
-@with_and_without_client
 def test_a_deletion_changes_the_local_keys_with_lmcache(
     lmcache_scheduler, requests_around_deletion
 ) -> None:
@@ -214,3 +258,35 @@ def test_a_deletion_changes_the_local_keys_with_lmcache(
     }
     assert len(salts) == 2
     assert earlier.block_hashes[0] != later.block_hashes[0]
+
+
+def test_a_request_that_reads_no_cache_waits_for_its_lmcache_keys(
+    lmcache_scheduler, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(LMCacheMPConnector, "build_connector_meta", MagicMock())
+    request = build_request(cache_salt="logprobs")
+    request.skip_reading_prefix_cache = True
+    lock = threading.Lock()
+    lmcache_scheduler._scope_executor = ThreadPoolExecutor(1, initializer=lock.acquire)
+    with lock:
+        lmcache_scheduler.on_new_request(request)
+        assert lmcache_scheduler.get_num_new_matched_tokens(request, 0)[0] is None
+        assert not request.skip_reading_prefix_cache
+    lmcache_scheduler.build_connector_meta(MagicMock())
+    assert request.skip_reading_prefix_cache
+    assert wait_for_tracker(lmcache_scheduler, request).cache_salt == "logprobs"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Known issue: LMCache's own connector does not see deletions",
+)
+def test_a_deletion_reaches_the_stock_lmcache_connector(
+    lmcache_scheduler, requests_around_deletion
+) -> None:
+    earlier, later = (
+        LMCacheMPConnector._get_or_create_request_tracker(lmcache_scheduler, request)
+        for request in requests_around_deletion
+    )
+    assert earlier.cache_salt != later.cache_salt

@@ -277,7 +277,7 @@ def start_lmcache_server(pool: Cluster, log_path: Path) -> Iterator[dict[str, An
 
 @contextmanager
 def start_lmcache_engines(
-    pool: Cluster, directory: Path, client_options: dict | None = None, **overrides: str
+    pool: Cluster, directory: Path, is_eager: bool = False, **overrides: str
 ) -> Iterator[list[Engine]]:
     """Each of the two engines has its own LMCache server, so they share only the pool."""
     with (
@@ -286,19 +286,19 @@ def start_lmcache_engines(
     ):
         configs = [writer | overrides, reader | overrides]
         for config in configs:
-            config["kv_connector_extra_config"]["kvfleet"] = client_options
+            config["kv_connector_extra_config"]["lmcache.mp.eager_prefetch"] = is_eager
         with start_lora_engines(directory, configs) as engines:
             yield engines
 
 
-@pytest.mark.parametrize("has_client", [False, True])
+@pytest.mark.parametrize("is_eager", [False, True])
 def test_lmcache_separates_adapters_and_resets(
-    pool: Cluster, tmp_path: Path, has_client: bool
+    pool: Cluster, tmp_path: Path, is_eager: bool
 ) -> None:
     with start_lmcache_engines(
         pool,
         tmp_path,
-        {"schedulers": pool.get_schedulers()} if has_client else None,
+        is_eager,
         kv_connector="KvfleetLMCacheConnector",
         kv_connector_module_path="kvfleet.vllm.lmcache",
     ) as (writer, reader):
@@ -313,10 +313,9 @@ def test_lmcache_separates_adapters_and_resets(
             answer.assert_matches(expected)
         reset_caches(reader)
         assert complete(reader, PROMPT, "lmcache").cached_tokens == 0
-        if has_client:
-            delete_salt(pool, "lmcache")
-            assert complete(writer, PROMPT, "lmcache").cached_tokens == 0
-            wait_for_hit(writer, "lmcache")
+        delete_salt(pool, "lmcache")
+        assert complete(writer, PROMPT, "lmcache").cached_tokens == 0
+        wait_for_hit(writer, "lmcache")
 
 
 def test_the_pool_does_not_mix_adapters_of_the_stock_lmcache_connector(

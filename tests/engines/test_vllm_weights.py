@@ -1,8 +1,10 @@
 """Keys name the weights that an engine has loaded, whatever happens to their files."""
 
 import shutil
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -17,12 +19,14 @@ from harness import (
 from kvfleet._tensors import hash_tensor
 from kvfleet.vllm import KvfleetWorkerConnector
 from kvfleet.vllm.fingerprint import identify_weights
+from kvfleet.vllm.weights import get_weights_digest, observe_loads
 from safetensors.torch import load_file, save_file
-from test_vllm_configuration import base_config, build_cache_config  # noqa: F401
+from test_vllm_configuration import base_config, build_cache_config, config  # noqa: F401
 from test_vllm_variants import FLAGS, PROMPT, create_model
 from vllm import EngineArgs
 from vllm.config import KVTransferConfig, VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.model_executor.model_loader import DefaultModelLoader
 
 
 def test_engines_share_blocks_by_their_loaded_weights(
@@ -55,6 +59,46 @@ def test_engines_share_blocks_by_their_loaded_weights(
             assert complete(writer, PROMPT, "weights").cached_tokens == 0
 
 
+@pytest.mark.parametrize(
+    "change", ["link", "nested link", "parent", "file", "removal", "sibling"]
+)
+def test_weights_that_change_during_the_start_are_not_shared(
+    config: VllmConfig,  # noqa: F811
+    tmp_path: Path,
+    change: str,
+) -> None:
+    def load_weights() -> str:
+        observe_loads(rank := SimpleNamespace(vllm_config=config))
+        loader = DefaultModelLoader(config.load_config)
+        assert list(loader.get_all_weights(config.model_config, torch.nn.Module()))
+        return rank.compute_kvfleet_weights_digest()
+
+    for value, name in enumerate(["old", "new"], 1):
+        (directory := tmp_path / name / "model").mkdir(parents=True)
+        save_file({"weight": torch.full([4], value)}, directory / "model.safetensors")
+        torch.save({"weight": torch.full([4], -value)}, directory / "pytorch_model.bin")
+    for link, target in [("latest", "stable"), ("stable", "old"), ("next", "new")]:
+        (tmp_path / link).symlink_to(target)
+    model = tmp_path / "latest/model"
+    config.model_config.model = str(model)
+    first_digest = load_weights()
+    match change:
+        case "link":
+            (tmp_path / "next").replace(tmp_path / "latest")
+        case "nested link":
+            (tmp_path / "next").replace(tmp_path / "stable")
+        case "parent":
+            shutil.rmtree(tmp_path / "old")
+            (tmp_path / "new").rename(tmp_path / "old")
+        case "file":
+            shutil.copy(tmp_path / "new/model/model.safetensors", model)
+        case "removal":
+            (model / "model.safetensors").unlink()
+        case "sibling":
+            (tmp_path / "old/engine.log").touch()
+    assert (load_weights() == first_digest) == (change == "sibling")
+
+
 @pytest.mark.parametrize("name", ["modeling.py", "preprocessor_config.json"])
 def test_settings_that_change_during_the_start_are_not_shared(
     tmp_path: Path, name: str
@@ -82,6 +126,18 @@ def test_a_local_model_needs_the_plugin(base_config: VllmConfig) -> None:  # noq
         KvfleetWorkerConnector(
             base_config, KVConnectorRole.WORKER, build_cache_config()
         )
+
+
+def test_a_hub_model_needs_the_plugin(
+    config: VllmConfig,  # noqa: F811
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    config.model_config.model = "owner/model"
+    config.model_config.kvfleet_weights_digest = None
+    assert get_weights_digest(config) is None
+    monkeypatch.delitem(sys.modules, "kvfleet._vllm_plugin")
+    with pytest.raises(RuntimeError, match="VLLM_PLUGINS"):
+        get_weights_digest(config)
 
 
 def test_a_tensor_hash_covers_the_type_the_shape_and_every_element() -> None:

@@ -7,6 +7,7 @@ so that the L2 adapter recognizes its keys, and no tier serves it the blocks of 
 
 import time
 import uuid
+from collections import deque
 from concurrent import futures
 from contextlib import suppress
 from dataclasses import dataclass
@@ -20,12 +21,11 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.request import Request
 
 from kvfleet import hash_salt
-from kvfleet._lazy_client import LazyClient
+from kvfleet._lmcache_scopes import SCOPE_TIMEOUT_SECONDS, request_scope
 from kvfleet.lmcache import (
     DERIVED_SALT_PREFIX,
     EPOCH_MODEL_NAME_PREFIX,
     LOCAL_SALT_PREFIX,
-    MODEL_NAME_PREFIX,
 )
 from kvfleet.vllm.adapters import AdapterGuard, AdapterUse, read_source
 from kvfleet.vllm.connector import create_executor, logger
@@ -36,13 +36,9 @@ from kvfleet.vllm.fingerprint import (
 )
 from kvfleet.vllm.inputs import count_identified_tokens
 from kvfleet.vllm.namespace import KeyNamespaces
-from kvfleet.vllm.pool import submit_lookup
 from kvfleet.vllm.prefix_cache import EpochBinder
-from kvfleet.vllm.steps import get_start_time, is_later_step
+from kvfleet.vllm.steps import get_start_time
 from kvfleet.vllm.weights import get_weights_digest
-
-# A request whose scope takes longer runs without the pool.
-_SCOPE_TIMEOUT_SECONDS = 4.0
 
 
 @dataclass
@@ -53,9 +49,12 @@ class _ScopedRequest:
     deadline: float
     epoch: int | None = None
 
+    def is_pending(self) -> bool:
+        return not self.scope.done() and time.monotonic() < self.deadline
+
 
 class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
-    """With the arguments of `PoolClient` in the extra config's `kvfleet`, keys have the salt's epoch."""
+    """Keys have the salt's epoch, which the LMCache server's L2 adapter gets from the pool."""
 
     def __init__(
         self,
@@ -63,9 +62,7 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         role: KVConnectorRole,
         kv_cache_config: KVCacheConfig,
     ) -> None:
-        options = vllm_config.kv_transfer_config.get_from_extra_config("kvfleet", None)
-        prefix = EPOCH_MODEL_NAME_PREFIX if options else MODEL_NAME_PREFIX
-        self._model_prefix = f"{prefix}{_hash_model(vllm_config)}:"
+        self._model_prefix = f"{EPOCH_MODEL_NAME_PREFIX}{_hash_model(vllm_config)}:"
         # A load that `_reject_invalid_adapters` fails must not fail its request.
         vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"
         super().__init__(vllm_config, role, kv_cache_config)
@@ -74,12 +71,11 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self._scoped_requests: dict[str, _ScopedRequest] = {}
         self._epoch_binder = EpochBinder()
         self._scope_executor = create_executor("scope")
-        self._pool: LazyClient | None = None
+        # The requests whose eager prefetch has not been started, in the order of their arrival.
+        self._new_requests: deque[Request] = deque()
+        # The requests whose `skip_reading_prefix_cache` is cleared until this step is scheduled.
+        self._unflagged_requests: list[Request] = []
         if role == KVConnectorRole.SCHEDULER:
-            if options:
-                self._pool = self._scope_executor.submit(
-                    LazyClient, options, logger
-                ).result()
             adapter = self.scheduler_adapter
             adapter.model_name = self._model_prefix + adapter.model_name
         else:
@@ -96,33 +92,59 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         return not self.request_trackers
 
     def on_new_request(self, request: Request) -> None:
-        if self._pool is None:
-            # This starts an eager prefetch, which with epochs could not know its keys yet.
-            super().on_new_request(request)
-            return
         salt, start_time = request.cache_salt or None, get_start_time(request)
-        scope = submit_lookup(
-            self._scope_executor,
-            self._pool,
-            lambda client: client.open_scope(salt, start_time=start_time),
-        )
+        deadline = time.monotonic() + SCOPE_TIMEOUT_SECONDS
+
+        def open_scope() -> str | None:
+            if not self.scheduler_adapter.is_healthy:
+                return None
+            server = next(iter(self.scheduler_adapter.req_clients.values()))
+            try:
+                return request_scope(server, hash_salt(salt), start_time, deadline)
+            except (OSError, RuntimeError, ValueError) as error:
+                logger.warning(
+                    "A request runs without the pool, because the LMCache server's "
+                    "KvfleetL2Adapter opened no scope: %s",
+                    error,
+                )
+                return None
+
         self._scoped_requests[request.request_id] = _ScopedRequest(
-            salt or "", scope, time.monotonic() + _SCOPE_TIMEOUT_SECONDS
+            salt or "", self._scope_executor.submit(open_scope), deadline
         )
+        if self._eager_prefetch:
+            self._new_requests.append(request)
+
+    def _bind_epoch(self, request: Request, state: _ScopedRequest) -> bool:
+        scope = state.scope.result() if state.scope.done() else None
+        state.epoch = self._epoch_binder.select_epoch(scope)
+        return self._epoch_binder.bind_request(request, scope)
+
+    def _start_prefetches(self) -> None:
+        """LMCache would start each at its request's arrival, when the keys are not yet known."""
+        while self._new_requests:
+            request = self._new_requests[0]
+            state = self._scoped_requests.get(request.request_id)
+            if state and state.epoch is None:
+                if state.is_pending():
+                    return
+                self._bind_epoch(request, state)
+                super().on_new_request(request)
+            self._new_requests.popleft()
 
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
     ) -> Any:
         state = self._scoped_requests.get(request.request_id)
         if state and state.epoch is None:
-            # vLLM schedules a request that reads no cache at once, whatever this returns.
-            can_wait = not request.skip_reading_prefix_cache
-            is_answered = state.scope.done()
-            if can_wait and not is_answered and time.monotonic() < state.deadline:
+            if state.is_pending():
+                # With this flag, vLLM would schedule the request whatever this returns.
+                if request.skip_reading_prefix_cache:
+                    request.skip_reading_prefix_cache = False
+                    self._unflagged_requests.append(request)
                 return None, False
-            scope = state.scope.result() if is_answered else None
-            state.epoch = self._epoch_binder.bind_request(request, scope)
-            if can_wait and state.epoch:
+            has_new_hashes = self._bind_epoch(request, state)
+            if has_new_hashes and not request.skip_reading_prefix_cache:
                 return None, False
         return super().get_num_new_matched_tokens(request, num_computed_tokens)
 
@@ -152,9 +174,6 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         epoch = 0
         if state := self._scoped_requests.get(request.request_id):
             tracker.cache_salt, epoch = state.cache_salt, state.epoch or 0
-        elif is_later_step(request) or request.num_preemptions:
-            # Another lookup opens a new scope, in which a deleted prompt would be stored again.
-            tracker.max_offload_tokens = 0
         # LMCache's quotas are by salt, so a request keeps its own unless it resembles a derived one.
         if namespace or epoch or tracker.cache_salt.startswith(DERIVED_SALT_PREFIX):
             prefix = _build_salt_prefix(source.path if source else "")
@@ -166,6 +185,9 @@ class KvfleetLMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Any:
         step = super().build_connector_meta(scheduler_output)
+        self._start_prefetches()
+        while self._unflagged_requests:
+            self._unflagged_requests.pop().skip_reading_prefix_cache = True
         request_ids = {
             *scheduler_output.num_scheduled_tokens,
             *(transfer.request_id for transfer in step.requests),

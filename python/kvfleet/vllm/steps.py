@@ -5,6 +5,7 @@ Only the front end knows which steps belong together, and it may send each to an
 """
 
 import functools
+import inspect
 import time
 from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import aclosing, contextmanager
@@ -14,21 +15,17 @@ from typing import Any
 
 from vllm.v1.request import Request
 
-# In a later step's `trace_headers`, whose names a client cannot choose.
+# In a step's `trace_headers`, whose names a client cannot choose.
 _START_TIME_HEADER = "kvfleet-start-time"
 
 
 @dataclass
 class _ClientRequest:
-    # The `arrival_time` of the first step.
+    # The `arrival_time` of the rendered prompt, or else of the first step.
     start_time: float | None = None
 
 
 _current_request = ContextVar[_ClientRequest | None]("kvfleet_request", default=None)
-
-
-def is_later_step(request: Request) -> bool:
-    return _START_TIME_HEADER in (request.trace_headers or {})
 
 
 def get_start_time(request: Request) -> float:
@@ -85,9 +82,13 @@ def _enter_request(request: _ClientRequest) -> Iterator[None]:
 def _link_steps(
     generate: Callable[..., AsyncGenerator[Any, None]],
 ) -> Callable[..., AsyncGenerator[Any, None]]:
+    signature = inspect.signature(generate)
+
     @functools.wraps(generate)
     async def generate_linked(*args: Any, **kwargs: Any) -> AsyncGenerator[Any, None]:
-        request = _ClientRequest()
+        # The steps of a beam search lack the time that its prompt has waited for the renderer.
+        prompt = signature.bind(*args, **kwargs).arguments.get("prompt", {})
+        request = _ClientRequest(prompt.get("arrival_time"))
         async with aclosing(generate(*args, **kwargs)) as results:
             while True:
                 # Each resumption may run in another task, which has its own context.

@@ -6,6 +6,7 @@ in opaque memory, and parameters may have uninitialized padding.
 
 import functools
 import hashlib
+import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -38,9 +39,10 @@ def hash_settings_files(root: Path) -> dict[str, str]:
 def get_weights_digest(config: VllmConfig) -> str | None:
     """Return the digest of the tensors of all ranks, or None unless the model is local."""
     digest: str | None = getattr(config.model_config, "kvfleet_weights_digest", None)
-    if digest is None and _is_local(config):
+    has_plugin = "kvfleet._vllm_plugin" in sys.modules
+    if digest is None and (_is_local(config) or not has_plugin):
         raise RuntimeError(
-            "cannot identify the loaded weights without vLLM's plugin `kvfleet`; install the "
+            "keys and deletions need vLLM's plugin `kvfleet`; install the "
             "package with pip, and add `kvfleet` to VLLM_PLUGINS if that is set"
         )
     return digest

@@ -1,0 +1,104 @@
+"""Lets an engine open scopes through its LMCache server, which has the pool's addresses and credentials.
+
+The engine polls, because by default the server runs all its blocking calls on one thread.
+"""
+
+import json
+import threading
+import time
+import uuid
+from collections import OrderedDict
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+
+from kvfleet._lazy_client import LazyClient
+from kvfleet._scopes import parse_log_start
+
+# A request whose scope takes longer runs without the pool.
+SCOPE_TIMEOUT_SECONDS = 4.0
+
+_METHOD_NAME = "kvfleet.open_scope"
+_CONCURRENT_CALLS = 16
+_MAX_RECORDED_CALLS = 4096
+_MIN_POLL_INTERVAL_SECONDS = 0.0005
+
+
+class ScopeService:
+    def __init__(self, pool: LazyClient) -> None:
+        self._pool = pool
+        self._executor = ThreadPoolExecutor(_CONCURRENT_CALLS, "kvfleet-scope")
+        self._calls_by_payload: OrderedDict[bytes, Future[str]] = OrderedDict()
+        self._lock = threading.Lock()
+        self._log_start: tuple[int | None, dict[str, int]] = (None, {})
+
+    def register_handler(self) -> None:
+        """A server creates its L2 adapters before it collects the handlers of its modules."""
+        from lmcache.v1.multiprocess.ext_server_module import server_module_handler
+        from lmcache.v1.multiprocess.modules.management import ManagementModule
+
+        ManagementModule.poll_kvfleet_scope = server_module_handler(_METHOD_NAME)(
+            lambda module, payload: self._poll_scope(module, payload)
+        )
+
+    def _poll_scope(self, module: Any, payload: bytes) -> bytes:
+        """The reply is empty while the call runs."""
+        with self._lock:
+            if payload not in self._calls_by_payload:
+                _, salt, arrival_time = json.loads(payload)
+                self._calls_by_payload[payload] = self._executor.submit(
+                    self._open_scope,
+                    salt,
+                    time.monotonic() - max(0, time.time() - arrival_time),
+                    time.monotonic() + SCOPE_TIMEOUT_SECONDS,
+                )
+            call = self._calls_by_payload[payload]
+            if len(self._calls_by_payload) > _MAX_RECORDED_CALLS:
+                self._calls_by_payload.popitem(last=False)
+        if not call.done():
+            return b""
+        if error := call.exception():
+            return json.dumps({"error": str(error)}).encode()
+        self._clear_outdated_objects(module, call.result())
+        return json.dumps({"scope": call.result()}).encode()
+
+    def _clear_outdated_objects(self, module: Any, scope: str) -> None:
+        """Empty the L1 tier if the epoch of `scope` may be that of deleted objects again.
+
+        New keys would also miss the pool's objects, and no longer match LMCache's quotas by salt.
+        """
+        cluster, dropped_counts = parse_log_start(scope)
+        with self._lock:
+            # Only a scope with a salt has the counts.
+            log_start = (
+                cluster or self._log_start[0],
+                dropped_counts or self._log_start[1],
+            )
+            if log_start != self._log_start and self._log_start[0] is not None:
+                module.clear()
+            self._log_start = log_start
+
+    def _open_scope(self, salt: int, start_time: float, deadline: float) -> str:
+        if time.monotonic() >= deadline:
+            raise TimeoutError("the call was queued until its deadline")
+        return self._pool.get_client().open_scope(salt, start_time=start_time)
+
+
+def request_scope(server: Any, salt: int, start_time: float, deadline: float) -> str:
+    """`server` is LMCache's `RequestClient`. Both times are of `time.monotonic`."""
+    from lmcache.v1.multiprocess.protocols.server_module import ServerModuleCallRequest
+
+    call_time = time.monotonic()
+    arrival_time = time.time() - (call_time - start_time)
+    payload = json.dumps([uuid.uuid4().hex, salt, arrival_time]).encode()
+    request = ServerModuleCallRequest(_METHOD_NAME, payload)
+    while (timeout := deadline - time.monotonic()) > 0:
+        response = server.server_module_call(request).result(timeout)
+        if not response.success:
+            raise RuntimeError(response.error)
+        match json.loads(response.payload or "{}"):
+            case {"scope": str(scope)}:
+                return scope
+            case {"error": error}:
+                raise RuntimeError(error)
+        time.sleep(max(_MIN_POLL_INTERVAL_SECONDS, (time.monotonic() - call_time) / 4))
+    raise TimeoutError(f"no answer within {SCOPE_TIMEOUT_SECONDS:g} s")

@@ -1,0 +1,133 @@
+"""No deletion can erase SGLang's radix cache, but it can make the pages there unreachable.
+
+The trees of all ranks must stay equal. The rank that receives a request therefore adds the epoch to its
+salt, before it sends the request to the other ranks.
+"""
+
+import functools
+import logging
+import sys
+import time
+from collections import deque
+from concurrent import futures
+from dataclasses import dataclass
+from typing import Any
+
+from kvfleet import PoolError
+from kvfleet._lazy_client import LazyClient
+from kvfleet._scopes import EpochSelector
+
+logger = logging.getLogger(__name__)
+
+_CONCURRENT_CALLS = 16
+# A request whose scope takes longer runs without the pool.
+_SCOPE_TIMEOUT_SECONDS = 4.0
+# For this long a scheduler without a batch waits for a scope, because it may otherwise go to sleep.
+_IDLE_WAIT_SECONDS = 0.02
+# In the `custom_params` of an embedding request, which has no `cache_salt`.
+_SALT_PARAMETER = "kvfleet_cache_salt"
+
+
+@dataclass
+class _QueuedMessage:
+    message: Any
+    requests: tuple[Any, ...]
+    scopes_by_salt: dict[str | None, futures.Future[str]]
+    arrival_time: float
+
+
+class EpochQueue:
+    """Delays each message until its requests have their scopes, and keeps the messages in order."""
+
+    def __init__(self) -> None:
+        # Those of the attached back ends. A decode server can have two.
+        self.pools: list[LazyClient] = []
+        self._messages: deque[_QueuedMessage] = deque()
+        self._executor = futures.ThreadPoolExecutor(_CONCURRENT_CALLS, "kvfleet-scope")
+        self._epoch_selector = EpochSelector()
+
+    def add_message(self, message: Any, requests: tuple[Any, ...]) -> None:
+        def open_scope(pool: LazyClient, salt: str | None) -> str:
+            return pool.get_client().open_scope(salt, start_time=arrival_time)
+
+        arrival_time = time.monotonic()
+        requests = requests if self.pools else ()
+        scopes = {
+            salt: self._executor.submit(open_scope, self.pools[-1], salt)
+            for salt in set(map(_get_salt, requests))
+        }
+        self._messages.append(_QueuedMessage(message, requests, scopes, arrival_time))
+
+    def take_messages(self, is_idle: bool) -> list[Any]:
+        messages = []
+        while self._messages:
+            entry = self._messages[0]
+            age = time.monotonic() - entry.arrival_time
+            timeout = max(0, _IDLE_WAIT_SECONDS - age) if is_idle else 0
+            _, pending = futures.wait(entry.scopes_by_salt.values(), timeout)
+            if pending and age < _SCOPE_TIMEOUT_SECONDS:
+                break
+            for request in entry.requests:
+                self._bind_request(request, entry.scopes_by_salt[_get_salt(request)])
+            messages.append(self._messages.popleft().message)
+        return messages
+
+    def _bind_request(self, request: Any, call: futures.Future[str]) -> None:
+        scope = None
+        try:
+            scope = call.result(0)
+        except (PoolError, TimeoutError, ValueError) as error:
+            call.cancel()
+            logger.warning("Request %s runs without the pool: %r", request.rid, error)
+        if salt := self._epoch_selector.derive_salt(_get_salt(request), scope):
+            if hasattr(request, "cache_salt"):
+                request.cache_salt = salt
+            else:
+                parameters = request.sampling_params
+                parameters.custom_params = (parameters.custom_params or {}) | {
+                    _SALT_PARAMETER: salt
+                }
+
+
+def _get_salt(request: Any) -> str | None:
+    return getattr(request, "cache_salt", None) or None
+
+
+EPOCH_QUEUE = EpochQueue()
+
+
+def observe_messages() -> None:
+    """A process that has not imported the receiver is no scheduler."""
+    if module := sys.modules.get(
+        "sglang.srt.managers.scheduler_components.request_receiver"
+    ):
+        _observe_receiver(module.SchedulerRequestReceiver)
+
+
+@functools.cache
+def _observe_receiver(receiver_class: Any) -> None:
+    from sglang.srt.managers.io_struct import tokenized_requests
+    from sglang.srt.managers.req import Req
+    from sglang.srt.runtime_context import get_parallel
+
+    pull_messages, initialize_request = receiver_class._pull_raw_reqs, Req.__init__
+
+    def pull_bound_messages(receiver: Any) -> Any:
+        messages = pull_messages(receiver)
+        # A later pipeline stage gets its messages from the first.
+        if messages is None or get_parallel().pp_rank:
+            return messages
+        for message in messages:
+            EPOCH_QUEUE.add_message(message, tokenized_requests(message))
+        return EPOCH_QUEUE.take_messages(receiver.get_last_batch() is None)
+
+    @functools.wraps(initialize_request)
+    def initialize_with_salt(request: Any, *args: Any, **kwargs: Any) -> None:
+        # The scheduler passes an embedding request's `sampling_params` as the fourth argument.
+        if "cache_salt" not in kwargs and len(args) == 4:
+            parameters = getattr(args[3], "custom_params", None) or {}
+            kwargs["cache_salt"] = parameters.get(_SALT_PARAMETER)
+        initialize_request(request, *args, **kwargs)
+
+    receiver_class._pull_raw_reqs = pull_bound_messages
+    Req.__init__ = initialize_with_salt

@@ -1,0 +1,131 @@
+"""Real SGLang servers that share a pool."""
+
+import json
+import sys
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+from answers import delete_salt, wait_for_saves
+from harness import (
+    Cluster,
+    find_free_port,
+    is_healthy,
+    pause_processes,
+    post_json,
+    start_process,
+    wait_until,
+)
+from test_vllm_variants import create_model
+
+PAGE_TOKENS = 64
+PAGE_COUNT = 5
+CACHED_TOKENS = PAGE_COUNT * PAGE_TOKENS
+PROMPT = list(range(1000, 1009 + CACHED_TOKENS))
+SERVER_FLAGS = [
+    *("--device", "cpu", "--attention-backend", "torch_native"),
+    *("--dtype", "float32", "--disable-overlap-schedule"),
+    *("--max-total-tokens", 4096, "--page-size", PAGE_TOKENS),
+    *("--enable-hierarchical-cache", "--hicache-write-policy", "write_through"),
+    *("--hicache-io-backend", "direct", "--hicache-mem-layout", "layer_first"),
+    *("--hicache-storage-prefetch-policy", "wait_complete"),
+    *("--hicache-storage-backend", "dynamic"),
+]
+
+
+@contextmanager
+def start_servers(pool: Cluster, model: Path, *flag_lists: list) -> Iterator[list[str]]:
+    config = {
+        "backend_name": "kvfleet",
+        "module_path": "kvfleet.sglang",
+        "class_name": "KvfleetHiCacheStorage",
+        "interface_v1": 1,
+        "hicache_storage_pass_prefix_keys": True,
+        "kvfleet": {"schedulers": pool.get_schedulers(), "namespace": "test"},
+    }
+    with ExitStack() as stack:
+        processes = {}
+        for flags in flag_lists:
+            port = find_free_port()
+            command = [
+                *(sys.executable, Path(__file__).with_name("sglang_cpu_server.py")),
+                *("--model-path", model, "--port", port, *SERVER_FLAGS, *flags),
+                *("--hicache-storage-backend-extra-config", json.dumps(config)),
+            ]
+            log_path = model.parent / f"sglang-{port}.log"
+            processes[f"http://127.0.0.1:{port}"] = stack.enter_context(
+                start_process(
+                    command,
+                    log_path,
+                    {"SGLANG_HOST_IP": "127.0.0.1", "OMP_NUM_THREADS": "1"},
+                )
+            )
+        for url, process in processes.items():
+            process.wait_until_ready(lambda: is_healthy(url))  # noqa: B023
+        yield list(processes)
+
+
+@pytest.fixture(scope="module")
+def servers(pool: Cluster, tmp_path_factory: pytest.TempPathFactory):
+    model = create_model(tmp_path_factory.mktemp("sglang"))
+    with start_servers(pool, model, [], [], ["--is-embedding"]) as urls:
+        yield urls
+
+
+def generate_answer(url: str, salt: str) -> tuple[int, list[int]]:
+    """Return the number of cached tokens, and the answer."""
+    parameters = {"temperature": 0, "max_new_tokens": 8}
+    body = {"input_ids": PROMPT, "cache_salt": salt, "sampling_params": parameters}
+    answer = post_json(f"{url}/generate", body)
+    return answer["meta_info"]["cached_tokens"], answer["output_ids"]
+
+
+def wait_for_deletion(pool: Cluster) -> None:
+    wait_until("the index is empty", lambda: pool.count_blocks() == 0)
+    # A request that follows a deletion by less than a scheduler's delay may count as covered.
+    time.sleep(0.5)
+
+
+def test_servers_share_pages_before_and_after_a_deletion(
+    pool: Cluster, servers
+) -> None:
+    for writer, reader in [servers[:2], reversed(servers[:2])]:
+        with wait_for_saves(pool, PAGE_COUNT):
+            cached_tokens, expected = generate_answer(writer, "shared")
+        assert cached_tokens == 0
+        assert generate_answer(reader, "shared") == (CACHED_TOKENS, expected)
+        delete_salt(pool, "shared")
+        wait_for_deletion(pool)
+
+
+def test_a_deletion_covers_the_radix_cache(pool: Cluster, servers) -> None:
+    url = servers[0]
+    _, expected = generate_answer(url, "deleted")
+    generate_answer(url, "retained")
+    assert generate_answer(url, "deleted") == (CACHED_TOKENS, expected)
+    delete_salt(pool, "deleted")
+    time.sleep(0.5)
+    assert generate_answer(url, "deleted") == (0, expected)
+    for salt in ["deleted", "retained"]:
+        assert generate_answer(url, salt) == (CACHED_TOKENS, expected)
+
+
+def test_a_tenant_deletion_covers_the_radix_cache_of_embeddings(
+    pool: Cluster, servers
+) -> None:
+    for _ in range(2):
+        deletion = urllib.request.Request(f"{pool.get_url()}/v1/cache", method="DELETE")
+        urllib.request.urlopen(deletion).close()
+        wait_for_deletion(pool)
+        # SGLang stores only the pages that its radix cache lacks.
+        with wait_for_saves(pool, PAGE_COUNT):
+            post_json(f"{servers[2]}/encode", {"input_ids": PROMPT})
+
+
+def test_the_radix_cache_works_without_the_pool(pool: Cluster, servers) -> None:
+    with pause_processes([node["pid"] for node in pool.get_nodes("scheduler")]):
+        _, expected = generate_answer(servers[0], "outage")
+        assert generate_answer(servers[0], "outage") == (CACHED_TOKENS, expected)
