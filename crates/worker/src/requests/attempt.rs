@@ -143,6 +143,11 @@ impl Attempt {
         self.is_admission_checked() && !self.reservation.is_admitted
     }
 
+    /// Returns whether no first-token budget limited the plan. Baseline policies plan admitted requests so.
+    pub fn has_unbounded_wait(&self) -> bool {
+        !self.is_admission_checked() && self.reservation.is_admitted
+    }
+
     pub fn create_acquisition_options(&self, now: Timestamp) -> AcquisitionOptions {
         let assignment = self.get_assignment();
         let last_segment = self.reservation.plan.prefill.last();

@@ -210,12 +210,14 @@ impl Requests {
     }
 
     /// Hands a few running sequences back to their gateways, which resume them elsewhere. Attempts
-    /// whose first token is still seconds away go too, or a long prefill queue would delay the switch
-    /// that relieves it.
+    /// in an unbounded backlog go too if their first token is still seconds away, or that queue would
+    /// delay the switch that relieves it. Any other attempt stays until its first token, because an abort
+    /// loses its position in the prefill queue, and the scheduler may then defer it behind new requests.
     pub fn migrate_sequences<E: Engine>(&mut self, context: &mut Context<E>) {
         let wait_limit_at = context.now + 2 * self.settings.first_token_target;
         let queued = Vec::from_iter(
             (self.decode.iter_waiting_attempts_mut())
+                .filter(|(_, attempt)| attempt.has_unbounded_wait())
                 .filter_map(|(id, attempt)| (attempt.late_at > wait_limit_at).then_some(id)),
         );
         let sequences = self

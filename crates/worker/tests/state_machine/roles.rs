@@ -97,6 +97,28 @@ fn prefill_worker_finishes_its_handoffs_and_then_decodes() {
 }
 
 #[test]
+fn migration_does_not_abort_a_new_request_during_its_prefill() {
+    for is_admission_checked in [true, false] {
+        let mut cluster = Cluster::new(Config::default(), 1, 1);
+        let mut request = Request::new(create_tokens(2, 600_000), 0, &[], 1);
+        request.plan.predicted_first_token_after = Duration::from_secs(8);
+        request.plan.is_admission_checked = is_admission_checked;
+        let attempt = cluster.submit_request(request);
+        cluster.run_for(milliseconds(500));
+        propose_role(
+            &mut cluster,
+            (SCHEDULER, 1),
+            0,
+            Role::Prefill,
+            Duration::ZERO,
+        );
+        assert_eq!(cluster.wait_for_outcome(attempt).abort, None);
+        cluster.expect_answer(attempt);
+        cluster.run_until(|cluster| get_status(cluster, 1).role == Role::Prefill);
+    }
+}
+
+#[test]
 fn migration_is_paced_and_leaves_large_sequences_to_finish() {
     let mut cluster = Cluster::new(Config::default(), 1, 1);
     let large = Request::new(create_tokens(2, 300_000), 0, &[], 1).with_max_tokens(500);
