@@ -33,10 +33,11 @@ SSD's rate hid it.
 **Test.** `admitted_requests_of_random_seed_5152_meet_their_targets`, which was an expected failure. The runs on shaped links
 were not repeated.
 
-## Tight deadlines of answers without a fixed length (partly fixed)
+## Tight deadlines of answers without a fixed length (open)
 
-Admission protected only the tokens that an answer was certain to have. It now protects the predicted mean length, which
-`a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early` shows. A longer answer can still fail. Protecting
+Refusals protect only the tokens that an answer is certain to have. Refusing for the predicted mean length too caused
+`bug-admit-short-timeouts-refuse-other-requests.md`, so that length now affects only placement, and
+`a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early` is expected to fail. Protecting
 `max_tokens` was not tried: one request with a high limit and a short deadline would keep a worker almost empty.
 
 ## Tight deadlines across tenants (open)

@@ -7,7 +7,7 @@
 | 4350043 | Passes | A backlog under `mooncake` | Deferral | 59%, 84% |
 | 5105587 | Passes | The same under `local-cache` | Deferral | 23 of 35 completed, 100% |
 | 5105515 | Fails | The same. The queue also pinned all DRAM, so 9 new requests failed | Deferral | 23 of 47 completed, 98% |
-| 5101514 | Passes | A decode worker took 11 s to switch, because its reservations waited in the queue that the switch was to relieve | Requests whose first token is seconds away move when the migration starts | 73%, 86% |
+| 5101514 | Passes | A decode worker took 11 s to switch, because its reservations waited in the queue that the switch was to relieve | Under a baseline, resumed requests whose first token is seconds away move when the migration starts | 73%, 86% |
 | 5101275 | Passes | A refill during a partition left 2+1 workers, and the rule that keeps a spare held that split for 30 s | A pool that gave its second worker to a refill gets it back | 57%, 93% |
 | 5101154 | Fails | A backlog with 30 s deadlines under `local-cache` | Open | 72% |
 
@@ -39,7 +39,8 @@ was not built. `a_baseline_recovers_from_a_backlog_with_short_deadlines` is expe
 
 That last build also passed deletion seeds 910000..915000. No seed broke a promise.
 
-5505181 is open. It has the `kvfleet` policy and 30 s deadlines, and refuses every request from 24 to 27 s, so 36 of 60 complete. On 7997283, 56
-did, but 34 admitted requests failed, against 5 now. The two refusals that were read are `DecodeOverload` with a timely first token and no pressure, so the
-protection of running answers' deadlines is the likely cause; that was not confirmed. `new_requests_are_served_while_resumed_answers_near_their_deadlines`
-is expected to fail.
+5505181 has the `kvfleet` policy and 30 s deadlines. It refused every request from 24 to 27 s, so 36 of 60 completed.
+`bug-admit-short-timeouts-refuse-other-requests.md` has the cause and the fix.
+
+8860293, found later, is open. Like 5101154, it has a baseline (`mooncake`), short deadlines and a large backlog; it was not traced further.
+After healing, 15 of 49 requests complete, and 11 fail in the whole run. 0.3.0 misses the check too, but with 38 of 49 and 1 failure.

@@ -16,3 +16,9 @@ Both cover decode engines too.
 
 **Tests.** `old_estimate_of_a_slow_engine_refuses_no_request`, which was an expected failure, and the worker's
 `the_estimate_of_a_slow_engine_expires_only_without_work`.
+
+**Open: an engine that stays slow.** A tester (a model) suspected that this cost repeats, and it does in the planner: after each
+10 s without work, a deadline that only the nominal speed meets is admitted again. `an_engine_that_stays_slow_admits_no_impossible_deadline`
+is expected to fail. It was not run on real processes. An idle engine sends the same reports whether or not it has recovered, so
+a fix needs synthetic work that measures it. A backoff was not built: it would refuse valid requests after a recovery, to
+fail sooner a request that fails either way.

@@ -12,7 +12,7 @@ of the 100 are refused.
 
 **Limits.** With unconditional protection, one tenant could reserve every worker with a few long answers whose deadlines
 allow only an empty batch. So another tenant avoids such a worker, but is refused only beyond its max-min share of its
-memory. Only the predicted mean length of an answer is protected. A
+memory. Refusals protect only the certain tokens of an answer. A
 scheduler that starts later does not know the deadlines, because reports omit them.
 
 **Test.** `later_requests_slow_a_batch_only_as_far_as_its_deadlines_or_their_share_allow`.

@@ -91,9 +91,8 @@ fn a_small_fleet_at_three_times_its_load_serves_its_cached_requests() {
     assert!(total.good_share > 0.42, "{total:?}");
 }
 
-/// Known issue: while interrupted answers near their deadlines, new requests are refused for seconds.
+/// Refusing requests for the predicted lengths of those answers would stop admissions for seconds.
 #[test]
-#[should_panic(expected = "after healing")]
 fn new_requests_are_served_while_resumed_answers_near_their_deadlines() {
     check_seed(5_505_181);
 }

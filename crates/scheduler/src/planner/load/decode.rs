@@ -8,6 +8,7 @@ use kvfleet_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+pub use self::deadlines::AnswerLength;
 use super::first_step::{Contention, FirstStepCost};
 use super::memory_forecast::{MemoryForecast, SequenceShape, find_free_slot_step};
 use super::output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};

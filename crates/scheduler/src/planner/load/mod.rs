@@ -24,7 +24,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub use average::{DecayingRate, RecentSamples};
 pub use calendar::{Calendar, Transfer};
-pub use decode::{BookedSequence, DecodeLoad, SAFE_DEVIATIONS};
+pub use decode::{AnswerLength, BookedSequence, DecodeLoad, SAFE_DEVIATIONS};
 pub use output_lengths::{HORIZON_STEPS, OutputLengths, get_certain_tokens};
 pub use pins::PinnedBlocks;
 pub use prefill::{PrefillJob, PrefillQueue};

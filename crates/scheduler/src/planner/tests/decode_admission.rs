@@ -102,20 +102,42 @@ fn start_tight_answer() -> Harness {
     harness
 }
 
+/// Admits an answer of `min_tokens` to 1,000 tokens, and returns its plan.
+fn start_uncertain_answer(harness: &mut Harness, min_tokens: u32, deadline: Duration) -> Arc<Plan> {
+    let mut request = create_cached_request(harness, 0, 2000, 1000);
+    (request.limits.min_tokens, request.limits.ignore_eos) = (min_tokens, false);
+    request.deadline_after = deadline;
+    harness.plan(&request).unwrap()
+}
+
 #[test]
-fn a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early() {
-    for (deadline_milliseconds, expected) in [(7000, 1..=20), (60_000, 38..=39)] {
+fn a_short_deadline_of_an_answer_that_may_end_early_refuses_no_other_request() {
+    for deadline in (2..40).map(|index| Duration::from_millis(250 * index)) {
         let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
-        let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
-        request.limits.ignore_eos = false;
-        request.deadline_after = Duration::from_millis(deadline_milliseconds);
-        harness.plan(&request).unwrap();
+        start_uncertain_answer(&mut harness, 0, deadline);
         let count = count_admitted(&mut harness, |_| 0, 100_000);
-        assert!(
-            expected.contains(&count),
-            "{count} at {deadline_milliseconds} ms"
-        );
+        assert!(count >= 38, "{count} at {deadline:?}");
     }
+}
+
+#[test]
+fn a_deadline_protects_min_tokens_even_if_the_predicted_length_cannot_meet_it() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    start_uncertain_answer(&mut harness, 400, Duration::from_millis(5600));
+    let count = count_admitted(&mut harness, |_| 0, 100_000);
+    assert!((1..=12).contains(&count), "{count}");
+}
+
+#[test]
+fn placement_avoids_a_worker_whose_answer_would_miss_its_predicted_length() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 2);
+    let plan = start_uncertain_answer(&mut harness, 0, Duration::from_secs(6));
+    let colocated = (0..36).filter(|_| {
+        let request = create_cached_request(&mut harness, 0, 100_000, 400);
+        harness.plan(&request).unwrap().decode.worker == plan.decode.worker
+    });
+    let count = colocated.count();
+    assert!(count <= 10, "{count}");
 }
 
 #[test]

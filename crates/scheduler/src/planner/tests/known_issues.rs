@@ -34,3 +34,47 @@ fn another_tenant_does_not_slow_an_answer_past_its_deadline() {
     let count = count_admitted(&mut harness, |_| 1, 100_000);
     assert!(count <= 12, "the first answer misses its deadline");
 }
+
+/// Known issue: refusals protect only the tokens that an answer is certain to have.
+#[test]
+#[should_panic(expected = "at 7000 ms")]
+fn a_deadline_protects_the_predicted_length_of_an_answer_that_may_end_early() {
+    for (deadline_milliseconds, expected) in [(7000, 1..=20), (60_000, 38..=39)] {
+        let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+        let mut request = create_cached_request(&mut harness, 0, 2000, 1000);
+        request.limits.ignore_eos = false;
+        request.deadline_after = Duration::from_millis(deadline_milliseconds);
+        harness.plan(&request).unwrap();
+        let count = count_admitted(&mut harness, |_| 0, 100_000);
+        assert!(
+            expected.contains(&count),
+            "{count} at {deadline_milliseconds} ms"
+        );
+    }
+}
+
+/// Known issue: only work measures an engine, so after 10 s without work a slow one counts as recovered.
+#[test]
+#[should_panic(expected = "an impossible deadline was admitted")]
+fn an_engine_that_stays_slow_admits_no_impossible_deadline() {
+    let mut harness = Harness::new(PolicyName::Kvfleet, 1, 1);
+    let mut report = WorkerReport::default();
+    let admitted = (0..5).filter(|&document| {
+        for second in 0..25 {
+            harness.advance_time(Duration::from_secs(1));
+            if second < 10 {
+                report.counters.prefill_charged_tokens += 16_000;
+                report.counters.busy_time += Duration::from_secs(1);
+            }
+            harness.send_report(0, Duration::ZERO, &report);
+        }
+        let mut request = harness.create_request(document, 300_000);
+        request.deadline_after = Duration::from_secs(10);
+        harness.plan(&request).is_ok()
+    });
+    let count = admitted.count();
+    assert!(
+        count <= 1,
+        "an impossible deadline was admitted {count} times"
+    );
+}

@@ -2,14 +2,25 @@
 
 use kvfleet_protocol::TenantId;
 
-use super::{BookedSequence, DecodeLoad, SAFE_DEVIATIONS, STEP_TARGET_SHARE, Sequence};
+use super::{
+    BookedSequence, DecodeLoad, SAFE_DEVIATIONS, STEP_TARGET_SHARE, Sequence, get_certain_tokens,
+};
 
 /// A sequence that is predicted to need this multiple of its remaining time fails with any further load.
 const MAX_RECOVERABLE_OVERRUN: f64 = 1.05;
 /// A missed deadline fails a request, and the forecast's variance omits the error of the learned lengths.
 const DEADLINE_DEVIATIONS: f64 = 2.0 * SAFE_DEVIATIONS;
 
-/// The steps that a sequence is predicted to need before its deadline.
+/// The length that an answer must reach by its deadline.
+#[derive(Clone, Copy)]
+pub enum AnswerLength {
+    /// The minimum that its limits guarantee.
+    Certain,
+    /// The mean of the fleet's answers within its limits. The actual length can be far shorter.
+    Predicted,
+}
+
+/// The steps that a sequence needs before its deadline.
 struct RemainingSteps {
     /// Counted from the forecast's step 0.
     first_step: f64,
@@ -20,15 +31,22 @@ struct RemainingSteps {
 }
 
 impl DecodeLoad {
-    /// Returns `None` if the sequence has reached its predicted length, or is late even in an empty batch.
-    fn find_remaining_steps(&self, sequence: &Sequence) -> Option<RemainingSteps> {
+    /// Returns `None` if the sequence has reached `length`, or is late even in an empty batch.
+    fn find_remaining_steps(
+        &self,
+        sequence: &Sequence,
+        length: AnswerLength,
+    ) -> Option<RemainingSteps> {
         let booking = &sequence.booking;
         let (output_tokens, time) = match sequence.count_output_tokens(self.reported_steps) {
             Some(output_tokens) => (output_tokens, self.report_time),
             None => (0, booking.start_time.max(self.report_time)),
         };
-        let predicted_tokens = sequence.final_tokens - booking.prompt_tokens;
-        let step_count = f64::from(predicted_tokens.saturating_sub(output_tokens));
+        let required_tokens = match length {
+            AnswerLength::Certain => get_certain_tokens(booking.limits),
+            AnswerLength::Predicted => sequence.final_tokens - booking.prompt_tokens,
+        };
+        let step_count = f64::from(required_tokens.saturating_sub(output_tokens));
         let max_step_seconds = (booking.deadline_time - time) / step_count;
         let spare_seconds = max_step_seconds / self.slowdown.get_factor() - self.step_base_seconds;
         (step_count > 1.0 && spare_seconds > 0.0).then(|| RemainingSteps {
@@ -39,20 +57,32 @@ impl DecodeLoad {
         })
     }
 
+    /// Returns the lowest `max_tokens` that either length of `sequence` allows the batch.
+    fn compute_sequence_limit(&self, sequence: &Sequence) -> f64 {
+        [AnswerLength::Certain, AnswerLength::Predicted]
+            .into_iter()
+            .filter_map(|length| Some(self.find_remaining_steps(sequence, length)?.max_tokens))
+            .fold(f64::INFINITY, f64::min)
+    }
+
     pub(super) fn compute_deadline_limit(&self) -> f64 {
         (self.iter_sequences())
-            .filter_map(|sequence| Some(self.find_remaining_steps(sequence)?.max_tokens))
+            .map(|sequence| self.compute_sequence_limit(sequence))
             .fold(f64::INFINITY, f64::min)
     }
 
     pub(super) fn lower_deadline_limit(&mut self, sequence: &Sequence) {
-        if let Some(steps) = self.find_remaining_steps(sequence) {
-            self.deadline_limit_tokens = self.deadline_limit_tokens.min(steps.max_tokens);
-        }
+        let max_tokens = self.compute_sequence_limit(sequence);
+        self.deadline_limit_tokens = self.deadline_limit_tokens.min(max_tokens);
     }
 
-    /// Returns the tenant of each sequence that would miss its deadline if `new` ran for `run_steps`.
-    pub fn list_delayed_tenants(&self, new: &BookedSequence, run_steps: f64) -> Vec<TenantId> {
+    /// Returns the tenant of each sequence that would not reach `length` by its deadline if `new` ran for `run_steps`.
+    pub fn list_delayed_tenants(
+        &self,
+        new: &BookedSequence,
+        run_steps: f64,
+        length: AnswerLength,
+    ) -> Vec<TenantId> {
         if self.deadline_limit_tokens >= self.get_capacity_tokens() {
             return Vec::new();
         }
@@ -73,7 +103,10 @@ impl DecodeLoad {
                     <= steps.max_step_seconds * MAX_RECOVERABLE_OVERRUN
         };
         (self.iter_sequences())
-            .filter(|sequence| self.find_remaining_steps(sequence).is_some_and(is_delayed))
+            .filter(|sequence| {
+                self.find_remaining_steps(sequence, length)
+                    .is_some_and(is_delayed)
+            })
             .map(|sequence| sequence.booking.tenant)
             .collect()
     }

@@ -10,7 +10,7 @@ use super::cost::{Device, Prices, price_pins, price_utilization};
 use super::prefill::Segment;
 use crate::WorkerIndex;
 use crate::planner::context::PlanContext;
-use crate::planner::load::{BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS};
+use crate::planner::load::{AnswerLength, BookedSequence, HORIZON_STEPS, SAFE_DEVIATIONS};
 
 /// A sequence's memory is checked, and its deadline, up to the length that it exceeds with this
 /// probability.
@@ -65,9 +65,9 @@ pub struct DecodeChoice {
     pub is_too_slow: bool,
     /// The tenant that holds the memory which the sequence lacks, with very long answers.
     pub dominant_tenant: Option<TenantId>,
-    /// It would slow the batch so much that an admitted sequence misses its deadline.
+    /// It would slow the batch so much that an admitted sequence is predicted to miss its deadline.
     delays_others: bool,
-    /// The same, and its tenant's share does not entitle it to that.
+    /// The same for a sequence's certain tokens, and its tenant's share does not entitle it to that.
     pub must_yield: bool,
     cost: f64,
 }
@@ -204,18 +204,20 @@ impl DecodePlacer {
             }
         }
         let start_time = safe_start_time;
-        let delayed_tenants = decode.list_delayed_tenants(
-            &BookedSequence {
-                start_time,
-                ..sequence
-            },
-            work.step_count,
-        );
-        let delays_others = !delayed_tenants.is_empty();
+        let started = BookedSequence {
+            start_time,
+            ..sequence
+        };
+        let list_delayed = |length| decode.list_delayed_tenants(&started, work.step_count, length);
+        // A predicted length affects placement but refuses nothing: a client that sets a short timeout
+        // often expects a short answer, and the fleet's mean length would then demand an empty batch.
+        let delayed_tenants = list_delayed(AnswerLength::Certain);
+        let is_delay_certain = !delayed_tenants.is_empty();
+        let delays_others = is_delay_certain || !list_delayed(AnswerLength::Predicted).is_empty();
         // An admitted request has a deadline too, and would miss it by waiting.
         let must_yield = !request.is_resumed()
             && (delayed_tenants.contains(&request.tenant)
-                || delays_others && is_over_memory_share(context, worker, &delayed_tenants));
+                || is_delay_certain && is_over_memory_share(context, worker, &delayed_tenants));
         let capacity_tokens = decode.get_capacity_tokens();
         // A worker that its step time limits does not make a sequence wait for memory.
         if safe_start_time > block_time && capacity_tokens < decode.memory_tokens {
