@@ -8,6 +8,7 @@ file. The worker evicted 26.3 MB.
 **Cause.** It evicted in LRU order, but a page is freed only with all of its slots, so it repeated that each second.
 
 **Fix.** If the least recently used copy is a value under 16 KiB, the worker evicts that value and its neighbors in the file.
+`bug-marker-reserve-evicts-protected-tenant.md` limits that to the neighbors that share its pages.
 
 **Test.** `a_shortfall_frees_whole_pages_of_small_values_that_were_used_in_any_order`.
 

@@ -5,7 +5,7 @@ use kvfleet_protocol::{MARGINAL_AGE_SHARE, Payload, Timestamp};
 use super::{Store, StoreFull, UnindexedSlots};
 use crate::extent::{DramState, SsdState, count_blocks};
 use crate::queues::{Candidate, Queue};
-use crate::ssd_space::PAGE_BYTES;
+use crate::ssd_space::{PAGE_BYTES, SizedSlots};
 use crate::table::ExtentRange;
 
 /// Unexpired surplus copies beyond this share of DRAM are evicted before any home copy.
@@ -151,46 +151,75 @@ impl<P: Payload> Store<P> {
         }
     }
 
-    /// If the least recently used copy is a small value, evicts it and its neighbors in the file
-    /// until at most `max_used_bytes` are used. Scattered slots would free no page of the volume.
+    /// Evicts in the order of [`Self::evict_ssd`] until at most `max_used_bytes` are used. A small value
+    /// is evicted with its slot group, because scattered slots would free no page of the volume.
     pub(super) fn evict_adjacent_values(&mut self, max_used_bytes: u64) {
-        let Some(victim) = self.peek_queue(Queue::Ssd) else {
-            return;
-        };
-        let class_index = victim.span.slot_class_index;
-        let slot_bytes = self.ssd_space.get_slot_bytes(class_index);
+        let mut grouped_spans = None;
+        while let excess_bytes @ 1.. =
+            (self.ssd_space.get_used_bytes()).saturating_sub(max_used_bytes)
+            && let Some(victim) = self.peek_queue(Queue::Ssd)
+        {
+            let class_index = victim.span.slot_class_index;
+            let slot_bytes = self.ssd_space.get_slot_bytes(class_index);
+            let slot_count = self.count_group_slots(slot_bytes);
+            if slot_count == 1 {
+                self.evict_ssd_tail(victim, excess_bytes.div_ceil(slot_bytes.into()));
+                continue;
+            }
+            let last_slot = victim.span.get_slot(victim.extent_range.blocks.end - 1);
+            let start = last_slot - last_slot % slot_count;
+            let end = start.saturating_add(slot_count);
+            // Groups are disjoint and evicted whole, so the list stays valid for the remaining ones.
+            let spans = grouped_spans.get_or_insert_with(|| self.list_grouped_spans());
+            let first_index = spans.partition_point(|(sized, _)| {
+                (sized.slot_bytes, sized.slots.end) <= (slot_bytes, start)
+            });
+            let end_index = spans.partition_point(|(sized, _)| {
+                (sized.slot_bytes, sized.slots.start) < (slot_bytes, end)
+            });
+            for (SizedSlots { slots, .. }, ExtentRange { id, blocks }) in
+                &spans[first_index..end_index]
+            {
+                let blocks = blocks.start + start.saturating_sub(slots.start)
+                    ..blocks.end - slots.end.saturating_sub(end);
+                let extent_range = ExtentRange { id: *id, blocks };
+                self.evict_ssd_tail(
+                    Candidate {
+                        extent_range,
+                        ..victim
+                    },
+                    slot_count.into(),
+                );
+            }
+        }
+    }
+
+    /// Returns the size of a slot group: for small values, the fewest slots that fill whole pages.
+    fn count_group_slots(&self, slot_bytes: u32) -> u32 {
         if slot_bytes >= MIN_SEPARATE_SLOT_BYTES
             || u64::from(slot_bytes) == self.options.block_bytes
         {
-            return;
+            return 1;
         }
-        let victim_slot = victim.span.get_slot(victim.extent_range.blocks.start);
-        let mut neighbors = Vec::new();
+        (PAGE_BYTES >> slot_bytes.trailing_zeros()).max(1)
+    }
+
+    /// Returns the unpinned SSD copies in groups of several slots, by slot size and slot.
+    fn list_grouped_spans(&self) -> Vec<(SizedSlots, ExtentRange)> {
+        let mut spans = Vec::new();
         for id in self.list_extent_ids() {
-            for (blocks, span) in self.table.get(id).iter_spans() {
-                if span.is_on_ssd() && span.pin_count == 0 && span.slot_class_index == class_index {
-                    let distance = span.get_slot(blocks.start).abs_diff(victim_slot);
-                    neighbors.push((distance, ExtentRange { id, blocks }));
+            for (blocks, span) in (self.table.get(id).iter_spans())
+                .filter(|(_, span)| span.is_on_ssd() && span.pin_count == 0)
+            {
+                let slot_bytes = self.ssd_space.get_slot_bytes(span.slot_class_index);
+                if self.count_group_slots(slot_bytes) > 1 {
+                    let slots = span.get_slot(blocks.start)..span.get_slot(blocks.end - 1) + 1;
+                    spans.push((SizedSlots { slot_bytes, slots }, ExtentRange { id, blocks }));
                 }
             }
         }
-        neighbors.sort_by_key(|(distance, _)| *distance);
-        for (_, extent_range) in neighbors {
-            let excess_bytes = self
-                .ssd_space
-                .get_used_bytes()
-                .saturating_sub(max_used_bytes);
-            if excess_bytes == 0 {
-                break;
-            }
-            self.evict_ssd_tail(
-                Candidate {
-                    extent_range,
-                    ..victim
-                },
-                excess_bytes.div_ceil(slot_bytes.into()),
-            );
-        }
+        spans.sort_unstable_by_key(|(sized, _)| (sized.slot_bytes, sized.slots.start));
+        spans
     }
 
     fn evict_ssd_tail(&mut self, victim: Candidate, block_count: u64) {

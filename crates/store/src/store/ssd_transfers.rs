@@ -259,7 +259,6 @@ impl<P: Payload> Store<P> {
             // Not relative to the capacity, which may be a mistake until the worker is verified.
             let max_used_bytes = self.ssd_space.get_used_bytes().saturating_sub(byte_count);
             self.evict_adjacent_values(max_used_bytes);
-            self.evict_ssd(Timestamp::MAX, max_used_bytes, 0);
             self.quarantine_free_slots(now);
         }
     }

@@ -179,6 +179,47 @@ fn a_shortfall_frees_whole_pages_of_small_values_that_were_used_in_any_order() {
     );
 }
 
+#[test]
+fn a_shortfall_keeps_recent_small_values_that_share_no_page_with_an_old_one() {
+    for value_bytes in [256, 3000, 8000] {
+        let directory = tempdir().unwrap();
+        let mut tiers = Tiers::open(directory.path(), create_charged_options(1 << 20, 1 << 20));
+        let [old_keys, _, recent_keys] =
+            [(1, 16, value_bytes), (2, 8, 100_000), (3, 32, value_bytes)].map(
+                |(seed, value_count, byte_count)| {
+                    let keys = extend_chain(&[], seed, value_count);
+                    for &key in &keys {
+                        tiers.write_values(&[key], &[create_block(key, byte_count)]);
+                    }
+                    keys
+                },
+            );
+        tiers.store.shrink_ssd_tier(tiers.now, 400_000);
+        let counts = [old_keys, recent_keys].map(|keys| {
+            (keys.into_iter())
+                .filter_map(|key| tiers.store.begin_ssd_read(tiers.now, &[key], 0..1))
+                .count()
+        });
+        assert_eq!(counts, [0, 32], "values of {value_bytes} bytes");
+    }
+}
+
+#[test]
+fn a_shortfall_evicts_only_the_shared_pages_of_adjacent_chains() {
+    let directory = tempdir().unwrap();
+    let mut tiers = Tiers::open(directory.path(), create_charged_options(1 << 20, 1 << 20));
+    for seed in 1..=4 {
+        let chain = extend_chain(&[], seed, 40);
+        let values = Vec::from_iter(chain.iter().map(|&key| create_block(key, 256)));
+        tiers.write_values(&chain, &values);
+    }
+    drop(tiers);
+    let mut tiers = Tiers::open(directory.path(), create_charged_options(1 << 20, 1 << 20));
+    tiers.purge();
+    tiers.store.shrink_ssd_tier(tiers.now, 64 * (256 + 96));
+    assert_eq!(tiers.store.get_digest().ssd.block_count, 160 - 64);
+}
+
 fn check_bookkeeping_of_model_sized_values(salt: u64) {
     let (directory, options) = (tempdir().unwrap(), create_charged_options(1000, 1000));
     let mut tiers = Tiers::open(directory.path(), options);
