@@ -12,8 +12,8 @@ place, and start the earlier workers. A deletion got a 200 without the two.
 with `--control`. Test: `a_restore_of_hard_links_counts_as_a_lost_disk`.
 
 **Still open.** Without a flag, the script exits 1. A return to the original directory is the rollback to a snapshot of
-`bug-restore-known-only-to-stopped-workers.md`: an old volume that is mounted again has no trace of the copy. So is moving
-hard links back into the original directory. The script's `mv` does set the directory's change time, but so do `chmod` and
+`bug-restore-known-only-to-stopped-workers.md`: an old volume that is mounted again has no trace of the copy. For
+hard links in the original directory, see `bug-marker-hard-link-files-restore-unnoticed.md`. The script's `mv` does set the directory's change time, but so do `chmod` and
 `chown`, which would then need `confirm-roster`; that was not built.
 `a_return_from_a_copy_to_the_original_directory_counts_as_a_lost_disk` is the expected failure.
 

@@ -86,6 +86,10 @@ fn a_snapshot_is_noticed_although_only_stopped_workers_knew_the_later_roster() {
         let list_files = |path: &Path| std::fs::read_dir(path).unwrap().map(Result::unwrap);
         list_files(&directory).for_each(|entry| std::fs::remove_file(entry.path()).unwrap());
         for entry in list_files(&directory.with_extension("old")) {
+            // A rollback also restores the marker's length, which a hard link does not.
+            if entry.file_name().to_string_lossy().contains("marker") {
+                std::fs::write(entry.path(), []).unwrap();
+            }
             std::fs::rename(entry.path(), directory.join(entry.file_name())).unwrap();
         }
     });

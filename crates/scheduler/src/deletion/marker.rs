@@ -1,8 +1,9 @@
-//! An empty file beside the log, which reveals that the directory was copied or restored.
+//! A file without data beside the log, which reveals that the directory was copied or restored.
 //!
 //! Its name has its own birth time, which no copy keeps, that of its directory, which no hard link
 //! keeps, and the number of changes in the log: joins and deletions. A restore over the existing
 //! files thus creates an earlier marker again, or leaves a later one.
+//! A hard link keeps an earlier name, so a marker with several links also has that number as its length.
 //! A change time would not do, because `chown` sets it, which Kubernetes runs at each mount.
 
 use std::fs::{self, File};
@@ -51,6 +52,7 @@ impl Marker {
     /// Returns whether the file is no copy, and a log with `change_count` changes is not behind it.
     pub fn is_valid(&self, change_count: u64) -> io::Result<bool> {
         Ok(self.change_count <= change_count
+            && fs::symlink_metadata(&self.path)?.len() <= change_count
             && compute_path(&self.path, self.change_count)? == self.path)
     }
 
@@ -65,6 +67,9 @@ impl Marker {
                 *self = Self::create(&path.with_file_name("."), self.change_count)?;
             }
             Err(error) => return Err(error),
+        }
+        if fs::symlink_metadata(&self.path)?.nlink() > 1 {
+            open_regular_file(&self.path)?.set_len(self.change_count)?;
         }
         Ok(())
     }

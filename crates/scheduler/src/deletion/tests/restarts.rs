@@ -149,6 +149,16 @@ fn a_restore_of_hard_links_counts_as_a_lost_disk() {
     check_file_operations("cp -al data backup", "rm -r data && mv backup data", true);
 }
 
+#[test]
+fn hard_links_in_the_original_directory_count_as_a_lost_disk_if_their_log_is_behind() {
+    let restore_command = "rm data/* && mv backup/* data";
+    check_file_operations("cp -al data backup", restore_command, false);
+    // Like a compaction, the second command separates the backup's log from the current one.
+    let backup_command = "cp -al data backup && cp --remove-destination data/*.log backup";
+    check_file_operations(backup_command, "true", false);
+    check_file_operations(backup_command, restore_command, true);
+}
+
 /// Known issue: the original directory has the same files and birth times as after a stop.
 #[test]
 #[should_panic(expected = "mv original data\n  left: [false, false]")]
