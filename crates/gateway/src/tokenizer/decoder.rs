@@ -267,6 +267,7 @@ impl Decoder {
             TokenText::Partial(bytes) => {
                 (bytes.iter()).for_each(|&byte| state.append_byte(byte, output))
             }
+            TokenText::FallbackByte(b' ') if strips_space => {}
             &TokenText::FallbackByte(byte) => {
                 if state.fallback_run == FallbackRun::Empty {
                     state.fallback_run = FallbackRun::Valid;

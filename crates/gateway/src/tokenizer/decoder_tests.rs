@@ -233,6 +233,19 @@ fn an_answer_to_only_special_tokens_has_no_leading_space() {
 }
 
 #[test]
+fn an_answer_to_only_special_tokens_loses_one_leading_space_byte() {
+    let fixture = create_byte_fallback_fixture();
+    let space_id = fixture.reference.token_to_id("<0x20>").unwrap();
+    let ids = [0, space_id, space_id, fixture.first_id];
+    for engine in [EngineKind::Simulated, EngineKind::Vllm] {
+        for split in [1, 2] {
+            let actual = fixture.decode_answer(engine, &ids, split);
+            assert_eq!(actual, fixture.decode_reference(&ids));
+        }
+    }
+}
+
+#[test]
 fn an_answer_to_special_tokens_with_text_keeps_its_leading_space() {
     let fixture = create_byte_fallback_fixture();
     let options = TextOptions {
