@@ -16,23 +16,56 @@ const SECRET_PREFIXES: [&str; 4] = [
 /// Refuses an argument that quotes have joined with a secret, as in `--name "a --admin-token SECRET"`.
 /// Errors and logs quote paths, names and other settings.
 pub fn reject_joined_secrets() -> Result<(), clap::Error> {
-    let is_secret = |word: &str| {
-        let word = word
-            .trim_start_matches("--set=")
-            .trim_start_matches(['"', '\'']);
-        SECRET_PREFIXES
-            .iter()
-            .any(|prefix| word.starts_with(prefix))
-    };
-    match list_arguments().position(|argument| argument.split_whitespace().skip(1).any(is_secret)) {
+    let is_separator = |character: char| character.is_whitespace() || ",;".contains(character);
+    match list_arguments().position(|argument| {
+        argument
+            .trim_start()
+            .split(is_separator)
+            .skip(1)
+            .any(is_secret)
+    }) {
         Some(position) => Err(clap::Error::raw(
             ErrorKind::InvalidValue,
             format!(
                 "argument {position} joins several arguments, one with a secret; check its quotes\n"
             ),
         )),
-        None => Ok(()),
+        None => reject_misplaced_secrets(),
     }
+}
+
+/// Refuses a secret's assignment as the value of a flag other than `--set`, such as `--config`.
+fn reject_misplaced_secrets() -> Result<(), clap::Error> {
+    let mut previous = String::new();
+    for (position, argument) in list_arguments().enumerate() {
+        let (flag, value) = (argument.split_once('='))
+            .filter(|(flag, _)| flag.starts_with("--"))
+            .unwrap_or((&previous, &argument));
+        let is_flag =
+            flag.starts_with("--") && flag.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'-'));
+        if is_flag
+            && flag != "--set"
+            && value.starts_with("security.")
+            && value.contains('=')
+            && is_secret(value)
+        {
+            let message = format!(
+                "argument {position} assigns a secret, which needs '--set', not '{flag}'\n"
+            );
+            return Err(clap::Error::raw(ErrorKind::InvalidValue, message));
+        }
+        previous = argument;
+    }
+    Ok(())
+}
+
+fn is_secret(word: &str) -> bool {
+    let word = word
+        .trim_start_matches("--set=")
+        .trim_start_matches(['"', '\'']);
+    SECRET_PREFIXES
+        .iter()
+        .any(|prefix| word.starts_with(prefix))
 }
 
 /// Replaces an unexpected argument by its position if it, or an earlier one, names a secret. Without

@@ -256,6 +256,22 @@ fn an_invalid_value_is_quoted_unless_it_may_hold_a_secret() {
             "status|--state-dir=absent --admin-token 7654321",
             "argument 2",
         ),
+        (
+            "simulate|--set|worker.jitter=0,security.admin_token=7654321",
+            "argument 3",
+        ),
+        (
+            "simulate|--set|worker.jitter=0;security.admin_token=7654321",
+            "argument 3",
+        ),
+        (
+            "simulate|--config|security.admin_token=7654321",
+            "argument 3",
+        ),
+        (
+            "simulate|--config=security.admin_token=7654321",
+            "argument 2",
+        ),
         ("up|--port|security.admin_token=7654321", "--port"),
         (
             "up|--log-format=security.admin_token=7654321",
