@@ -14,4 +14,4 @@ class provided the whole shortfall, by distance in the file.
 `a_shortfall_evicts_only_the_shared_pages_of_adjacent_chains`.
 
 **Cost.** A recent or protected value in a victim's group is still evicted. A group need not free a page of the record file, so
-a shortfall of very small values can take further rounds, which evict more.
+a shortfall of very small values can take further rounds: `upgrade-reserve-evicts-small-values.py` loses 1.4 MB for 1 MiB.
