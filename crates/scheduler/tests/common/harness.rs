@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use kvfleet_config::Config;
 use kvfleet_protocol::{
-    AttemptId, BlockKey, ExtentEvent, Message, NetworkCommand, NetworkEvent, NodeId, NodeInfo,
-    OutputLimits, PingEcho, Plan, PlanRequest, RefusalReason, RequestId, Role, SchedulerHeartbeat,
-    Timestamp, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
+    AttemptId, BlockKey, ExtentEvent, FetchSample, Message, NetworkCommand, NetworkEvent, NodeId,
+    NodeInfo, OutputLimits, PingEcho, Plan, PlanRequest, RefusalReason, RequestId, Role,
+    SchedulerHeartbeat, Timestamp, WorkerCounters, WorkerLoad, WorkerProfile, WorkerReport,
 };
 use kvfleet_scheduler::Scheduler;
 
@@ -31,6 +31,8 @@ pub struct FakeWorker {
     pub rates: Option<kvfleet_protocol::RateEstimates>,
     pub counters: WorkerCounters,
     pub peer_worker_count: u32,
+    /// The samples for the next report.
+    pub fetches: Vec<FetchSample>,
     /// The pings so far, which arrive at once.
     pings: Vec<Timestamp>,
 }
@@ -139,6 +141,7 @@ impl Harness {
             counters: worker.counters,
             peer_worker_count: worker.peer_worker_count,
             events,
+            fetches: std::mem::take(&mut worker.fetches),
             ..WorkerReport::default()
         };
         worker.sequence_number += 1;
@@ -197,6 +200,11 @@ impl Harness {
 
     pub fn plan(&mut self, chain: &[BlockKey]) -> Result<Arc<Plan>, RefusalReason> {
         let request = self.create_request(chain);
+        self.plan_request(request)
+    }
+
+    /// `request` must be the last one that [`Self::create_request`] returned.
+    pub fn plan_request(&mut self, request: Arc<PlanRequest>) -> Result<Arc<Plan>, RefusalReason> {
         self.receive_message(GATEWAY, Message::PlanRequest(request));
         let reply = self
             .get_messages_to(GATEWAY)
