@@ -11,3 +11,5 @@ Found by an independent tester (a model) of the clients.
 **Test.** `test_template_variables_with_large_integers_reach_the_engine` in `tests/engines/test_vllm_format.py`.
 
 **Cost.** One pass over the variables.
+
+The tester's script is `client-large-template-integer-fails-request.py`.

@@ -13,3 +13,5 @@ and its blocks were then in the pool.
 **Test.** `test_a_preempted_request_keeps_its_lmcache_keys_after_a_deletion` in `tests/engines/test_vllm_steps.py`.
 
 **Cost.** None.
+
+The tester's script is `client-lmcache-preempted-request-stores-after-deletion.py`.

@@ -12,3 +12,5 @@ The tester's script made only the back end's calls, which do not show which requ
 once it also inserts a request into SGLang's radix cache, as a server does.
 
 **Test.** `test_a_later_request_stores_behind_a_prefix_with_an_earlier_lookup` in `tests/engines/test_sglang_server.py`.
+
+The tester's script is `client-sglang-short-prompts-never-stored.py`.

@@ -14,3 +14,5 @@ One gateway that reaches the pool prevents that.
 **Test.** `a_pool_that_only_standby_schedulers_reach_is_refilled`.
 
 **Cost.** A short fault between all gateways and one pool can now cause switches. A scheduler that gets under one request a second may not notice the fault.
+
+The tester's script is `fleet-partial-partition-blocks-refill.py`.

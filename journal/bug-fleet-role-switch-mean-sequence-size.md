@@ -13,3 +13,5 @@ small ones on one donor can be misjudged.
 **Test.** `a_decode_worker_stays_while_its_largest_sequence_fits_on_no_other`.
 
 **Cost.** Once a second, the scheduler reads every sequence.
+
+The tester's script is `fleet-role-switch-mean-sequence-size.py`.

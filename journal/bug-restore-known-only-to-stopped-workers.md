@@ -1,6 +1,6 @@
 # A restore went unnoticed if only stopped workers knew the later roster
 
-**Found by.** The fixer (a model) of `bug-operator-restored-roster-omits-worker.md`. There is no script.
+**Found by.** The model that fixed `bug-operator-restored-roster-omits-worker.md`. There is no script.
 
 **Symptom.** Back up the schedulers, let a worker join and store blocks, stop the cluster, restore the schedulers, and
 start only nodes that were down during that join. A deletion got a 200 although the stopped worker had the blocks.

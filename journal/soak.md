@@ -99,3 +99,25 @@ on different machines and seeds:
   heap moved to huge pages ([huge-page-heap.md](huge-page-heap.md)). Both now show their peak. A gateway that
   returned memory had moved up and down by 3 to 6 MB without a trend, and a scheduler's live heap was
   51 MiB from minute 7 to minute 24. The live heaps were not counted again in the hour's run.
+
+## Live heaps in 0.4.0 (K12)
+
+Both runs had 8+12 workers and a worker crash every 20 s, on a machine that other work shared.
+
+`benchmarks/soak.py` ran for 50 minutes after its warm-up, on 7997283. All 144,636 answers were right, and 99.99% were good.
+Descriptors and the index were flat. Anonymous memory rose from 68 to 77 MB in a gateway, from 42 to 58 MB in the active scheduler,
+where the last 12 minutes added 0.6 MB, and by 0.5 MB in a worker.
+
+A later build, with a temporary counter of live bytes by size, then ran 14 phases of 3 minutes at load 0.9, about 9,700 requests each.
+It was read while idle after each phase. In MB:
+
+| | Live: phase 2 | Phase 9 | Phase 14 | Resident: phase 2 | Phase 9 | Phase 14 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Gateway | 17.91 | 17.99 | 17.99 | 89.1 | 98.0 | 98.4 |
+| Active scheduler | 35.1 | 35.5 | 36.0 | 36.3 | 59.4 | 66.0 |
+| Standby | 19.0 | 19.1 | 19.1 | 13.1 | 15.6 | 16.2 |
+| Prefill worker | 2.90 | 2.94 | 3.08 | 7.1 | 7.6 | 7.6 |
+| Decode worker | 2.99 | 2.89 | 3.05 | 7.9 | 8.2 | 8.4 |
+
+The active scheduler's live heap moved between 34.9 and 36.0 MB without a trend, so the growth is no leak of objects. The gateway's
+resident size levelled off. The active scheduler's still rose by about 1 MB in each phase; where the allocator keeps that was not traced.

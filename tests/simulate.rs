@@ -289,10 +289,9 @@ fn an_overloaded_fleet_recovers_from_a_partition_between_the_pools() {
     );
 }
 
-#[test]
-fn a_fleet_on_a_network_with_high_jitter_serves_again_after_faults() {
+fn check_deletion_seed(seed: &str) {
     let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_kvfleet"));
-    command.args(["simulate", "--deletion-seeds", "912273"]);
+    command.args(["simulate", "--deletion-seeds", seed]);
     let output = command.output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success(), "{text}");
@@ -319,4 +318,16 @@ fn a_fleet_with_huge_blocks_and_slow_ssds_recovers_from_faults() {
 #[should_panic(expected = "after healing")]
 fn no_admitted_answer_is_too_long_for_its_deadline() {
     check_seed_1540("30ms");
+}
+
+#[test]
+fn a_fleet_on_a_network_with_high_jitter_serves_again_after_faults() {
+    check_deletion_seed("912273");
+}
+
+/// Known issue: a scheduler that crashes before it has saved a new log creates a second one.
+#[test]
+#[should_panic(expected = "the log has lost a deletion")]
+fn a_crash_during_the_creation_of_the_log_is_no_sign_of_a_loss() {
+    check_deletion_seed("2107189");
 }

@@ -39,6 +39,13 @@ fn a_baseline_recovers_from_a_backlog_with_short_deadlines() {
     check_seed(5_101_154);
 }
 
+/// Known issue: three elastic workers can still refuse requests after several faults have ended.
+#[test]
+#[should_panic(expected = "after healing")]
+fn a_fleet_of_three_elastic_workers_recovers_from_overlapping_faults() {
+    check_seed(6_107_516);
+}
+
 #[test]
 fn an_elastic_fleet_replaces_a_lost_pool_in_one_switch_time_and_fails_no_stream() {
     for fault in ["15s:kill:worker-0..4:40s", "15s:kill:worker-4..10:40s"] {
