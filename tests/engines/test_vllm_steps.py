@@ -188,22 +188,32 @@ def wait_for_tracker(scheduler: KvfleetLMCacheConnector, request):
     return scheduler._get_or_create_request_tracker(request)
 
 
+def store_chunk(adapter, scheduler, request, chunk_name: str) -> list[bool]:
+    """Look up and store one chunk under the keys of `request`."""
+    salt = wait_for_tracker(scheduler, request).cache_salt
+    model = scheduler.scheduler_adapter.model_name
+    keys = [f"{key}@{salt}" for key in build_keys(chunk_name, model)]
+    wait_for_completion(adapter, adapter.submit_batch_exists(keys))
+    return store_values(adapter, keys)
+
+
 @pytest.mark.parametrize("start_steps", [search_beams, call_tools])
 def test_later_lmcache_steps_store_nothing_after_a_deletion(
     pool: Cluster, lmcache_scheduler, start_steps
 ) -> None:
     def handle_step(request) -> list[bool]:
         lmcache_scheduler.on_new_request(request)
-        salt = wait_for_tracker(lmcache_scheduler, request).cache_salt
+        results = store_chunk(adapter, lmcache_scheduler, request, "a")
         if not request.trace_headers:
             delete_salt(pool, "steps")
-        model = lmcache_scheduler.scheduler_adapter.model_name
-        keys = [f"{key}@{salt}" for key in build_keys("a", model)]
-        wait_for_completion(adapter, adapter.submit_batch_exists(keys))
-        return store_values(adapter, keys)
+        return results + store_chunk(adapter, lmcache_scheduler, request, "b")
 
     adapter = KvfleetL2Adapter("steps", schedulers=pool.get_schedulers(), timeout=60)
-    assert run_client_request(start_steps, handle_step) == [[False]] * STEP_COUNT
+    # The request must be clearly later than the previous test's deletion.
+    time.sleep(0.5)
+    first_step, *later_steps = run_client_request(start_steps, handle_step)
+    assert first_step == [True, False]
+    assert later_steps == [[False, False]] * (STEP_COUNT - 1)
 
 
 def test_a_preempted_request_keeps_its_lmcache_keys_after_a_deletion(
@@ -212,10 +222,13 @@ def test_a_preempted_request_keeps_its_lmcache_keys_after_a_deletion(
     request = build_request(cache_salt="preempted")
     lmcache_scheduler.on_new_request(request)
     salt = wait_for_tracker(lmcache_scheduler, request).cache_salt
+    adapter = KvfleetL2Adapter("preempt", schedulers=pool.get_schedulers(), timeout=60)
+    assert store_chunk(adapter, lmcache_scheduler, request, "a") == [True]
     delete_salt(pool, "preempted")
     request.num_preemptions = 1
     lmcache_scheduler.request_trackers.clear()
     assert wait_for_tracker(lmcache_scheduler, request).cache_salt == salt
+    assert store_chunk(adapter, lmcache_scheduler, request, "b") == [False]
 
 
 @pytest.fixture
